@@ -20,7 +20,7 @@ use crate::pipeline::{
     Arrival, Command, Failure, Interruption, PAUSE, Pacer, Parts, Pipeline, Policy, Stage, Traffic,
     Wait,
 };
-use crate::plan::{Piece, Plan, Planned, Work};
+use crate::plan::{Finish, Piece, Plan, Planned, Redirection, Work, WriteKind};
 use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
 use crate::shards::{Answer, Shards};
@@ -606,7 +606,7 @@ impl Client {
         plan.locate_keys(database);
         // A client that followed a `MOVED` now would send its `EXEC` to a node that watches nothing.
         if self.profile.entrance.is_cluster() && self.profile.transaction.is_watching() {
-            plan.mark_guarded();
+            plan.redirection = Redirection::Barred;
         }
         let is_overloaded = server.stats.usage.queued_bytes >= server.config.max_queued_bytes;
         if is_overloaded && !self.pipeline.holds_writes() {
@@ -711,8 +711,10 @@ impl Client {
         let traffic = self.traffic(now);
         while self.pipeline.resolve_head(now, &traffic, &mut shared.shards) {
             let command = self.pipeline.pop(now, &mut shared.shards);
-            self.record_watches(&command);
-            record_scripts(&command, &mut shared.shards);
+            if command.plan().setup.is_some() || command.plan().finish.is_some() {
+                self.record_watches(&command);
+                record_scripts(&command, &mut shared.shards);
+            }
             if command.plan().may_store() {
                 self.stores -= 1;
                 if !shared.follow_ups.is_empty() {
@@ -754,7 +756,10 @@ impl Client {
         shared: &mut Shared,
     ) {
         let (plan, protocol) = (command.plan(), self.profile.protocol);
-        let listing = plan.special.as_ref().and_then(|special| special.listing);
+        let (listing, cursor_tag) = match plan.finish.as_deref() {
+            Some(&Finish::List { listing, cursor_tag }) => (listing, cursor_tag),
+            _ => (None, None),
+        };
         if let Some(merge) = plan.work.merge() {
             let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
             let salt = shared.server.stats.commands;
@@ -764,7 +769,6 @@ impl Client {
         if self.profile.entrance.is_cluster() && !shared.shards.get(shard).home().is_hosted_here() {
             shared.server.stats.forwarded += 1;
         }
-        let cursor_tag = plan.special.as_ref().and_then(|special| special.cursor_tag);
         if let Some(page) = cursor_tag.and_then(|tag| tag_cursor(&answer.reply, tag)) {
             return self.write_decoded(page, listing);
         } else if listing.is_some() {
@@ -779,7 +783,10 @@ impl Client {
             let late_after = late_after(command.waiting_since(), hold, blocks_for, followed);
             Popped { shard, receipt, late_after }
         });
-        let spliced = plan.special.as_ref().and_then(|it| it.splice.apply(&answer.reply, protocol));
+        let spliced = match plan.finish.as_deref() {
+            Some(Finish::Splice(splice)) => splice.apply(&answer.reply, protocol),
+            _ => None,
+        };
         if let Some(popped) = self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped)
         {
             settle((popped, Fate::NeverSent), &mut shared.shards);
@@ -830,29 +837,27 @@ impl Client {
         self.output.push_reply(&reply, self.profile.protocol);
     }
 
-    #[inline]
     fn record_watches(&mut self, command: &Command) {
-        let Some(special) = &command.plan().special else { return };
+        let Some(Finish::Watch(keys)) = command.plan().finish.as_deref() else { return };
         let transaction = &mut self.profile.transaction;
         match command.stage() {
             Stage::Read(parts) | Stage::Applied(parts) => {
-                for (key, (_, answer)) in special.watched.iter().zip(parts.answers()) {
+                for (key, (_, answer)) in keys.iter().zip(parts.answers()) {
                     transaction.watch(
                         self.profile.database,
                         Watch { key: key.clone(), stamp: answer.time },
                     );
                 }
             }
-            _ if !special.watched.is_empty() => transaction.lose_watch(),
-            _ => {}
+            _ => transaction.lose_watch(),
         }
     }
 
     #[inline]
     fn record_latency(&self, now: Duration, command: &Command, shared: &mut Shared) {
-        let kind = match &command.plan().change {
+        let kind = match command.plan().write_kind() {
             _ if command.parked_at().is_some() => Kind::ParkedPop,
-            Some(change) if change.pops => Kind::Pop,
+            Some(WriteKind::Pop) => Kind::Pop,
             Some(_) => Kind::Write,
             None => Kind::Read,
         };
@@ -960,12 +965,13 @@ fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
 }
 
 /// Notes what a command has done to the scripts of all shards.
-#[inline]
 fn record_scripts(command: &Command, shards: &mut Shards) {
-    let Some(special) = &command.plan().special else { return };
-    if special.flushes_scripts {
+    let Plan { setup, finish, .. } = command.plan();
+    if let Some(Finish::ForgetScripts) = finish.as_deref() {
         shards.scripts_mut().forget();
-    } else if let (Some(spreading), Stage::Applied(_)) = (&special.spreading, command.stage()) {
+    } else if let Some(spreading) = setup.as_ref().and_then(|setup| setup.spreading.as_ref())
+        && let Stage::Applied(_) = command.stage()
+    {
         shards.scripts_mut().finish(spreading);
     }
 }

@@ -9,16 +9,12 @@ use cluster::{Database, ShardId};
 use resp::Protocol;
 use wire::{ANY_KEY, ERRAND_LIFE, Errand, ErrandResult, MoveCommand, Op, OpId, Read, Request};
 
-use crate::event::{ClientId, ReplicaId};
+use crate::event::ReplicaId;
 use crate::shards::{Handle, ShardResult, Shards, Ticket, Write};
-
-/// Stands for the courier in a ticket. The ticket's command is the errand's number.
-pub const COURIER: ClientId = ClientId::MAX;
 
 /// Shards announce their holdings unasked, but an idle link does not notice that it has died. So
 /// when commands have waited this long for a move, every shard is sent a read.
 const PROBE_EVERY: Duration = Duration::from_millis(400);
-const PROBE: u64 = 0;
 
 /// Errands beyond this many fail at once. One driver has far fewer.
 const ERRANDS_MAX: usize = 4096;
@@ -78,7 +74,7 @@ impl Courier {
             job.sent.inspect(|&op| shards.get_mut(job.shard()).abandon(Handle::Op(op)));
             report(job, None, shards);
         }
-        for (&command, job) in self.jobs.iter_mut().filter(|(_, job)| job.sent.is_none()) {
+        for (&number, job) in self.jobs.iter_mut().filter(|(_, job)| job.sent.is_none()) {
             if !shards.get(job.shard()).is_ready() {
                 shards.get_mut(job.shard()).note_demand(now);
                 continue;
@@ -86,8 +82,7 @@ impl Courier {
             let Errand { ref op, floor, stops_reads, .. } = job.errand;
             let databases = Database::all().filter(|_| stops_reads);
             let keys = &Vec::from_iter(databases.map(|it| wire::fingerprint_in(it, ANY_KEY)));
-            let ticket = Ticket { client: COURIER, command, part: 0 };
-            let write = Write { keys, floor, ..Write::keyless(ticket, op) };
+            let write = Write { keys, floor, ..Write::keyless(Ticket::Errand(number), op) };
             job.sent = Some(shards.write(now, job.shard(), write));
         }
     }
@@ -104,21 +99,21 @@ impl Courier {
     fn probe_now(now: Duration, shards: &mut Shards) {
         let op = Op::Move(Box::new(MoveCommand::Describe(()))).encode(Protocol::Resp2);
         for shard in shards.map().listed().to_vec() {
-            let ticket = Ticket { client: COURIER, command: PROBE, part: 0 };
-            shards.read(now, shard, ticket, Read { op: op.clone(), ..Read::default() }, false);
+            let read = Read { op: op.clone(), ..Read::default() };
+            shards.read(now, shard, Ticket::Probe, read, false);
         }
     }
 
-    pub fn take_result(&mut self, ticket: Ticket, result: ShardResult, shards: &mut Shards) {
+    pub fn take_result(&mut self, number: u64, result: ShardResult, shards: &mut Shards) {
         let reply =
             if let ShardResult::Answered(answer) = result { Some(answer.reply) } else { None };
-        if let Some(job) = self.jobs.remove(&ticket.command) {
+        if let Some(job) = self.jobs.remove(&number) {
             report(job, reply, shards);
         }
     }
 
-    pub fn op_to_resend(&self, ticket: Ticket) -> Option<Bytes> {
-        self.jobs.get(&ticket.command).map(|job| job.errand.op.clone())
+    pub fn op_to_resend(&self, number: u64) -> Option<Bytes> {
+        self.jobs.get(&number).map(|job| job.errand.op.clone())
     }
 }
 

@@ -58,7 +58,7 @@ pub use commands::{Attempt, Description, catalog};
 pub use config::{Config, Rule, Rules, UploadSizes};
 pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
-use courier::{COURIER, Courier};
+use courier::Courier;
 pub use event::{ClientId, Entrance, Event, ReplicaId};
 use follow_ups::FollowUps;
 pub use grace::GRACE_PERIOD;
@@ -68,7 +68,7 @@ use pubsub::PubSub;
 use scheduler::Scheduler;
 use server::Server;
 pub use server::{NodeInfo, Reach, Stats, Usage};
-use shards::{Completion, Shards};
+use shards::{Completion, Shards, Ticket};
 use unfinished::Unfinished;
 
 /// How often links and sessions are looked at while no work is outstanding.
@@ -496,29 +496,27 @@ impl Gateway {
         }
     }
 
-    /// Hands a shard's results to their pipelines, or back to it if nobody waits for them any more.
+    /// Hands a shard's results to their senders, or back to it if nobody waits for them any more.
     fn deliver_completions(&mut self, now: Duration, shard: ShardId) {
-        let shards = &mut self.shared.shards;
+        let Shared { shards, pubsub, .. } = &mut self.shared;
         let mut last_woken = None;
         for Completion { ticket, result } in self.completions.drain(..) {
-            if ticket.is_own() {
-                self.shared.pubsub.take_result(shard, Completion { ticket, result }, shards);
-                continue;
-            }
-            let taken = match self.clients.get_mut(&ticket.client) {
-                Some(client) => client.pipeline.take_result(now, ticket, result, shards),
-                None if ticket.client == COURIER => {
-                    self.courier.take_result(ticket, result, shards);
-                    continue;
+            match ticket {
+                Ticket::Command { client: id, number, purpose } => {
+                    let taken = match self.clients.get_mut(&id) {
+                        Some(it) => it.pipeline.take_result(now, number, purpose, result, shards),
+                        None => Err(result),
+                    };
+                    match taken {
+                        Err(result) => shards.get_mut(shard).disown(result),
+                        Ok(()) if last_woken.replace(id) != Some(id) => self.scheduler.wake(id),
+                        Ok(()) => {}
+                    }
                 }
-                None => Err(result),
-            };
-            match taken {
-                Err(result) => shards.get_mut(shard).disown(result),
-                Ok(()) if last_woken.replace(ticket.client) != Some(ticket.client) => {
-                    self.scheduler.wake(ticket.client);
-                }
-                Ok(()) => {}
+                Ticket::Poll(number) => pubsub.take_poll_result(shard, number, result),
+                Ticket::Census(number) => pubsub.take_census_result(shard, number, result, shards),
+                Ticket::Errand(number) => self.courier.take_result(number, result, shards),
+                Ticket::Probe => {}
             }
         }
     }
@@ -547,9 +545,14 @@ impl Gateway {
         }
         if let Some(tickets) = shards.steer(now, shard) {
             server.stats.resends += u64::from(!tickets.is_empty());
-            let ops = tickets.into_iter().map(|ticket| match ticket.client {
-                COURIER => self.courier.op_to_resend(ticket),
-                id => self.clients.get_mut(&id)?.pipeline.op_to_resend(now, ticket),
+            let ops = tickets.into_iter().map(|ticket| match ticket {
+                Ticket::Command { client, number, purpose } => {
+                    self.clients.get_mut(&client)?.pipeline.op_to_resend(now, number, purpose)
+                }
+                Ticket::Errand(number) => self.courier.op_to_resend(number),
+                // A blank comes back void, and the census then starts over.
+                Ticket::Census(_) => None,
+                Ticket::Poll(_) | Ticket::Probe => unreachable!("a read is in no batch"),
             });
             shards.resend(now, shard, ops.collect());
         }

@@ -141,60 +141,112 @@ impl Growth {
     }
 }
 
+/// The kinds of write that the gateway treats differently.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum WriteKind {
+    #[default]
+    Plain,
+    /// It takes items out of a collection, and returns them.
+    Pop,
+    /// `ZREM`, with which a scheduler claims a job that it has read.
+    Removal,
+    /// It publishes a message, alone or in a transaction.
+    Publish,
+    /// It runs a script that may write and publish, alone or in a transaction.
+    Script,
+}
+
 /// What a write may change.
 #[derive(Default)]
 pub struct Change {
-    /// Absent if it may change several slots.
+    /// The slot that it changes. Absent if it may change several.
     pub slot: Option<u16>,
     /// Fingerprints of its keys.
     pub keys: SmallVec<[u32; 2]>,
     pub growth: Growth,
-    /// It takes items out of a collection.
-    pub pops: bool,
-    /// It is a pop, or a `ZREM`, with which a scheduler claims a job that it has read.
-    pub takes: bool,
-}
-
-/// What few commands have. It is kept out of line so that millions of held writes stay small.
-#[derive(Default)]
-pub struct Special {
+    pub kind: WriteKind,
+    /// It has a `WB.ONCE` id.
     pub is_once: bool,
-    /// Ties a `WB.ONCE` id to its command in another shard. It must succeed before the work is sent.
-    pub claim: Option<Piece>,
-    /// Ops that give other shards its scripts. They are sent as claims are.
-    pub loads: Vec<(ShardId, Bytes)>,
-    /// The scripts that every shard has once it is applied.
-    pub spreading: Option<Spreading>,
-    /// `SCRIPT FLUSH`. It decides what the commands behind it must spread.
-    pub flushes_scripts: bool,
-    /// A blocking command's timeout, which is `MAX` if it has none.
-    pub blocks_for: Option<Duration>,
-    /// The keys of a `WATCH`, one for each part.
-    pub watched: Vec<Bytes>,
-    /// What an `EXEC` adds to its shard's replies.
-    pub splice: Splice,
-    /// It came while its connection watched keys, which no other node knows of.
-    pub is_guarded: bool,
-    /// What a `SCAN` on the cluster address adds to its cursor.
-    pub cursor_tag: Option<u64>,
-    /// Its reply may name what its user must not see.
-    pub listing: Option<Listing>,
-    /// It may publish a message.
-    pub publishes: bool,
-    /// It runs a script that may write.
-    pub runs_script: bool,
-    /// Any shard could run it, so a cluster client is not sent elsewhere for it.
-    pub is_placeless: bool,
-    /// Its op is sent in fragments.
-    pub is_large: bool,
 }
 
+/// Ops for other shards, which must succeed before a command's work is sent. They change no key.
+#[derive(Default)]
+pub struct Setup {
+    /// The ops that give other shards the command's scripts.
+    pub loads: Vec<(ShardId, Bytes)>,
+    /// The scripts that every shard has once the command is applied.
+    pub spreading: Option<Spreading>,
+    /// The op that binds a `WB.ONCE` id to the command, in the id's own shard.
+    pub binding: Option<Piece>,
+}
+
+impl Setup {
+    /// The shard of each op.
+    pub fn shards(&self, work: &Work, map: &SlotMap) -> impl Iterator<Item = ShardId> {
+        // A shard may have turned out to be closed, and never answer. Its load goes to one that
+        // is needed anyway, where a second copy changes nothing.
+        let loads = self.loads.iter().map(|&(shard, _)| {
+            let mut choices = work.shards(map).chain(map.shards());
+            let is_active = map.shard_list().contains(&shard);
+            if is_active { shard } else { choices.next().unwrap_or(shard) }
+        });
+        loads.chain(self.binding.iter().map(|binding| map.owner(binding.slot)))
+    }
+
+    pub fn op(&self, index: usize) -> Option<&Bytes> {
+        let load = self.loads.get(index).map(|(_, op)| op);
+        load.or(self.binding.as_ref().map(|binding| &binding.op))
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Setup>() + self.loads.iter().map(|(_, op)| op.len()).sum::<usize>()
+    }
+}
+
+/// How a command ends, unless the gateway just passes on the shards' reply.
+pub enum Finish {
+    /// If the command finds nothing, it waits this long for something to come.
+    Block(Duration),
+    /// The connection watches these keys, each from the time in one part's answer.
+    Watch(Vec<Bytes>),
+    /// `EXEC` adds the gateway's own replies to the shard's.
+    Splice(Splice),
+    /// The reply is a list of names, which the gateway edits.
+    List {
+        /// Present if the reply may name what its user must not see.
+        listing: Option<Listing>,
+        /// What a `SCAN` on the cluster address adds to its cursor.
+        cursor_tag: Option<u64>,
+    },
+    /// `SCRIPT FLUSH` makes the gateway forget which scripts the shards have.
+    ForgetScripts,
+}
+
+impl Finish {
+    fn bytes(&self) -> usize {
+        size_of::<Finish>() + if let Finish::Splice(splice) = self { splice.bytes() } else { 0 }
+    }
+}
+
+/// Whether a cluster client may be told to take a command to another node.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Redirection {
+    #[default]
+    Allowed,
+    /// The other node would know nothing of a `WATCH` or a cursor, and not all clients know where
+    /// `WB.ONCE` has its key. Nor is there any gain for a command that any shard could run.
+    Barred,
+}
+
+/// What few commands have is boxed, so that millions of held writes stay small.
 #[derive(Default)]
 pub struct Plan {
+    pub setup: Option<Box<Setup>>,
     pub work: Work,
     /// Absent for a read.
     pub change: Option<Change>,
-    pub special: Option<Box<Special>>,
+    pub finish: Option<Box<Finish>>,
+    pub redirection: Redirection,
 }
 
 impl Plan {
@@ -202,20 +254,30 @@ impl Plan {
         Plan { work: Work::One(Piece { slot, op }), ..Plan::default() }
     }
 
+    pub fn finishing(self, finish: Finish) -> Plan {
+        Plan { finish: Some(Box::new(finish)), ..self }
+    }
+
     pub fn is_write(&self) -> bool {
         self.change.is_some()
     }
 
+    /// Absent for a read.
+    #[inline]
+    pub fn write_kind(&self) -> Option<WriteKind> {
+        self.change.as_ref().map(|change| change.kind)
+    }
+
     pub fn is_once(&self) -> bool {
-        self.special.as_ref().is_some_and(|special| special.is_once)
+        self.change.as_ref().is_some_and(|change| change.is_once)
     }
 
     pub fn publishes(&self) -> bool {
-        self.special.as_ref().is_some_and(|special| special.publishes)
+        matches!(self.write_kind(), Some(WriteKind::Publish | WriteKind::Script))
     }
 
     pub fn runs_script(&self) -> bool {
-        self.special.as_ref().is_some_and(|special| special.runs_script)
+        self.write_kind() == Some(WriteKind::Script)
     }
 
     /// Whether it is a transaction or a script that may write, and so may remove and return items.
@@ -223,9 +285,10 @@ impl Plan {
         self.runs_script() || self.work.op(0).is_some_and(|op| Op::is_transaction(op))
     }
 
+    /// Whether a worker may take a job with it.
     #[inline]
     pub fn takes(&self) -> bool {
-        self.change.as_ref().is_some_and(|change| change.takes)
+        matches!(self.write_kind(), Some(WriteKind::Pop | WriteKind::Removal))
     }
 
     /// Whether it may put an item into the store.
@@ -241,56 +304,23 @@ impl Plan {
         Some(Op::decode(self.work.op(0)?.clone()).ok()?.0)
     }
 
+    /// Whether some ops must succeed before its work is sent.
     #[inline]
-    pub fn is_large(&self) -> bool {
-        self.special.as_ref().is_some_and(|special| special.is_large)
+    pub fn needs_setup(&self) -> bool {
+        self.setup.as_ref().is_some_and(|setup| setup.op(0).is_some())
     }
 
-    /// Has a write sent in fragments if its op is longer than this.
-    #[inline]
-    pub fn upload_above(&mut self, bytes: usize) {
-        if matches!(&self.work, Work::One(piece) if piece.op.len() > bytes) && self.is_write() {
-            self.special_mut().is_large = true;
+    /// A blocking command's timeout, which is `MAX` if it waits for ever.
+    pub fn blocks_for(&self) -> Option<Duration> {
+        match self.finish.as_deref() {
+            Some(&Finish::Block(timeout)) => Some(timeout),
+            _ => None,
         }
     }
 
-    /// Whether some ops must succeed before its work is sent.
-    #[inline]
-    pub fn has_claims(&self) -> bool {
-        self.special.as_ref().is_some_and(|it| it.claim.is_some() || !it.loads.is_empty())
-    }
-
-    /// The shard of each such op.
-    pub fn claim_shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
-        self.special.iter().flat_map(|special| {
-            // A shard may have turned out to be closed, and never answer. Its load goes to one that
-            // is needed anyway, where a second copy changes nothing.
-            let loads = special.loads.iter().map(|&(shard, _)| {
-                let mut choices = self.work.shards(map).chain(map.shards());
-                let is_active = map.shard_list().contains(&shard);
-                if is_active { shard } else { choices.next().unwrap_or(shard) }
-            });
-            loads.chain(special.claim.iter().map(|claim| map.owner(claim.slot)))
-        })
-    }
-
-    pub fn claim_op(&self, index: usize) -> Option<&Bytes> {
-        let special = self.special.as_ref()?;
-        let load = special.loads.get(index).map(|(_, op)| op);
-        load.or(special.claim.as_ref().map(|claim| &claim.op))
-    }
-
-    pub fn blocks_for(&self) -> Option<Duration> {
-        self.special.as_ref()?.blocks_for
-    }
-
-    /// Whether a cluster client could repeat it at another node. Not all know where `WB.ONCE` has its
-    /// key, and the other node would know nothing of a `WATCH` or a cursor.
+    /// Whether a cluster client could repeat it at another node.
     pub fn may_be_redirected(&self) -> bool {
-        let stays = |it: &Special| {
-            it.is_once || it.is_guarded || it.cursor_tag.is_some() || it.is_placeless
-        };
-        matches!(self.work, Work::One(_)) && !self.special.as_deref().is_some_and(stays)
+        matches!(self.work, Work::One(_)) && self.redirection == Redirection::Allowed
     }
 
     /// Turns the fingerprints of the keys that it writes into those of their database.
@@ -299,28 +329,18 @@ impl Plan {
         keys.for_each(|key| *key = fingerprint_in(database, *key));
     }
 
-    pub fn mark_guarded(&mut self) {
-        self.special_mut().is_guarded = true;
-    }
-
     /// Whether nothing behind it may be parsed before it is answered.
     pub fn is_barrier(&self) -> bool {
-        self.special.as_ref().is_some_and(|it| {
-            it.blocks_for.is_some() || !it.watched.is_empty() || it.flushes_scripts
-        })
+        use Finish::{Block, ForgetScripts, Watch};
+        matches!(self.finish.as_deref(), Some(Block(_) | Watch(_) | ForgetScripts))
     }
 
     /// The memory that it holds, beside its own size.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        let special = self.special.as_ref().map(|special| {
-            let loads = special.loads.iter().map(|(_, op)| op.len()).sum::<usize>();
-            size_of::<Special>() + special.splice.bytes() + loads
-        });
-        self.work.bytes() + special.unwrap_or(0)
-    }
-
-    fn special_mut(&mut self) -> &mut Special {
-        self.special.get_or_insert_default()
+        self.setup.as_deref().map_or(0, Setup::bytes)
+            + self.work.bytes()
+            + self.finish.as_deref().map_or(0, Finish::bytes)
     }
 }
 
@@ -416,8 +436,14 @@ impl DataCommand {
         }
     }
 
-    fn publishes(&self) -> bool {
-        self.spec.is_some_and(Command::publishes)
+    #[inline]
+    fn write_kind(&self) -> WriteKind {
+        match self.spec {
+            Some(spec) if spec.pops => WriteKind::Pop,
+            Some(spec) if spec.publishes() => WriteKind::Publish,
+            Some(spec) if spec.name == "zrem" => WriteKind::Removal,
+            _ => WriteKind::Plain,
+        }
     }
 
     /// What chooses the shard of a pub/sub command that is sent alone. Any would do.
@@ -467,8 +493,7 @@ impl Planner<'_> {
                 let work = Work::One(
                     self.piece(self.confine(&[])?.unwrap_or(0), Op::Command(command.args)),
                 );
-                let mut plan = Plan { work, ..Plan::default() };
-                plan.special_mut().is_placeless = true;
+                let plan = Plan { work, redirection: Redirection::Barred, ..Plan::default() };
                 return Ok(Planned::Other(plan));
             }
             _ if self.database.is_undivided() => self.first_slot(),
@@ -492,10 +517,8 @@ impl Planner<'_> {
         if timeout.is_zero() {
             return Ok(Planned::Read { slot, op: Op::Command(args) });
         }
-        let mut plan =
-            Plan { work: Work::One(self.piece(slot, Op::Command(args))), ..Plan::default() };
-        plan.special_mut().blocks_for = Some(timeout);
-        Ok(Planned::Other(plan))
+        let plan = Plan::read(slot, self.piece(slot, Op::Command(args)).op);
+        Ok(Planned::Other(plan.finishing(Finish::Block(timeout))))
     }
 
     /// `WB.ONCE id command...`. Ids are kept apart by user and by database.
@@ -508,10 +531,10 @@ impl Planner<'_> {
         let mut plan = self.write(command, Some(once.clone()))?;
         // Only the id's own shard sees every use of it, whatever the keys.
         let home = self.slot(id);
-        let is_home = plan.work.only_shard(self.map) == Some(self.map.owner(home));
-        let special = plan.special_mut();
-        special.is_once = true;
-        special.claim = (!is_home).then(|| self.piece(home, Op::Claim(once)));
+        if plan.work.only_shard(self.map) != Some(self.map.owner(home)) {
+            plan.setup.get_or_insert_default().binding = Some(self.piece(home, Op::Claim(once)));
+        }
+        plan.redirection = Redirection::Barred;
         Ok(plan)
     }
 
@@ -534,46 +557,38 @@ impl Planner<'_> {
         let keyless = commands.iter().filter(|it| it.is_write && !it.scope().is_keyed());
         let keys = written.chain(keyless.flat_map(DataCommand::any_keys)).collect();
         let growth = commands.iter().map(DataCommand::growth).max().unwrap_or_default();
-        let publishes = commands.iter().any(DataCommand::publishes);
-        let is_placeless = publishes && all.is_empty();
+        let publishes = commands.iter().any(|it| it.write_kind() == WriteKind::Publish);
+        let kind = if publishes { WriteKind::Publish } else { WriteKind::Plain };
+        let stays = !watches.is_empty() || publishes && all.is_empty();
         let commands = commands.into_iter().map(|command| command.args).collect();
-        let is_guarded = !watches.is_empty();
+        let op = Op::Transaction { watches, commands };
         Ok(Plan {
-            work: Work::One(
-                self.piece(
-                    slot.unwrap_or(self.first_slot()),
-                    Op::Transaction { watches, commands },
-                ),
-            ),
-            change: Some(Change { slot, keys, growth, pops: false, takes: false }),
-            special: (is_guarded || publishes || !splice.is_empty()).then(|| {
-                Box::new(Special {
-                    splice,
-                    is_guarded,
-                    publishes,
-                    is_placeless,
-                    ..Special::default()
-                })
-            }),
+            setup: None,
+            work: Work::One(self.piece(slot.unwrap_or(self.first_slot()), op)),
+            change: Some(Change { slot, keys, growth, kind, is_once: false }),
+            finish: (!splice.is_empty()).then(|| Box::new(Finish::Splice(splice))),
+            redirection: if stays { Redirection::Barred } else { Redirection::Allowed },
         })
     }
 
     /// Has a read's reply filtered by its user's permissions.
     pub fn filter(&self, planned: Planned, listing: Listing) -> Plan {
-        let mut plan = match planned {
+        let plan = match planned {
             Planned::Read { slot, op } => Plan::read(slot, self.piece(slot, op).op),
             Planned::Other(plan) => plan,
         };
-        plan.special_mut().listing = Some(listing);
-        plan
+        let cursor_tag = match plan.finish.as_deref() {
+            Some(&Finish::List { cursor_tag, .. }) => cursor_tag,
+            _ => None,
+        };
+        plan.finishing(Finish::List { listing: Some(listing), cursor_tag })
     }
 
     /// `WATCH`: reads the stamp of each key.
     pub fn watch(&self, keys: Vec<Bytes>) -> Plan {
         let pieces = keys.iter().map(|key| self.piece(self.slot(key), Op::Stamp(key.clone())));
-        let mut plan = Plan { work: Work::Split(pieces.collect(), Merge::Ok), ..Plan::default() };
-        plan.special_mut().watched = keys;
-        plan
+        let work = Work::Split(pieces.collect(), Merge::Ok);
+        Plan { work, ..Plan::default() }.finishing(Finish::Watch(keys))
     }
 
     #[inline]
@@ -581,13 +596,13 @@ impl Planner<'_> {
         let blocking = command.spec.filter(|spec| spec.blocking);
         let timeout = blocking.map(|spec| spec.timeout(&command.args)).transpose()?;
         let (keys, channel) = (command.keys(), command.channel());
-        let (publishes, is_placeless) = (command.publishes(), channel.is_some());
+        let redirection = channel.map_or(Redirection::Allowed, |_| Redirection::Barred);
         let change = Change {
             slot: self.confine(channel.as_ref().map_or(&keys, std::slice::from_ref))?,
             keys: keys.iter().map(|key| fingerprint(key)).collect(),
             growth: command.growth(),
-            pops: command.spec.is_some_and(|spec| spec.pops),
-            takes: command.spec.is_some_and(|spec| spec.pops || spec.name == "zrem"),
+            kind: command.write_kind(),
+            is_once: once.is_some(),
         };
         drop(keys);
         let op = match once {
@@ -595,28 +610,15 @@ impl Planner<'_> {
             None => Op::Command(command.args),
         };
         let work = Work::One(self.piece(change.slot.unwrap_or(0), op));
-        let mut plan = Plan { work, change: Some(change), special: None };
-        if publishes {
-            plan.special =
-                Some(Box::new(Special { publishes, is_placeless, ..Special::default() }));
-        }
-        if let Some(timeout) = timeout {
-            plan.special_mut().blocks_for = Some(timeout.unwrap_or(Duration::MAX));
-        }
-        Ok(plan)
+        let finish = timeout.map(|it| Box::new(Finish::Block(it.unwrap_or(Duration::MAX))));
+        Ok(Plan { setup: None, work, change: Some(change), finish, redirection })
     }
 
     pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
         // Every shard has the scripts, whatever the database.
         let is_confined = self.is_confined(&command) && !command.is_scripting();
         let slot = is_confined.then(|| self.first_slot());
-        let change = Change {
-            slot,
-            keys: command.any_keys().collect(),
-            growth: Growth::None,
-            pops: false,
-            takes: false,
-        };
+        let change = Change { slot, keys: command.any_keys().collect(), ..Change::default() };
         let op = Op::Command(command.args).encode_in(self.database, self.protocol);
         let work = if slot.is_some() {
             Work::One(Piece { slot: self.first_slot(), op })
@@ -629,7 +631,7 @@ impl Planner<'_> {
                 epoch: self.map.epoch(),
             }
         };
-        Plan { work, change: command.is_write.then_some(change), special: None }
+        Plan { work, change: command.is_write.then_some(change), ..Plan::default() }
     }
 
     /// Whether its keys or its database say which shards it needs.

@@ -8,7 +8,7 @@ use keyspace::Merge;
 use resp::{Protocol, Reply};
 use wire::Op;
 
-use crate::plan::{DataCommand, Plan, Planned, Planner, Special, Work};
+use crate::plan::{DataCommand, Finish, Plan, Planned, Planner, Redirection, Work};
 use crate::words::is;
 
 const SHARE_CHANGED: &str =
@@ -54,9 +54,9 @@ impl Share<'_> {
         if first_slot != slot {
             args[1] = (u64::from(first_slot) << SLOT_SHIFT).to_string().into();
         }
-        let special = Special { cursor_tag: Some(self.tag()), ..Special::default() };
-        let plan = Plan::read(first_slot, Op::Command(args).encode(self.protocol));
-        Ok(Planned::Other(Plan { special: Some(Box::new(special)), ..plan }))
+        let plan = Plan::read(first_slot, Op::Command(args).encode(self.protocol))
+            .finishing(Finish::List { listing: None, cursor_tag: Some(self.tag()) });
+        Ok(Planned::Other(Plan { redirection: Redirection::Barred, ..plan }))
     }
 
     fn slots(&self) -> SlotSet {

@@ -28,10 +28,10 @@ impl Splice {
         Reply::Array(self.0.into_iter().map(|(_, reply)| reply).collect())
     }
 
-    /// Puts these replies among the shard's, which are already encoded. Returns `None` if there is
-    /// nothing to put, or if the transaction did not run.
+    /// Puts these replies among the shard's, which are already encoded. Returns `None` if the
+    /// transaction did not run.
     pub fn apply(&self, replies: &[u8], protocol: Protocol) -> Option<Vec<u8>> {
-        let header = replies.strip_prefix(b"*").filter(|_| !self.is_empty())?;
+        let header = replies.strip_prefix(b"*")?;
         let digits = header.iter().position(|byte| *byte == b'\r')?;
         let count = usize::try_from(resp::parse_integer(&header[..digits])?).ok()?;
         let mut rest = header.get(digits + 2..)?;

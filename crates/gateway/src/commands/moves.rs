@@ -55,7 +55,7 @@ pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
     };
     let change = (command != MoveCommand::Describe(())).then(Change::default);
     let op = Op::Move(Box::new(command)).encode(call.profile.protocol);
-    Ok(Plan { work: Work::At { shard, op }, change, special: None }.into())
+    Ok(Plan { work: Work::At { shard, op }, change, ..Plan::default() }.into())
 }
 
 fn number(word: &[u8]) -> Result<u64, Reply> {

@@ -18,7 +18,7 @@ use wire::{ANY_KEY, Code, Grant, Op, ScriptCommand, fingerprint_of_slot};
 use super::call::{Call, Handled};
 use super::login;
 use crate::connection::Profile;
-use crate::plan::{DataCommand, Growth, Plan, Planned, Planner};
+use crate::plan::{DataCommand, Finish, Growth, Plan, Planned, Planner, Redirection, WriteKind};
 
 /// The scripts that one transaction may bring. The gateway sends a copy of them to every shard.
 const NEW_SCRIPTS_MAX: usize = 256;
@@ -66,20 +66,19 @@ pub fn authorize(call: &Call, command: &DataCommand) -> Result<(), Reply> {
 
 /// Plans a command outside `MULTI`.
 pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
-    let (merge, has_keys) = match ScriptCommand::parse(command.args())? {
-        ScriptCommand::Exists(_) => (Some(Merge::Least), false),
-        ScriptCommand::Flush => (Some(Merge::Ok), false),
-        ScriptCommand::Eval(eval) => (None, !eval.keys.is_empty()),
-        _ => (None, false),
+    let (merge, finish, redirection) = match ScriptCommand::parse(command.args())? {
+        ScriptCommand::Exists(_) => (Some(Merge::Least), None, Redirection::Barred),
+        ScriptCommand::Flush => (Some(Merge::Ok), Some(Finish::ForgetScripts), Redirection::Barred),
+        ScriptCommand::Eval(eval) if !eval.keys.is_empty() => (None, None, Redirection::Allowed),
+        _ => (None, None, Redirection::Barred),
     };
-    let is_flush = merge == Some(Merge::Ok);
     let mut needs = Needs { is_sure_to_run: true, ..Needs::default() };
     needs.admit(call, &mut command);
-    if is_flush || !needs.texts.is_empty() {
+    if matches!(finish, Some(Finish::ForgetScripts)) || !needs.texts.is_empty() {
         command.send_through_log();
     }
     let Profile { database, protocol, .. } = *call.profile;
-    let mut plan = match merge {
+    let plan = match merge {
         Some(merge) => {
             Planner { database: Database::ZERO, ..call.planner() }.everywhere(command, merge)
         }
@@ -88,9 +87,7 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
             Planned::Read { slot, op } => Plan::read(slot, op.encode_in(database, protocol)),
         },
     };
-    let special = plan.special.get_or_insert_default();
-    (special.flushes_scripts, special.is_placeless) = (is_flush, !has_keys);
-    needs.add_to(plan, call)
+    needs.add_to(Plan { finish: finish.map(Box::new), redirection, ..plan }, call)
 }
 
 impl Needs {
@@ -137,8 +134,7 @@ impl Needs {
         change.keys.extend(self.areas);
         change.growth = change.growth.max(self.growth);
         if self.may_write {
-            let special = plan.special.get_or_insert_default();
-            (special.publishes, special.runs_script) = (true, true);
+            change.kind = WriteKind::Script;
         }
         if self.texts.is_empty() {
             return Ok(plan.into());
@@ -154,12 +150,12 @@ impl Needs {
         let others = call.shards.map().shards().filter(|&shard| Some(shard) != own);
         let (reached, missed): (Vec<_>, Vec<_>) =
             others.partition(|&shard| must_reach_all || !call.shards.get(shard).is_out(call.now));
-        let special = plan.special.get_or_insert_default();
+        let setup = plan.setup.get_or_insert_default();
         let scripts = self.texts.keys().copied().collect();
-        special.spreading = missed.is_empty().then(|| call.shards.scripts().begin(scripts));
+        setup.spreading = missed.is_empty().then(|| call.shards.scripts().begin(scripts));
         for Text { source, is_pinned } in self.texts.into_values() {
             let op = Op::Script { source, is_pinned }.encode(call.profile.protocol);
-            special.loads.extend(reached.iter().map(|&shard| (shard, op.clone())));
+            setup.loads.extend(reached.iter().map(|&shard| (shard, op.clone())));
         }
         Ok(plan.into())
     }

@@ -1,7 +1,7 @@
 //! The life of one command, from being parsed to having its reply. Every change of stage is here.
 //!
 //! ```text
-//!  NeedsClaim <--> Claiming                       a WB.ONCE whose id lives in another shard,
+//!  NeedsSetup <--> SettingUp                      a WB.ONCE whose id lives in another shard,
 //!                     |                           or a script that others lack
 //!                     v
 //!        +-------- Queued <-------------------+
@@ -29,7 +29,7 @@ use wire::{ONCE_WINDOW, Submit, Time, WAITER_LEASE};
 use super::failure::Failure;
 use super::following::Following;
 use crate::plan::{Plan, Work};
-use crate::shards::{Answer, COPY_LIFE, Handle, ShardResult};
+use crate::shards::{Answer, COPY_LIFE, Handle, Purpose, ShardResult};
 
 /// How long a command may go unanswered. Stock clients send a command again after two seconds of
 /// silence, so 1.5 s is promised. The rest is for an error to wait for the end of its pipeline.
@@ -40,16 +40,11 @@ const _: () = assert!(ANSWER_WITHIN.as_nanos() > WAITER_LEASE.as_nanos());
 
 const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 
-/// Where the number of a part is expected, a command's claims are numbered from here.
-pub const FIRST_CLAIM: u32 = 1 << 31;
-/// And the fragments of its op from here, up to its claims.
-pub const FIRST_FRAGMENT: u32 = 1 << 30;
-
 #[derive(Debug)]
 pub enum Stage {
-    /// Other shards must first tie its `WB.ONCE` id to it, or take its scripts.
-    NeedsClaim,
-    Claiming(Parts),
+    /// Other shards must first bind its `WB.ONCE` id to it, or take its scripts.
+    NeedsSetup,
+    SettingUp(Parts),
     Queued,
     /// It is being read outside the log.
     Reading(Parts),
@@ -128,6 +123,14 @@ impl Parts {
     }
 }
 
+/// When a command must have its reply. The earlier of two is the lesser.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deadline {
+    At(Duration),
+    /// A blocking command is waiting for data. It gets a new deadline when it next needs its shard.
+    Suspended,
+}
+
 /// Why a blocking pop stops waiting.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Interruption {
@@ -147,6 +150,8 @@ struct Blocking {
     is_interrupted: bool,
     /// When it first parked, which is its place in line.
     parked_at: Option<Time>,
+    /// A `WB.ONCE` may have been repeated through another node, unknown to this copy, since then.
+    repeatable_since: Duration,
     /// Present if it is a blocking read instead, which never parks.
     following: Option<Following>,
 }
@@ -158,12 +163,12 @@ pub struct Command {
     began: Duration,
     waiting_since: Duration,
     /// When it must have its reply, unless replies ahead of it give it more time.
-    deadline: Duration,
-    /// A `WB.ONCE` may have been repeated through another node, unknown to this copy, since then.
-    repeatable_since: Duration,
+    deadline: Deadline,
     /// Its connection was idle when it came, so it may be the first command of a pipeline.
     begins_pipeline: bool,
     has_hold: bool,
+    /// It is a write whose op is sent in fragments.
+    is_large: bool,
     blocking: Option<Box<Blocking>>,
 }
 
@@ -189,24 +194,25 @@ impl Arrival {
 impl Command {
     /// `patience` is how long it may go unanswered.
     #[inline]
-    pub fn planned(plan: Plan, arrival: Arrival, patience: Duration) -> Command {
+    pub fn planned(plan: Plan, is_large: bool, arrival: Arrival, patience: Duration) -> Command {
         let blocking = plan.blocks_for().map(|timeout| Blocking {
             until: arrival.now.saturating_add(timeout),
             interruption: Interruption::Timeout,
             is_interrupted: false,
             parked_at: None,
+            repeatable_since: arrival.waiting_since,
             following: (!plan.is_write()).then(Following::default),
         });
         let since = if arrival.was_held_back { arrival.waiting_since } else { arrival.now };
         Command {
-            stage: if plan.has_claims() { Stage::NeedsClaim } else { Stage::Queued },
+            stage: if plan.needs_setup() { Stage::NeedsSetup } else { Stage::Queued },
             plan,
             began: arrival.now,
             waiting_since: arrival.waiting_since,
-            deadline: since + patience,
-            repeatable_since: arrival.waiting_since,
+            deadline: Deadline::At(since + patience),
             begins_pipeline: arrival.found_connection_idle,
             has_hold: patience > ANSWER_WITHIN,
+            is_large,
             blocking: blocking.map(Box::new),
         }
     }
@@ -215,7 +221,7 @@ impl Command {
     pub fn replied(reply: Reply, arrival: Arrival, patience: Duration) -> Command {
         Command {
             stage: Stage::Replied(reply),
-            ..Command::planned(Plan::default(), arrival, patience)
+            ..Command::planned(Plan::default(), false, arrival, patience)
         }
     }
 
@@ -237,12 +243,16 @@ impl Command {
         self.waiting_since
     }
 
-    pub fn own_deadline(&self) -> Duration {
+    pub fn own_deadline(&self) -> Deadline {
         self.deadline
     }
 
     pub fn begins_pipeline(&self) -> bool {
         self.begins_pipeline
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.is_large
     }
 
     pub fn parked_at(&self) -> Option<Time> {
@@ -288,7 +298,7 @@ impl Command {
     }
 
     pub fn is_unsent(&self) -> bool {
-        matches!(self.stage, Stage::NeedsClaim | Stage::Claiming(..) | Stage::Queued)
+        matches!(self.stage, Stage::NeedsSetup | Stage::SettingUp(..) | Stage::Queued)
     }
 
     /// Whether it is in the log or on its way there, and its last outcome has not come.
@@ -328,7 +338,8 @@ impl Command {
 
     /// Whether a copy sent now could be applied when a repeat through another node has been forgotten.
     pub fn may_outlive_its_id(&self, now: Duration) -> bool {
-        self.plan.is_once() && now + COPY_LIFE > self.repeatable_since + ONCE_WINDOW
+        let since = || self.blocking.as_ref().map_or(self.waiting_since, |it| it.repeatable_since);
+        self.plan.is_once() && now + COPY_LIFE > since() + ONCE_WINDOW
     }
 
     /// When a blocking pop that has been sent must be cancelled.
@@ -340,24 +351,27 @@ impl Command {
     /// What the shards still owe it.
     pub fn handles(&self) -> SmallVec<[(ShardId, Handle); 1]> {
         match self.stage {
-            Stage::Claiming(ref claims) => claims.handles().collect(),
+            Stage::SettingUp(ref setup) => setup.handles().collect(),
             _ => self.parts().into_iter().flat_map(Parts::handles).collect(),
         }
     }
 
-    pub fn awaits(&self, part: u32) -> bool {
-        let state = match (&self.stage, part.checked_sub(FIRST_CLAIM)) {
-            (Stage::Claiming(claims), Some(index)) => claims.parts.get(index as usize),
-            _ => self.parts().and_then(|parts| parts.parts.get(part as usize)),
+    /// Whether it still waits for the result of this read or op.
+    pub fn awaits(&self, purpose: Purpose) -> bool {
+        let (parts, index) = match (purpose, &self.stage) {
+            (Purpose::Part(index), _) => (self.parts(), index),
+            (Purpose::Setup(index), Stage::SettingUp(setup)) => (Some(setup), index),
+            _ => return false,
         };
+        let state = parts.and_then(|parts| parts.parts.get(index as usize));
         matches!(state, Some((_, PartState::Awaited(_))))
     }
 
     // How it changes.
 
-    pub fn start_claiming(&mut self, claims: Parts) {
-        assert!(matches!(self.stage, Stage::NeedsClaim));
-        self.stage = Stage::Claiming(claims);
+    pub fn start_setup(&mut self, setup: Parts) {
+        assert!(matches!(self.stage, Stage::NeedsSetup));
+        self.stage = Stage::SettingUp(setup);
     }
 
     /// It is being sent to the shards of a slot map with this epoch.
@@ -390,13 +404,13 @@ impl Command {
             Interruption::Close => Stage::Cancelled,
         };
         piece.op = Bytes::copy_from_slice(&resumption);
-        self.deadline = Duration::MAX;
+        self.deadline = Deadline::Suspended;
     }
 
     /// Each read of a blocking read that has waited gets the time of a new command.
     pub fn restart(&mut self, now: Duration, patience: Duration) {
         if self.has_waited() {
-            (self.began, self.deadline) = (now, now + patience);
+            (self.began, self.deadline) = (now, Deadline::At(now + patience));
         }
     }
 
@@ -430,10 +444,6 @@ impl Command {
         result: ShardResult,
     ) -> Result<(), Failure> {
         let state = match result {
-            _ if part >= FIRST_CLAIM => {
-                self.take_claim_result((part - FIRST_CLAIM) as usize, result);
-                return Ok(());
-            }
             ShardResult::Unanswerable => return Err(Failure::Unreadable),
             ShardResult::Unknown { .. } => {
                 // No outcome follows, so there is nothing left to cancel.
@@ -450,11 +460,12 @@ impl Command {
             }
             ShardResult::Resume(answer) => self.take_answer(answer, true),
             ShardResult::Void { age } => {
-                if matches!(self.stage, Stage::Parked(_)) {
+                if let (Stage::Parked(_), Some(blocking)) = (&self.stage, &mut self.blocking) {
                     // Its lease lapsed. It goes back to its place in line with all its patience,
                     // and any repeat that came before the lapse would have superseded it.
-                    self.deadline = now + patience;
-                    self.repeatable_since = self.repeatable_since.max(now.saturating_sub(age));
+                    self.deadline = Deadline::At(now + patience);
+                    blocking.repeatable_since =
+                        blocking.repeatable_since.max(now.saturating_sub(age));
                 }
                 PartState::Void
             }
@@ -466,6 +477,27 @@ impl Command {
             self.conclude(parts);
         }
         Ok(())
+    }
+
+    /// Takes the result of an op of its setup that it awaits.
+    pub fn take_setup_result(&mut self, index: usize, result: ShardResult) {
+        let Stage::SettingUp(setup) = &mut self.stage else { unreachable!("it awaits this op") };
+        match result {
+            ShardResult::Answered(answer) => setup.set(index, PartState::Answered(answer)),
+            _ => setup.set(index, PartState::Void),
+        }
+        if setup.awaited > 0 {
+            return;
+        }
+        let mut replies = setup.answers().filter_map(|(_, it)| Reply::decode(&it.reply).ok()?);
+        let refusal = replies.find_map(|(reply, _)| reply.is_error().then_some(reply));
+        drop(replies);
+        self.stage = match refusal {
+            Some(error) => Stage::Replied(error),
+            None if setup.answers().count() == setup.parts.len() => Stage::Queued,
+            // A setup changes no key, so it can be sent any number of times.
+            None => Stage::NeedsSetup,
+        };
     }
 
     /// Makes a blocking pop stop waiting now. Returns whether it was one.
@@ -485,7 +517,7 @@ impl Command {
         let wants_nil = blocking.interruption == Interruption::Timeout;
         // The cancel is a write with a deadline of its own. A pop that parks again gets no more time.
         if is_first && matches!(self.stage, Stage::Parked(_)) {
-            self.deadline = now + patience;
+            self.deadline = Deadline::At(now + patience);
         }
         self.stage = Stage::Cancelling(std::mem::take(self.parts_mut().expect("it was sent")));
         wants_nil
@@ -517,12 +549,12 @@ impl Command {
     pub fn end_hold(&mut self, now: Duration, is_node_leaving: bool) {
         let least = match self.stage {
             Stage::Parked(_) => return,
-            Stage::Queued if self.deadline == Duration::MAX => return,
+            Stage::Queued if self.deadline == Deadline::Suspended => return,
             Stage::Logged(_) | Stage::Cancelling(_) => now + COPY_LIFE,
             _ if is_node_leaving => now + ANSWER_WITHIN,
             _ => Duration::ZERO,
         };
-        self.deadline = self.deadline.min(least.max(self.began + ANSWER_WITHIN));
+        self.deadline = self.deadline.min(Deadline::At(least.max(self.began + ANSWER_WITHIN)));
     }
 
     #[inline]
@@ -536,33 +568,13 @@ impl Command {
         PartState::Answered(answer)
     }
 
-    fn take_claim_result(&mut self, index: usize, result: ShardResult) {
-        let Stage::Claiming(claims) = &mut self.stage else { unreachable!("it awaits this claim") };
-        match result {
-            ShardResult::Answered(answer) => claims.set(index, PartState::Answered(answer)),
-            _ => claims.set(index, PartState::Void),
-        }
-        if claims.awaited > 0 {
-            return;
-        }
-        let mut replies = claims.answers().filter_map(|(_, it)| Reply::decode(&it.reply).ok()?);
-        let refusal = replies.find_map(|(reply, _)| reply.is_error().then_some(reply));
-        drop(replies);
-        self.stage = match refusal {
-            Some(error) => Stage::Replied(error),
-            None if claims.answers().count() == claims.parts.len() => Stage::Queued,
-            // A claim changes no key, so it can be sent any number of times.
-            None => Stage::NeedsClaim,
-        };
-    }
-
     fn park(&mut self, time: Time) {
         let Some(blocking) = &mut self.blocking else { return };
         blocking.parked_at.get_or_insert(time);
         if let Stage::Logged(parts) = &mut self.stage {
             self.stage = Stage::Parked(std::mem::take(parts));
             if !blocking.is_interrupted {
-                self.deadline = Duration::MAX;
+                self.deadline = Deadline::Suspended;
             }
         }
     }

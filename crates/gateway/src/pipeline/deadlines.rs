@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Pipeline;
-use super::command::{ANSWER_WITHIN, Command};
+use super::command::{ANSWER_WITHIN, Command, Deadline};
 
 /// A write is refused if it has less time than this left to commit, because it would probably end as
 /// `UNKNOWN`. This allows for a detour through another region.
@@ -42,23 +42,25 @@ impl Pipeline {
         self.extension.last_send = self.extension.last_send.min(time);
     }
 
-    /// When the command must have its reply.
+    /// When the command must have its reply. Absent while its deadline is suspended.
     #[inline]
-    pub(super) fn deadline(&self, command: &Command) -> Duration {
-        command.own_deadline().max(self.extension.until)
+    pub(super) fn deadline(&self, command: &Command) -> Option<Duration> {
+        let Deadline::At(own) = command.own_deadline() else { return None };
+        Some(own.max(self.extension.until))
     }
 
     /// The last moment at which a write may leave the queue, unless a reply gives it more time.
     #[inline]
-    pub(super) fn leave_by(&self, command: &Command) -> Duration {
-        let commit = if command.plan().is_large() { LAST_COMMIT_OF_UPLOAD } else { LAST_COMMIT };
+    pub(super) fn leave_by(&self, command: &Command) -> Option<Duration> {
+        let Deadline::At(own) = command.own_deadline() else { return None };
+        let commit = if command.is_large() { LAST_COMMIT_OF_UPLOAD } else { LAST_COMMIT };
         let extended = self.extension.until.saturating_sub(commit).min(self.extension.last_send);
-        command.own_deadline().saturating_sub(commit).max(extended)
+        Some(own.saturating_sub(commit).max(extended))
     }
 
     /// Whether it is a write that has too little time left to be sent now.
     #[inline]
     pub(super) fn is_late(&self, now: Duration, command: &Command) -> bool {
-        command.plan().is_write() && now > self.leave_by(command)
+        command.plan().is_write() && self.leave_by(command).is_some_and(|last| now > last)
     }
 }

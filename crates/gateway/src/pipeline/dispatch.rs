@@ -15,15 +15,14 @@ use cluster::ShardId;
 use wire::{Read, Time};
 
 use super::Pipeline;
-use super::command::{ANSWER_WITHIN, Command, FIRST_CLAIM, Parts, Stage};
+use super::command::{ANSWER_WITHIN, Command, Deadline, Parts, Stage};
 use super::failure::Failure;
 use super::pacing::Pacer;
 use super::redirects::Scope;
 use super::write_order::Need;
 use crate::config::Rule;
-use crate::plan::Growth;
-use crate::plan::{Plan, Work};
-use crate::shards::{Handle, Shards, Ticket, Write};
+use crate::plan::{Growth, Setup, Work};
+use crate::shards::{Handle, Purpose, Shards, Ticket, Write};
 
 /// How far ahead a connection looks for the shards of a run.
 const RUN_COMMANDS: u64 = 4096;
@@ -84,7 +83,7 @@ impl Wait {
 impl Pipeline {
     pub fn dispatch(&mut self, now: Duration, shards: &mut Shards, pacer: &mut Pacer) -> Wait {
         (self.waits_for_window, self.waits_for_shard) = (false, false);
-        self.send_claims(now, shards);
+        self.send_setups(now, shards);
         while let Some(command) = self.queue.get(self.queue.cursor()) {
             let sent =
                 if command.is_unsent() { self.send_next(now, shards, pacer) } else { Ok(()) };
@@ -151,7 +150,7 @@ impl Pipeline {
             self.queue.update(number, |command| {
                 command.read_again(floor, |shard, part, work| {
                     let op = op_of(work, part).clone();
-                    let ticket = Ticket { client, command: number, part };
+                    let ticket = Ticket::Command { client, number, purpose: Purpose::Part(part) };
                     shards.read(now, shard, ticket, Read { op, ..template.clone() }, is_held)
                 });
             });
@@ -232,7 +231,7 @@ impl Pipeline {
         let template = Read { follower, ..self.read_template(floor, wants_validity) };
         let mut parts = Parts::default();
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
-            let ticket = Ticket { client: self.client, command: number, part };
+            let ticket = self.ticket(number, Purpose::Part(part));
             let read = Read { op: op_of(work, part).clone(), ..template.clone() };
             parts.push(shard, shards.read(now, shard, ticket, read, self.holds_reads()));
         }
@@ -307,13 +306,13 @@ impl Pipeline {
         let command = self.queue.at(number);
         let target = command.plan().work.only_shard(shards.map());
         match command.stage() {
-            Stage::NeedsClaim => {
-                return Err(self.wait_of_claims(now, shards).unwrap_or(Wait::Results));
+            Stage::NeedsSetup => {
+                return Err(self.wait_of_setups(now, shards).unwrap_or(Wait::Results));
             }
-            Stage::Claiming(..) => return Err(Wait::Results),
+            Stage::SettingUp(..) => return Err(Wait::Results),
             _ => {}
         }
-        if let Some(shard) = target.filter(|_| command.plan().is_large()) {
+        if let Some(shard) = target.filter(|_| command.is_large()) {
             self.await_upload(now, shard, shards)?;
         }
         // Shards share no commit, so a fault could void one shard's writes and not a later one's.
@@ -353,7 +352,7 @@ impl Pipeline {
     /// Puts the next command in its shards' batches. Returns the seq of the last of those.
     fn write_parts(&mut self, now: Duration, is_in_run: bool, shards: &mut Shards) -> u64 {
         let number = self.queue.cursor();
-        let is_large = self.queue.at(number).plan().is_large();
+        let is_large = self.queue.at(number).is_large();
         let reference = is_large.then(|| self.finish_upload());
         let command = self.queue.at(number);
         let keys = command.plan().change.as_ref().map_or(&[][..], |change| &change.keys);
@@ -361,12 +360,12 @@ impl Pipeline {
         let rank = (is_in_run && command.plan().publishes()).then(|| shards.next_rank());
         let runs_script = command.plan().runs_script();
         let runs_out = self.rules.keeps(Rule::LateCopiesRunOut);
-        let due = if runs_out { self.deadline(command) } else { Duration::MAX };
+        let due = self.deadline(command).filter(|_| runs_out).unwrap_or(Duration::MAX);
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = reference.as_ref().unwrap_or_else(|| op_of(work, part));
-            let ticket = Ticket { client: self.client, command: number, part };
+            let ticket = self.ticket(number, Purpose::Part(part));
             let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script, due };
             let id = shards.write(now, shard, write);
             parts.push(shard, Handle::Op(id));
@@ -459,40 +458,41 @@ impl Pipeline {
         if now < self.quota.begins() { Err(Wait::Until(self.quota.begins())) } else { Ok(()) }
     }
 
-    /// Claims change no key, so they need no place in the connection's order and all go at once.
-    fn send_claims(&mut self, now: Duration, shards: &mut Shards) {
-        while self.wait_of_claims(now, shards).is_none()
-            && let Some(number) = self.claims.pop_front()
+    /// Setups change no key, so they need no place in the connection's order and all go at once.
+    fn send_setups(&mut self, now: Duration, shards: &mut Shards) {
+        while self.wait_of_setups(now, shards).is_none()
+            && let Some(number) = self.setups.pop_front()
         {
-            let Some(plan) = self.unclaimed_plan(number) else { continue };
-            let mut claims = Parts::default();
-            for (index, shard) in Vec::from_iter(plan.claim_shards(shards.map()).enumerate()) {
-                let op = plan.claim_op(index).expect("each claim has one");
-                let part = FIRST_CLAIM + index as u32;
-                let ticket = Ticket { client: self.client, command: number, part };
-                let write = Write::keyless(ticket, op);
-                claims.push(shard, Handle::Op(shards.write(now, shard, write)));
+            let Some((setup, work)) = self.unsent_setup(number) else { continue };
+            let mut sent = Parts::default();
+            for (index, shard) in Vec::from_iter((0..).zip(setup.shards(work, shards.map()))) {
+                let op = setup.op(index as usize).expect("there is one for each shard");
+                let write = Write::keyless(self.ticket(number, Purpose::Setup(index)), op);
+                sent.push(shard, Handle::Op(shards.write(now, shard, write)));
             }
-            self.queue.update(number, |command| command.start_claiming(claims));
+            self.queue.update(number, |command| command.start_setup(sent));
         }
     }
 
-    /// Why the next command's claims cannot be sent now, if they cannot.
+    /// Why the next setup cannot be sent now, if it cannot.
     #[inline]
-    fn wait_of_claims(&self, now: Duration, shards: &Shards) -> Option<Wait> {
-        let plan = self.unclaimed_plan(*self.claims.front()?)?;
-        let claim = plan.special.as_ref()?.claim.as_ref();
-        if claim.is_some_and(|claim| shards.would_bounce(now, claim.slot, Some(Time::ZERO))) {
+    fn wait_of_setups(&self, now: Duration, shards: &Shards) -> Option<Wait> {
+        let (setup, work) = self.unsent_setup(*self.setups.front()?)?;
+        let binding = setup.binding.as_ref();
+        if binding.is_some_and(|it| shards.would_bounce(now, it.slot, Some(Time::ZERO))) {
             return Some(Wait::Move);
         }
-        plan.claim_shards(shards.map())
-            .find(|&shard| !shards.get(shard).is_ready())
-            .map(Wait::Shard)
+        setup.shards(work, shards.map()).find(|&it| !shards.get(it).is_ready()).map(Wait::Shard)
     }
 
-    fn unclaimed_plan(&self, number: u64) -> Option<&Plan> {
-        let command = self.queue.get(number)?;
-        matches!(command.stage(), Stage::NeedsClaim).then(|| command.plan())
+    fn unsent_setup(&self, number: u64) -> Option<(&Setup, &Work)> {
+        let command =
+            self.queue.get(number).filter(|it| matches!(it.stage(), Stage::NeedsSetup))?;
+        Some((command.plan().setup.as_ref()?, &command.plan().work))
+    }
+
+    pub(super) fn ticket(&self, number: u64, purpose: Purpose) -> Ticket {
+        Ticket::Command { client: self.client, number, purpose }
     }
 }
 
@@ -506,6 +506,6 @@ fn op_of(work: &Work, part: u32) -> &Bytes {
 fn awaits_healing(now: Duration, command: &Command, shards: &Shards) -> bool {
     let mut targets = command.plan().work.shards(shards.map());
     command.was_held(now)
-        && now + ANSWER_WITHIN < command.own_deadline()
+        && Deadline::At(now + ANSWER_WITHIN) < command.own_deadline()
         && targets.any(|shard| shards.get(shard).is_healing(now))
 }

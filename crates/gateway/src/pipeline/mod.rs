@@ -51,10 +51,10 @@ use wire::Time;
 use crate::config::{Config, Rule, Rules, UploadSizes};
 use crate::event::ClientId;
 use crate::plan::{Plan, Work};
-use crate::shards::{COPY_LIFE, Handle, ShardResult, Shards, Ticket};
+use crate::shards::{COPY_LIFE, Handle, Purpose, ShardResult, Shards};
 pub use abort::PAUSE;
 use abort::{Abort, HOLD_ERROR_FOR};
-use command::{ANSWER_WITHIN, FIRST_CLAIM, FIRST_FRAGMENT};
+use command::ANSWER_WITHIN;
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
 use deadlines::Extension;
 pub use dispatch::Wait;
@@ -111,8 +111,8 @@ pub struct Pipeline {
     throttle: Throttle,
     sizes: UploadSizes,
     upload: Option<Box<Upload>>,
-    /// The commands whose claims are still to be sent.
-    claims: VecDeque<u64>,
+    /// The commands whose setup is still to be sent.
+    setups: VecDeque<u64>,
     /// Only commands below this number may join the coming run, since they came before its round.
     run_end: u64,
     last_logged: Duration,
@@ -146,7 +146,7 @@ impl Pipeline {
             throttle: Throttle::default(),
             sizes: config.upload_sizes,
             upload: None,
-            claims: VecDeque::new(),
+            setups: VecDeque::new(),
             run_end: 0,
             last_logged: Duration::ZERO,
             extension: Extension::default(),
@@ -203,7 +203,7 @@ impl Pipeline {
             node_has_room_to_hold
         } else {
             // Once a write has failed, the rest of its pipeline is owed a prompt answer too.
-            let is_uploading = last.plan().is_large() && !self.waits_for_shard;
+            let is_uploading = last.is_large() && !self.waits_for_shard;
             let pushes_back = (self.waits_for_window || is_uploading) && !self.is_aborting();
             self.queue.bytes() < QUEUE_BYTES
                 && !(pushes_back && self.queue.unsent_bytes() >= BACKPRESSURE_BYTES)
@@ -238,13 +238,13 @@ impl Pipeline {
     }
 
     #[inline]
-    pub fn push(&mut self, mut plan: Plan, arrival: Arrival) {
-        plan.upload_above(self.sizes.whole_bytes_max);
-        let has_claim = plan.has_claims();
-        let number = self.queue.push(Command::planned(plan, arrival, self.patience()));
-        if has_claim {
-            self.claims.push_back(number);
+    pub fn push(&mut self, plan: Plan, arrival: Arrival) {
+        if plan.needs_setup() {
+            self.setups.push_back(self.queue.tail());
         }
+        let is_large = plan.is_write()
+            && matches!(&plan.work, Work::One(it) if it.op.len() > self.sizes.whole_bytes_max);
+        self.queue.push(Command::planned(plan, is_large, arrival, self.patience()));
     }
 
     pub fn push_reply(&mut self, reply: Reply, arrival: Arrival) {
@@ -260,7 +260,7 @@ impl Pipeline {
         shards: &mut Shards,
     ) {
         let plan = Plan { work: Work::Nothing, ..plan };
-        let number = self.queue.push(Command::planned(plan, arrival, self.patience()));
+        let number = self.queue.push(Command::planned(plan, false, arrival, self.patience()));
         self.fail(arrival.now, number, failure, shards);
     }
 
@@ -268,17 +268,23 @@ impl Pipeline {
     pub fn take_result(
         &mut self,
         now: Duration,
-        ticket: Ticket,
+        number: u64,
+        purpose: Purpose,
         result: ShardResult,
         shards: &mut Shards,
     ) -> Result<(), ShardResult> {
-        let Ticket { command: number, part, .. } = ticket;
-        if (FIRST_FRAGMENT..FIRST_CLAIM).contains(&part) {
-            self.take_fragment_result(ticket, result);
-            return Ok(());
-        }
-        let Some(command) = self.queue.get(number).filter(|it| it.awaits(part)) else {
-            return Err(result);
+        let awaiting = self.queue.get(number).filter(|it| it.awaits(purpose));
+        let (part, command) = match (purpose, awaiting) {
+            (Purpose::Part(part), Some(command)) => (part, command),
+            (Purpose::Setup(index), Some(_)) => {
+                self.take_setup_result(number, index as usize, result);
+                return Ok(());
+            }
+            (Purpose::Fragment(index), _) => {
+                self.take_fragment_result(number, index as usize, result);
+                return Ok(());
+            }
+            (_, None) => return Err(result),
         };
         let is_read = !command.plan().is_write();
         let is_outside_log = matches!(command.stage(), Stage::Reading(_));
@@ -290,7 +296,6 @@ impl Pipeline {
             }
         };
         match &result {
-            _ if part >= FIRST_CLAIM => {}
             ShardResult::Void { .. } if is_outside_log => {}
             // At once, since nothing may pass one part of a `FLUSHALL` while others are awaited.
             ShardResult::Void { .. } => self.writes.note_broken(),
@@ -300,7 +305,7 @@ impl Pipeline {
             ShardResult::Answered(answer) if is_read => self.reads.note_answer(answer.reply.len()),
             _ => {}
         }
-        let change = command.plan().change.as_ref().filter(|_| part < FIRST_CLAIM);
+        let change = command.plan().change.as_ref();
         if change.is_some_and(|change| self.full_scripts.note_result(now, change, &result)) {
             self.abort_behind(now, number, Failure::Full);
         }
@@ -310,27 +315,33 @@ impl Pipeline {
             self.fail(now, number, failure, shards);
         } else if is_read && self.is_too_large(number) {
             self.fail(now, number, Failure::TooLarge, shards);
-        } else if matches!(self.queue.at(number).stage(), Stage::NeedsClaim) {
-            self.claims.push_back(number);
         }
         Ok(())
     }
 
+    fn take_setup_result(&mut self, number: u64, index: usize, result: ShardResult) {
+        self.queue.update(number, |command| command.take_setup_result(index, result));
+        if matches!(self.queue.at(number).stage(), Stage::NeedsSetup) {
+            self.setups.push_back(number);
+        }
+    }
+
     /// The op to put in a new copy of its batch, or `None` for a blank.
-    pub fn op_to_resend(&mut self, now: Duration, ticket: Ticket) -> Option<Bytes> {
-        if (FIRST_FRAGMENT..FIRST_CLAIM).contains(&ticket.part) {
-            return self.fragment(ticket);
-        }
-        let command = self.queue.get(ticket.command).filter(|it| it.awaits(ticket.part))?;
-        if let Some(index) = ticket.part.checked_sub(FIRST_CLAIM) {
-            return command.plan().claim_op(index as usize).cloned();
-        }
+    pub fn op_to_resend(&mut self, now: Duration, number: u64, purpose: Purpose) -> Option<Bytes> {
+        let awaiting = self.queue.get(number).filter(|it| it.awaits(purpose));
+        let (command, part) = match purpose {
+            Purpose::Part(part) => (awaiting?, part as usize),
+            Purpose::Setup(index) => {
+                return awaiting?.plan().setup.as_ref()?.op(index as usize).cloned();
+            }
+            Purpose::Fragment(index) => return self.fragment(number, index as usize),
+        };
         // A later copy could still be valid when its client is told `UNKNOWN`.
-        let is_in_time =
-            now + COPY_LIFE <= self.deadline(command) && !command.may_outlive_its_id(now);
-        let reference = command.plan().is_large().then(|| self.reference(ticket.command));
-        let op = reference.or_else(|| command.plan().work.op(ticket.part as usize).cloned());
-        op.filter(|_| self.writes.allow_resend(ticket.command, is_in_time))
+        let is_in_time = self.deadline(command).is_none_or(|deadline| now + COPY_LIFE <= deadline)
+            && !command.may_outlive_its_id(now);
+        let reference = command.is_large().then(|| self.reference(number));
+        let op = reference.or_else(|| command.plan().work.op(part).cloned());
+        op.filter(|_| self.writes.allow_resend(number, is_in_time))
     }
 
     /// Fails the commands whose deadline has passed, and cancels a blocking pop whose time is up.
@@ -338,7 +349,7 @@ impl Pipeline {
         self.cancel_if_due(now, shards);
         for number in self.queue.head()..self.queue.tail() {
             let command = self.queue.at(number);
-            if now < self.deadline(command) {
+            if self.deadline(command).is_none_or(|deadline| now < deadline) {
                 break;
             }
             if command.is_answered() {
@@ -456,8 +467,8 @@ impl Pipeline {
         let unsent_write = head.filter(|head| head.is_unsent() && head.plan().is_write());
         let timeouts = [
             awaits_pause.then(|| now + PAUSE / 2),
-            head.filter(|head| !head.is_answered()).map(|head| self.deadline(head)),
-            unsent_write.map(|head| self.leave_by(head) + Duration::from_nanos(1)),
+            head.filter(|head| !head.is_answered()).and_then(|head| self.deadline(head)),
+            unsent_write.and_then(|head| Some(self.leave_by(head)? + Duration::from_nanos(1))),
             self.queue.last().and_then(Command::interruption_due),
             self.throttle.opens_at(now),
         ];
@@ -573,7 +584,7 @@ impl Pipeline {
             Failure::NoOwner
         } else if was_too_slow && self.policy.is_strict {
             Failure::OutOfTime
-        } else if was_too_slow && command.plan().is_large() {
+        } else if was_too_slow && command.is_large() {
             Failure::SlowUpload
         } else if command.plan().is_write() {
             Failure::Unavailable

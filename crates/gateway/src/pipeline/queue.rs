@@ -92,8 +92,9 @@ impl Queue {
         if command.plan().is_write() {
             self.writes_end = number + 1;
         }
-        self.request_bytes += command.request_bytes();
-        self.unsent_bytes += command.request_bytes();
+        let request_bytes = command.request_bytes();
+        self.request_bytes += request_bytes;
+        self.unsent_bytes += request_bytes;
         self.reply_bytes += command.reply_bytes();
         self.commands.push_back(command);
         number

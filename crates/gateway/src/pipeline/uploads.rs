@@ -12,9 +12,8 @@ use resp::{Protocol, Reply};
 use wire::{Fragment, Op, UploadId};
 
 use super::Pipeline;
-use super::command::FIRST_FRAGMENT;
 use super::dispatch::Wait;
-use crate::shards::{Applicant, ShardResult, Shards, Ticket, Write};
+use crate::shards::{Applicant, Purpose, ShardResult, Shards, Write};
 
 /// How far the connection's next command has been uploaded. The shard checks all of this itself.
 pub struct Upload {
@@ -73,14 +72,14 @@ impl Pipeline {
             }
             let unsent_bytes = total - upload.sent_bytes;
             let fragment_bytes = unsent_bytes.min(self.sizes.fragment_bytes);
-            let time_left = self.leave_by(self.queue.at(number)).saturating_sub(now);
+            let leave_by = self.leave_by(self.queue.at(number));
+            let time_left = leave_by.map_or(Duration::MAX, |last| last.saturating_sub(now));
             let (client, since) = (self.client, upload.since);
             let applicant = Applicant { client, since, fragment_bytes, unsent_bytes, time_left };
             shards.get_mut(shard).admit_fragment(now, applicant).map_err(Wait::Upload)?;
             let index = upload.sent_bytes / self.sizes.fragment_bytes;
-            let part = FIRST_FRAGMENT + index as u32;
-            let ticket = Ticket { client: self.client, command: number, part };
-            let op = self.fragment(ticket).expect("the command is unsent");
+            let ticket = self.ticket(number, Purpose::Fragment(index as u32));
+            let op = self.fragment(number, index).expect("the command is unsent");
             shards.write_fragment(now, shard, Write::keyless(ticket, &op), fragment_bytes);
             upload.sent_bytes = (index + 1) * self.sizes.fragment_bytes;
             upload.in_flight += 1;
@@ -88,13 +87,13 @@ impl Pipeline {
         Ok(())
     }
 
-    /// The op for a fragment's ticket, unless its command has been answered.
-    pub(super) fn fragment(&self, ticket: Ticket) -> Option<Bytes> {
-        let command = self.queue.get(ticket.command).filter(|it| !it.is_answered())?;
+    /// The op for one fragment of a command, unless the command has been answered.
+    pub(super) fn fragment(&self, number: u64, index: usize) -> Option<Bytes> {
+        let command = self.queue.get(number).filter(|it| !it.is_answered())?;
         let whole = command.plan().work.op(0)?;
-        let offset = (ticket.part - FIRST_FRAGMENT) as usize * self.sizes.fragment_bytes;
+        let offset = index * self.sizes.fragment_bytes;
         let fragment = Fragment {
-            id: self.upload_id(ticket.command),
+            id: self.upload_id(number),
             total: whole.len() as u64,
             offset: offset as u64,
             bytes: whole.slice(offset..whole.len().min(offset + self.sizes.fragment_bytes)),
@@ -102,11 +101,11 @@ impl Pipeline {
         Some(Op::Fragment(Box::new(fragment)).encode(Protocol::Resp2))
     }
 
-    pub(super) fn take_fragment_result(&mut self, ticket: Ticket, result: ShardResult) {
-        let Some(upload) = self.upload.as_mut().filter(|it| it.number == ticket.command) else {
+    pub(super) fn take_fragment_result(&mut self, number: u64, index: usize, result: ShardResult) {
+        let Some(upload) = self.upload.as_mut().filter(|it| it.number == number) else {
             return;
         };
-        let offset = (ticket.part - FIRST_FRAGMENT) as usize * self.sizes.fragment_bytes;
+        let offset = index * self.sizes.fragment_bytes;
         if let ShardResult::Answered(answer) = result {
             upload.held_bytes = match Reply::decode(&answer.reply) {
                 Ok(Some((Reply::Integer(held), _))) => usize::try_from(held).unwrap_or(0),

@@ -14,9 +14,6 @@ use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, TopicCount};
 
 use crate::shards::{Handle, ShardResult, Shards, Ticket, Write};
 
-/// The `part` of a report's ticket.
-pub const REPORT: u32 = 1;
-
 const RENEW_EVERY: Duration = CENSUS_LIFE.checked_div(3).unwrap();
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1400);
 
@@ -181,7 +178,7 @@ impl Census {
         let op = Op::Census(wire::Census { starts_over, topics: topics.collect() });
         let op = op.encode(Protocol::Resp2);
         self.reports += 1;
-        let (ticket, bytes) = (Ticket::own(self.reports, REPORT), op.len());
+        let (ticket, bytes) = (Ticket::Census(self.reports), op.len());
         let op = shards.write(now, shard, Write::keyless(ticket, &op));
         told.in_flight_bytes += bytes;
         let version = if told.changed.is_empty() { self.version } else { 0 };

@@ -17,9 +17,6 @@ use wire::{Messages, Poll, Publication, Read, Time};
 use crate::config::{Rule, Rules};
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
-/// The `part` of a poll's ticket.
-pub const POLL: u32 = 0;
-
 /// A poll that waits for nothing in particular is answered after this long, to show progress.
 const IDLE_POLL: Duration = Duration::from_secs(1);
 
@@ -182,7 +179,7 @@ impl Feed {
             self.polls += 1;
             let poll = Some(Poll { after: source.after });
             let read = Read { floor: through, poll, ..Read::default() };
-            let handle = shards.read(now, shard, Ticket::own(self.polls, POLL), read, true);
+            let handle = shards.read(now, shard, Ticket::Poll(self.polls), read, true);
             source.open = Some(Open { handle, number: self.polls, through, question });
         }
     }

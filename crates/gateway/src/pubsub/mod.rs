@@ -35,9 +35,9 @@ use wire::Time;
 
 use crate::config::Config;
 use crate::event::ClientId;
-use crate::shards::{Completion, Shards};
+use crate::shards::{ShardResult, Shards};
 use census::{Census, Version};
-use feed::{Feed, Gap, POLL, Question};
+use feed::{Feed, Gap, Question};
 pub use notice::Delivery;
 use notice::{Content, Counted, Effect};
 use routes::{Routed, Routes};
@@ -221,14 +221,18 @@ impl PubSub {
         self.subscribers.take_woken()
     }
 
-    /// Takes the result for a ticket from [`crate::shards::Ticket::own`].
-    pub fn take_result(&mut self, shard: ShardId, done: Completion, shards: &mut Shards) {
-        let Completion { ticket, result } = done;
-        if ticket.part == POLL {
-            self.feed.take_result(shard, ticket.command, result);
-        } else {
-            self.census.take_result(shard, ticket.command, result, shards);
-        }
+    pub fn take_poll_result(&mut self, shard: ShardId, number: u64, result: ShardResult) {
+        self.feed.take_result(shard, number, result);
+    }
+
+    pub fn take_census_result(
+        &mut self,
+        shard: ShardId,
+        number: u64,
+        result: ShardResult,
+        shards: &mut Shards,
+    ) {
+        self.census.take_result(shard, number, result, shards);
     }
 
     /// Sends the census. Call it after a change, so that a later `PUBLISH` of this node counts it.

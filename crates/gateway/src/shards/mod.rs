@@ -59,7 +59,7 @@ use session::Session;
 pub use session::Write;
 pub use shard::Shard;
 pub use spread::{SpreadScripts, Spreading};
-pub use ticket::{Answer, Completion, Handle, ShardResult, Ticket};
+pub use ticket::{Answer, Completion, Handle, Purpose, ShardResult, Ticket};
 pub use upload_turns::Applicant;
 
 pub struct Shards {

@@ -121,7 +121,8 @@ impl Reads {
     /// Turns away the stranded reads, as a replica of a shard that has no slots would. Polls stay,
     /// since they want the shard's last messages.
     pub fn bounce(&mut self, completions: &mut Vec<Completion>) {
-        for (_, (_, open)) in self.stranded.extract_if(.., |_, (_, open)| !open.ticket.is_own()) {
+        let is_poll = |open: &OpenRead| matches!(open.ticket, Ticket::Poll(_));
+        for (_, (_, open)) in self.stranded.extract_if(.., |_, (_, open)| !is_poll(open)) {
             let result = ShardResult::Void { age: Duration::ZERO };
             completions.push(Completion { ticket: open.ticket, result });
         }

@@ -141,8 +141,8 @@ impl Rounds {
             }
             let answers = round.reserved.values().flatten().copied();
             let highest = answers.fold(self.last_time.max(round.floor), Time::max);
-            self.last_time =
-                Time::from_nanos((highest.nanos() / MARKS + 1).saturating_mul(MARKS) | self.mark);
+            let multiple = (highest.nanos() / MARKS + 1).saturating_mul(MARKS);
+            self.last_time = Time::from_nanos(multiple.saturating_add(self.mark));
             for &id in round.reserved.keys() {
                 shards[id].begin_run(self.last_time);
             }

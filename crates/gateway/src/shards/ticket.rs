@@ -9,21 +9,28 @@ use crate::event::ClientId;
 
 /// Names the sender of a read or an op. The shard layer only hands it back with the result.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Ticket {
-    pub client: ClientId,
-    pub command: u64,
-    pub part: u32,
+pub enum Ticket {
+    /// A client's command, by its number in that client's pipeline.
+    Command { client: ClientId, number: u64, purpose: Purpose },
+    /// The feed's poll with this number, which asks for published messages.
+    Poll(u64),
+    /// The census's report with this number.
+    Census(u64),
+    /// The courier's errand with this number.
+    Errand(u64),
+    /// The courier's read, which only shows that a link is alive.
+    Probe,
 }
 
-impl Ticket {
-    /// For what the gateway sends on behalf of no one client. Clients are numbered from 1.
-    pub fn own(command: u64, part: u32) -> Ticket {
-        Ticket { client: 0, command, part }
-    }
-
-    pub fn is_own(self) -> bool {
-        self.client == 0
-    }
+/// Which of a command's reads or ops a ticket is for. Each kind is numbered from zero.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purpose {
+    /// One shard's share of the work.
+    Part(u32),
+    /// An op that must succeed before the work is sent.
+    Setup(u32),
+    /// A fragment of a large write's op.
+    Fragment(u32),
 }
 
 /// Names a read or an op within its shard, so that its sender can give it up.
