@@ -455,7 +455,7 @@ impl Clock {
             confirmed: self.searching().and_then(Search::confirmed),
             is_joining: self.searching().is_some_and(Search::is_joining),
             voter,
-            roster: self.region.claim(self.now),
+            roster: self.region.report(self.now),
             last_offset: self.offset.or(self.logged_offset),
             ..Pong::default()
         };

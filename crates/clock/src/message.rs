@@ -72,7 +72,7 @@ pub struct Pong {
     #[prost(int64, optional, tag = "8")]
     pub least_rtt: Option<Nanos>,
     #[prost(message, required, tag = "9")]
-    pub roster: RosterClaim,
+    pub roster: RosterReport,
     /// It has no steady clock yet, but hears a voter and a majority of its shard.
     #[prost(bool, tag = "11")]
     pub is_joining: bool,
@@ -95,7 +95,7 @@ pub struct Saved {
 
 /// Which nodes it takes its region to have.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
-pub struct RosterClaim {
+pub struct RosterReport {
     #[prost(fixed64, tag = "1")]
     pub digest: u64,
     /// It has changed its roster, and has not yet heard that all the others have. Or it has started

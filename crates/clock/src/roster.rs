@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use crate::Nanos;
-use crate::message::RosterClaim;
+use crate::message::RosterReport;
 
 pub struct Roster {
     nodes: Vec<usize>,
@@ -49,7 +49,7 @@ impl Roster {
     }
 
     /// Takes note of what a node of the region says. `expiry` is as above.
-    pub fn hear(&mut self, from: usize, theirs: RosterClaim, expiry: Nanos) {
+    pub fn hear(&mut self, from: usize, theirs: RosterReport, expiry: Nanos) {
         let agrees = theirs.digest == self.digest();
         if !agrees || self.awaited.remove(&from) || theirs.awaits_others {
             self.unsettled_until = self.unsettled_until.max(expiry);
@@ -60,9 +60,9 @@ impl Roster {
         self.awaited.is_empty() && now >= self.unsettled_until.max(self.doubted_until)
     }
 
-    pub fn claim(&self, now: Nanos) -> RosterClaim {
+    pub fn report(&self, now: Nanos) -> RosterReport {
         let awaits_others = !self.awaited.is_empty() || now < self.doubted_until;
-        RosterClaim { digest: self.digest(), awaits_others }
+        RosterReport { digest: self.digest(), awaits_others }
     }
 
     fn digest(&self) -> u64 {

@@ -148,7 +148,7 @@ pub enum WriteKind {
     Plain,
     /// It takes items out of a collection, and returns them.
     Pop,
-    /// `ZREM`, with which a scheduler claims a job that it has read.
+    /// `ZREM`, with which a scheduler takes a job that it has read.
     Removal,
     /// It publishes a message, alone or in a transaction.
     Publish,
@@ -532,7 +532,7 @@ impl Planner<'_> {
         // Only the id's own shard sees every use of it, whatever the keys.
         let home = self.slot(id);
         if plan.work.only_shard(self.map) != Some(self.map.owner(home)) {
-            plan.setup.get_or_insert_default().binding = Some(self.piece(home, Op::Claim(once)));
+            plan.setup.get_or_insert_default().binding = Some(self.piece(home, Op::Bind(once)));
         }
         plan.redirection = Redirection::Barred;
         Ok(plan)

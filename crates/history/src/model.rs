@@ -159,8 +159,8 @@ impl Keys {
         member.map_or(Answer::Nil, Answer::Text)
     }
 
-    /// Runs a write to a stream. Of its `claimed` answer, only the millisecond of a new id is believed.
-    pub fn change_stream(&mut self, write: CallId, text: &str, claimed: Option<&Answer>) -> Answer {
+    /// Runs a write to a stream. Of its `alleged` answer, only the millisecond of a new id is believed.
+    pub fn change_stream(&mut self, write: CallId, text: &str, alleged: Option<&Answer>) -> Answer {
         let words = Vec::from_iter(text.split(' '));
         let (key, count) = (words[1], |count: usize| Answer::Number(count as i64));
         let length = words.get(3).filter(|_| words[2] == "MAXLEN").and_then(|it| it.parse().ok());
@@ -168,7 +168,7 @@ impl Keys {
         let answer = match (&words[..], self.streams.get_mut(key)) {
             (&["XADD", .., field, value], _) => {
                 let stream = self.streams.entry(key.into()).or_default();
-                let id = stream.add(claimed.and_then(|it| parse_id(&it.to_string())), field, value);
+                let id = stream.add(alleged.and_then(|it| parse_id(&it.to_string())), field, value);
                 stream.trim(length);
                 id
             }

@@ -21,10 +21,10 @@ pub struct Stream {
 }
 
 impl Stream {
-    /// Adds an entry that is said to have got the id `claimed`. The model has no clock, so it believes
+    /// Adds an entry that is said to have got the id `alleged`. The model has no clock, so it believes
     /// the millisecond, unless that is below the last entry's.
-    pub(crate) fn add(&mut self, claimed: Option<Id>, field: &str, value: &str) -> Answer {
-        self.last = (self.last.0, self.last.1 + 1).max((claimed.unwrap_or_default().0, 0));
+    pub(crate) fn add(&mut self, alleged: Option<Id>, field: &str, value: &str) -> Answer {
+        self.last = (self.last.0, self.last.1 + 1).max((alleged.unwrap_or_default().0, 0));
         let id = Answer::Text(format!("{}-{}", self.last.0, self.last.1));
         let fields = Answer::List([field, value].map(|it| Answer::Text(it.into())).into());
         self.entries.push((self.last, Rc::new(Answer::List(vec![id.clone(), fields]))));

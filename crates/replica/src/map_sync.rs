@@ -219,9 +219,9 @@ impl MapSync {
             question.is_logged = self.unlogged.is_none() || map.covers(&question.exchange.map);
         }
         if self.phase == Phase::Serving && !self.others.is_empty() && self.unlogged.is_none() {
-            let unclaimed = moves.owned().difference(&map.slots_where(|_| true));
-            if !unclaimed.is_empty() {
-                self.unlogged.insert(OwnerMap::default()).claim(&unclaimed, self.me, applied);
+            let unowned = moves.owned().difference(&map.slots_where(|_| true));
+            if !unowned.is_empty() {
+                self.unlogged.insert(OwnerMap::default()).claim(&unowned, self.me, applied);
             }
         }
     }

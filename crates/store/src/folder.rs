@@ -90,7 +90,7 @@ impl Folder {
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
         let disk = RealDisk::new(path)?;
         let folder = Folder { path: path.to_owned(), disk, lock: lock(&path.join("lock"))? };
-        folder.claim(identity)?;
+        folder.adopt(identity)?;
         Ok(folder)
     }
 
@@ -172,7 +172,7 @@ impl Folder {
     }
 
     /// Checks that the folder may become `wanted`'s, and records that it has.
-    pub fn claim(&self, wanted: &Identity) -> Result<(), FolderError> {
+    pub fn adopt(&self, wanted: &Identity) -> Result<(), FolderError> {
         let mut unreadable = Vec::new();
         for name in IDENTITY_NAMES {
             match self.read_identity(name) {

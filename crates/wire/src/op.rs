@@ -22,7 +22,7 @@ pub enum Op {
     /// `WB.ONCE`.
     Once(Once, Args),
     /// Ties a `WB.ONCE` id to its command in the id's own shard, when the keys are in another.
-    Claim(Once),
+    Bind(Once),
     /// `WATCH`: a read that answers with the key's stamp alone.
     Stamp(Bytes),
     Census(crate::Census),
@@ -60,7 +60,7 @@ const TRANSACTION_ARGUMENTS_MAX: usize = 1 << 17;
 const COMMAND: u8 = 0;
 const TRANSACTION: u8 = 1;
 const ONCE: u8 = 2;
-const CLAIM: u8 = 3;
+const BIND: u8 = 3;
 const STAMP: u8 = 4;
 const CENSUS: u8 = 7;
 const SCRIPT: u8 = 5;
@@ -105,8 +105,8 @@ impl Op {
                 once.put(&mut out);
                 put_args(args, &mut out);
             }
-            Op::Claim(once) => {
-                out.push(version | CLAIM);
+            Op::Bind(once) => {
+                out.push(version | BIND);
                 once.put(&mut out);
             }
             Op::Move(command) => {
@@ -212,7 +212,7 @@ impl Op {
                 Op::Transaction { watches, commands: get_commands(input)? }
             }
             ONCE => Op::Once(Once::get(input)?, get_args(input)?),
-            CLAIM => Op::Claim(Once::get(input)?),
+            BIND => Op::Bind(Once::get(input)?),
             MOVE => Op::Move(Box::new(MoveCommand::decode(get_string(input)?)?)),
             MOVE_STEP => Op::MoveStep(get_string(input)?),
             FRAGMENT => Op::Fragment(prost::Message::decode(get_string(input)?)?),
@@ -377,7 +377,7 @@ mod tests {
             Op::Command(args.clone()),
             Op::Transaction { watches, commands: vec![args.clone(), args.clone()] },
             Op::Once(once.clone(), args),
-            Op::Claim(once),
+            Op::Bind(once),
             Op::Move(Box::new(MoveCommand::Cancel(()))),
             Op::MoveStep("step".into()),
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),

@@ -62,14 +62,14 @@ pub struct Node {
     wake: Nanos,
     /// As of its last turn.
     earliest: Time,
-    /// Whether it claims the invariant across its region, and across the cluster.
-    claims: [Claim; 2],
+    /// Whether it guarantees the invariant across its region, and across the cluster.
+    guarantees: [Guarantee; 2],
 }
 
 #[derive(Clone, Copy, Default)]
-struct Claim {
+struct Guarantee {
     is_made: bool,
-    /// The last proof that came without the claim. Its `earliest` lives on in later proofs.
+    /// The last proof that came without the guarantee. Its `earliest` lives on in later proofs.
     unclaimed: Proof,
 }
 
@@ -97,7 +97,7 @@ pub struct World {
     trips: Vec<Vec<Nanos>>,
     events: BTreeMap<(Nanos, u64), Event>,
     last_event: u64,
-    /// The highest `earliest` so far: in each shard, and among the nodes that claim as much, in each
+    /// The highest `earliest` so far: in each shard, and among the nodes that guarantee as much, in each
     /// region and in the whole cluster.
     reached_in_shard: Vec<Time>,
     reached_in_region: Vec<Time>,
@@ -127,7 +127,7 @@ impl World {
             wake: 0,
             disk: Time::ZERO,
             earliest: Time::ZERO,
-            claims: Default::default(),
+            guarantees: Default::default(),
         };
         let mut trip = |ms: Nanos| match ms {
             0 => 20 * MICROSECOND,
@@ -163,7 +163,7 @@ impl World {
         let node = &mut self.nodes[me];
         (node.started, node.jumped) = (self.now, 0);
         node.earliest = Time::ZERO;
-        node.claims = Default::default();
+        node.guarantees = Default::default();
         node.paused_until = 0;
         let mut clock = Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk);
         if node.disk > Time::ZERO {
@@ -353,26 +353,26 @@ impl World {
                 return Err(format!("the `earliest` of node {index} went back"));
             }
             let Status { has_region, is_proved_across_shards, .. } = clock.status();
-            for (claim, is_made) in
-                node.claims.iter_mut().zip([has_region, is_proved_across_shards])
+            for (guarantee, is_made) in
+                node.guarantees.iter_mut().zip([has_region, is_proved_across_shards])
             {
-                claim.is_made = is_made;
+                guarantee.is_made = is_made;
                 if !is_made {
-                    claim.unclaimed = clock.proof(node.shard);
+                    guarantee.unclaimed = clock.proof(node.shard);
                 }
             }
             let usable = earliest.min(self.saved[node.shard]);
             let raise = |reached: &mut Time| *reached = usable.max(*reached);
             raise(&mut self.reached_in_shard[node.shard]);
-            let counts = |it: Claim| {
+            let counts = |it: Guarantee| {
                 it.is_made
                     && earliest
                         > it.unclaimed.at(node.mono(now)).earliest + Duration::from_micros(1)
             };
-            if counts(node.claims[0]) {
+            if counts(node.guarantees[0]) {
                 raise(&mut self.reached_in_region[node.region]);
             }
-            if counts(node.claims[1]) {
+            if counts(node.guarantees[1]) {
                 raise(&mut self.reached);
             }
         }
@@ -403,10 +403,10 @@ impl World {
         let Shape { asymmetry, jitter, states_round_trips, .. } = self.shape;
         let unprovable = if states_round_trips { 0 } else { asymmetry + jitter };
         covers(self.reached_in_shard[node.shard], unprovable, "shard")?;
-        if node.claims[0].is_made {
+        if node.guarantees[0].is_made {
             covers(self.reached_in_region[node.region], 0, "region")?;
         }
-        if node.claims[1].is_made {
+        if node.guarantees[1].is_made {
             covers(self.reached, unprovable, "cluster")?;
         }
         Ok(())

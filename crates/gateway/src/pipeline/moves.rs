@@ -64,7 +64,7 @@ impl Pipeline {
         let Work::Everywhere { has_run, epoch, .. } = command.plan().work else {
             return Ok(result);
         };
-        let has_changed = epoch != shards.map().epoch() || shards.owners().has_unclaimed();
+        let has_changed = epoch != shards.map().epoch() || shards.owners().has_unowned();
         match result {
             // It ran at one time in some shards, and later in others. Slots may have passed from
             // one kind to the other in between.

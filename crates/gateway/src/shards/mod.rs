@@ -170,8 +170,7 @@ impl Shards {
 
     /// Likewise for an op on all keys, in every shard.
     pub fn would_bounce_anywhere(&self, now: Duration, floor: Option<Time>) -> bool {
-        self.owners.has_unclaimed()
-            || self.ids().any(|id| self.would_bounce_at(now, id, None, floor))
+        self.owners.has_unowned() || self.ids().any(|id| self.would_bounce_at(now, id, None, floor))
     }
 
     fn would_bounce_at(

@@ -21,7 +21,7 @@ struct Report {
     /// The latest that any of the shard's replicas has sent.
     holdings: Option<Holdings>,
     /// The map gives the shard slots that it says it does not own, or the shard is closed or removed.
-    has_unclaimed: bool,
+    has_unowned: bool,
 }
 
 pub struct Owners {
@@ -29,7 +29,7 @@ pub struct Owners {
     reports: Vec<Report>,
     /// The latest state that any shard has named for each. One that is absent is joining.
     states: BTreeMap<ShardId, ShardState>,
-    /// No slot is unclaimed, or about to be.
+    /// No slot is unowned, or about to be.
     is_steady: bool,
     knows_every_owner: bool,
     settles_at: Duration,
@@ -136,22 +136,22 @@ impl Owners {
     }
 
     /// Whether some slot has no owner that this gateway knows of.
-    pub fn has_unclaimed(&self) -> bool {
-        self.reports.iter().any(|report| report.has_unclaimed)
+    pub fn has_unowned(&self) -> bool {
+        self.reports.iter().any(|report| report.has_unowned)
     }
 
     /// Whether the map gives the shard slots that it neither owns nor is handing over.
     pub fn has_orphans(&self, shard: ShardId) -> bool {
-        let Report { holdings, has_unclaimed } = &self.reports[shard];
-        *has_unclaimed && !holdings.as_ref().is_some_and(|it| it.is_handing_over)
+        let Report { holdings, has_unowned } = &self.reports[shard];
+        *has_unowned && !holdings.as_ref().is_some_and(|it| it.is_handing_over)
     }
 
     /// Whether an op on `slot`, or on all of the shard's if that is absent, would be turned away.
     /// A write has the `time` at which it can be expected to be ordered.
     pub fn would_bounce(&self, shard: ShardId, slot: Option<u16>, time: Option<Time>) -> bool {
-        let Report { holdings, has_unclaimed } = &self.reports[shard];
+        let Report { holdings, has_unowned } = &self.reports[shard];
         let Some(holdings) = holdings.as_ref().filter(|_| self.map.has(shard)) else {
-            return *has_unclaimed;
+            return *has_unowned;
         };
         let (is_gone, is_leaving) = match slot {
             Some(slot) => (!holdings.owned.contains(slot), holdings.leaving.contains(slot)),
@@ -196,15 +196,15 @@ impl Owners {
         let is_gone = !self.map.has(shard) || self.is_closed(shard);
         let (report, mapped) = (&mut self.reports[shard], self.map.slots(shard));
         if is_gone {
-            *report = Report { holdings: None, has_unclaimed: !mapped.is_empty() };
+            *report = Report { holdings: None, has_unowned: !mapped.is_empty() };
         } else if let Some(holdings) = &report.holdings {
-            report.has_unclaimed = !mapped.is_subset(&holdings.owned);
+            report.has_unowned = !mapped.is_subset(&holdings.owned);
         }
     }
 
     fn review_steadiness(&mut self) {
         let mut shards = ShardId::all(self.reports.len());
-        self.is_steady = !self.has_unclaimed() && !shards.any(|shard| self.is_giving(shard));
+        self.is_steady = !self.has_unowned() && !shards.any(|shard| self.is_giving(shard));
     }
 }
 

@@ -36,7 +36,7 @@ pub struct Record {
     pub(super) broken_examples: BTreeSet<String>,
     pub(super) account: Account,
     pub(super) remains: Option<Remains>,
-    /// Whatever makes the numbers less than they claim to be.
+    /// Whatever makes the numbers less than they seem.
     pub(super) warnings: Vec<String>,
 }
 

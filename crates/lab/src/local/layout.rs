@@ -48,22 +48,22 @@ pub fn port_count(shards: usize) -> usize {
 /// The first of enough consecutive free ports, from below the ephemeral range.
 ///
 /// No other call, in any process, picks them while this process lives: tests start clusters side by
-/// side, and a port that is free now may be one that a neighbour is about to use. The claim is a UDP
-/// socket on every `CLAIM_STEP`th port, which does not stand in the way of TCP.
+/// side, and a port that is free now may be one that a neighbour is about to use. The lock is a UDP
+/// socket on every `LOCK_STEP`th port, which does not stand in the way of TCP.
 pub fn free_ports(shards: usize) -> Result<u16> {
-    const CLAIM_STEP: usize = 32;
-    static CLAIMS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    const LOCK_STEP: usize = 32;
+    static LOCKS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
     let count = port_count(shards);
     ensure!(count < 10_000, "{shards} shards take too many ports to pick them at random");
     for _ in 0..500 {
-        let first = rand::random_range(20_000..32_768 - count) / CLAIM_STEP * CLAIM_STEP;
-        let claim = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port as u16));
-        let claims: Result<Vec<_>, _> =
-            (first..first + count).step_by(CLAIM_STEP).map(claim).collect();
-        if let Ok(claims) = claims
+        let first = rand::random_range(20_000..32_768 - count) / LOCK_STEP * LOCK_STEP;
+        let lock = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port as u16));
+        let locks: Result<Vec<_>, _> =
+            (first..first + count).step_by(LOCK_STEP).map(lock).collect();
+        if let Ok(locks) = locks
             && first_busy(first as u16, count).is_none()
         {
-            CLAIMS.lock().expect("nothing panics under this lock").extend(claims);
+            LOCKS.lock().expect("nothing panics under this lock").extend(locks);
             return Ok(first as u16);
         }
     }

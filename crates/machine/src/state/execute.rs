@@ -187,7 +187,7 @@ impl State {
                 once_id = Some(id);
                 reply
             }
-            Op::Claim(once) => self.claim(once),
+            Op::Bind(once) => self.bind(once),
             Op::Census(census) => self.take_census(session, census),
             Op::Script { source, is_pinned } => self.keep_script(source, *is_pinned),
             Op::Stamp(_) | Op::Fragment(_) | Op::Uploaded(_) => Reply::error("ERR not a write"),

@@ -63,7 +63,7 @@ pub struct OnceRecord {
     pub digest: ShortDigest,
     pub slots: Slots,
     /// The reply, in a form from which either protocol version can be made. It is empty if the id
-    /// is only claimed here.
+    /// is only bound here.
     pub reply: Bytes,
     /// Present if the reply carries popped items.
     pub handover: Option<Handover>,
@@ -142,7 +142,7 @@ impl OnceTable {
     pub fn import(&mut self, exported: &[u8], time: Time) -> Option<()> {
         let packed = Packed::parse(exported)?;
         let record = packed.record(|| Bytes::copy_from_slice(&exported[packed.whole.len()..]));
-        // A claim must not replace the reply that this shard has for the same id.
+        // A binding must not replace the reply that this shard has for the same id.
         let adds = !record.reply.is_empty() || self.get(&packed.id, time).is_none();
         if adds && time < packed.expiry {
             self.put_until(&packed.id, record, time, packed.expiry);

@@ -41,7 +41,7 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
             commands.iter().for_each(|args| reach.add_command(level, database, args));
             reach.is_unconfined |= reach.is_keyless;
         }
-        Op::Claim(once) => reach.add_slot(once.home_slot()),
+        Op::Bind(once) => reach.add_slot(once.home_slot()),
         Op::Stamp(key) => reach.add_key(database, key),
         Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) => {}
         Op::Fragment(_) | Op::Uploaded(_) => {}

@@ -51,7 +51,7 @@ impl State {
     }
 
     /// Ties an id to its command, in a shard that will not run the command.
-    pub(super) fn claim(&mut self, once: &Once) -> Reply {
+    pub(super) fn bind(&mut self, once: &Once) -> Reply {
         let identity @ Identity { id, digest, .. } = identify(once, None);
         self.effects.meter.charge_request(RECORD_COST);
         match self.tables.once.get(&id, self.tables.stamp) {

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 const HEADER_BYTES: usize = 12;
 /// The largest frame on an established link: a reply can hold a whole list.
 pub const FRAME_BYTES_MAX: usize = 1 << 30;
-/// The most memory that is reserved for a body in advance, whatever length its header claims.
+/// The most memory that is reserved for a body in advance, whatever length its header states.
 const RESERVE_BYTES_MAX: usize = 2 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A body of this size is shared between links. A smaller one is cheaper to copy.

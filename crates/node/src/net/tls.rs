@@ -1,7 +1,7 @@
 //! TLS for clients, and mutual TLS between nodes.
 //!
 //! Each node's certificate carries the name `NODE.CLUSTER.waybill`. The dialler demands the name
-//! of the node that it meant to reach, and the other end demands the name that the hello claims.
+//! of the node that it meant to reach, and the other end demands the name that the hello states.
 //! So a certificate of another cluster is useless even if one authority signed both, and one node
 //! cannot vote as another.
 //!

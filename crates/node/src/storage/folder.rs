@@ -41,8 +41,8 @@ impl DataFolder {
         let mut added = config.nodes[self.node].shards.clone();
         added.retain(|shard| !self.shards().contains(shard));
         if config.revision != self.config.revision {
-            let claimed = self.files.claim(&identity(config, self.node));
-            claimed.with_context(|| format!("cannot record the revision in {self}"))?;
+            let adopted = self.files.adopt(&identity(config, self.node));
+            adopted.with_context(|| format!("cannot record the revision in {self}"))?;
         }
         added.iter().try_for_each(|&shard| self.mark_as_founder(shard))?;
         self.config = config.clone();

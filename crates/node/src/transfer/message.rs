@@ -105,7 +105,7 @@ pub fn read<M: Message + Default>(input: &mut impl Read) -> anyhow::Result<M> {
     input.read_exact(&mut header).context("the stream broke off")?;
     let mut fields = &header[..];
     let (length, checksum) = (fields.get_u32_le(), fields.get_u32_le());
-    ensure!(length <= MOST_FRAME_BYTES, "a frame claims {length} bytes");
+    ensure!(length <= MOST_FRAME_BYTES, "a frame states {length} bytes");
     // Memory is allocated as the bytes arrive, since the length may be wrong.
     let mut body = Vec::with_capacity(length.min(2 << 20) as usize);
     input.take(length.into()).read_to_end(&mut body).context("the stream broke off")?;

@@ -21,7 +21,7 @@ pub fn play(plan: Plan) -> Verdict {
     world.wait_until_whole()?;
     world.run_for(1000 * MILLISECOND)?;
     let client = world.connect(0, Reads::Linearizable, Duration::ZERO);
-    // The write has to wait for the claim of its id in shard 0.
+    // The write has to wait for the binding of its id in shard 0.
     world.stall_disk(0, 950 * MILLISECOND);
     let late = Ask::Once(format!("{near}1"), format!("APPEND {far}a 1,"));
     let late = world.send(client, vec![late]).start;

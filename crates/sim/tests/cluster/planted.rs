@@ -155,7 +155,7 @@ const FLAWS: &[(&str, Flaw)] = &[
         let trail = it.trails[1].values_mut();
         trail.for_each(|steps| steps.retain(|step| step.kind != StepKind::Woken));
     }),
-    // The later waiter claims to have waited longest.
+    // The later waiter pretends to have waited longest.
     ("waiters", |it| {
         let step = steps(it, 1).into_iter().find(|step| holds(step, "{0}2"));
         step.unwrap().kind = StepKind::Parked(order::Time::ZERO);

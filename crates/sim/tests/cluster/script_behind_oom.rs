@@ -19,7 +19,7 @@ pub fn play(plan: Plan) -> Verdict {
     // Some of these pipelines arrive just before the node hears that the shard is full.
     for round in 0..15 {
         world.run_for(Duration::from_millis(20))?;
-        // It takes a commit to claim its id in the other shard, and the rest waits for that.
+        // It takes a commit to bind its id in the other shard, and the rest waits for that.
         let delay = Ask::Once(format!("{full}{round}"), format!("APPEND {other}b {round},"));
         // Some of these go in scripts, and some do not.
         let appends = (0..12).map(|it| Ask::Write(format!("APPEND {full}a {round}.{it},")));

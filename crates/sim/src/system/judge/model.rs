@@ -1,4 +1,4 @@
-//! Runs the clients' writes one at a time, in the order that the replicas claim. It shares no code
+//! Runs the clients' writes one at a time, in the order that the replicas allege. It shares no code
 //! with them.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -34,7 +34,7 @@ pub struct Effect {
     pub shard: usize,
     /// Rises along its shard's order.
     pub position: usize,
-    /// The order time that its replica claims for it.
+    /// The order time that its replica alleges for it.
     pub stamp: Time,
     pub answer: Answer,
     /// The items that it popped.
@@ -253,15 +253,15 @@ impl Model {
                 return Ok(());
             }
         }
-        let claimed = Reply::decode(reply)
+        let alleged = Reply::decode(reply)
             .ok()
             .flatten()
             .map(|(reply, _)| Answer::new(reply, large::deflate));
-        if self.is_script(ask) && self.starves(&ask.writes()[0], claimed.as_ref()) {
+        if self.is_script(ask) && self.starves(&ask.writes()[0], alleged.as_ref()) {
             self.starved.insert(write);
             return Ok(());
         }
-        match self.run(write, history, claimed.as_ref()) {
+        match self.run(write, history, alleged.as_ref()) {
             Some(answer) => self.conclude(write, answer),
             None => self.park(write, since, history)?,
         }
@@ -306,12 +306,12 @@ impl Model {
     }
 
     /// A pop that parks again keeps its first place. Each copy of a `WB.ONCE` has a place of its own.
-    fn park(&mut self, write: WriteId, claimed: Option<Time>, history: &History) -> Verdict {
+    fn park(&mut self, write: WriteId, alleged: Option<Time>, history: &History) -> Verdict {
         let is_sole = self.is_sole(write);
         let parkings = self.parkings.entry(write).or_default();
         parkings.push((self.stamp, self.envelope));
         let places = if is_sole { &parkings[..1] } else { &parkings[..] };
-        let since = places.iter().find(|place| Some(place.0) == claimed).map(|place| place.1);
+        let since = places.iter().find(|place| Some(place.0) == alleged).map(|place| place.1);
         promise!("waiters", since.is_some(), "not in its place: {}", history.describe(write));
         let place = self.waiters.partition_point(|&(earlier, _)| Some(earlier) <= since);
         self.waiters.splice(place..place, since.map(|since| (since, write)));
@@ -329,9 +329,9 @@ impl Model {
         self.effects.insert(write, Effect { shard, position, stamp: self.stamp, answer, took });
     }
 
-    /// Whether a script's command may have met a full shard, as its `claimed` answer says.
-    fn starves(&self, command: &str, claimed: Option<&Answer>) -> bool {
-        claimed.is_some_and(|it| it.code() == Some("OOM"))
+    /// Whether a script's command may have met a full shard, as its `alleged` answer says.
+    fn starves(&self, command: &str, alleged: Option<&Answer>) -> bool {
+        alleged.is_some_and(|it| it.code() == Some("OOM"))
             && self.plan.max_memory < usize::MAX
             && grows(command)
     }
@@ -340,25 +340,25 @@ impl Model {
         &mut self,
         write: WriteId,
         command: &str,
-        claimed: Option<&Answer>,
+        alleged: Option<&Answer>,
     ) -> Option<Answer> {
-        if self.is_wrapped(command) && self.starves(command, claimed) {
-            claimed.cloned()
+        if self.is_wrapped(command) && self.starves(command, alleged) {
+            alleged.cloned()
         } else if command.starts_with('X') {
-            Some(self.keys.change_stream(write, command, claimed))
+            Some(self.keys.change_stream(write, command, alleged))
         } else {
             self.keys.execute(write, command)
         }
     }
 
-    /// `None` if it blocks. The replica's `claimed` answer is believed only where the model cannot
+    /// `None` if it blocks. The replica's `alleged` answer is believed only where the model cannot
     /// know better: that a `WATCH` aborted, that the ledger held some entry, which member an `SPOP`
     /// drew, the millisecond of a stream's id, or that a script met a full shard.
     fn run(
         &mut self,
         write: WriteId,
         history: &History,
-        claimed: Option<&Answer>,
+        alleged: Option<&Answer>,
     ) -> Option<Answer> {
         let ask = &history.calls[write].ask;
         let words: Vec<&str> = ask.writes()[0].split(' ').collect();
@@ -368,23 +368,23 @@ impl Model {
             return Some(Answer::Text("OK".into()));
         }
         if let Ask::Transaction { guard, commands } = ask {
-            if guard.is_some() && claimed == Some(&Answer::Nil) {
+            if guard.is_some() && alleged == Some(&Answer::Nil) {
                 return Some(Answer::Nil);
             }
             if guard.is_some_and(|get| self.has_changed(write, &history.calls[get], history)) {
                 return Some(Answer::Text("an abort: the watched key has changed".into()));
             }
-            let mut claims = claimed.map_or(&[][..], Answer::items).iter();
-            let each = commands.iter().map(|it| self.execute(write, it, claims.next()));
+            let mut allegations = alleged.map_or(&[][..], Answer::items).iter();
+            let each = commands.iter().map(|it| self.execute(write, it, allegations.next()));
             return each.collect::<Option<_>>().map(Answer::List);
         }
         if let ["SPOP", key] = words[..] {
-            return Some(self.keys.pop_member(write, key, claimed));
+            return Some(self.keys.pop_member(write, key, alleged));
         }
         let [verb @ ("WB.REQUEUE" | "WB.DROP"), key, id] = words[..] else {
-            return self.execute(write, &ask.writes()[0], claimed);
+            return self.execute(write, &ask.writes()[0], alleged);
         };
-        if claimed == Some(&Answer::Number(1)) {
+        if alleged == Some(&Answer::Number(1)) {
             let item = listed_item(history, key, id);
             let pops = self.effects.iter().filter(|(_, effect)| effect.took.contains(&item));
             self.revoked.extend(pops.max_by_key(|(_, effect)| effect.position).map(|it| *it.0));
@@ -398,7 +398,7 @@ impl Model {
                 self.keys.execute(write, &push);
             }
         }
-        claimed.cloned()
+        alleged.cloned()
     }
 
     /// Whether a write that was sent after this read's answer has changed its key, or any has

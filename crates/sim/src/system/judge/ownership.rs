@@ -1,4 +1,4 @@
-//! Who owned each slot at each order time, as the replicas claim, and what follows from that.
+//! Who owned each slot at each order time, as the replicas allege, and what follows from that.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
