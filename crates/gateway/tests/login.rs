@@ -30,7 +30,7 @@ impl Session {
     fn of(role: Role) -> Session {
         let mut session = Session::stranger();
         session.send("AUTH app secret");
-        assert_eq!(session.judge(Verdict::Granted(role)), "+OK\r\n");
+        assert_eq!(session.judge(Verdict::Accepted(role)), "+OK\r\n");
         session
     }
 
@@ -77,7 +77,7 @@ fn commands_behind_a_login_wait_for_it_even_after_a_half_close() {
     session.gateway.handle_eof(START, session.client);
     assert_eq!(session.replies(START), "");
     assert!(!session.has_asked(Event::Close));
-    let replies = session.judge(Verdict::Granted(Role::ReadOnly));
+    let replies = session.judge(Verdict::Accepted(Role::ReadOnly));
     assert!(replies.starts_with("%7") && replies.ends_with(&format!("{long}\r\n")));
     assert!(session.has_asked(Event::Close));
 }
@@ -150,7 +150,7 @@ fn confined(databases: &[u8]) -> Session {
     let user = User { keys, channels, databases, ..User::new("app", Role::ReadWrite) };
     session.gateway.set_users(vec![user, User::new("root", Role::Admin)]);
     session.send("AUTH app secret");
-    session.judge(Verdict::Granted(Role::ReadWrite));
+    session.judge(Verdict::Accepted(Role::ReadWrite));
     session
 }
 

@@ -106,7 +106,7 @@ impl Passwords {
         };
         let guess = self.digest(&[name, password, hash.as_bytes()]);
         if let Some(&role) = self.right.get(&guess) {
-            return Some(Verdict::Granted(role));
+            return Some(Verdict::Accepted(role));
         } else if self.wrong.contains(&guess) {
             return Some(Verdict::Denied);
         }
@@ -142,7 +142,7 @@ impl Passwords {
         }
         if let Some(role) = user.as_ref().filter(|_| matched).map(|user| user.role) {
             self.right.insert(guess, role);
-            return Some((Verdict::Granted(role), clients));
+            return Some((Verdict::Accepted(role), clients));
         }
         // An unknown name is not logged: it may be a password typed in the wrong place.
         tracing::warn!(%from, user = user.map(|user| user.name), "wrong password");
@@ -224,7 +224,7 @@ mod tests {
     use super::*;
 
     const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
-    const GRANTED: Verdict = Verdict::Granted(Role::ReadWrite);
+    const ACCEPTED: Verdict = Verdict::Accepted(Role::ReadWrite);
 
     fn app(password: &[u8]) -> [User; 1] {
         let password_hash = hash_password(password).ok();
@@ -240,7 +240,7 @@ mod tests {
     #[test]
     fn a_crowd_costs_one_hash() {
         let (mut passwords, hashed) = start();
-        for (password, verdict) in [(b"right", GRANTED), (b"wrong", Verdict::Denied)] {
+        for (password, verdict) in [(b"right", ACCEPTED), (b"wrong", Verdict::Denied)] {
             assert!((0..5000).all(|id| passwords.check(id, HERE, b"app", password).is_none()));
             hashed.recv().unwrap();
             assert_eq!(passwords.poll(|_| false), Some((verdict, (0..5000).collect())));
@@ -268,7 +268,7 @@ mod tests {
         assert_eq!(poll(), Some((Verdict::Denied, vec![0])));
         assert_eq!(poll().map(|(verdict, ids)| (verdict, ids.len())), Some((Verdict::Busy, 199)));
         hashed.recv().unwrap();
-        assert_eq!(poll(), Some((GRANTED, vec![200])));
+        assert_eq!(poll(), Some((ACCEPTED, vec![200])));
     }
 
     #[test]

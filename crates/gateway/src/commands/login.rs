@@ -85,7 +85,7 @@ pub fn log_in(
         }
     };
     match verdict {
-        Verdict::Granted(role) => {
+        Verdict::Accepted(role) => {
             let known = call.server.config.users.iter().find(|it| it.name.as_bytes() == user);
             profile.permissions = known.and_then(|it| it.permissions()).map(Box::new);
             profile.login = Login::Known(role);

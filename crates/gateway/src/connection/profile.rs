@@ -13,7 +13,7 @@ use crate::event::{ClientId, Entrance};
 /// The result of checking a password.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verdict {
-    Granted(Role),
+    Accepted(Role),
     Denied,
     /// It was not checked.
     Busy,

@@ -19,7 +19,7 @@ const BACKLOG_SHARE: usize = 8;
 /// share as much again.
 const TURN_WORK: usize = 500_000;
 const LEAST_WORK: usize = 1000;
-const LEAST_GRANT: usize = 20_000;
+const LEAST_ALLOTMENT: usize = 20_000;
 
 /// The work that a subscriber may spend on its patterns.
 #[derive(Clone, Copy)]
@@ -31,7 +31,7 @@ enum Work {
     },
     /// It has run out, and has none until it comes to the front of the queue.
     Queued,
-    Granted(usize),
+    Allotted(usize),
 }
 
 struct Entry {
@@ -179,12 +179,12 @@ impl Subscribers {
     /// `counted` is the version of the census that all shards have.
     pub fn begin_turn(&mut self, counted: Version) {
         (self.turn, self.turn_work) = (self.turn + 1, TURN_WORK);
-        let admitted = self.queue.len().min(TURN_WORK / LEAST_GRANT);
+        let admitted = self.queue.len().min(TURN_WORK / LEAST_ALLOTMENT);
         for id in self.queue.drain(..admitted) {
             if let Some(entry) =
                 self.entries.get_mut(&id.client).filter(|it| it.subscriber.id() == id)
             {
-                entry.work = Work::Granted(TURN_WORK / admitted);
+                entry.work = Work::Allotted(TURN_WORK / admitted);
                 self.woken.push(id.client);
             }
         }
@@ -212,7 +212,7 @@ impl Subscribers {
             Work::Left { turn, work } if turn == self.turn => work,
             Work::Left { .. } => (self.turn_work / 4).max(LEAST_WORK),
             Work::Queued => 0,
-            Work::Granted(work) => work,
+            Work::Allotted(work) => work,
         };
         let mut allowance = Allowance { now, counted, work: allowed };
         let pause = subscriber.inbox.take_batch(&mut allowance, &mut self.pool, &mut write);

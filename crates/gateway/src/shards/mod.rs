@@ -16,7 +16,7 @@
 //!   upload_turns   whose fragment goes next
 //!   waiters     parked pops and their lease
 //!   deliveries  which popped items have reached their clients
-//!   grants      until when the shard may still act on what was sent
+//!   time_limits until when the shard may still act on what was sent
 //! time_bounds an upper bound on a batch's time, known before its commit
 //! round       one time for a run of writes in several shards
 //! spread      the scripts that every shard has
@@ -24,7 +24,6 @@
 
 mod brakes;
 mod deliveries;
-mod grants;
 mod home;
 mod link;
 mod owners;
@@ -35,6 +34,7 @@ mod shard;
 mod spread;
 mod ticket;
 mod time_bounds;
+mod time_limits;
 mod upload_turns;
 mod upload_window;
 mod waiters;
@@ -50,7 +50,6 @@ use wire::{Holdings, MapExchange, Read, Request, Response, Time};
 use crate::config::Config;
 use crate::event::{Event, ReplicaId};
 use brakes::Brakes;
-pub use grants::COPY_LIFE;
 pub use home::Health;
 use link::Outbox;
 pub use owners::Owners;
@@ -60,6 +59,7 @@ pub use session::Write;
 pub use shard::Shard;
 pub use spread::{SpreadScripts, Spreading};
 pub use ticket::{Answer, Completion, Handle, Purpose, ShardResult, Ticket};
+pub use time_limits::COPY_LIFE;
 pub use upload_turns::Applicant;
 
 pub struct Shards {

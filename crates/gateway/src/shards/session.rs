@@ -13,8 +13,8 @@ use wire::{
 };
 
 use super::deliveries::Deliveries;
-use super::grants::{COPY_LIFE, Grants};
 use super::ticket::{Answer, Completion, ShardResult, Ticket};
+use super::time_limits::{COPY_LIFE, TimeLimits};
 use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
@@ -100,7 +100,7 @@ pub struct Session {
     open: VecDeque<OpenBatch>,
     window: Window,
     upload_window: UploadWindow,
-    deadlines: Grants,
+    deadlines: TimeLimits,
     waiters: Waiters,
     deliveries: Deliveries,
     /// Counts the times that the open batches were sent again.
@@ -126,7 +126,7 @@ impl Session {
             open: VecDeque::new(),
             window: Window::default(),
             upload_window: UploadWindow::default(),
-            deadlines: Grants::default(),
+            deadlines: TimeLimits::default(),
             waiters: Waiters::new(),
             deliveries: Deliveries::new(rules),
             attempt: 0,
@@ -396,10 +396,10 @@ impl Session {
             if !is_abandoned && !is_ancient {
                 break;
             }
-            self.give_up_oldest(now, self.latest_grant(), done);
+            self.give_up_oldest(now, self.latest_limit(), done);
         }
         if now > self.last_sent + SESSION_LIFE * 3 / 4 {
-            report_unknown(self.waiters.give_up_all(self.next.seq), self.latest_grant(), done);
+            report_unknown(self.waiters.give_up_all(self.next.seq), self.latest_limit(), done);
         }
     }
 
@@ -419,12 +419,12 @@ impl Session {
         }
         // A batch that was partly answered must not be answered again from its beginning.
         if self.open.front().is_some_and(|oldest| oldest.has_outcomes) {
-            self.give_up_oldest(now, self.latest_grant(), done);
+            self.give_up_oldest(now, self.latest_limit(), done);
         }
     }
 
     /// Nothing that has been sent so far can take effect after this order time.
-    fn latest_grant(&self) -> Time {
+    fn latest_limit(&self) -> Time {
         self.deadlines.latest().max(self.waiters.leases.latest())
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE};
 
-use super::grants::{COPY_LIFE, Grants};
 use super::ticket::Ticket;
+use super::time_limits::{COPY_LIFE, TimeLimits};
 
 const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
 
@@ -28,7 +28,7 @@ pub struct Waiters {
     forgotten: BTreeSet<OpId>,
     forgotten_from: u64,
     next_renewal: Duration,
-    pub leases: Grants,
+    pub leases: TimeLimits,
 }
 
 impl Waiters {
@@ -41,7 +41,7 @@ impl Waiters {
             forgotten: BTreeSet::new(),
             forgotten_from: 0,
             next_renewal: Duration::ZERO,
-            leases: Grants::default(),
+            leases: TimeLimits::default(),
         }
     }
 

@@ -433,7 +433,7 @@ impl State {
                 silent.push(id);
                 return true;
             }
-            silence < SESSION_LIFE || session.has_receipts() || session.grant_grace(time)
+            silence < SESSION_LIFE || session.has_receipts() || session.allow_grace(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
         self.forget_lapsed_listener();

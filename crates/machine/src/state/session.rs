@@ -52,7 +52,7 @@ pub struct Counters {
     #[prost(uint64, tag = "5")]
     stalled_at: u64,
     /// The session has been silent for one [`wire::SESSION_LIFE`] already. See
-    /// [`Session::grant_grace`].
+    /// [`Session::allow_grace`].
     #[prost(bool, tag = "6")]
     has_had_grace: bool,
     /// The latest renewal. Pops that were parked in outcomes up to number `renewed_through` may
@@ -182,7 +182,7 @@ impl Session {
     /// Gives a silent session a second [`wire::SESSION_LIFE`]. Returns false if it has had one
     /// already. The first silence may only have been a jump of the clocks, with the gateway in the
     /// middle of a batch.
-    pub fn grant_grace(&mut self, time: Time) -> bool {
+    pub fn allow_grace(&mut self, time: Time) -> bool {
         self.last_heard = time;
         !std::mem::replace(&mut self.counters.has_had_grace, true)
     }
