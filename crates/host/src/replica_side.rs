@@ -58,7 +58,7 @@ pub enum ReplicaOutput {
 /// Why a node must stop.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Exit {
-    /// It was asked to leave. `in_time` is false if its replicas could not hand everything over.
+    /// It was asked to leave. `in_time` is false if its replicas could not finish their work.
     Left { in_time: bool },
     /// Another machine has taken its place.
     Retired,

@@ -1,7 +1,7 @@
 //! Commands that pop members of sets and sorted sets. Each member gets a receipt, and the blocking
 //! forms wait, just as in `pops`.
 
-use super::pops::{MultiPop, Popped, hand_over_from, pop_or_block};
+use super::pops::{MultiPop, Popped, hand_out_from, pop_or_block};
 use super::sample::distinct_ranks;
 use super::{args, charge_members};
 use crate::access::Writer;
@@ -56,7 +56,7 @@ fn take_at_random(db: &mut Writer, key: &Bytes, wanted: usize) -> Result<Vec<Rep
         })?;
     }
     let items = members.iter().map(|member| Bytes::copy_from_slice(member));
-    Ok(items.map(|item| hand_over_from(db, key, item, Origin::Set)).collect())
+    Ok(items.map(|item| hand_out_from(db, key, item, Origin::Set)).collect())
 }
 
 /// Pops up to `wanted` members with their scores. An absent key gives none.
@@ -86,7 +86,7 @@ fn take_from_end(
         })?;
     }
     let replies = members.into_iter().map(|(name, score)| {
-        let item = hand_over_from(db, key, Bytes::copy_from_slice(&name), Origin::SortedSet(score));
+        let item = hand_out_from(db, key, Bytes::copy_from_slice(&name), Origin::SortedSet(score));
         (item, Reply::Double(score.text()))
     });
     Ok(replies.collect())

@@ -32,13 +32,13 @@ fn remove_one(db: &mut Writer, key: &[u8], end: End) -> Result<Option<Bytes>, Re
 }
 
 #[inline(always)]
-fn hand_over(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
-    hand_over_from(db, key, item, Origin::List)
+fn hand_out(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
+    hand_out_from(db, key, item, Origin::List)
 }
 
 /// Gives a popped item a receipt, and makes it a reply.
 #[inline(always)]
-pub fn hand_over_from(db: &mut Writer, key: &[u8], item: Bytes, origin: Origin) -> Reply {
+pub fn hand_out_from(db: &mut Writer, key: &[u8], item: Bytes, origin: Origin) -> Reply {
     // The item was copied out of its collection, and its receipt has a copy of its key.
     db.meter().charge(cost::copy(item.len()) + 2 * cost::copy(key.len()));
     match &mut db.effects.removals {
@@ -67,15 +67,14 @@ fn take_many(db: &mut Writer, key: &Bytes, end: End, wanted: usize) -> Popped {
         let list = entry.list_mut()?;
         Ok((0..wanted).filter_map(|_| list.pop(end)).collect::<Vec<_>>())
     })?;
-    Ok(items.map(|items| {
-        Reply::Array(items.into_iter().map(|item| hand_over(db, key, item)).collect())
-    }))
+    Ok(items
+        .map(|items| Reply::Array(items.into_iter().map(|item| hand_out(db, key, item)).collect())))
 }
 
 pub fn pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
     match args {
         [_, key] => {
-            Ok(remove_one(db, key, end)?.map_or(Reply::Nil, |item| hand_over(db, key, item)))
+            Ok(remove_one(db, key, end)?.map_or(Reply::Nil, |item| hand_out(db, key, item)))
         }
         [_, key, wanted] => {
             let wanted = args::count(wanted)?;
@@ -88,7 +87,7 @@ pub fn pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
 pub fn blocking_pop(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
     pop_or_block(db, args, Kind::List, |db, key| {
         let item = remove_one(db, key, end)?;
-        Ok(item.map(|item| Reply::Array(vec![Reply::bulk(key), hand_over(db, key, item)])))
+        Ok(item.map(|item| Reply::Array(vec![Reply::bulk(key), hand_out(db, key, item)])))
     })
 }
 

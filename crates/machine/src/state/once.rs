@@ -31,7 +31,7 @@ const LARGE_ENTRY_BYTES: usize = 112;
 const TICK_BITS: u32 = 24;
 const TICK_BYTES: usize = 5;
 
-const HAS_HANDOVER: u8 = 1;
+const HAS_CUSTODY: u8 = 1;
 const HAS_LARGE_REPLY: u8 = 2;
 
 /// A hash of a client's id. It is cryptographic, so that no user can construct an id that collides
@@ -66,12 +66,12 @@ pub struct OnceRecord {
     /// is only bound here.
     pub reply: Bytes,
     /// Present if the reply carries popped items.
-    pub handover: Option<Handover>,
+    pub custody: Option<Custody>,
 }
 
 /// Says where the receipts for a pop's items are, so that a repeat can take them over.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Handover {
+pub struct Custody {
     pub session: u64,
     /// The receipts are in the session's outcomes with this number, or in later ones.
     pub number: u64,
@@ -106,7 +106,7 @@ struct Packed<'a> {
     slots: Slots,
     expiry: Time,
     has_large_reply: bool,
-    handover: Option<Handover>,
+    custody: Option<Custody>,
     small_reply: &'a [u8],
 }
 
@@ -285,15 +285,15 @@ impl OnceRecord {
     fn pack(&self, id: &OnceId, expiry: Time) -> Vec<u8> {
         let small_reply = if self.is_large() { &[] } else { &self.reply[..] };
         let expiry = expiry.nanos().saturating_add((1 << TICK_BITS) - 1);
-        let handover_flag = if self.handover.is_some() { HAS_HANDOVER } else { 0 };
+        let custody_flag = if self.custody.is_some() { HAS_CUSTODY } else { 0 };
         let mut packed = Vec::with_capacity(64 + small_reply.len());
         packed.put_slice(id);
         packed.put_slice(&self.digest);
         self.slots.into_iter().for_each(|slot| packed.put_u16(slot));
         packed.put_uint(expiry >> TICK_BITS, TICK_BYTES);
-        packed.put_u8(handover_flag | if self.is_large() { HAS_LARGE_REPLY } else { 0 });
+        packed.put_u8(custody_flag | if self.is_large() { HAS_LARGE_REPLY } else { 0 });
         packed.put_u8(small_reply.len() as u8);
-        if let Some(Handover { session, number, time }) = self.handover {
+        if let Some(Custody { session, number, time }) = self.custody {
             [session, number, time.nanos()].into_iter().for_each(|field| packed.put_u64(field));
         }
         packed.put_slice(small_reply);
@@ -347,7 +347,7 @@ impl OnceExport {
         }
         let mut record = packed.record(|| table.large_replies[&packed.id].clone());
         if !has_keys {
-            (record.reply, record.handover) = (Bytes::new(), None);
+            (record.reply, record.custody) = (Bytes::new(), None);
         }
         let mut exported = record.pack(&packed.id, packed.expiry);
         exported.extend_from_slice(if record.is_large() { &record.reply } else { &[] });
@@ -357,10 +357,10 @@ impl OnceExport {
 
 impl<'a> Packed<'a> {
     fn record(&self, large_reply: impl FnOnce() -> Bytes) -> OnceRecord {
-        let Packed { digest, slots, handover, small_reply, .. } = *self;
+        let Packed { digest, slots, custody, small_reply, .. } = *self;
         let reply =
             if self.has_large_reply { large_reply() } else { Bytes::copy_from_slice(small_reply) };
-        OnceRecord { digest, slots, reply, handover }
+        OnceRecord { digest, slots, reply, custody }
     }
 
     /// Reads the record at the start of `bytes`.
@@ -371,10 +371,10 @@ impl<'a> Packed<'a> {
         let expiry = Time::from_nanos(rest.try_get_uint(TICK_BYTES).ok()? << TICK_BITS);
         let flags = rest.try_get_u8().ok()?;
         let length = rest.try_get_u8().ok()?;
-        let mut handover = None;
-        if flags & HAS_HANDOVER != 0 {
+        let mut custody = None;
+        if flags & HAS_CUSTODY != 0 {
             let mut field = || rest.try_get_u64().ok();
-            handover = Some(Handover {
+            custody = Some(Custody {
                 session: field()?,
                 number: field()?,
                 time: Time::from_nanos(field()?),
@@ -383,7 +383,7 @@ impl<'a> Packed<'a> {
         let small_reply = rest.split_off(..usize::from(length))?;
         let whole = &bytes[..bytes.len() - rest.len()];
         let has_large_reply = flags & HAS_LARGE_REPLY != 0;
-        Some(Packed { whole, id, digest, slots, expiry, has_large_reply, handover, small_reply })
+        Some(Packed { whole, id, digest, slots, expiry, has_large_reply, custody, small_reply })
     }
 }
 
@@ -424,8 +424,8 @@ mod tests {
             let alive = model.get(&id).filter(|(since, _)| time < *since + ONCE_WINDOW);
             assert_eq!(table.get(&id, time).as_ref(), alive.map(|(_, record)| record));
             let reply = vec![rng.random(); [0, 4, 255, 256][rng.random_range(0..4)]].into();
-            let handover = rng.random_bool(0.3).then_some(Handover { session: 1, number: 2, time });
-            let record = OnceRecord { digest: rng.random(), slots: rng.random(), reply, handover };
+            let custody = rng.random_bool(0.3).then_some(Custody { session: 1, number: 2, time });
+            let record = OnceRecord { digest: rng.random(), slots: rng.random(), reply, custody };
             table.put(&id, record.clone(), time);
             model.insert(id, (time, record));
             table.check_invariants();

@@ -9,7 +9,7 @@ use wire::{Once, Outcome};
 use super::State;
 use super::budget::Shortage;
 use super::ledger::{self, Unclaimed};
-use super::once::{Handover, Identity, OnceId, OnceRecord, SMALL_REPLY_BYTES, identify};
+use super::once::{Custody, Identity, OnceId, OnceRecord, SMALL_REPLY_BYTES, identify};
 use super::outcomes::OutcomesBuilder;
 use super::placement::Reach;
 use super::scripts;
@@ -70,7 +70,7 @@ impl State {
         &mut self,
         Identity { id, digest, slots }: Identity,
         reply: Option<&Reply>,
-        handover: Option<Handover>,
+        custody: Option<Custody>,
     ) {
         let mut encoded = Vec::new();
         if let Some(reply) = reply {
@@ -78,7 +78,7 @@ impl State {
         }
         encoded.shrink_to_fit();
         self.budget.charge(encoded.len() / 2);
-        let record = OnceRecord { digest, slots, reply: encoded.into(), handover };
+        let record = OnceRecord { digest, slots, reply: encoded.into(), custody };
         self.tables.once.put(&id, record, self.tables.stamp);
     }
 
@@ -88,7 +88,7 @@ impl State {
         if let Ok(id) = OnceId::try_from(&entry.once[..])
             && let Some(record) = self.tables.once.get(&id, self.tables.stamp)
             // The id may have been forgotten since, and used for another pop.
-            && record.handover.is_some_and(|handover| handover.time == entry.popped_at)
+            && record.custody.is_some_and(|custody| custody.time == entry.popped_at)
         {
             let identity = Identity { id, digest: record.digest, slots: record.slots };
             self.remember(identity, Some(&Reply::error(REVOKED)), None);
@@ -124,8 +124,8 @@ impl State {
             Err(excess) => excess.reply(),
         };
         let has_items = self.effects.taken.iter().len() > 0;
-        let handover = has_items.then(|| self.handover_to(session));
-        self.remember(identity, self.effects.blocked_on.is_empty().then_some(&reply), handover);
+        let custody = has_items.then(|| self.custody_of(session));
+        self.remember(identity, self.effects.blocked_on.is_empty().then_some(&reply), custody);
         reply
     }
 
@@ -140,7 +140,7 @@ impl State {
         if self.once_shortage() == Some(Shortage::AllReplies) {
             return Reply::error(NO_ROOM);
         }
-        if let Some(earlier) = record.handover {
+        if let Some(earlier) = record.custody {
             // This answer is now the one whose delivery settles the items.
             let mut receipts = self.tables.ledger.withdraw(id, earlier.time);
             receipts.extend(self.tables.moves.withdraw(id, earlier.time));
@@ -149,7 +149,7 @@ impl State {
             }
             receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, it.origin, &it.once));
             self.budget.charge(receipts.iter().map(ledger::entry_cost).sum());
-            record.handover = Some(self.handover_to(session));
+            record.custody = Some(self.custody_of(session));
         }
         let stored = Reply::decode(&record.reply).ok().flatten();
         let (reply, length) = stored.expect("a stored reply is whole");
@@ -158,9 +158,9 @@ impl State {
         reply
     }
 
-    fn handover_to(&self, session: u64) -> Handover {
+    fn custody_of(&self, session: u64) -> Custody {
         let number = self.tables.sessions[&session].next_number();
-        Handover { session, number, time: self.tables.stamp }
+        Custody { session, number, time: self.tables.stamp }
     }
 
     fn once_shortage(&self) -> Option<Shortage> {

@@ -13,7 +13,7 @@ use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement};
 
 use super::budget::Budget;
 use super::ledger::{self, Ledger, Unclaimed};
-use super::once::{Handover, OnceId};
+use super::once::{Custody, OnceId};
 use super::outcomes::OutcomesBuilder;
 use super::receipts::{Receipt, Receipts};
 use super::waiters::Waiter;
@@ -357,10 +357,10 @@ impl Session {
     }
 
     /// Removes and returns the receipts of a `WB.ONCE` pop.
-    pub fn withdraw(&mut self, once: &OnceId, handover: Handover) -> Vec<Receipt> {
-        let start = self.receipts.partition_point(|receipts| receipts.number < handover.number);
+    pub fn withdraw(&mut self, once: &OnceId, custody: Custody) -> Vec<Receipt> {
+        let start = self.receipts.partition_point(|receipts| receipts.number < custody.number);
         let is_wanted = |receipt: &Receipt| receipt.once == once[..];
-        let candidates = self.receipts.range_mut(start..).take_while(|it| it.time == handover.time);
+        let candidates = self.receipts.range_mut(start..).take_while(|it| it.time == custody.time);
         for receipts in candidates {
             let withdrawn: Vec<Receipt> = receipts.iter().filter(is_wanted).collect();
             if !withdrawn.is_empty() {

@@ -1,6 +1,6 @@
 //! Carries messages from one serving thread to the other. None is encoded, lost or reordered.
 //!
-//! A turn's messages are handed over together, for one lock and at most one wake-up. Their number
+//! A turn's messages are posted together, for one lock and at most one wake-up. Their number
 //! is bounded by the gateway, which has only so many commands in flight to a shard.
 
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -227,14 +227,14 @@ impl Table {
             link.in_writes = false;
             let result = link.write(now);
             if result.is_ok() && link.is_ready_for_thread() {
-                self.hand_over(id);
+                self.pass_on(id);
             }
             self.settle(now, id, result);
         }
         self.writes.drain(..ready);
     }
 
-    fn hand_over(&mut self, id: LinkId) {
+    fn pass_on(&mut self, id: LinkId) {
         let link = self.links.remove(&id).expect("the caller found it");
         let channel = link.channel.expect("it was admitted");
         match link.socket.into_blocking(&self.registry) {
