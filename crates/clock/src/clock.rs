@@ -166,10 +166,10 @@ impl Clock {
     pub fn revise(&mut self, config: &Config, mono: Duration, wall: Time) {
         self.run_to(mono, wall);
         let (me, now) = (self.me, self.now);
-        self.region.revise(me, config.region_of(me), now + self.notice());
-        let notice = self.notice();
+        self.region.revise(me, config.region_of(me), now + self.overlap());
+        let overlap = self.overlap();
         if let Keeping::Running(steady) = &mut self.keeping {
-            steady.lengthen_notice(notice);
+            steady.lengthen_overlap(overlap);
         }
         self.is_founder = config.is_founder;
 
@@ -261,7 +261,7 @@ impl Clock {
         self.run_to(mono, wall);
         let now = self.now;
         self.next_wake = now;
-        let expiry = now + self.notice();
+        let expiry = now + self.overlap();
         let peer = self.peers.get_mut(&from).ok_or(Error::Stranger)?;
         if let Some(pong) = pong.as_ref().filter(|_| peer.route == Route::Near) {
             self.region.hear(from, pong.roster, expiry);
@@ -506,7 +506,7 @@ impl Clock {
     }
 
     /// The longest that a vote can count: in a neighbour's shard vote, then in a proof made of that.
-    fn notice(&self) -> Nanos {
+    fn overlap(&self) -> Nanos {
         self.region_vote_life() + SHARD_VOTE_LIFE + PROOF_LIFE + 10 * MILLISECOND
     }
 
@@ -531,7 +531,7 @@ impl Clock {
         };
         let (found, progress) = (search.decide(&around), around.progress());
         let may_contradict_region = search.may_contradict(&around.region);
-        let notice = self.notice();
+        let overlap = self.overlap();
         let Keeping::Searching(search) = &mut self.keeping else { return };
         self.keeping = Keeping::Running(match found {
             Err(wait) => return search.note(self.now, progress, wait),
@@ -539,9 +539,9 @@ impl Clock {
             Ok(Found::Anew { time, others, offset }) => {
                 (self.offset, self.walls_ahead) = (offset, None);
                 if may_contradict_region {
-                    self.region.doubt_own_vote(self.now + notice);
+                    self.region.doubt_own_vote(self.now + overlap);
                 }
-                Steady::new(self.now, time, others, notice)
+                Steady::new(self.now, time, others, overlap)
             }
         });
         self.tell_peers();

@@ -59,7 +59,7 @@ const FAR: Nanos = 3 * SECOND;
 
 /// Two nodes' monotonic clocks are assumed to differ in rate by at most this many parts per million.
 const DRIFT_PPM: i64 = 200;
-/// A steady clock is steered by at most this many parts per million without notice.
+/// A steady clock is steered by at most this many parts per million without an overlap.
 const TRIM_PPM: i64 = 200;
 
 fn nanos(duration: Duration) -> Nanos {
@@ -87,7 +87,7 @@ enum Rule {
     RoundTrip,
     Drift,
     VotesExpire,
-    Notice,
+    Overlap,
     SlowDescent,
     JoinAroundVotes,
     StartAboveDisks,

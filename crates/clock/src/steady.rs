@@ -1,7 +1,7 @@
 //! A node's own clock, and the promise that it makes about it.
 //!
 //! Peers go on using a vote for a while after it was cast. So a steady clock may be trimmed slightly
-//! at any time, but a larger move needs *notice*: the vote covers both the old and the new time
+//! at any time, but a larger move needs an *overlap*: the vote covers both the old and the new time
 //! until every older vote has expired. After a move back, the vote's upper end then comes down
 //! slowly, because an `earliest` that was once proved keeps running.
 
@@ -15,7 +15,7 @@ use crate::{Nanos, Rule, TRIM_PPM, parts_per_million};
 const DESCENT_PPM: i64 = 100_000;
 
 pub struct Steady {
-    notice: Nanos,
+    overlap: Nanos,
     started: Nanos,
     /// The instant up to which the clock has been run.
     now: Nanos,
@@ -32,10 +32,10 @@ pub struct Steady {
 }
 
 impl Steady {
-    /// Starts at `time`. The vote covers what the `others` voted, for the period of notice.
-    pub fn new(now: Nanos, time: Nanos, others: Option<Span>, notice: Nanos) -> Steady {
+    /// Starts at `time`. The vote covers what the `others` voted, for the length of an overlap.
+    pub fn new(now: Nanos, time: Nanos, others: Option<Span>, overlap: Nanos) -> Steady {
         Steady {
-            notice,
+            overlap,
             started: now,
             now,
             base: 0,
@@ -59,7 +59,7 @@ impl Steady {
         };
         self.top = self.covered().high.max(self.top - descent);
         self.former.retain(|&(_, until)| now < until);
-        self.others.take_if(|_| now >= self.started + self.notice);
+        self.others.take_if(|_| now >= self.started + self.overlap);
     }
 
     pub fn time(&self) -> Nanos {
@@ -70,22 +70,22 @@ impl Steady {
         Span { low: self.base + self.covered().low, high: self.base + self.top }
     }
 
-    pub fn lengthen_notice(&mut self, notice: Nanos) {
-        self.notice = self.notice.max(notice);
+    pub fn lengthen_overlap(&mut self, overlap: Nanos) {
+        self.overlap = self.overlap.max(overlap);
     }
 
     pub fn trim(&mut self, ppm: i64) {
         self.trim_ppm = ppm.clamp(-TRIM_PPM, TRIM_PPM);
     }
 
-    /// Whether it has been moved within this long, which must be less than the notice.
+    /// Whether it has been moved within this long, which must be less than the overlap.
     pub fn has_moved_within(&self, period: Nanos) -> bool {
-        self.former.back().is_some_and(|&(_, until)| until - self.notice + period > self.now)
+        self.former.back().is_some_and(|&(_, until)| until - self.overlap + period > self.now)
     }
 
     pub fn move_to(&mut self, time: Nanos) {
-        if Rule::Notice.is_kept() {
-            self.former.push_back((self.offset, self.now + self.notice));
+        if Rule::Overlap.is_kept() {
+            self.former.push_back((self.offset, self.now + self.overlap));
         }
         self.offset = time - self.base;
         self.top = self.top.max(self.offset);
@@ -93,7 +93,7 @@ impl Steady {
 
     fn covered(&self) -> Span {
         // The others' clocks drift and are trimmed, and so is this one.
-        let age = (self.now - self.started).min(self.notice);
+        let age = (self.now - self.started).min(self.overlap);
         let others = self.others.map(|it| it.aged(age).widened(parts_per_million(age, TRIM_PPM)));
         let former = self.former.iter().map(|&(offset, _)| Span::point(offset));
         former.chain(others).fold(Span::point(self.offset), Span::cover)

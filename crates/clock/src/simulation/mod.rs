@@ -51,7 +51,7 @@ fn taking_out_any_rule_is_caught() {
         VoteCoversRegion,
         RoundTrip,
         Drift,
-        Notice,
+        Overlap,
         SlowDescent,
         JoinAroundVotes,
         StartAboveDisks,

@@ -13,7 +13,7 @@ use crate::span::{Span, Tally};
 use crate::steady::Steady;
 use crate::{MILLISECOND, Nanos, Proof, SECOND, Time};
 
-const NOTICE: Nanos = 3 * SECOND;
+const OVERLAP: Nanos = 3 * SECOND;
 
 struct Voter {
     steady: Steady,
@@ -24,7 +24,7 @@ struct Voter {
 pub fn run(seed: u64) -> Verdict {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let count = 1 + seed as usize % 5;
-    let new_voter = |_| Voter { steady: Steady::new(0, EPOCH, None, NOTICE), votes: vec![] };
+    let new_voter = |_| Voter { steady: Steady::new(0, EPOCH, None, OVERLAP), votes: vec![] };
     let mut voters: Vec<_> = (0..count).map(new_voter).collect();
     let mut proofs = [Proof::default(); 4];
     let (mut now, mut reached) = (0, Time::ZERO);
@@ -37,7 +37,7 @@ pub fn run(seed: u64) -> Verdict {
                 steady.move_to(steady.time() + dice.random_range(-SECOND..SECOND));
             }
             votes.push((now, steady.vote()));
-            votes.retain(|(cast, _)| now - cast <= NOTICE - PROOF_LIFE);
+            votes.retain(|(cast, _)| now - cast <= OVERLAP - PROOF_LIFE);
         }
         if count > 1 && dice.random_bool(0.01) {
             let restarted = dice.random_range(0..count);
@@ -45,7 +45,7 @@ pub fn run(seed: u64) -> Verdict {
                 (0..count).filter(|&it| it != restarted).sample(&mut dice, count.div_ceil(2));
             let votes: Tally = others.iter().map(|&it| voters[it].steady.vote()).collect();
             let span = votes.first_vote(count).unwrap();
-            voters[restarted].steady = Steady::new(now, span.middle(), Some(span), NOTICE);
+            voters[restarted].steady = Steady::new(now, span.middle(), Some(span), OVERLAP);
         }
 
         let majority: Vec<_> = voters.sample(&mut dice, count / 2 + 1).collect();

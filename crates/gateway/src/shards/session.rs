@@ -410,12 +410,12 @@ impl Session {
     }
 
     /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
-    fn restart(&mut self, now: Duration, notice: &Outcomes, done: &mut Vec<Completion>) {
-        self.received = notice.number;
-        // These took effect before the notice or never, so their clients need wait for no lease.
-        report_unknown(self.waiters.give_up_all(self.next.seq), notice.time, done);
-        while self.open.front().is_some_and(|oldest| oldest.seq < notice.first.seq) {
-            self.give_up_oldest(now, notice.time, done);
+    fn restart(&mut self, now: Duration, restart: &Outcomes, done: &mut Vec<Completion>) {
+        self.received = restart.number;
+        // These took effect before the restart or never, so their clients need wait for no lease.
+        report_unknown(self.waiters.give_up_all(self.next.seq), restart.time, done);
+        while self.open.front().is_some_and(|oldest| oldest.seq < restart.first.seq) {
+            self.give_up_oldest(now, restart.time, done);
         }
         // A batch that was partly answered must not be answered again from its beginning.
         if self.open.front().is_some_and(|oldest| oldest.has_outcomes) {

@@ -15,8 +15,8 @@ fn a_shard_that_is_restored_during_an_upload_takes_the_next_one() {
     let window = std::mem::take(&mut rig.submits).len();
 
     let first = OpId { seq: window as u64 + 1, index: 0 };
-    let notice = Outcomes { number: 1 << 32, first, is_restart: true, ..Outcomes::default() };
-    rig.respond(NEAR[0], Response::Outcomes(notice));
+    let restart = Outcomes { number: 1 << 32, first, is_restart: true, ..Outcomes::default() };
+    rig.respond(NEAR[0], Response::Outcomes(restart));
     rig.send(client, &set);
     rig.wait(client, 500);
     assert_eq!(rig.submits.len(), window);

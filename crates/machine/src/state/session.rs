@@ -123,7 +123,7 @@ impl Session {
         self.counters.has_ended = true;
     }
 
-    /// Resumes the session after [`Session::end`], and posts a notice of that for the gateway.
+    /// Resumes the session after [`Session::end`], and posts outcomes that tell the gateway so.
     /// `received` is the number of the last outcomes that the gateway has.
     pub fn restart(&mut self, received: u64, time: Time) {
         let Counters { next_seq, skipped_to, attempt, last_number, .. } = self.counters;
@@ -131,8 +131,8 @@ impl Session {
         self.counters =
             Counters { next_seq, skipped_to, attempt, last_number: number, ..Counters::default() };
         let first = OpId { seq: next_seq, index: 0 };
-        let notice = Outcomes { number, first, time, is_restart: true, ..Outcomes::default() };
-        self.outbox.push_back(Arc::new(notice));
+        let restart = Outcomes { number, first, time, is_restart: true, ..Outcomes::default() };
+        self.outbox.push_back(Arc::new(restart));
     }
 
     pub fn admit(&mut self, batch: &Batch, time: Time) -> Admission {

@@ -19,7 +19,7 @@ use crate::net::{Stream, dial_transfer};
 use crate::transfer::message::{self, Ask};
 
 /// Time for the request to reach every shard before the chosen moment has passed.
-const NOTICE: Duration = Duration::from_secs(3);
+const ASK_AHEAD: Duration = Duration::from_secs(3);
 
 /// For some shards, the nearest node whose replica is up to date.
 pub struct Running {
@@ -76,7 +76,7 @@ impl Running {
     pub fn pick_time(&self) -> Result<Time> {
         // Finding a source may have taken seconds, so the first clocks may be stale by now.
         let clocks = self.for_each(|shard| ask_clock(self.dial(shard)))?;
-        Ok(clocks.into_values().map(|(time, _)| time).max().unwrap_or(Time::ZERO) + NOTICE)
+        Ok(clocks.into_values().map(|(time, _)| time).max().unwrap_or(Time::ZERO) + ASK_AHEAD)
     }
 
     /// The first shard's calendar. The others' are within a fraction of a second of it.

@@ -19,7 +19,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(400);
 
 /// How long before *give* the gateways are warned. It must exceed their head starts, or their writes
 /// would already be on their way.
-const NOTICE: Duration = Duration::from_millis(600);
+const WARN_AHEAD: Duration = Duration::from_millis(600);
 
 /// Slots are given only at multiples of this in order time. So moves that run side by side pause
 /// their slots together, and no command has to wait for two pauses in a row.
@@ -135,11 +135,11 @@ impl Driver {
         let Some(allowance) = stream.and_then(|it| it.allowance(now, clock.since(applied))) else {
             return;
         };
-        let next = (clock + NOTICE).nanos().next_multiple_of(GIVE_EVERY.as_nanos() as u64);
+        let next = (clock + WARN_AHEAD).nanos().next_multiple_of(GIVE_EVERY.as_nanos() as u64);
         let next = Time::from_nanos(next);
         let action = match departure.give_at {
             // A warning makes gateways do more work, so it is not given needlessly early.
-            None if next <= clock + 2 * NOTICE => Action::Warn(next),
+            None if next <= clock + 2 * WARN_AHEAD => Action::Warn(next),
             Some(give_at) if clock >= give_at => Action::Give(allowance.as_millis() as u32),
             _ => return,
         };
