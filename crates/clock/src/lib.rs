@@ -19,7 +19,7 @@
 //! # Driving a [`Clock`]
 //!
 //! It has no clock or socket of its own. Give it input with the `handle_*` methods, call
-//! [`Clock::advance`] after each round of input and at [`Clock::next_wake`], then drain
+//! [`Clock::advance`] after each turn's input and at [`Clock::next_wake`], then drain
 //! [`Clock::poll_message`] and take the new [`Clock::proof`]. Links may lose, repeat, delay and
 //! reorder messages. Read the monotonic clock after a message has arrived, never before.
 

@@ -27,9 +27,9 @@ const LINGER: Micros = SECOND;
 
 pub(super) trait Load {
     type Op;
-    /// The least time between two rounds. Gathering work saves CPU, and adds up to twice this much
+    /// The least time between two turns. Gathering work saves CPU, and adds up to twice this much
     /// to a measured latency.
-    const ROUND: Duration;
+    const TURN: Duration;
 
     /// When [`Self::issue`] next has something to do.
     fn next_due(&self) -> Micros;
@@ -133,24 +133,24 @@ impl<'a, L: Load> Generator<'a, L> {
         self.context.interrupt.sleep_until(start)?;
         let clock = || start.elapsed().as_micros() as Micros;
         let end = self.pool.end;
-        let round = self.context.plan.gather.map_or(L::ROUND, Duration::from_micros);
+        let turn = self.context.plan.gather.map_or(L::TURN, Duration::from_micros);
         let give_up = end + Micros::from(self.context.plan.drain) * SECOND;
         let (mut began, mut last_work, mut next_report, mut busy) = (0, 0, 0, 0);
         while began < end
             || began < give_up && (self.pool.outstanding > 0 || began < last_work + LINGER)
         {
             let due = Some(self.load.next_due()).filter(|&due| due < end).unwrap_or(Micros::MAX);
-            let rest = round.saturating_sub(Duration::from_micros(clock() - began));
+            let rest = turn.saturating_sub(Duration::from_micros(clock() - began));
             if !rest.is_zero() {
                 thread::sleep(rest);
             }
             let timeout = Duration::from_micros(due.min(next_report).saturating_sub(clock()));
             poll_precisely(&mut self.poll, &mut self.events, timeout)?;
             began = clock();
-            let work = self.round(clock);
+            let work = self.turn(clock);
             let ended = clock();
             if work > 0 {
-                // Everything in a round is charged with the lateness of its oldest request.
+                // Everything in a turn is charged with the lateness of its oldest request.
                 let lag = self.pool.measured.lag.entry((began / SECOND) as usize).or_default();
                 lag.record(ended - due.min(began), work);
                 last_work = ended;
@@ -173,7 +173,7 @@ impl<'a, L: Load> Generator<'a, L> {
     }
 
     /// Sends what is due and takes what has come. Returns how many things that was.
-    fn round(&mut self, clock: impl Fn() -> Micros) -> u64 {
+    fn turn(&mut self, clock: impl Fn() -> Micros) -> u64 {
         let mut work = 0;
         self.pool.now = clock();
         while self.load.next_due() <= self.pool.now && self.load.next_due() < self.pool.end {

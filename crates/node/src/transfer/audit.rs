@@ -2,7 +2,7 @@
 //!
 //! The replicas are never at the same position at the same moment, so each digests its state as it
 //! passes the same multiples of an interval in order time. Each then asks one peer, a different one
-//! every round, for its recent digests. A difference means a bug or bad memory. It is reported, and
+//! every audit, for its recent digests. A difference means a bug or bad memory. It is reported, and
 //! left to the operator: two replicas cannot tell which of them is wrong.
 
 use std::collections::VecDeque;
@@ -18,8 +18,8 @@ use tracing::{debug, error};
 use super::message::{self, Ask, Digests};
 use crate::storage::Host;
 
-const ROUNDS_KEPT: usize = 4;
-const BYTES_PER_ROUND: usize = 512 << 20;
+const AUDITS_KEPT: usize = 4;
+const BYTES_PER_AUDIT: usize = 512 << 20;
 /// A key costs a cache miss, which takes as long as summing this many bytes.
 const BYTES_PER_KEY: usize = 2 << 10;
 const SLOTS_PER_DIGEST: usize = 16;
@@ -35,7 +35,7 @@ impl RecentDigests {
     fn push(&self, digests: Digests) {
         let mut recent = self.0.lock().expect("no panic under the lock");
         recent.push_front(digests);
-        recent.truncate(ROUNDS_KEPT);
+        recent.truncate(AUDITS_KEPT);
     }
 }
 
@@ -46,7 +46,7 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
     host.clone().spawn_background("audit", move || {
         let peers = (1..host.names.len()).map(|step| Lane((host.lane.0 + step) % host.names.len()));
         for peer in peers.cycle() {
-            let Ok(passed) = await_round(&host) else { return };
+            let Ok(passed) = await_audit(&host) else { return };
             if let Some((time, snapshot)) = passed {
                 recent.push(digest(&host, time, snapshot));
             }
@@ -58,8 +58,8 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
     })
 }
 
-/// The state at the next round, or `None` if the replica leapt over it or did not get there.
-fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
+/// The state at the next audit, or `None` if the replica leapt over it or did not get there.
+fn await_audit(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
     let interval = interval(host);
     // Shards take their turns at different moments, in case they share a machine.
     let phase = interval / 16 * (host.shard.0 as u64 * 7 % 16);
@@ -79,11 +79,11 @@ fn await_round(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
 /// groups each time, in rotation.
 fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
     let work = snapshot.keyspace.used_bytes() + snapshot.keyspace.key_count() * BYTES_PER_KEY;
-    let shares = (work / BYTES_PER_ROUND + 1).next_power_of_two();
-    let round = (time.nanos() / interval(host)) as usize;
+    let shares = (work / BYTES_PER_AUDIT + 1).next_power_of_two();
+    let number = (time.nanos() / interval(host)) as usize;
     let digest_run = |(run, first): (usize, u16)| {
         let slots = first..first + SLOTS_PER_DIGEST as u16;
-        let is_due = run % shares == round % shares;
+        let is_due = run % shares == number % shares;
         if is_due { replica::transfer::digest(&snapshot.keyspace, slots) } else { 0 }
     };
     let slots = (0..cluster::ALL_SLOTS as u16)

@@ -52,7 +52,7 @@ pub struct Plan {
     pub skews: Vec<(usize, i64)>,
     /// Whether the cluster file states the RTTs between regions.
     pub states_round_trips: bool,
-    /// Every read also waits for a round of heartbeats.
+    /// Every read also waits for an exchange of heartbeats.
     pub reads_need_quorum: bool,
     /// Those that the seed has drawn, or was given.
     pub features: Features,

@@ -112,7 +112,7 @@ impl Dispatch {
 
 impl Load for Dispatch {
     type Op = Op;
-    const ROUND: Duration = Duration::from_micros(200);
+    const TURN: Duration = Duration::from_micros(200);
 
     fn next_due(&self) -> Micros {
         self.bursts.next_due().min(self.resting.next_due())

@@ -89,7 +89,7 @@ impl HotQueue {
 
 impl Load for HotQueue {
     type Op = Op;
-    const ROUND: Duration = Duration::from_micros(200);
+    const TURN: Duration = Duration::from_micros(200);
 
     fn next_due(&self) -> Micros {
         match &self.pace {

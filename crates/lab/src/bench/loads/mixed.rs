@@ -187,7 +187,7 @@ impl Mixed {
 impl Load for Mixed {
     type Op = Op;
     /// Reads take a fraction of a millisecond, so none may wait for company.
-    const ROUND: Duration = Duration::ZERO;
+    const TURN: Duration = Duration::ZERO;
 
     fn next_due(&self) -> Micros {
         self.arrivals.next_due()
