@@ -57,6 +57,12 @@ Three refinements keep the ledger useful.
 
 The minute is a constant. It is enough for about 400 of Huey's tasks between continents, and a larger batch is listed. A setting would have to be kept in step with three service managers' timeouts.
 
+## A death that was noticed too late
+
+Default seed 4000119 lost 28 jobs. A scheduler died in the middle of its first push, and the reply to that push then found no room in the socket for 6 s.
+The gateway judged a parting only when the socket was gone, and by then the host had been quiet for long enough to seem done. It now judges
+the parting as soon as the connection has run its last command.
+
 ## Numbers
 
 `scripts/queues restarts sidekiq huey` queues 484 delayed jobs for each library through six clean restarts, and 480 more through six kills. These runs had two shards,

@@ -9,7 +9,6 @@ These default seeds fail at `2bb0fac`. Any of them may be the fault of the syste
 
 - **4001144 stops a node** with "invalid seal: it ends before an applied envelope". That happens as all of a shard's nodes are killed, given other disks and started
   at one instant, so a message from before may be involved. It also ends a sweep.
-- **4000119 breaks `accounting`.** A plain client's `ZMPOP` got a member, and the client then hung up. The judge expected the member to be written again or listed.
 - **4001044 breaks `progress`.** In a run with restores and clock faults, a move stays in its copy.
 
 ## A job can be lost without a ledger entry

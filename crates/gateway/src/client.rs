@@ -935,6 +935,7 @@ impl Client {
         let has_ended = self.life == Life::InputEnded && self.unconfirmed(&shared.pubsub) == 0;
         if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
             self.life = Life::Closing;
+            shared.follow_ups.note_parting(self.peer(), self.parting, &mut shared.shards);
             shared.events.push_back(Event::Close(self.profile.id));
         }
     }

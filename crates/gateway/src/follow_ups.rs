@@ -266,20 +266,31 @@ impl FollowUps {
         }
     }
 
-    /// Call this when a connection is gone, and all its commands have ended.
+    /// Call this when a connection has run its last command. Its socket may stay for longer than any
+    /// follow-up, if its last replies cannot be written.
     pub fn note_parting(&mut self, peer: Peer, parting: Parting, shards: &mut Shards) {
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
-        let raises_doubt = self.rules.keeps(Rule::BrokenConnectionsRaiseDoubt);
-        if parting == Parting::MidWrite && raises_doubt {
+        if !self.rules.keeps(Rule::BrokenConnectionsRaiseDoubt) {
+            return;
+        }
+        if parting == Parting::MidWrite {
             host.follow_ups().for_each(|it| it.settle(true, shards));
         }
         let Some(taker) = host.takers.get_mut(&peer.client) else { return };
-        while let Some(mut follow_up) = taker.running.pop_front() {
+        for follow_up in &mut taker.running {
             // A client that closes without having pushed anything has used the items itself.
             let has_begun = parting != Parting::Orderly || taker.pushed > follow_up.pushed_before;
-            if has_begun && taker.pushed < follow_up.pushed_after && raises_doubt {
+            if has_begun && taker.pushed < follow_up.pushed_after {
                 follow_up.settle(true, shards);
             }
+        }
+    }
+
+    /// Call this when a connection's socket is gone too.
+    pub fn note_gone(&mut self, peer: Peer) {
+        let Some(host) = self.hosts.get_mut(&peer.host) else { return };
+        let Some(taker) = host.takers.get_mut(&peer.client) else { return };
+        while let Some(follow_up) = taker.running.pop_front() {
             taker.end_soon(follow_up, host.beat);
         }
     }

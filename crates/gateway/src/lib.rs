@@ -567,6 +567,7 @@ impl Gateway {
         if client.is_finished() {
             let Shared { follow_ups, shards, .. } = &mut self.shared;
             follow_ups.note_parting(client.peer(), client.parting(), shards);
+            follow_ups.note_gone(client.peer());
             self.clients.remove(&id);
             self.scheduler.remove(id);
             self.unfinished.set(id, 0);

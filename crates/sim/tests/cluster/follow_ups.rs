@@ -217,6 +217,21 @@ fn jobs_are_listed_if_a_push_fails_or_their_client_dies() {
     assert_eq!(client_dies_between_pushes(plan()), Ok(()));
 }
 
+/// Default seed 4000119: the follow-up ran out while the last reply waited for room in the socket.
+#[test]
+fn jobs_are_listed_if_their_client_dies_and_its_last_reply_cannot_be_written() -> Verdict {
+    for dies_after in [Duration::ZERO, SECOND / 2] {
+        let mut scene = Scene::midway(plan(), 20, 0)?;
+        scene.world.stall_clients(0, 6 * SECOND);
+        scene.send_push(scene.own);
+        scene.world.run_for(dies_after)?;
+        scene.world.hang_up(scene.own, false);
+        scene.world.run_for(7 * SECOND)?;
+        scene.end(20)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn jobs_are_not_listed_while_they_are_being_pushed() {
     assert_eq!(pushes_outlast_an_ordinary_receipt(plan()), Ok(()));
