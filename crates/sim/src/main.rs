@@ -9,6 +9,12 @@ use waybill_sim::{ordering, system};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Runs with large values free many huge buffers. By default each would go straight back to the system.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "jemalloc looks for its options under this name")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &u8 = &b"oversize_threshold:0\0"[0];
+
 /// Waybill's deterministic simulators
 #[derive(Parser)]
 enum Command {

@@ -1,13 +1,14 @@
 //! The nodes and the network, and the controls by which things go wrong.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use cluster::ShardId;
 use order::{LogRoom, Time};
 use replica::{Replica, StepKind};
 use store::SimulatedDisk;
+use xxhash_rust::xxh3::Xxh3;
 
 use super::clients::{ClientEnd, Down};
 use super::cluster_file::ClusterFile;
@@ -468,7 +469,7 @@ impl World {
         let states: Vec<_> = self.replicas().map(|(shard, it)| (shard, it.snapshot())).collect();
         let tags = Vec::from_iter(self.plan().used_tags());
         for (shard, snapshot) in states {
-            let (keyspace, mut hasher) = (&snapshot.keyspace, DefaultHasher::new());
+            let (keyspace, mut hasher) = (&snapshot.keyspace, Xxh3::new());
             for tag in &tags {
                 keyspace.slot_digest(self.plan().slot_of(tag)).hash(&mut hasher);
             }
