@@ -70,7 +70,7 @@ pub struct Config {
     pub tuning: Tuning,
     #[serde(default)]
     pub security: Security,
-    /// With none, every client is an admin and needs no password.
+    /// If there are no users, every client is an admin and needs no password.
     #[serde(default, rename = "user")]
     pub users: Vec<User>,
     #[serde(default)]

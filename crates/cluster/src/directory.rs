@@ -24,7 +24,7 @@ pub struct Directory {
     pub nodes: Vec<Listing>,
     /// The position of the node whose directory this is.
     pub me: usize,
-    /// By shard. A shard has none if no listed node hosts it.
+    /// Each shard's home. A shard has none if no listed node hosts it.
     pub homes: Vec<Option<Home>>,
     /// The shards that this node hosts, whether or not it is their home.
     pub hosted: Vec<ShardId>,

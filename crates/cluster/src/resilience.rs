@@ -10,7 +10,7 @@ use crate::{Config, ShardId};
 pub struct Resilience {
     /// How many replicas may be down while writes go on.
     pub spare_replicas: usize,
-    /// The same for whole regions.
+    /// How many whole regions may be down while writes go on.
     spare_regions: usize,
     pub replicas: usize,
     regions: usize,
@@ -24,7 +24,7 @@ impl Config {
         Resilience::new(regions.chunk_by(|a, b| a == b).map(<[_]>::len).collect())
     }
 
-    /// Of the weakest shard.
+    /// The resilience of the weakest shard.
     pub fn resilience(&self) -> Resilience {
         let shards = self.shard_ids().map(|shard| self.resilience_of(shard));
         shards.min().expect("a cluster has a shard")

@@ -30,7 +30,7 @@ pub struct Security {
 pub struct User {
     pub name: String,
     pub role: Role,
-    /// From `waybill hash-password`. Without it, no password logs this user in.
+    /// What `waybill hash-password` printed. Without it, no password logs this user in.
     pub password_hash: Option<String>,
     /// Logs a client in as this user if it shows a certificate from `waybill certify --user`.
     #[serde(default)]

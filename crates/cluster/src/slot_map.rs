@@ -4,7 +4,7 @@ use crate::{ALL_SLOTS, ShardId, SlotSet, founding_slots};
 
 #[derive(Clone, Debug)]
 pub struct SlotMap {
-    /// By slot, and by shard. The two mirror each other.
+    /// Each slot's shard, and each shard's slots. The two mirror each other.
     owners: Box<[u16]>,
     slots: Vec<SlotSet>,
     /// The shards in the cluster file, in ascending order. A removed shard is not here, though it

@@ -9,7 +9,7 @@ use crate::{Config, ShardId};
 #[serde(deny_unknown_fields)]
 pub(crate) struct StopScripts {
     shard: ShardId,
-    /// As [`Config::name_of_call`] gives it.
+    /// The call's name, as [`Config::name_of_call`] gives it.
     call: String,
 }
 

@@ -44,7 +44,7 @@ const VERBS: [(Effect, &[&str]); 12] = [
 pub struct Command<'a> {
     pub verb: &'static str,
     pub effect: Effect,
-    /// At least one.
+    /// Its keys. There is at least one.
     pub keys: Vec<&'a str>,
     /// The string or the item that it stores or removes.
     pub value: Option<&'a str>,

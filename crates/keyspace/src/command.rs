@@ -24,7 +24,7 @@ pub(crate) type TimeoutFn = fn(&[Bytes]) -> Result<Option<Duration>, Reply>;
 /// One row of the table that drives dispatch, routing, `COMMAND` and the reference.
 #[derive(Debug)]
 pub struct Command {
-    /// In lower case.
+    /// The command's name, in lower case.
     pub name: &'static str,
     /// The number of arguments with the name. Negative means at least that many.
     pub arity: i32,

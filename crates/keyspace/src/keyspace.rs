@@ -48,11 +48,11 @@ pub struct KeyCounts {
 #[derive(Clone)]
 pub struct Keyspace {
     owned: Arc<SlotSet>,
-    /// In rows, so that the first write after a snapshot copies one row and not every slot.
+    /// The slots, in rows, so that the first write after a snapshot copies one row and not them all.
     rows: EcoVec<EcoVec<Slot>>,
     /// The numbers of the owned slots that have expiring keys, by their first ending.
     endings: Tree<[u8; 2]>,
-    /// By database.
+    /// Each database's counts of keys.
     counts: [KeyCounts; DATABASES],
     weight: usize,
     changed: u64,

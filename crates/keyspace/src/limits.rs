@@ -4,7 +4,7 @@
 /// The work that one command or transaction may cause, in estimated nanoseconds.
 pub const WORK_MAX: usize = 32_000_000;
 
-/// The same for a request that runs a script, whose own steps count too.
+/// The work that a request may cause if it runs a script, whose own steps count too.
 pub const SCRIPT_WORK_MAX: usize = 48_000_000;
 
 /// The arguments of one command. This bounds the work of commands that are never refused for it.

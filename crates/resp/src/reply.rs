@@ -43,7 +43,7 @@ pub enum Reply {
 
 /// Marks [`Reply::Pairs`] in the lossless form. No version of RESP uses this byte.
 pub(crate) const PAIRS_MARKER: u8 = b'&';
-/// The same for [`Reply::Keyed`].
+/// Marks [`Reply::Keyed`] in the lossless form.
 pub(crate) const KEYED_MARKER: u8 = b'@';
 
 #[derive(Clone, Copy, PartialEq)]

@@ -44,7 +44,7 @@ pub struct Identity {
     /// For each hosted shard, its number of replicas.
     #[prost(btree_map = "uint64, uint64", tag = "5")]
     pub replicas: BTreeMap<u64, u64>,
-    /// Of the cluster file.
+    /// The revision of the cluster file.
     #[prost(uint32, tag = "6")]
     pub revision: u32,
     /// How many shards that file has ever had, removed ones included.
@@ -121,7 +121,7 @@ impl Folder {
         Ok(aside)
     }
 
-    /// The same for files that may be sound, and the only copy of something. Every such copy is kept.
+    /// Sets aside files that may be sound, and the only copy of something. Every such copy is kept.
     pub fn keep_aside(&self, shard: usize) -> io::Result<PathBuf> {
         self.rename_to_next(shard, "replaced")
     }

@@ -7,7 +7,7 @@ use crate::{
     Batch, Elsewhere, Errand, ErrandResult, Holdings, Malformed, MapExchange, Outcomes, Time,
 };
 
-/// From a gateway to a replica.
+/// What a gateway sends to a replica.
 #[derive(Clone, PartialEq, Oneof)]
 #[expect(clippy::large_enum_variant, reason = "a request is taken as soon as it is made")]
 pub enum Request {
@@ -38,7 +38,7 @@ pub enum Request {
     MapExchange(MapExchange),
 }
 
-/// From a replica to a gateway.
+/// What a replica sends to a gateway.
 #[derive(Clone, PartialEq, Oneof)]
 pub enum Response {
     #[prost(message, tag = "1")]

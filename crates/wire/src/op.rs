@@ -21,7 +21,7 @@ pub enum Op {
     },
     /// `WB.ONCE`.
     Once(Once, Args),
-    /// Ties a `WB.ONCE` id to its command in the id's own shard, when the keys are in another.
+    /// Binds a `WB.ONCE` id to its command in the id's own shard, when the keys are in another.
     Bind(Once),
     /// `WATCH`: a read that answers with the key's stamp alone.
     Stamp(Bytes),

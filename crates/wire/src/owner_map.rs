@@ -14,7 +14,7 @@ use crate::Time;
 /// Every part only ever rises, so maps can be merged in any order and any number of times.
 #[derive(Clone, PartialEq, Message)]
 pub struct OwnerMap {
-    /// In ascending order. Each reaches to the next, and neighbours differ.
+    /// The spans, in ascending order. Each reaches to the next, and neighbours differ.
     #[prost(message, repeated, tag = "1")]
     spans: Vec<Span>,
     #[prost(btree_map = "uint32, message", tag = "2")]
@@ -122,7 +122,7 @@ impl OwnerMap {
         self.add_claim(slots, Claim { epoch, owner: owner.0 as u32, is_arrival: false });
     }
 
-    /// The same for slots that have come to `owner` with other keys than any that it had for them.
+    /// Claims slots that have come to `owner` with other keys than any that it had for them.
     pub fn claim_arrival(&mut self, slots: &SlotSet, owner: ShardId, epoch: Time) {
         self.add_claim(slots, Claim { epoch, owner: owner.0 as u32, is_arrival: true });
     }

@@ -23,7 +23,7 @@ pub fn matches(pattern: &[u8], text: &[u8], meter: &Meter) -> bool {
 pub struct Matching {
     /// Offsets in the pattern and in the text.
     at: (usize, usize),
-    /// The same, just after the latest `*`.
+    /// Both offsets just after the latest `*`.
     retry: Option<(usize, usize)>,
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 /// The count of `HRANDFIELD`, `SRANDMEMBER` or `ZRANDMEMBER`, and what may follow it.
 pub struct Sample {
-    /// Up to this many distinct elements, or if it is negative, that many with repeats.
+    /// The most distinct elements to pick. A negative number asks for that many, with repeats.
     wanted: i64,
     pub has_values: bool,
 }

@@ -41,7 +41,7 @@ impl SortedSet {
         4 * cost::LOOKUP + 8 * cost::compare(name.len())
     }
 
-    /// The same for a member that is given by name, and so may lie apart from all others that
+    /// The cost of changing a member that is given by name, and so may lie apart from all others that
     /// change, in both trees.
     pub fn scattered_change_cost(name: &[u8]) -> usize {
         2 * cost::LOOKUP + SortedSet::change_cost(name)
@@ -68,7 +68,7 @@ impl SortedSet {
         self.by_score.rank(score.position() + u64::from(or_equal))
     }
 
-    /// The same for names, provided that they are in order, as they are if all scores are equal.
+    /// Counts by name, provided that the names are in order, as they are if all scores are equal.
     /// Otherwise the count means little, but it still depends on the contents alone.
     pub fn count_below_name(&self, name: &[u8], or_equal: bool, meter: &Meter) -> usize {
         let (mut low, mut high) = (0, self.len());

@@ -176,7 +176,7 @@ impl Stream {
         is_sound
     }
 
-    /// Likewise for the first `count` items of another stream. If false, it is of no further use.
+    /// Restores the first `count` items of another stream. If that fails, this one is of no use.
     pub fn restore_from(&mut self, other: &mut List, count: usize) -> bool {
         let last_id = |stream: &Stream| stream.unmetered().next_back().map(|last| last.id());
         let follows = last_id(self) < other.unmetered().next().map(|first| Record(first).id());

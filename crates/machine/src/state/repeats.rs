@@ -50,7 +50,7 @@ impl State {
         (reply, id)
     }
 
-    /// Ties an id to its command, in a shard that will not run the command.
+    /// Binds an id to its command, in a shard that will not run the command.
     pub(super) fn bind(&mut self, once: &Once) -> Reply {
         let identity @ Identity { id, digest, .. } = identify(once, None);
         self.effects.meter.charge_request(RECORD_COST);

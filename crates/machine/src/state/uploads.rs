@@ -16,7 +16,7 @@ const TOTAL_BYTES_MAX: u64 = 512 << 20;
 
 #[derive(Clone, Default)]
 pub struct Uploads {
-    /// By session and name.
+    /// The uploads, by session and name.
     all: BTreeMap<(u64, UploadId), Upload>,
     bytes: usize,
 }

@@ -30,7 +30,7 @@ pub type PartId = u32;
 pub struct Checkpoints {
     disk: Arc<dyn Disk>,
     options: Options,
-    /// Without its head, which is large and needed only at the start.
+    /// The manifest without its head, which is large and needed only at the start.
     manifest: Manifest,
 }
 

@@ -67,7 +67,7 @@ impl Action {
 pub struct Decline {
     #[prost(message, required, tag = "1")]
     pub given_at: Time,
-    /// For a taker that was restored, and does not know the move.
+    /// The move's slots, for a taker that was restored and does not know the move.
     #[prost(message, required, tag = "2")]
     pub slots: SlotSet,
 }
@@ -212,7 +212,7 @@ pub struct Late {
     /// There will be no more.
     #[prost(bool, tag = "4")]
     pub is_last: bool,
-    /// Of the first entry above `after`, if its item is too large to go whole.
+    /// A part of the first entry above `after`, if its item is too large to go whole.
     #[prost(message, optional, tag = "5")]
     pub part: Option<ItemPart>,
 }
@@ -239,7 +239,7 @@ pub enum Stage {
     Finished = 3,
     /// It has not taken the slots, and never will.
     Refused = 4,
-    /// Likewise, for lack of memory.
+    /// It has refused the slots for lack of memory.
     Full = 5,
 }
 
