@@ -18,9 +18,9 @@ use crate::{
     Calendar, FAR, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos, to_nanos, to_time,
 };
 
-/// Between two pings to one peer.
+/// The time between two pings to one peer.
 const PING_INTERVAL: Nanos = 250 * MILLISECOND;
-/// The same, for the first few pings to a peer in a shard.
+/// The time between the first few pings to a peer in a shard.
 const FIRST_PING_INTERVAL: Nanos = 40 * MILLISECOND;
 /// In a large region, each peer is pinged less often, so that pings are this far apart on average.
 const REGION_PING_GAP: Nanos = 80 * MILLISECOND;

@@ -59,7 +59,7 @@ pub struct Pong {
     /// The last order time on the node's disk, while it has no steady clock.
     #[prost(sfixed64, tag = "4")]
     pub unconfirmed: Nanos,
-    /// The same, once the peers of one of its replicas have confirmed that replica's founding.
+    /// That time, once the peers of one of its replicas have confirmed that replica's founding.
     #[prost(message, optional, tag = "5")]
     pub confirmed: Option<Saved>,
     /// Absent until the node has started its steady clock.

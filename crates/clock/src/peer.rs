@@ -37,7 +37,7 @@ pub struct Contact {
     first_heard: Nanos,
     /// False from a skip of our monotonic clock until the next answer.
     is_current: bool,
-    /// In the current period and the one before.
+    /// The least RTT of the current period, and of the one before.
     least_rtt: [Nanos; 2],
     /// The least that two RTTs in a row have stayed under. One alone can be a clock's glitch, which
     /// would widen the bounds for good.

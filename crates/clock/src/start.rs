@@ -107,7 +107,7 @@ pub struct Search {
     has_voted: bool,
     /// The last order time on this node's disk, which may belong to another founding.
     unconfirmed: Nanos,
-    /// By shard. Each is taken once, since a replica's time rises as it hears its peers.
+    /// Each shard's confirmed time. It is taken once, as a replica's time rises when it hears peers.
     confirmed: BTreeMap<usize, Saved>,
     /// The last confirmed time on any disk that has been heard of, and since when.
     last_disk: (Nanos, Nanos),
@@ -120,7 +120,7 @@ impl Search {
         Search { unconfirmed: saved, has_voted: saved > 0, ..Search::again(now, None) }
     }
 
-    /// For a node that has had the time.
+    /// The search of a node that has had the time.
     pub fn again(now: Nanos, former: Option<Steady>) -> Search {
         Search {
             began: now,

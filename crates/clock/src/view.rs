@@ -82,7 +82,7 @@ impl Group<'_> {
         self.readings().filter_map(|it| Some(Span::point(it.pong.voter?.time).plus(it.gained)))
     }
 
-    /// The same, without those that trail the wall clocks.
+    /// The voters' clocks, without those that trail the wall clocks.
     pub fn timely_clocks(&self) -> impl Iterator<Item = Span> {
         self.readings().filter_map(|it| {
             let clock = Span::point(it.pong.voter?.time).plus(it.gained);

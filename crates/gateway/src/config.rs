@@ -50,7 +50,7 @@ pub struct Config {
 pub struct UploadSizes {
     /// The longest op that is sent whole.
     pub whole_bytes_max: usize,
-    /// At most the default.
+    /// The size of a fragment, which must not exceed the default.
     pub fragment_bytes: usize,
 }
 

@@ -35,7 +35,7 @@ impl Job {
 
 #[derive(Default)]
 pub struct Courier {
-    /// In the order in which they came.
+    /// The errands, numbered in the order in which they came.
     jobs: BTreeMap<u64, Job>,
     last_number: u64,
     /// The shard of the last errand's replica.

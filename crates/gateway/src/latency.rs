@@ -26,7 +26,7 @@ pub struct Latencies {
     pub reads: Histogram,
     pub writes: Histogram,
     pub pops: Histogram,
-    /// Only counted.
+    /// How many pops have parked. Their latencies are not kept.
     pub parked_pops: u64,
 }
 

@@ -33,9 +33,9 @@ pub struct Rate {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Key {
-    /// For a database that is not divided, its first slot.
+    /// The key's slot, or the first slot of its database if that is undivided.
     pub slot: u16,
-    /// Only the start of a long one.
+    /// The key, or only its start if it is long.
     pub name: Bytes,
 }
 

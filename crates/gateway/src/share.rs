@@ -22,7 +22,7 @@ const SLOT_SHIFT: u32 = 32;
 pub struct Share<'a> {
     pub map: &'a SlotMap,
     pub protocol: Protocol,
-    /// In ascending order.
+    /// The node's shards, in ascending order.
     pub shards: Vec<ShardId>,
 }
 

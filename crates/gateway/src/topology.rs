@@ -22,7 +22,7 @@ pub struct Assignment {
 
 pub struct Topology<'a> {
     pub directory: &'a Directory,
-    /// In the order of their slots.
+    /// The assignments, in the order of their slots.
     assignments: Vec<Assignment>,
     map: &'a SlotMap,
 }

@@ -16,7 +16,7 @@ pub struct Unfinished {
     limit: usize,
     total: usize,
     holders: FxHashMap<ClientId, Holder>,
-    /// By ticket, so that the first has held its bytes for longest.
+    /// The holders by ticket, so that the first has held its bytes for longest.
     oldest_first: BTreeMap<u64, ClientId>,
     last_ticket: u64,
 }

@@ -36,12 +36,12 @@ pub struct Load {
 #[serde(default)]
 pub struct Hot {
     pub shard: ShardId,
-    /// For a database that is not divided, its first slot.
+    /// The slot, or the first slot of its database if that is undivided.
     pub slot: u16,
     pub rate: Rate,
     /// Tells apart the keys of one slot, and is too short to tell what they are.
     pub mark: u8,
-    /// Only for a key, and only if the cluster file lets reports name keys.
+    /// The key's name. Absent for a slot, and unless the cluster file lets reports name keys.
     pub name: Option<String>,
     /// In a sum, the node that saw the most of it.
     pub busiest_node: NodeId,

@@ -19,7 +19,7 @@ pub type Answer = Result<Report, String>;
 #[derive(Debug, Serialize)]
 pub struct Overview {
     pub cluster: String,
-    /// Of the worst finding.
+    /// The severity of the worst finding.
     pub health: Severity,
     /// What the weakest shard survives when all is well. One sentence on each line.
     pub layout: String,
@@ -27,7 +27,7 @@ pub struct Overview {
     pub nodes: usize,
     pub nodes_answering: usize,
     pub keys: u64,
-    /// Of one copy of the data.
+    /// The size of one copy of the data.
     pub used_bytes: u64,
     pub unclaimed: u64,
     /// A few lists of each shard that has unclaimed jobs, oldest first.
@@ -83,7 +83,7 @@ pub struct ShardSummary {
     pub keys: u64,
     pub used_bytes: u64,
     pub max_bytes: u64,
-    /// Of database 0.
+    /// How many of database 0's slots it owns.
     pub slots: usize,
     pub lanes: Vec<LaneSummary>,
 }

@@ -19,7 +19,7 @@ pub struct Report {
     pub node: String,
     pub region: String,
     pub version: String,
-    /// Of the cluster file in use. Zero while it is recovering or stalled.
+    /// The revision of the cluster file in use. Zero while it is recovering or stalled.
     pub revision: u32,
     pub activity: Activity,
     pub uptime_s: f64,
@@ -27,9 +27,9 @@ pub struct Report {
     pub clock: Option<Clock>,
     pub process: Process,
     pub gateway: Gateway,
-    /// Since the process began.
+    /// The traffic since the process began.
     pub total: Traffic,
-    /// In the last few seconds.
+    /// The traffic of the last few seconds.
     pub recent: Traffic,
     pub load: Load,
     /// Empty while it is recovering or stalled.
@@ -41,7 +41,7 @@ pub struct Report {
 /// What `/metrics` shows, and no other node needs. Counts are since the process began.
 #[derive(Clone, Debug, Default)]
 pub struct MetricsOnly {
-    /// By command.
+    /// How often each command has been called.
     pub calls: Vec<(&'static str, u64)>,
     pub wrong_passwords: u64,
     pub wrong_certificates: u64,
@@ -109,7 +109,7 @@ pub struct Gateway {
     pub writable_shards: u64,
     pub resends: u64,
     pub queued_bytes: u64,
-    /// Of commands under `WB.HOLD`.
+    /// The memory of the commands under `WB.HOLD`.
     pub held_bytes: u64,
     pub output_bytes: u64,
 }
@@ -136,7 +136,7 @@ pub struct Replica {
     pub data: Data,
     /// How many of database 0's slots its shard owns.
     pub slots: usize,
-    /// Of each slot that holds anything. Only `GET /report/slots` has it.
+    /// The size of each slot that holds anything. Only `GET /report/slots` has it.
     pub slot_bytes: Option<BTreeMap<u16, u64>>,
     /// The move by which its shard is giving slots away.
     pub giving: Option<Move>,
@@ -203,7 +203,7 @@ pub struct Peer {
     pub node: String,
     /// Whether their own link works. If not, it may still be heard through a third replica.
     pub is_linked: bool,
-    /// Since it was last heard by any path. `None` if it never was.
+    /// The time since it was last heard by any path. `None` if it never was.
     pub silence_ms: Option<f64>,
     pub round_trip_ms: Option<f64>,
 }
@@ -212,7 +212,7 @@ pub struct Peer {
 #[serde(default)]
 pub struct Data {
     pub keys: u64,
-    /// By database.
+    /// Each database's counts of keys.
     pub databases: [DatabaseKeys; cluster::DATABASES],
     pub used_bytes: u64,
     pub max_bytes: u64,

@@ -27,7 +27,7 @@ const DIM: &str = "2";
 struct Screen<'a> {
     overview: &'a Overview,
     is_coloured: bool,
-    /// Of the column of region names.
+    /// The width of the column of region names.
     margin: usize,
     text: String,
 }

@@ -12,7 +12,7 @@ use crate::report::{Activity, Founding, LAG_MAX_MS, Peer, Phase, Replica};
 /// A shard in which no replica has applied anything this recent has stopped.
 const STALL_MS: f64 = 5000.0;
 
-/// From best to worst.
+/// The states are in order from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum State {
@@ -76,7 +76,7 @@ impl<'a> Member<'a> {
 
 pub struct Shard<'a> {
     pub id: ShardId,
-    /// By lane.
+    /// Its replicas, by lane.
     pub members: Vec<Member<'a>>,
 }
 

@@ -83,7 +83,7 @@ pub struct MapSync {
     unlogged: Option<OwnerMap>,
     next_proposal: Duration,
     asking: Option<Asking>,
-    /// By the asker's shard and lane. A repeat does not take the place of one that waits.
+    /// The questions by their asker's shard and lane. A repeat does not replace one that waits.
     questions: BTreeMap<(u32, u32), Question>,
     /// The state's stamp when the map was last looked at. Absent if something else has changed.
     reviewed: Option<Time>,

@@ -17,7 +17,7 @@ const OVERLAP: Nanos = 3 * SECOND;
 
 struct Voter {
     steady: Steady,
-    /// With the instants at which they were cast, in this life or an earlier one.
+    /// Its votes of this life and earlier ones, each with the instant at which it was cast.
     votes: Vec<(Nanos, Span)>,
 }
 

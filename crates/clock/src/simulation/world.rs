@@ -60,7 +60,7 @@ pub struct Node {
     /// How far its monotonic clock has jumped since.
     jumped: Nanos,
     wake: Nanos,
-    /// As of its last turn.
+    /// Its `earliest` bound at its last turn.
     earliest: Time,
     /// Whether it guarantees the invariant across its region, and across the cluster.
     guarantees: [Guarantee; 2],
@@ -92,7 +92,7 @@ pub struct World {
     pub date_ahead_max: Nanos,
     /// Whether a node's monotonic clock keeps the assumptions, so that the invariant must hold for it.
     pub is_judged: fn(usize) -> bool,
-    /// By shard.
+    /// Each shard's calendar.
     pub calendars: Vec<Calendar>,
     trips: Vec<Vec<Nanos>>,
     events: BTreeMap<(Nanos, u64), Event>,

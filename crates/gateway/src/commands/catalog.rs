@@ -21,7 +21,7 @@ const MAX_NAMES: usize = 1024;
 pub struct Description {
     pub name: &'static str,
     pub arity: i32,
-    /// As Redis names its groups, plus `waybill` for commands of our own.
+    /// The command's group as Redis names it, or `waybill` for a command of our own.
     pub group: &'static str,
     pub syntax: &'static str,
     pub summary: &'static str,

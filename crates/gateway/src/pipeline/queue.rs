@@ -70,7 +70,7 @@ impl Queue {
         self.commands.get(number.checked_sub(self.head)? as usize)
     }
 
-    /// For a number that is known to be in the queue.
+    /// The command with this number, which must be in the queue.
     pub fn at(&self, number: u64) -> &Command {
         &self.commands[(number - self.head) as usize]
     }

@@ -40,7 +40,7 @@ pub enum Need {
 #[derive(Default)]
 pub struct WriteOrder {
     last: Last,
-    /// At or above the time of every command in flight that is not in the last one's shard.
+    /// A time at or above that of every command in flight that is not in the last one's shard.
     floor: Time,
     /// A command with a lower number has a later one in another shard. It cannot be sent again,
     /// because a new time would put it behind that one.

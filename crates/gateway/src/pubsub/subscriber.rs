@@ -27,7 +27,7 @@ pub enum Listing {
 #[derive(Default)]
 pub struct Subscriber {
     id: SubscriberId,
-    /// As of the last command that was parsed, which may not be in effect yet. One map for each
+    /// Its topics as of the last parsed command, which may not be in effect yet. One map for each
     /// [`TopicKind`].
     names: [BTreeMap<Bytes, Listing>; 3],
     topic_bytes: usize,

@@ -35,7 +35,7 @@ enum Awaits {
 /// The unconfirmed replies of one `Outcomes`.
 struct Open {
     since: Duration,
-    /// By the position of each reply.
+    /// What each reply awaits, by its position.
     replies: Vec<Awaits>,
     /// How many had receipts, and how many of those are open.
     total: usize,

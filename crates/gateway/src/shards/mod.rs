@@ -168,7 +168,7 @@ impl Shards {
             && self.would_bounce_at(now, self.map().owner(slot), Some(slot), floor)
     }
 
-    /// Likewise for an op on all keys, in every shard.
+    /// Whether some shard would turn away an op on all keys.
     pub fn would_bounce_anywhere(&self, now: Duration, floor: Option<Time>) -> bool {
         self.owners.has_unowned() || self.ids().any(|id| self.would_bounce_at(now, id, None, floor))
     }

@@ -26,7 +26,7 @@ struct OpenRead {
 /// Links are named by their positions among the shard's links, nearest first.
 #[derive(Default)]
 pub struct Reads {
-    /// By id, each with the link that it is on.
+    /// The reads that have been sent, by id, each with the link that it is on.
     sent: FxHashMap<u64, (usize, OpenRead)>,
     count_by_link: [usize; cluster::REPLICAS_MAX],
     /// The part of `count_by_link` that is polls, which are not answered until there is news.

@@ -6,7 +6,7 @@ use cluster::{Directory, Home, Lane, Listing, NodeId, ShardId};
 use waybill_gateway::{ClientId, Config, Entrance, Gateway, ReplicaId};
 use wire::{OpId, Outcome, Outcomes, Request, Response, Status, Submit, Time};
 
-/// In shards 0 and 1 of two.
+/// These keys are in shards 0 and 1 of two.
 pub const FIRST: &str = "bar";
 pub const SECOND: &str = "foo";
 

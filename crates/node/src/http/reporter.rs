@@ -116,7 +116,7 @@ impl Reporter {
         Report { cluster, node, region, version, uptime_s, ..report }
     }
 
-    /// The same, with the size of every slot.
+    /// The node's report, with the size of every slot.
     pub async fn report_with_slots(&self) -> Report {
         loop {
             self.wants_slots.store(true, Relaxed);

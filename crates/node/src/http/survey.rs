@@ -26,7 +26,7 @@ pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> Result<Ve
     block_on(ask_all(config, HttpPassword::load(config)?.as_ref(), nodes, timeout))
 }
 
-/// The same, with the size of every slot.
+/// Asks the nodes for reports that have the size of every slot.
 pub fn survey_slots(config: &Config, nodes: &[NodeId]) -> Result<Vec<Answer>> {
     let password = HttpPassword::load(config)?;
     block_on(ask_all_for("/report/slots", config, password.as_ref(), nodes, 2 * SURVEY_TIMEOUT))

@@ -53,7 +53,7 @@ pub struct Hello {
     pub shard: u32,
     #[prost(uint32, tag = "8")]
     pub generation: u32,
-    /// Of the dialler's cluster file.
+    /// The revision of the dialler's cluster file.
     #[prost(uint32, tag = "9")]
     pub revision: u32,
     /// A digest of the part of the placement that this link depends on.
@@ -272,7 +272,7 @@ fn placement(config: &Config) -> u64 {
     digest(config, NodeId::all(config.nodes.len()), shards)
 }
 
-/// The same for one link. Both of its ends get the same.
+/// A digest of the placement that matters to one link. Both of its ends work out the same one.
 fn link_placement(config: &Config, me: NodeId, channel: Channel) -> u64 {
     let shard = (channel.kind != Kind::Clock).then_some(channel.shard);
     let hosts = shard.iter().flat_map(|&shard| config.hosts(shard));

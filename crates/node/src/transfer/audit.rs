@@ -2,7 +2,7 @@
 //!
 //! The replicas are never at the same position at the same moment, so each digests its state as it
 //! passes the same multiples of an interval in order time. Each then asks one peer, a different one
-//! every audit, for its recent digests. A difference means a bug or bad memory. It is reported, and
+//! each time, for its recent digests. A difference means a bug or bad memory. It is reported, and
 //! left to the operator: two replicas cannot tell which of them is wrong.
 
 use std::collections::VecDeque;

@@ -172,7 +172,7 @@ impl Acceptor {
         Ok(())
     }
 
-    /// The same, but returns the bytes and logs nothing.
+    /// Sends the state's pieces, and returns how many bytes they had.
     fn send_pieces(
         &self,
         link: &mut Link,

@@ -80,7 +80,7 @@ enum PassKind {
 
 #[derive(Default)]
 struct Pace {
-    /// In bytes a second. Zero is no limit.
+    /// The limit in bytes a second, or zero if there is none.
     rate: u64,
     next_at: Duration,
 }
