@@ -19,7 +19,7 @@ use crate::clients::Load;
 use crate::record::{Entry, Move};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// Only turns a hang into a verdict.
+/// This limit only turns a hang into a verdict.
 const END_LIMIT: Duration = Duration::from_secs(120);
 
 struct Mover<'a> {

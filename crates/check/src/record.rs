@@ -117,7 +117,7 @@ pub fn answer(reply: Reply) -> Answer {
 pub struct Window {
     pub kind: String,
     pub target: String,
-    /// Before the fault was injected.
+    /// A time just before the fault was injected.
     pub began: Micros,
     /// The fault was certainly in force from `from` to `until`.
     pub from: Micros,
@@ -140,7 +140,7 @@ pub struct Window {
 /// A move of slots between two shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Move {
-    /// As in `0-99,200`.
+    /// The slots, written as in `0-99,200`.
     pub slots: String,
     pub from: usize,
     pub to: usize,

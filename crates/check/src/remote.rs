@@ -15,7 +15,7 @@ use crate::settle::Survey;
 
 pub struct Remote {
     pub nodes: Vec<Node>,
-    /// The same for all recorders of one run.
+    /// The keys to use. All recorders of one run have the same.
     pub keys: Keys,
     pub login: Login,
 }

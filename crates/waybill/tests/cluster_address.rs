@@ -11,7 +11,7 @@ use resp::Reply;
 
 const NAMES: [&str; 3] = ["eu-0", "eu-1", "eu-2"];
 
-/// In shards 0, 1 and 2 of three.
+/// These keys are in shards 0, 1 and 2 of three.
 const KEYS: [&str; 3] = ["b", "c", "a"];
 
 fn port(cluster: &TestCluster, name: &str) -> u16 {

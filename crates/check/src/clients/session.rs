@@ -49,7 +49,7 @@ struct Connection {
     endpoints: Endpoints,
     opened: Micros,
     writes: Client,
-    /// Only if reads go elsewhere.
+    /// The client for reads, if they go to another node.
     reads: Option<Client>,
 }
 

@@ -18,7 +18,7 @@ const LAST_GASP: Duration = Duration::from_millis(400);
 /// A sync in a brownout. It is below [`LAST_GASP`], and above any delay between regions.
 const BROWNOUT_SYNC: Duration = Duration::from_millis(200);
 
-/// In the last line of a node that stops because of its disk.
+/// These words are in the last line of a node that stops because of its disk.
 const GIVES_UP: &str = "nothing acknowledged is lost";
 const EXIT_TIME: Duration = Duration::from_millis(200);
 

@@ -15,7 +15,7 @@ use super::watch::SEALED;
 use crate::record::{self, Answer};
 
 const BALLAST_BYTES: usize = 128 << 10;
-/// Only turns a hang into a verdict.
+/// This limit only turns a hang into a verdict.
 const BALLAST_LIMIT: Duration = Duration::from_secs(90);
 const PATIENCE: Duration = Duration::from_secs(5);
 const FLOOD_CONNECTIONS: usize = 24;

@@ -137,10 +137,10 @@ pub struct Strike {
     /// Another region, for the faults that need two.
     pub other: usize,
     pub shard: usize,
-    /// From the start of its episode.
+    /// How long after the start of its episode it comes.
     pub delay: Duration,
     pub length: Duration,
-    /// For the fault's own details.
+    /// The seed from which the fault draws its own details.
     pub seed: u64,
 }
 

@@ -14,7 +14,7 @@ const ASKING: &str = "asking peers to record boot";
 const DAMAGED: &str = "this replica starts empty";
 const ALARMS: [&str; 3] = ["panicked", "REPLICAS DIFFER", "will copy everything afresh"];
 
-/// Only turns a hang into a verdict.
+/// This limit only turns a hang into a verdict.
 const START_LIMIT: Duration = Duration::from_secs(90);
 
 impl Injector<'_> {

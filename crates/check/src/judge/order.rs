@@ -38,7 +38,7 @@ fn link_versions(draft: &mut Constraints, accesses: &[Access]) -> Writers {
 enum Audience {
     Everyone,
     Region(usize),
-    /// Of one shard.
+    /// The writes of one shard.
     Writes(usize),
 }
 

@@ -20,7 +20,7 @@ pub struct Tally {
     pub listed: usize,
     pub unclaimed: usize,
     pub lost: usize,
-    /// Of the popped ones.
+    /// How many of the popped items were duplicated.
     pub duplicated: usize,
 }
 

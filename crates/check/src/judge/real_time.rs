@@ -18,7 +18,7 @@ pub struct RealTime<'a> {
     history: &'a History,
     /// How far apart the recorders' clocks may be.
     slack: Micros,
-    /// From when to when some clocks were wrong.
+    /// The start and end of each period in which some clocks were wrong.
     skews: Vec<(Micros, Micros, WrongClocks)>,
 }
 

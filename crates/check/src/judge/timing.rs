@@ -32,11 +32,11 @@ pub struct FaultTiming {
     pub remark: String,
     /// The rest is measured only for a fault that overlaps no other.
     pub is_alone: bool,
-    /// At nodes that it did not strike, while it lasted.
+    /// The pops at nodes that it did not strike, while it lasted.
     pub elsewhere: Pops,
-    /// The same, from its end until just after its nodes were back.
+    /// The pops at those nodes from its end until just after its own nodes were back.
     pub rejoin: Pops,
-    /// The same for the whole time, on the shards that it did not strike.
+    /// The pops in both periods, on the shards that it did not strike.
     pub other_shards: Pops,
 }
 

@@ -80,7 +80,7 @@ pub(super) struct Account {
 pub(super) struct Remains {
     pub listed: JobSet,
     pub listed_again: JobSet,
-    /// In a worker's list of jobs in progress.
+    /// The jobs that are in a worker's list of jobs in progress.
     pub in_progress: JobSet,
     /// `None` for a server that keeps no unclaimed ledger.
     pub unclaimed: Option<JobSet>,

@@ -26,9 +26,9 @@ const REDIRECTS_MAX: u8 = 5;
 /// What a thread has measured since it last reported.
 #[derive(Default)]
 pub(super) struct Measurements {
-    /// By class, region and second.
+    /// The tallies by class, region and second.
     pub tallies: FxHashMap<(Class, usize, usize), Tally>,
-    /// By second.
+    /// How late the generator was, in each second.
     pub lag: FxHashMap<usize, Latencies>,
     /// Examples of wrong answers.
     pub wrong: BTreeSet<String>,

@@ -23,7 +23,7 @@ pub struct Record {
     pub(super) warmup: u32,
     pub(super) duration: u32,
     pub(super) regions: Vec<String>,
-    /// By class, region and second since the warm-up began.
+    /// The tallies by class, region and second since the warm-up began.
     pub(super) tallies: BTreeMap<Class, BTreeMap<String, Vec<Tally>>>,
     /// How late the generator was, by second since the warm-up began.
     pub(super) lag: Vec<Latencies>,
@@ -42,7 +42,7 @@ pub struct Record {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FaultMark {
-    /// Of the measurement.
+    /// The second of the measurement in which the fault came.
     pub second: u32,
     pub fault: String,
 }

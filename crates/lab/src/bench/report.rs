@@ -29,7 +29,7 @@ pub struct Report {
     /// The stretches between faults, if there were any.
     pub phases: Vec<Phase>,
     pub faults: Vec<FaultMark>,
-    /// For the whole run, warm-up included. `None` if the lists could not be read afterwards, or
+    /// The verdict covers the warm-up too. `None` if the lists could not be read afterwards, or
     /// this is only a part of a run.
     pub jobs: Option<Verdict>,
     /// Whether a job was duplicated or an answer was wrong, or the verdict shows a loss.

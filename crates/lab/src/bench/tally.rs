@@ -15,7 +15,7 @@ const SIGNIFICANT_BITS: u32 = 10;
 #[serde(rename_all = "lowercase")]
 pub enum Class {
     Pop,
-    /// From a push until a parked worker has the job.
+    /// The time from a push until a parked worker has the job.
     Pickup,
     Read,
     Push,

@@ -31,7 +31,7 @@ pub fn export(backup: &Saved, to: &Path) -> Result<Exported> {
     export_slots(backup, backup.layout.held(), to)
 }
 
-/// The same for the keys that a shard has kept of the slots that it lost.
+/// Exports the keys that a shard has kept of the slots that it lost.
 pub fn export_set_aside(backup: &Saved, shard: ShardId, to: &Path) -> Result<Exported> {
     let slots = backup.layout.set_aside(shard).clone();
     ensure!(!slots.is_empty(), "shard {shard} has no keys set aside");

@@ -50,7 +50,7 @@ pub struct Report {
     pub extra: Sample,
     /// The keys that Waybill cannot take, or not all of, each with the reason.
     pub left_out: BTreeMap<Name, String>,
-    /// The same for what is not a key.
+    /// What Waybill cannot take that is not a key.
     pub also_left_out: Vec<String>,
     pub warnings: Vec<String>,
 }

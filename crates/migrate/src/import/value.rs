@@ -18,7 +18,7 @@ pub fn size_of(items: &[Item]) -> usize {
 #[derive(Clone, Copy)]
 pub struct Head {
     pub kind: Kind,
-    /// In Unix milliseconds.
+    /// When the key expires, in Unix milliseconds.
     pub expiry: Option<i64>,
     /// An estimate, except for a string.
     pub bytes: usize,

@@ -111,20 +111,20 @@ pub struct Experiment {
 
 #[derive(Debug, Default)]
 pub struct Outcome {
-    /// From a write's arrival until its place in the order is final, sorted, for each region.
+    /// Each region's sorted times from a write's arrival until its place in the order is final.
     pub latencies: [Vec<Duration>; MAX_REPLICAS],
-    /// The same until its reply, which also waits for the clock to reach the write's time.
+    /// The times until its reply, which also waits for the clock to reach the write's time.
     pub replies: [Vec<Duration>; MAX_REPLICAS],
     /// How far the horizon was behind the clock, in each millisecond and region, sorted.
     /// Every read waits that long.
     pub horizon_lags: Vec<Duration>,
-    /// The same for the oldest envelope that was not final. Reads of its keys wait that long.
+    /// How far the oldest envelope that was not final was behind. Reads of its keys wait that long.
     pub final_lags: Vec<Duration>,
     /// For each millisecond, what was true of the victim.
     pub victim: Vec<Victim>,
     /// Terms that were sealed.
     pub seals: usize,
-    /// For one node.
+    /// The messages that one node sends in a second.
     pub messages_per_second: f64,
     pub fsyncs_per_second: f64,
 }

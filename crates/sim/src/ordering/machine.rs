@@ -48,7 +48,7 @@ pub struct Process {
     pub horizon: Time,
     /// A barrier that it waits for: the instant, and the highest horizon anywhere at that instant.
     pub barrier: Option<(Duration, Time)>,
-    /// To each lane. They are used only where the bandwidth is limited.
+    /// The connections to each lane. They are used only where the bandwidth is limited.
     pub connections: [Connections; MAX_REPLICAS],
 }
 

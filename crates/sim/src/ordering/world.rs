@@ -20,9 +20,9 @@ pub struct World {
     pub(super) dice: Dice,
     pub(super) config: Config,
     pub(super) machines: Vec<Machine>,
-    /// By sending lane, then receiving lane.
+    /// The links, by sending lane and then receiving lane.
     pub links: Vec<Vec<Link>>,
-    /// Likewise. Without a limit, a message's size does not matter.
+    /// Each link's limit. Without a limit, a message's size does not matter.
     pub bandwidths: Vec<Vec<Option<Bandwidth>>>,
     /// The bytes that are added to some ops, by the op's number.
     pub(super) op_paddings: BTreeMap<usize, usize>,

@@ -31,7 +31,7 @@ enum Sequel {
 pub struct ClockFaults {
     dice: Dice,
     faults: Vec<Fault>,
-    /// In milliseconds.
+    /// The sizes of steps to draw from, in milliseconds.
     steps: Vec<i64>,
     /// A minority of the nodes: a region, a shard or a single one.
     unsound: Vec<usize>,

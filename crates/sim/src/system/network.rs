@@ -96,13 +96,13 @@ pub struct Network {
     pub disk_stalls: Vec<Duration>,
     /// A node's sockets to its clients take nothing before this.
     pub socket_stalls: Vec<Duration>,
-    /// The same for single connections.
+    /// A single connection takes nothing before this.
     pub connection_stalls: BTreeMap<usize, Duration>,
     /// The current boot of each node.
     pub boots: Vec<u64>,
     pub is_traced: bool,
     last_arrivals: Vec<Vec<Duration>>,
-    /// By sending node, receiving node and shard.
+    /// The connections by sending node, receiving node and shard.
     connections: BTreeMap<(usize, usize, usize), Connections>,
     agenda: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,

@@ -77,7 +77,7 @@ pub struct Node {
     pub file: ClusterFile,
     /// Once it is replaced, it hears from its replicas' peers only after this.
     pub forgotten_until: Duration,
-    /// By shard.
+    /// Each hosted shard's disk.
     pub disks: BTreeMap<usize, SimulatedDisk>,
     /// Shards whose disk is old or empty, and has not seen a start finish since.
     pub rebuilding: BTreeSet<usize>,

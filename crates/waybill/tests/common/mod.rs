@@ -45,7 +45,7 @@ impl TestCluster {
         self.cluster.connect(target).unwrap()
     }
 
-    /// The same as a bare socket. Its limit on reads only turns a hang into a failure.
+    /// A bare socket to the target. Its limit on reads only turns a hang into a failure.
     pub fn socket(&self, target: &str) -> TcpStream {
         let socket = TcpStream::connect(self.addr(target).unwrap()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();

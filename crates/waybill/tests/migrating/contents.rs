@@ -7,7 +7,7 @@ use resp::Reply;
 
 use crate::common::eventually;
 
-/// In the year 2100.
+/// This time is in the year 2100.
 const EXPIRY: &str = "4102444800123";
 const HUGE_ITEMS: usize = 20_000;
 

@@ -52,7 +52,7 @@ pub struct Mixed {
     keys: Keys,
     lists: Vec<String>,
     write_percent: u32,
-    /// Over clients. Client `c` reads on connection `2c` and writes on `2c + 1`.
+    /// When each client sends. Client `c` reads on connection `2c` and writes on `2c + 1`.
     arrivals: Arrivals,
     memory: Vec<[(Count, i64); MEMORY]>,
     job_bytes: usize,

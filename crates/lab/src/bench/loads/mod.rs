@@ -38,7 +38,7 @@ pub(super) struct Setting<'a> {
     pub regions: Vec<String>,
     /// Taking turns by region, so that any stretch of them is spread evenly.
     pub nodes: Vec<Node>,
-    /// By region. There are none on the gateway route.
+    /// Each region's slot map. There are none on the gateway route.
     pub maps: BTreeMap<String, Arc<SlotMap>>,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Finding a serial order that explains a history takes a search that explodes on queues. Checking
 //! one is easy. So the replicas are asked in which order they ran each shard's writes, and that
-//! order is trusted for nothing: `model` runs the clients' own commands in that order on a few
+//! answer is trusted for nothing: `model` runs the clients' own commands in that order on a few
 //! lines of Redis semantics, and every answer that a client got must come out. What remains is to
 //! fit the shards' orders and the reads into one that respects real time (`serial`), to find every item (`jobs`), and
 //! to check the errors and the waits (`contract`) and the `redirects`.

@@ -31,7 +31,7 @@ const LARGE_EVERY: Duration = Duration::from_millis(700);
 /// What a reply will mean.
 enum Awaited {
     Nothing,
-    /// Of the message with this number.
+    /// How many subscribers got the message with this number.
     Count(usize),
     /// These name subscriptions.
     Begun(usize),
@@ -50,7 +50,7 @@ struct Line {
 
 struct Subscriber {
     line: Line,
-    /// For reads, to the same node.
+    /// A second connection to the same node, for reads.
     reader: Line,
     /// Those that it has not asked to end, and those that may get messages.
     wanted: Vec<usize>,

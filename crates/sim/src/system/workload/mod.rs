@@ -59,7 +59,7 @@ struct App {
 /// A client that sends one command at a time, each to a node that it picks anew in any region.
 #[derive(Default)]
 struct Hopper {
-    /// By node.
+    /// Its connection to each node.
     connections: BTreeMap<usize, ConnectionId>,
     last_call: Option<CallId>,
     /// The node that it is on its way to, and when it gets there.

@@ -16,7 +16,7 @@ pub struct Router {
     next_at: Duration,
     /// The node for each slot that it knows of.
     map: BTreeMap<u16, usize>,
-    /// By node.
+    /// Its connection to each node.
     connections: BTreeMap<usize, ConnectionId>,
     /// The calls whose answers it has not looked at yet.
     pending: Vec<CallId>,

@@ -11,7 +11,7 @@ pub const STREAM: &str = "x";
 /// The ids that clients have been given for their entries.
 #[derive(Default)]
 pub struct Ids {
-    /// By key, in the order in which they came.
+    /// Each key's ids, in the order in which they came.
     known: BTreeMap<String, Vec<String>>,
     /// The `XADD` calls that have no answer yet.
     awaited: Vec<CallId>,
