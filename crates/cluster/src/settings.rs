@@ -110,7 +110,8 @@ pub enum ReadProof {
     /// The cluster's clock, which needs no message between regions.
     #[default]
     Clock,
-    /// The clock, and heartbeats that a majority echoes. Only the order across shards then rests on the clock.
+    /// The clock, and heartbeats that a majority echoes. Only the order across shards then rests
+    /// on the clock.
     Quorum,
 }
 

@@ -36,8 +36,8 @@ const BEATS_PER_ITEM: u64 = 4;
 /// shown that, so a write that is under way is still covered.
 const LAST_BEATS: u64 = 3;
 
-/// What is left after a pop. In a pool of workers it is usually another thread, and a job may take two
-/// writes to begin.
+/// What is left after a pop. In a pool of workers it is usually another thread, and a job may take
+/// two writes to begin.
 const LAST_BEATS_AFTER_POP: u64 = 6;
 
 /// A connection that begins more follow-ups than this is taken to be done with its oldest. That bounds

@@ -16,13 +16,13 @@ pub struct Unfinished {
     limit: usize,
     total: usize,
     holders: FxHashMap<ClientId, Holder>,
-    /// The holders by ticket, so that the first has held its bytes for longest.
+    /// The holders by place, so that the first has held its bytes for longest.
     oldest_first: BTreeMap<u64, ClientId>,
-    last_ticket: u64,
+    last_place: u64,
 }
 
 struct Holder {
-    ticket: u64,
+    place: u64,
     bytes: usize,
 }
 
@@ -33,7 +33,7 @@ impl Unfinished {
             total: 0,
             holders: FxHashMap::default(),
             oldest_first: BTreeMap::new(),
-            last_ticket: 0,
+            last_place: 0,
         }
     }
 
@@ -44,10 +44,10 @@ impl Unfinished {
         if bytes <= FREE_BYTES {
             return;
         }
-        self.last_ticket += 1;
-        let ticket = before.filter(|it| it.bytes <= bytes).map_or(self.last_ticket, |it| it.ticket);
-        self.holders.insert(id, Holder { ticket, bytes });
-        self.oldest_first.insert(ticket, id);
+        self.last_place += 1;
+        let place = before.filter(|it| it.bytes <= bytes).map_or(self.last_place, |it| it.place);
+        self.holders.insert(id, Holder { place, bytes });
+        self.oldest_first.insert(place, id);
         self.total += bytes;
     }
 
@@ -60,7 +60,7 @@ impl Unfinished {
 
     fn remove(&mut self, id: ClientId) -> Option<Holder> {
         let holder = self.holders.remove(&id)?;
-        self.oldest_first.remove(&holder.ticket);
+        self.oldest_first.remove(&holder.place);
         self.total -= holder.bytes;
         Some(holder)
     }
