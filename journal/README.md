@@ -22,6 +22,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [visible-time.md](visible-time.md): linearizable reads without a round trip, and all that they replaced
 - [gateway-layers.md](gateway-layers.md): the gateway in layers, and answering within 1.5 s
+- [plans-and-tickets.md](plans-and-tickets.md): enums in place of a bag of flags and reserved numbers, and one sense for five words
 - [waiting-writes.md](waiting-writes.md): slowing a pipeline while its replies flow, in place of refusing it after 700 ms
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
 - [databases.md](databases.md): databases as more slots, and a hold that the operator sets
