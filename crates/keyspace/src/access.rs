@@ -53,6 +53,15 @@ pub struct Effects {
     pub unshared_string: Option<u64>,
 }
 
+impl Effects {
+    /// Whether nothing is left of the last request.
+    pub fn is_drained(&self) -> bool {
+        let has_keys = !self.ready.is_empty() || !self.blocked_on.is_empty();
+        let is_open = self.undo.is_some() || self.removals.is_some();
+        !has_keys && !is_open && self.published.is_empty() && self.taken.iter().len() == 0
+    }
+}
+
 /// A read's reply, and the stretch of order time for which it holds unless a write intervenes.
 #[derive(Debug, PartialEq)]
 pub struct Reading {

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use cluster::Database;
+use keyspace::Effects;
 use resp::Reply;
 use wire::{Batch, Cancel, Op, Outcome, Place, Time};
 
@@ -36,15 +37,20 @@ impl State {
     /// Runs a command that is not in a transaction, and so may block. If it does, the request is
     /// charged for parking it.
     #[inline]
-    pub(super) fn run_lone_command(&mut self, args: &[Bytes], op_bytes: usize) -> Reply {
-        let reply = self.run_command(args);
-        if self.effects.removals.is_some() {
-            self.take_returned_items(&reply);
+    pub(super) fn run_lone_command(
+        &mut self,
+        args: &[Bytes],
+        op_bytes: usize,
+        effects: &mut Effects,
+    ) -> Reply {
+        let reply = self.run_command(args, effects);
+        if effects.removals.is_some() {
+            self.take_returned_items(&reply, effects);
         }
-        let keys = self.effects.blocked_on.len();
+        let keys = effects.blocked_on.len();
         if keys > 0 {
-            self.effects.meter.charge_request(waiters::cost(keys, op_bytes));
-            self.effects.meter.resize(0, waiters::bytes(keys, op_bytes));
+            effects.meter.charge_request(waiters::cost(keys, op_bytes));
+            effects.meter.resize(0, waiters::bytes(keys, op_bytes));
         }
         reply
     }
@@ -55,6 +61,7 @@ impl State {
         encoded: &[u8],
         op: &Op,
         parking: &Parking,
+        effects: &mut Effects,
         out: &mut OutcomesBuilder,
     ) {
         let (once, args) = match op {
@@ -64,8 +71,8 @@ impl State {
         };
         let command = keyspace::lookup(&args[0]).expect("it has just run");
         // A move waits for one key and names another.
-        let destination = command.keys(args).get(self.effects.blocked_on.len()).copied();
-        let database = self.effects.database;
+        let destination = command.keys(args).get(effects.blocked_on.len()).copied();
+        let database = effects.database;
         let destination = destination.map(|key| qualified(database, key));
         let id = out.next_op();
         // The strings are copied, or each waiter would keep a whole envelope in memory.
@@ -77,7 +84,7 @@ impl State {
             deadline: parking.deadline,
             parked_in: self.tables.sessions[&session].next_number(),
             op: Bytes::copy_from_slice(encoded),
-            keys: self.effects.blocked_on.drain(..).map(|key| qualified(database, &key)).collect(),
+            keys: effects.blocked_on.drain(..).map(|key| qualified(database, &key)).collect(),
             once: Bytes::copy_from_slice(once),
             destination,
             awaits: command.awaits() as u32,
@@ -88,30 +95,30 @@ impl State {
 
     /// Hands newly pushed items to whoever has waited longest. A woken move can wake others,
     /// which are all in the database of the push.
-    pub(super) fn serve_waiters(&mut self) {
-        let database = self.effects.database;
+    pub(super) fn serve_waiters(&mut self, effects: &mut Effects) {
+        let database = effects.database;
         let mut served = 0;
-        while let Some(key) = self.effects.ready.get(served).cloned() {
-            self.serve_line(&qualified(database, &key));
+        while let Some(key) = effects.ready.get(served).cloned() {
+            self.serve_line(&qualified(database, &key), effects);
             served += 1;
         }
-        self.effects.ready.clear();
+        effects.ready.clear();
     }
 
     /// Goes on waking the pops that earlier envelopes had no budget for.
-    pub(super) fn serve_backlog(&mut self) {
+    pub(super) fn serve_backlog(&mut self, effects: &mut Effects) {
         while self.budget.has_time_to_spare()
             && let Some(key) = self.tables.wake_backlog.pop_front()
         {
             self.budget.charge(waiters::cost(1, key.len()));
             let (database, plain) = Database::of_qualified(&key);
-            self.effects.database = database;
-            self.effects.ready.push(key.slice_ref(plain));
-            self.serve_waiters();
+            effects.database = database;
+            effects.ready.push(key.slice_ref(plain));
+            self.serve_waiters(effects);
         }
     }
 
-    fn serve_line(&mut self, key: &Bytes) {
+    fn serve_line(&mut self, key: &Bytes, effects: &mut Effects) {
         while self.tables.waiters.is_awaited(key)
             && let Some(kind) = self.keyspace.kind_of(key, self.tables.stamp)
             && let Some(waiter) = self.tables.waiters.first_for(key, kind)
@@ -120,12 +127,12 @@ impl State {
                 return self.tables.wake_backlog.push_back(key.clone());
             }
             let before = self.budget.work();
-            self.wake(&waiter);
+            self.wake(&waiter, effects);
             self.budget.note_waking_since(before);
         }
     }
 
-    fn wake(&mut self, waiter: &Waiter) {
+    fn wake(&mut self, waiter: &Waiter, effects: &mut Effects) {
         if !self.has_lease(waiter) || self.is_outbox_full(waiter.session) {
             // Its gateway will send it again, and it will get its place back.
             self.cancel_waiter(waiter.session, Cancel { op: waiter.id, timed_out: false });
@@ -133,11 +140,14 @@ impl State {
         }
         self.remove_waiter(waiter);
         let mut out = OutcomesBuilder::new(waiter.id);
-        self.effects.is_woken = true;
+        effects.is_woken = true;
         let decoded = Op::decode(waiter.op.clone());
         // Its key has an item, so it does not park again.
-        self.run_op(waiter.session, &waiter.op, &decoded, &Parking::default(), &mut out);
-        self.effects.is_woken = false;
+        let parking = Parking::default();
+        if self.run_op(waiter.session, &waiter.op, &decoded, &parking, effects, &mut out).is_err() {
+            out.push_silent(Outcome::Void);
+        }
+        effects.is_woken = false;
         self.trail.record(self.tables.stamp, &waiter.op, || StepKind::Woken);
         self.post(waiter.session, &mut out);
     }

@@ -3,11 +3,11 @@
 
 use bytes::Bytes;
 use cluster::Database;
-use keyspace::{Access, Command, Excess, Group, Level, Meter, Origin, Reading};
+use keyspace::{Access, Command, Effects, Excess, Group, Level, Meter, Origin, Reading};
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
 use timestamp::Time;
-use wire::{LedgerCommand, Malformed, MoveCommand, Op, Outcome, fingerprint};
+use wire::{LedgerCommand, Malformed, MoveCommand, Op, fingerprint};
 
 use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
@@ -31,7 +31,10 @@ enum Target<'a> {
     Ledger(LedgerCommand<'a>),
 }
 
-type Decoded = Result<(Op, Protocol), Malformed>;
+pub type Decoded = Result<(Op, Protocol), Malformed>;
+
+/// The op belongs in another shard, and has done nothing.
+pub struct Elsewhere;
 
 /// Whether the op may add data.
 pub fn grows(level: Level, op: &Decoded) -> bool {
@@ -134,30 +137,30 @@ impl State {
         keys.into_iter().map(|key| wire::fingerprint_of_slot(cluster::slot_of(key)))
     }
 
-    /// Runs one op, and adds exactly one outcome to `out`. Returns false if the op belongs in another
-    /// shard, and so is void.
+    /// Runs one op, and adds exactly one outcome to `out` unless it fails.
     pub(super) fn run_op(
         &mut self,
         session: u64,
         encoded: &[u8],
         decoded: &Decoded,
         parking: &Parking,
+        effects: &mut Effects,
         out: &mut OutcomesBuilder,
-    ) -> bool {
+    ) -> Result<(), Elsewhere> {
         let mark = out.mark();
         let (op, protocol) = match decoded {
             Ok((op, protocol)) => (op, *protocol),
             Err(error) => {
                 Reply::error(format!("ERR {error}")).encode(Protocol::Resp2, &mut out.replies);
                 out.push_reply(mark);
-                return true;
+                return Ok(());
             }
         };
         let database = Op::database_of(encoded);
-        self.effects.database = database;
+        effects.database = database;
         let used_bytes = self.used_bytes();
         let room = self.budget.room(used_bytes, encoded.len());
-        self.effects.meter = match op {
+        effects.meter = match op {
             Op::Transaction { .. } => Meter::for_transaction(room, encoded.len()),
             _ => Meter::new(room),
         };
@@ -171,9 +174,9 @@ impl State {
             _ if placement != Placement::Here => keyspace::errors::OTHER_SHARD,
             Op::Command(args) => {
                 // On a full shard, what a command stores is known only once it has run.
-                let attempt = self.begin(self.budget.is_full(used_bytes));
-                let mut reply = self.run_lone_command(args, encoded.len());
-                if let Err(excess) = self.finish(attempt) {
+                let attempt = self.begin(self.budget.is_full(used_bytes), op.commands(), effects);
+                let mut reply = self.run_lone_command(args, encoded.len(), effects);
+                if let Err(excess) = self.finish(attempt, effects) {
                     reply = excess.reply();
                 }
                 if reply.is_error() {
@@ -181,29 +184,32 @@ impl State {
                 }
                 reply
             }
-            Op::Transaction { watches, commands } => self.run_transaction(watches, commands),
+            Op::Transaction { watches, commands } => {
+                self.run_transaction(watches, commands, effects)
+            }
             Op::Once(once, args) => {
-                let (reply, id) = self.run_once(session, once, args, encoded.len(), out);
+                let (reply, id) = self.run_once(session, once, args, encoded.len(), effects, out);
                 once_id = Some(id);
                 reply
             }
-            Op::Bind(once) => self.bind(once),
-            Op::Census(census) => self.take_census(session, census),
-            Op::Script { source, is_pinned } => self.keep_script(source, *is_pinned),
+            Op::Bind(once) => self.bind(once, &effects.meter),
+            Op::Census(census) => self.take_census(session, census, effects),
+            Op::Script { source, is_pinned } => {
+                self.keep_script(source, *is_pinned, &mut effects.meter)
+            }
             Op::Stamp(_) | Op::Fragment(_) | Op::Uploaded(_) => Reply::error("ERR not a write"),
             Op::Move(command) => self.run_move_command(command),
             Op::MoveStep(step) => self.run_move_step(step),
         };
-        self.budget.charge_op(self.effects.meter.work(), encoded.len());
+        self.budget.charge_op(effects.meter.work(), encoded.len());
         if placement == Placement::Elsewhere {
-            out.push_silent(Outcome::Void);
-            return false;
-        } else if !self.effects.blocked_on.is_empty() {
-            self.park(session, encoded, op, parking, out);
-            return true;
+            return Err(Elsewhere);
+        } else if !effects.blocked_on.is_empty() {
+            self.park(session, encoded, op, parking, effects, out);
+            return Ok(());
         }
         reply.encode(protocol, &mut out.replies);
-        for (key, item, origin) in self.effects.taken.iter() {
+        for (key, item, origin) in effects.taken.iter() {
             out.add_receipt(
                 &database.qualify(key),
                 item,
@@ -211,7 +217,7 @@ impl State {
                 once_id.as_ref().map_or(&[], |id| id),
             );
         }
-        self.effects.taken.clear();
+        effects.taken.clear();
         let has_items = out.mark().receipts > mark.receipts;
         if has_items && op.is_compound() {
             out.push_removal(mark);
@@ -219,24 +225,26 @@ impl State {
             out.push_reply(mark);
         }
         out.must_post_early |= once_id.is_some() && has_items;
-        true
+        Ok(())
     }
 
     #[inline]
-    pub(super) fn run_command(&mut self, args: &[Bytes]) -> Reply {
-        let database = self.effects.database;
+    pub(super) fn run_command(&mut self, args: &[Bytes], effects: &mut Effects) -> Reply {
+        let database = effects.database;
         match self.resolve(database, args) {
             Ok(Target::Keyspace(command)) if command.group == Group::Scripting => {
-                self.run_script_command(args).unwrap_or_else(|error| error)
+                self.run_script_command(args, effects).unwrap_or_else(|error| error)
             }
             Ok(Target::Keyspace(command)) => {
-                self.keyspace.execute(command, args, self.tables.stamp, &mut self.effects)
+                self.keyspace.execute(command, args, self.tables.stamp, effects)
             }
-            Ok(Target::Ledger(LedgerCommand::Drop { key, id })) => self.settle_entry(key, id, None),
+            Ok(Target::Ledger(LedgerCommand::Drop { key, id })) => {
+                self.settle_entry(key, id, None, effects)
+            }
             Ok(Target::Ledger(LedgerCommand::Requeue { key, id, left })) => {
-                self.settle_entry(key, id, Some(left))
+                self.settle_entry(key, id, Some(left), effects)
             }
-            Ok(Target::Ledger(command)) => self.read_ledger(database, command, &self.effects.meter),
+            Ok(Target::Ledger(command)) => self.read_ledger(database, command, &effects.meter),
             Err(reply) => reply,
         }
     }
@@ -257,21 +265,30 @@ impl State {
     }
 
     /// Takes an entry off the ledger. With `requeue_left`, its item goes back where it came from.
-    fn settle_entry(&mut self, key: &Bytes, id: u64, requeue_left: Option<bool>) -> Reply {
-        let listed = &qualified(self.effects.database, key);
+    fn settle_entry(
+        &mut self,
+        key: &Bytes,
+        id: u64,
+        requeue_left: Option<bool>,
+        effects: &mut Effects,
+    ) -> Reply {
+        let listed = &qualified(effects.database, key);
         let Some(entry) = self.tables.ledger.get(listed, id).cloned() else {
             return Reply::Integer(0);
         };
-        self.effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
+        effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
         if let Some(left) = requeue_left {
-            self.effects.meter.resize(entry.bytes(), 0);
+            effects.meter.resize(entry.bytes(), 0);
             let origin = Origin::from_code(entry.origin);
-            let reply = self.run_command(&origin.put_back(key.clone(), entry.item.clone(), left));
+            let reply =
+                self.run_command(&origin.put_back(key.clone(), entry.item.clone(), left), effects);
             if reply.is_error() {
                 return reply;
             }
         }
-        self.prepare_ledger_change();
+        if effects.undo.is_none() {
+            effects.meter.commit();
+        }
         self.tables.ledger.remove(listed, id);
         self.revoke_reply(&entry);
         Reply::Integer(1)

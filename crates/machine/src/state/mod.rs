@@ -4,6 +4,7 @@
 //!
 //! Commands name plain keys, in the database of their op. The tables hold [`qualified`] ones.
 
+mod batch;
 mod blocking;
 mod budget;
 mod calendar;
@@ -36,13 +37,9 @@ use bytes::Bytes;
 use cluster::{Database, ShardId, SlotSet};
 use keyspace::{Effects, Keyspace};
 use prost::Message;
-use resp::{Protocol, Reply};
 use timestamp::Time;
-use wire::{
-    Batch, Fragment, Op, OpDecoder, OpId, Outcome, Response, SESSION_LIFE, WAITER_LEASE, split_ops,
-};
+use wire::{Batch, Response, SESSION_LIFE, WAITER_LEASE};
 
-use blocking::Parking;
 use budget::Budget;
 pub use calendar::CalendarStep;
 pub use execute::Footprint;
@@ -50,7 +47,6 @@ pub use ledger::{Ledger, Unclaimed, UnclaimedList};
 pub use levels::Announcement;
 use moves::Builders;
 pub use once::OnceExport;
-use once::OnceTable;
 use outcomes::OutcomesBuilder;
 pub use scripts::{Oversight, Witness};
 use session::{Admission, Session};
@@ -95,12 +91,8 @@ pub struct State {
     pub keyspace: Keyspace,
     pub tables: Tables,
     pub shard: ShardId,
-    /// Scratch space, empty between ops.
-    effects: Effects,
-    outcomes: OutcomesBuilder,
-    /// The ledger and the `WB.ONCE` records as they were, if the request in progress has changed
-    /// them and may yet be rolled back.
-    tables_before: Option<(Ledger, OnceTable)>,
+    /// Empty buffers, which one batch leaves for the next.
+    spare_outcomes: OutcomesBuilder,
     /// The limits and the work of the envelope that is being applied.
     budget: Budget,
     oversight: Oversight,
@@ -110,6 +102,7 @@ pub struct State {
     notified: Vec<u64>,
     /// What the last envelope published.
     publications: Vec<wire::Publication>,
+    grown_streams: Vec<u64>,
     pub ops_applied: u64,
     pub trail: Trail,
     pub rules: Rules,
@@ -126,17 +119,16 @@ impl State {
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
         tables.calendar.show_to(&mut keyspace);
         State {
-            effects: Effects { audience: tables.audience.clone(), ..Effects::default() },
             keyspace,
             tables,
             shard: ShardId(0),
-            outcomes: OutcomesBuilder::default(),
-            tables_before: None,
+            spare_outcomes: OutcomesBuilder::default(),
             budget: Budget::new(&Payload::default()),
             oversight: Oversight::default(),
             last_script: None,
             notified: Vec::new(),
             publications: Vec::new(),
+            grown_streams: Vec::new(),
             ops_applied: 0,
             trail: Trail::default(),
             rules: Rules::default(),
@@ -152,7 +144,6 @@ impl State {
         use std::mem::replace;
         tables.levels.assert_supported();
         self.builders.clear();
-        self.effects.audience = tables.audience.clone();
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
         tables.calendar.show_to(&mut keyspace);
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
@@ -161,7 +152,11 @@ impl State {
     /// Applies the next envelope. Returns what its batches' gateways should hear besides outcomes.
     pub fn apply(&mut self, time: Time, payload: Bytes) -> Vec<(u64, Response)> {
         self.last_script = None;
-        self.effects.counting_debt = self.tables.counting_debt.after(time.since(self.tables.stamp));
+        let effects = &mut Effects {
+            audience: self.tables.audience.clone(),
+            counting_debt: self.tables.counting_debt.after(time.since(self.tables.stamp)),
+            ..Effects::default()
+        };
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
         self.tables.stamp = time.max(self.tables.stamp.next());
         // Skipping what cannot be read would let replicas of different versions drift apart.
@@ -175,17 +170,17 @@ impl State {
             self.tables.calendar.show_to(&mut self.keyspace);
         }
         self.budget = Budget::new(&payload);
-        self.effects.unshared_string = None;
         self.publications.clear();
-        self.effects.grown_streams.clear();
-        self.do_chores();
+        self.do_chores(effects);
         payload.owners.inspect(|heard| self.learn_owners(heard));
         let responses = payload.batches.into_iter().filter_map(|batch| {
             let session = batch.session;
-            self.apply_batch(batch).map(|response| (session, response))
+            self.apply_batch(batch, effects).map(|response| (session, response))
         });
         let responses = responses.collect();
-        self.tables.counting_debt = self.effects.counting_debt;
+        debug_assert!(effects.is_drained());
+        self.tables.counting_debt = effects.counting_debt;
+        self.grown_streams = std::mem::take(&mut effects.grown_streams);
         responses
     }
 
@@ -197,7 +192,7 @@ impl State {
 
     /// The hashes of the keys of the streams that the last envelope added to.
     pub fn grown_streams(&self) -> &[u64] {
-        &self.effects.grown_streams
+        &self.grown_streams
     }
 
     /// Whether some blocked pops have items waiting for them. Until they are woken, any envelope
@@ -209,10 +204,6 @@ impl State {
     /// Panics if the state contradicts itself. Call it between envelopes. It takes time in
     /// proportion to the waiters, the ledger and the outboxes, but not to the keys.
     pub fn check_invariants(&self) {
-        assert!(self.effects.taken.iter().len() == 0 && self.effects.ready.is_empty());
-        assert!(self.effects.blocked_on.is_empty() && self.effects.published.is_empty());
-        assert!(self.effects.undo.is_none() && self.tables_before.is_none());
-        assert!(self.effects.removals.is_none());
         self.tables.check_invariants();
         assert_eq!(self.keyspace.owned(), self.tables.moves.owned());
         for waiter in self.tables.waiters.iter() {
@@ -274,7 +265,7 @@ impl State {
         }
     }
 
-    fn apply_batch(&mut self, batch: Batch) -> Option<Response> {
+    fn apply_batch(&mut self, batch: Batch, effects: &mut Effects) -> Option<Response> {
         let time = self.tables.stamp;
         let rejected = Some(Response::Rejected(batch.serial));
         if time > batch.deadline {
@@ -302,7 +293,7 @@ impl State {
             self.cancel_waiter(batch.session, cancel);
         }
         match admission {
-            Admission::Next => self.run_ops(&batch),
+            Admission::Next => self.run_ops(&batch, effects),
             Admission::Nothing => {}
             Admission::OutOfOrder => response = rejected,
         }
@@ -313,94 +304,17 @@ impl State {
         response
     }
 
-    fn run_ops(&mut self, batch: &Batch) {
-        let session = batch.session;
-        let ops = batch.whole_ops();
-        let parking = Parking::new(batch);
-        let mut outcomes = std::mem::take(&mut self.outcomes);
-        outcomes.first = OpId { seq: batch.seq, index: 0 };
-        let mut is_outbox_full = self.is_outbox_full(session);
-        let mut is_stalled = false;
-        let mut decoder = OpDecoder::new(&ops);
-        for op in split_ops(&ops) {
-            let (mut op, mut decoded) = (op, decoder.decode(op));
-            self.ops_applied += 1;
-            // A move has few steps in flight, with short replies, and must not starve behind long ones.
-            let must_fit = !matches!(decoded, Ok((Op::MoveStep(_), _)));
-            is_stalled |= is_outbox_full && must_fit || self.budget.is_spent();
-            let uploaded;
-            if let (Ok((Op::Uploaded(id), _)), false) = (decoded, is_stalled) {
-                match self.tables.uploads.take(session, *id) {
-                    Some(whole) => {
-                        uploaded = (Op::decode(whole.clone()), whole);
-                        (decoded, op) = (&uploaded.0, &uploaded.1);
-                    }
-                    // Its gateway will send it again, and no later write may pass it meanwhile.
-                    None => is_stalled = true,
-                }
-            }
-            is_stalled |=
-                self.budget.is_full(self.used_bytes()) && execute::grows(self.level(), decoded);
-            if op.is_empty() || is_stalled {
-                outcomes.push_silent(Outcome::Void);
-            } else if let Ok((Op::Fragment(fragment), _)) = decoded {
-                self.keep_fragment(session, fragment, &mut outcomes);
-            } else {
-                // A `WB.ONCE`, a move, or a push that wakes waiters, may give an earlier op of this batch a
-                // second outcome or take its items over. That op's first outcome must be in the
-                // outbox by then.
-                if outcomes.must_post_early && Op::may_end_waits(op) {
-                    is_outbox_full = self.post(session, &mut outcomes);
-                }
-                let (id, start) = (outcomes.next_op(), outcomes.replies.len());
-                if !self.run_op(session, op, decoded, &parking, &mut outcomes) {
-                    // The slot may come back, and a later write to it must not pass this one then.
-                    is_stalled = self.rules.keeps(Rule::BounceStallsSession);
-                    continue;
-                }
-                if !self.effects.published.is_empty() {
-                    self.keep_published(batch, id.index);
-                }
-                self.trail.record(self.tables.stamp, op, || {
-                    match self.tables.waiters.get(session, id) {
-                        Some(waiter) => StepKind::Parked(waiter.since),
-                        None => StepKind::Ran(outcomes.replies[start..].to_vec().into()),
-                    }
-                });
-                if !self.effects.ready.is_empty() {
-                    if outcomes.must_post_early {
-                        is_outbox_full = self.post(session, &mut outcomes);
-                    }
-                    self.serve_waiters();
-                }
-            }
-            if outcomes.is_large() {
-                is_outbox_full = self.post(session, &mut outcomes);
-            }
-        }
-        self.post(session, &mut outcomes);
-        self.outcomes = outcomes;
-        if is_stalled {
-            self.session(session).stall();
-        }
-    }
-
-    fn keep_fragment(&mut self, session: u64, fragment: &Fragment, out: &mut OutcomesBuilder) {
-        let is_full = self.budget.is_full(self.used_bytes());
-        let held = self.tables.uploads.add(session, fragment, self.tables.stamp, is_full);
-        let mark = out.mark();
-        if (held as u64).checked_sub(fragment.offset) != Some(fragment.bytes.len() as u64) {
-            Reply::Integer(held as i64).encode(Protocol::Resp2, &mut out.replies);
-        }
-        out.push_reply(mark);
-    }
-
-    /// Puts outcomes in a session's outbox, and returns whether that is now full.
-    fn post(&mut self, id: u64, outcomes: &mut OutcomesBuilder) -> bool {
+    /// Puts outcomes in a session's outbox.
+    fn post(&mut self, id: u64, outcomes: &mut OutcomesBuilder) {
         self.notified.push(id);
         let time = self.tables.stamp;
         self.session(id).post(outcomes, time);
-        self.is_outbox_full(id)
+    }
+
+    /// Whether the shard is over its memory limit.
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.budget.is_full(self.used_bytes())
     }
 
     fn is_outbox_full(&self, id: u64) -> bool {
@@ -413,7 +327,7 @@ impl State {
         self.tables.sessions.get_mut(&id).expect("a session outlives its ops and waiters")
     }
 
-    fn do_chores(&mut self) {
+    fn do_chores(&mut self, effects: &mut Effects) {
         let time = self.tables.stamp;
         self.review_departure();
         self.keyspace.sweep(time, SWEEP_BUDGET);
@@ -436,7 +350,7 @@ impl State {
             silence < SESSION_LIFE || session.has_receipts() || session.allow_grace(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
-        self.forget_lapsed_listener();
-        self.serve_backlog();
+        self.forget_lapsed_listener(effects);
+        self.serve_backlog(effects);
     }
 }

@@ -2,7 +2,7 @@
 //! the messages that an envelope publishes.
 
 use keyspace::limits::cost;
-use keyspace::{Audience, Listener, Topic, TopicKind};
+use keyspace::{Audience, Effects, Listener, Topic, TopicKind};
 use prost::Message;
 use resp::Reply;
 use timestamp::Time;
@@ -60,10 +60,10 @@ impl State {
     }
 
     /// Keeps what the op with this index has published, now that it cannot be rolled back.
-    pub(super) fn keep_published(&mut self, batch: &Batch, index: u32) {
+    pub(super) fn keep_published(&mut self, batch: &Batch, index: u32, effects: &mut Effects) {
         let found = batch.ranks.binary_search_by_key(&index, |rank| rank.index);
         let rank = found.map_or(0, |position| batch.ranks[position].rank);
-        self.publications.extend(self.effects.published.drain(..).map(|it| Publication {
+        self.publications.extend(effects.published.drain(..).map(|it| Publication {
             rank,
             is_sharded: it.is_sharded,
             channel: it.channel,
@@ -72,11 +72,16 @@ impl State {
         }));
     }
 
-    pub(super) fn take_census(&mut self, session: u64, census: &Census) -> Reply {
+    pub(super) fn take_census(
+        &mut self,
+        session: u64,
+        census: &Census,
+        effects: &mut Effects,
+    ) -> Reply {
         if census.topics.len() > CENSUS_TOPICS_MAX {
             return Reply::error("ERR a census with too many topics");
         }
-        self.effects.meter.charge_request(2 * cost::LOOKUP * census.topics.len());
+        effects.meter.charge_request(2 * cost::LOOKUP * census.topics.len());
         let audience = &mut self.tables.audience;
         if census.starts_over {
             audience.forget(session);
@@ -84,22 +89,17 @@ impl State {
             return Reply::Integer(0);
         }
         audience.update(session, self.tables.stamp + CENSUS_LIFE, counts(&census.topics));
-        self.show_audience();
+        effects.audience = self.tables.audience.clone();
         Reply::Integer(1)
     }
 
     /// Stops counting the subscribers of a gateway that has fallen silent.
-    pub(super) fn forget_lapsed_listener(&mut self) {
+    pub(super) fn forget_lapsed_listener(&mut self, effects: &mut Effects) {
         if let Some((until, session)) = self.tables.audience.next_lapse()
             && until <= self.tables.stamp
         {
             self.tables.audience.forget(session);
-            self.show_audience();
+            effects.audience = self.tables.audience.clone();
         }
-    }
-
-    /// Lets commands see the audience as it is now.
-    fn show_audience(&mut self) {
-        self.effects.audience = self.tables.audience.clone();
     }
 }

@@ -1,9 +1,8 @@
 //! Runs a `WB.ONCE`: the first use of an id runs its command, and a repeat gets the same reply.
 
-use bytes::Bytes;
-use keyspace::Excess;
 use keyspace::limits::cost;
-use resp::Reply;
+use keyspace::{Effects, Excess, Meter};
+use resp::{Args, Reply};
 use wire::{Once, Outcome};
 
 use super::State;
@@ -29,13 +28,14 @@ impl State {
         &mut self,
         session: u64,
         once: &Once,
-        args: &[Bytes],
+        args: &Args,
         op_bytes: usize,
+        effects: &mut Effects,
         out: &mut OutcomesBuilder,
     ) -> (Reply, OnceId) {
-        let key_slot = Reach::of_once(self.level(), self.effects.database, args).first_slot();
+        let key_slot = Reach::of_once(self.level(), effects.database, args).first_slot();
         let identity @ Identity { id, digest, .. } = identify(once, key_slot);
-        self.effects.meter.charge_request(RECORD_COST);
+        effects.meter.charge_request(RECORD_COST);
         let reply = match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => Reply::error(MISMATCH),
             Some(record) if !record.reply.is_empty() => self.repeat(session, &id, record, out),
@@ -44,16 +44,16 @@ impl State {
                     self.remove_waiter(&earlier);
                     self.end_wait_silently(&earlier, Outcome::Superseded);
                 }
-                self.run_first(session, identity, args, op_bytes)
+                self.run_first(session, identity, args, op_bytes, effects)
             }
         };
         (reply, id)
     }
 
     /// Binds an id to its command, in a shard that will not run the command.
-    pub(super) fn bind(&mut self, once: &Once) -> Reply {
+    pub(super) fn bind(&mut self, once: &Once, meter: &Meter) -> Reply {
         let identity @ Identity { id, digest, .. } = identify(once, None);
-        self.effects.meter.charge_request(RECORD_COST);
+        meter.charge_request(RECORD_COST);
         match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => return Reply::error(MISMATCH),
             Some(record) if !record.reply.is_empty() => {}
@@ -99,23 +99,25 @@ impl State {
         &mut self,
         session: u64,
         identity: Identity,
-        args: &[Bytes],
+        args: &Args,
         op_bytes: usize,
+        effects: &mut Effects,
     ) -> Reply {
         // This is not remembered, since the client will now send the text under the same id.
-        if let Err(unknown) = self.check_script_is_known(args) {
+        if let Err(unknown) = self.check_script_is_known(args, &effects.meter) {
             return unknown;
         }
         let shortage = self.once_shortage();
         let before = self.used_bytes();
-        let attempt = self.begin(shortage.is_some() || self.budget.is_full(before));
-        let reply = self.run_lone_command(args, op_bytes);
+        let is_undoable = shortage.is_some() || self.budget.is_full(before);
+        let attempt = self.begin(is_undoable, std::slice::from_ref(args), effects);
+        let reply = self.run_lone_command(args, op_bytes, effects);
         let freed = before.saturating_sub(self.used_bytes());
         let has_room = shortage.is_none_or(|shortage| fits(&reply, freed, shortage));
         if !has_room || scripts::has_met_full_shard(&reply) {
-            self.effects.meter.stop(Excess::Memory);
+            effects.meter.stop(Excess::Memory);
         }
-        let reply = match self.finish(attempt) {
+        let reply = match self.finish(attempt, effects) {
             Ok(()) => reply,
             // A lack of memory is temporary, so this error is not remembered, and a repeat may run
             // the command.
@@ -123,9 +125,9 @@ impl State {
             Err(Excess::Memory) => return Excess::Memory.reply(),
             Err(excess) => excess.reply(),
         };
-        let has_items = self.effects.taken.iter().len() > 0;
+        let has_items = effects.taken.iter().len() > 0;
         let custody = has_items.then(|| self.custody_of(session));
-        self.remember(identity, self.effects.blocked_on.is_empty().then_some(&reply), custody);
+        self.remember(identity, effects.blocked_on.is_empty().then_some(&reply), custody);
         reply
     }
 

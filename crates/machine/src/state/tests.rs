@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keyspace::errors::{NO_ROOM, REPLY_TOO_LARGE, TOO_COSTLY, TOO_MANY_ARGUMENTS};
 use keyspace::limits::{ARGUMENTS_MAX, KEYS_MAX, WORK_MAX};
 use resp::{Args, Protocol, Reply};
-use wire::{Cancel, Doubt, ONCE_WINDOW, Once, ReceiptId, Settlement, push_op};
+use wire::{Cancel, Doubt, ONCE_WINDOW, Once, Op, OpId, Outcome, ReceiptId, Settlement, push_op};
 
 use super::*;
 

@@ -1,11 +1,13 @@
 //! Runs a request all or nothing: if its meter stops it, whatever it has changed is rolled back.
 
 use keyspace::limits::cost;
-use keyspace::{Excess, UndoLog};
+use keyspace::{Effects, Excess, UndoLog};
 use resp::{Args, Reply};
-use wire::Watch;
+use wire::{LedgerCommand, Watch};
 
 use super::State;
+use super::ledger::Ledger;
+use super::once::OnceTable;
 use crate::Rule;
 
 const TOO_COSTLY: &str = "EXECABORT Transaction discarded because it takes too long to run; \
@@ -19,16 +21,23 @@ pub(super) struct Attempt {
     /// How many lists were ready for their waiters before it.
     ready: usize,
     published: usize,
+    /// The ledger and the `WB.ONCE` records as they were, if it may change them and be rolled back.
+    tables_before: Option<Box<(Ledger, OnceTable)>>,
 }
 
 impl State {
-    pub(super) fn run_transaction(&mut self, watches: &[Watch], commands: &[Args]) -> Reply {
-        let attempt = self.begin(true);
-        let may_run = !watches.iter().any(|watch| self.has_changed(watch));
-        self.effects.removals = Some(Box::default());
-        let reply = if may_run { self.run_commands(commands) } else { Reply::NilArray };
-        self.take_returned_items(&reply);
-        match self.finish(attempt) {
+    pub(super) fn run_transaction(
+        &mut self,
+        watches: &[Watch],
+        commands: &[Args],
+        effects: &mut Effects,
+    ) -> Reply {
+        let attempt = self.begin(true, commands, effects);
+        let may_run = !watches.iter().any(|watch| self.has_changed(watch, effects));
+        effects.removals = Some(Box::default());
+        let reply = if may_run { self.run_commands(commands, effects) } else { Reply::NilArray };
+        self.take_returned_items(&reply, effects);
+        match self.finish(attempt, effects) {
             Ok(()) => reply,
             Err(Excess::Work | Excess::Script) => Reply::error(TOO_COSTLY),
             Err(Excess::Reply) => Reply::error(REPLY_TOO_LARGE),
@@ -39,85 +48,79 @@ impl State {
     /// Call this when a script or transaction has its reply, and before [`State::finish`]. It finds
     /// the items that need receipts.
     #[inline(never)]
-    pub(super) fn take_returned_items(&mut self, reply: &Reply) {
-        let mut removals = self.effects.removals.take().expect("it was opened for this request");
+    pub(super) fn take_returned_items(&self, reply: &Reply, effects: &mut Effects) {
+        let mut removals = effects.removals.take().expect("it was opened for this request");
         if !self.rules.keeps(Rule::MovedItemsGetNoReceipt) {
             removals.forget_stores();
         }
         if self.rules.keeps(Rule::ReturnedItemsGetReceipts) {
-            removals.returned_in(reply, &self.effects.meter, &mut self.effects.taken);
+            removals.returned_in(reply, &effects.meter, &mut effects.taken);
         }
     }
 
-    /// Begins a request. Unless `is_undoable`, no undo log is kept, which makes ordinary commands
-    /// cheaper. The request must then be a single command, since the meter stops one of those only
-    /// before its first change.
+    /// Begins a request to run `commands`. Unless `is_undoable`, no undo log is kept, which makes
+    /// ordinary commands cheaper. The request must then be a single command, since the meter stops
+    /// one of those only before its first change.
     #[inline]
-    pub(super) fn begin(&mut self, is_undoable: bool) -> Attempt {
+    pub(super) fn begin(
+        &self,
+        is_undoable: bool,
+        commands: &[Args],
+        effects: &mut Effects,
+    ) -> Attempt {
+        let mut tables_before = None;
         if is_undoable {
-            self.effects.undo = Some(UndoLog::default());
-            self.effects.unshared_string = None;
+            effects.undo = Some(UndoLog::default());
+            effects.unshared_string = None;
+            if commands.iter().any(|args| LedgerCommand::parse(args).is_some()) {
+                tables_before =
+                    Some(Box::new((self.tables.ledger.clone(), self.tables.once.clone())));
+            }
         }
-        Attempt { ready: self.effects.ready.len(), published: self.effects.published.len() }
+        Attempt { ready: effects.ready.len(), published: effects.published.len(), tables_before }
     }
 
     /// Fails if the meter has stopped the request, and then leaves nothing of it changed.
     #[inline]
-    pub(super) fn finish(&mut self, attempt: Attempt) -> Result<(), Excess> {
-        let verdict = self.effects.meter.check();
-        if self.effects.undo.is_some() {
-            self.close_undo_log(verdict.is_err());
+    pub(super) fn finish(&mut self, attempt: Attempt, effects: &mut Effects) -> Result<(), Excess> {
+        let verdict = effects.meter.check();
+        if let Some(undo) = effects.undo.take()
+            && verdict.is_err()
+        {
+            undo.roll_back(&mut self.keyspace);
         }
         if verdict.is_err() {
-            self.effects.taken.clear();
-            self.effects.blocked_on.clear();
-            self.effects.ready.truncate(attempt.ready);
-            self.effects.published.truncate(attempt.published);
+            if let Some(before) = attempt.tables_before {
+                (self.tables.ledger, self.tables.once) = *before;
+            }
+            effects.taken.clear();
+            effects.blocked_on.clear();
+            effects.ready.truncate(attempt.ready);
+            effects.published.truncate(attempt.published);
         }
         verdict
     }
 
-    /// Call this before a command changes the ledger, which may change `WB.ONCE` records too.
-    pub(super) fn prepare_ledger_change(&mut self) {
-        if self.effects.undo.is_none() {
-            self.effects.meter.commit();
-        } else if self.tables_before.is_none() {
-            self.tables_before = Some((self.tables.ledger.clone(), self.tables.once.clone()));
-        }
-    }
-
-    fn run_commands(&mut self, commands: &[Args]) -> Reply {
+    fn run_commands(&mut self, commands: &[Args], effects: &mut Effects) -> Reply {
         let mut replies = Vec::with_capacity(commands.len());
         for args in commands {
-            if !self.effects.meter.charge(2 * cost::ARGUMENT) {
+            if !effects.meter.charge(2 * cost::ARGUMENT) {
                 break;
             }
-            replies.push(self.run_command(args));
+            replies.push(self.run_command(args, effects));
         }
         // Nothing blocks in a transaction.
-        self.effects.blocked_on.clear();
+        effects.blocked_on.clear();
         Reply::Array(replies)
-    }
-
-    fn close_undo_log(&mut self, must_roll_back: bool) {
-        let undo = self.effects.undo.take().expect("it was opened for this request");
-        let tables_before = self.tables_before.take();
-        if must_roll_back {
-            undo.roll_back(&mut self.keyspace);
-            if let Some((ledger, once)) = tables_before {
-                self.tables.ledger = ledger;
-                self.tables.once = once;
-            }
-        }
     }
 
     /// Whether a watched key has changed. This is also true once the meter is exhausted, when the
     /// answer no longer matters.
     ///
     /// A stamp can also fall, if the shard has been restored from a backup since the `WATCH`.
-    fn has_changed(&self, watch: &Watch) -> bool {
-        let database = self.effects.database;
-        !self.effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
+    fn has_changed(&self, watch: &Watch, effects: &Effects) -> bool {
+        let database = effects.database;
+        !effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
             || !self.owns(database, &watch.key)
             || self.keyspace.stamp(&database.qualify(&watch.key), self.tables.stamp) != watch.stamp
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cluster::{Database, ScriptCall};
 use keyspace::errors::error;
 use keyspace::limits::cost;
-use keyspace::{Command, Excess, Level, Meter, Reading, UndoLog};
+use keyspace::{Command, Effects, Excess, Level, Meter, Reading, UndoLog};
 use resp::Reply;
 use script::{Input, Script, Sha};
 use timestamp::Time;
@@ -105,9 +105,16 @@ impl Data for Reader<'_> {
     }
 }
 
-impl Data for State {
-    fn run(&mut self, _: &'static Command, args: &[Bytes]) -> Reply {
-        let reply = self.run_command(args);
+/// The keys as a logged script sees them.
+struct Writer<'a> {
+    state: &'a mut State,
+    effects: &'a mut Effects,
+}
+
+impl Data for Writer<'_> {
+    fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply {
+        let State { keyspace, tables, .. } = self.state;
+        let reply = keyspace.execute(command, args, tables.stamp, self.effects);
         // Nothing blocks in a script.
         self.effects.blocked_on.clear();
         reply
@@ -118,40 +125,52 @@ impl Data for State {
     }
 
     fn calendar(&self) -> timestamp::Calendar {
-        self.keyspace.calendar()
+        self.state.keyspace.calendar()
     }
 
     fn level(&self) -> Level {
-        self.tables.levels.in_force()
+        self.state.level()
     }
 }
 
 impl State {
     /// Runs a logged command, within a request that has begun.
     #[inline(never)]
-    pub(super) fn run_script_command(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
+    pub(super) fn run_script_command(
+        &mut self,
+        args: &[Bytes],
+        effects: &mut Effects,
+    ) -> Result<Reply, Reply> {
         let (grant, command) = parse(args)?;
-        let grant = self.confine(grant, self.effects.database);
-        self.effects.meter.admit_script();
+        let grant = self.confine(grant, effects.database);
+        effects.meter.admit_script();
         match command {
             ScriptCommand::Eval(eval) => {
-                let found = self.find_script(eval.code, &self.effects.meter)?;
+                let found = self.find_script(eval.code, &effects.meter)?;
                 self.oversee(found.sha(), |state, call| {
-                    let (script, time) = (found.compile(&state.effects.meter)?, state.tables.stamp);
+                    let (script, time) = (found.compile(&effects.meter)?, state.tables.stamp);
                     // A script that the cache has no room for can still run.
                     _ = state.tables.scripts.keep(&script, false, time);
-                    if state.effects.undo.is_none() {
-                        state.effects.undo = Some(UndoLog::default());
-                        state.effects.unshared_string = None;
+                    if effects.undo.is_none() {
+                        effects.undo = Some(UndoLog::default());
+                        effects.unshared_string = None;
                     }
-                    state.effects.removals.get_or_insert_default();
-                    let at = (state.effects.database, time);
+                    effects.removals.get_or_insert_default();
+                    let at = (effects.database, time);
                     let is_repeat = state.last_script.replace(script.sha()) == Some(script.sha());
-                    run(&script, &eval, grant, state, at, call.number, is_repeat)
+                    run(
+                        &script,
+                        &eval,
+                        grant,
+                        &mut Writer { state, effects },
+                        at,
+                        call.number,
+                        is_repeat,
+                    )
                 })
             }
             ScriptCommand::Load(source) => {
-                let script = self.compile_script(source)?;
+                let script = self.compile_script(source, &effects.meter)?;
                 self.tables.scripts.keep(&script, true, self.tables.stamp).or(Err(CACHE_FULL))?;
                 Ok(Reply::bulk(script.sha().to_string()))
             }
@@ -159,7 +178,7 @@ impl State {
                 self.tables.scripts.flush(self.tables.stamp);
                 Ok(Reply::OK)
             }
-            other => self.describe_scripts(other, &self.effects.meter),
+            other => self.describe_scripts(other, &effects.meter),
         }
     }
 
@@ -193,9 +212,9 @@ impl State {
 
     /// Takes a script that a client has given to another shard. If it does not compile, that shard
     /// says so.
-    pub(super) fn keep_script(&mut self, source: &Bytes, pins: bool) -> Reply {
-        self.effects.meter.admit_script();
-        let script = self.compile_script(source);
+    pub(super) fn keep_script(&mut self, source: &Bytes, pins: bool, meter: &mut Meter) -> Reply {
+        meter.admit_script();
+        let script = self.compile_script(source, meter);
         match script.map(|script| self.tables.scripts.keep(&script, pins, self.tables.stamp)) {
             Ok(Err(_)) if pins => CACHE_FULL,
             _ => Reply::OK,
@@ -207,20 +226,17 @@ impl State {
         if time < self.tables.scripts.flushed_at() {
             return;
         }
-        let own_meter = std::mem::take(&mut self.effects.meter);
         for moved in scripts {
             // Its parcel's size bounds the work, and no script may be left out for lack of budget.
-            self.effects.meter = Meter::default();
-            self.keep_script(&moved.source, moved.is_pinned);
+            self.keep_script(&moved.source, moved.is_pinned, &mut Meter::default());
         }
-        self.effects.meter = own_meter;
     }
 
     /// Fails if the command is an `EVALSHA` of a script that this shard lacks.
-    pub(super) fn check_script_is_known(&self, args: &[Bytes]) -> Result<(), Reply> {
+    pub(super) fn check_script_is_known(&self, args: &[Bytes], meter: &Meter) -> Result<(), Reply> {
         match args {
             [name, sha, ..] if name.eq_ignore_ascii_case(b"evalsha") => {
-                self.find_script(Code::Sha(sha), &self.effects.meter).map(drop)
+                self.find_script(Code::Sha(sha), meter).map(drop)
             }
             _ => Ok(()),
         }
@@ -240,10 +256,10 @@ impl State {
         result
     }
 
-    fn compile_script(&mut self, source: &Bytes) -> Result<Arc<Script>, Reply> {
-        match self.find_script(Code::Source(source), &self.effects.meter)? {
+    fn compile_script(&mut self, source: &Bytes, meter: &Meter) -> Result<Arc<Script>, Reply> {
+        match self.find_script(Code::Source(source), meter)? {
             Found::Cached(script) => Ok(script),
-            new => self.oversee(new.sha(), |state, _| new.compile(&state.effects.meter)),
+            new => self.oversee(new.sha(), |_, _| new.compile(meter)),
         }
     }
 
