@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Each call of `advance` starts with a new alarm, so a deadline that no longer matters need not be
 /// cancelled.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Alarm {
     /// When the alarm was made. Deadlines up to then have been dealt with.
     since: Duration,
@@ -20,9 +20,9 @@ impl Alarm {
         self.rings_at
     }
 
-    /// Asks for the replica to be woken at `deadline`, unless that has passed already.
-    pub fn set(&mut self, deadline: Duration) {
-        if deadline > self.since {
+    /// Asks for the replica to be woken at `deadline`, if there is one and it has not passed.
+    pub fn set(&mut self, deadline: impl Into<Option<Duration>>) {
+        if let Some(deadline) = deadline.into().filter(|&it| it > self.since) {
             self.rings_at = self.rings_at.min(deadline);
         }
     }

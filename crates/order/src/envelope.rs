@@ -1,53 +1,20 @@
-//! Envelopes, and their positions in a lane.
-
-use std::fmt;
+//! Envelopes, the entries of a lane.
 
 use bytes::Bytes;
 
-use crate::record::{EnvelopeRecord, Record};
-use crate::{Error, MAX_NUMBER, MAX_TIME, Time, ensure};
-
-/// A place in a lane: just after envelope `seq` of `term`. Seq 0 is the start of the term.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
-pub struct Position {
-    /// A stretch of the lane written by one boot of its owner. Term 0 is always empty.
-    #[prost(uint64, tag = "1")]
-    pub term: u64,
-    /// Counts the term's envelopes from 1.
-    #[prost(uint64, tag = "2")]
-    pub seq: u64,
-}
-
-impl Position {
-    pub(crate) fn new(term: u64, seq: u64) -> Position {
-        Position { term, seq }
-    }
-
-    pub(crate) fn next(self) -> Position {
-        Position::new(self.term, self.seq + 1)
-    }
-
-    pub(crate) fn is_sane(self) -> bool {
-        self.term < MAX_NUMBER && self.seq < MAX_NUMBER
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.term, self.seq)
-    }
-}
+use crate::record::{EnvelopeRecord, Position, Record};
+use crate::{Error, MAX_TIME, Time, ensure};
 
 /// One entry of a lane: some writes, and their order time. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
-    /// The replica that wrote it.
+    /// The replica that wrote the envelope.
     pub lane: usize,
-    /// The term in which it was written.
+    /// The term in which the envelope was written.
     pub term: u64,
-    /// Its number within the term, from 1.
+    /// The envelope's number within the term, from 1.
     pub seq: u64,
-    /// Its place in the order, together with `lane`.
+    /// The envelope's place in the order, together with `lane`.
     pub time: Time,
     /// The writes, which mean nothing to this crate.
     pub ops: Bytes,

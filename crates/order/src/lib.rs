@@ -17,10 +17,11 @@
 //! - All of this holds within one **founding** of the shard. A disk from before a `restore` or a
 //!   second `form` belongs to another, and is ignored (`founding`).
 //!
-//! Those modules are in `safety`. The heuristics that decide *when* to suspect, send, reopen or
-//! fetch are in `liveness`, where they can read that state but not write it, and `advice` joins the
-//! two. Lost envelopes are fetched (`fetch`), large ones travel in parts (`pieces`), and broken
-//! links are bridged (`transport`). `docs/protocol.md` tells the whole story.
+//! Those modules are in `safety`, whose [`Core`] is safe whenever it is told to act. The heuristics
+//! that decide *when* to suspect, send, reopen or fetch are in `liveness`. They borrow the core, and
+//! cannot write it. An [`Order`] owns both, and is the only code that joins them. Large envelopes
+//! travel in parts (`pieces`), and broken links are bridged (`transport`). `docs/protocol.md` tells
+//! the whole story.
 //!
 //! Comments in this crate say "I" and "my" for the replica that runs the code.
 //!
@@ -43,14 +44,13 @@ compile_error!(
     "the `mutations` feature breaks the protocol on purpose; it is for test builds only"
 );
 
-mod advice;
 mod alarm;
 mod config;
 mod envelope;
-mod fetch;
 mod liveness;
 mod message;
 mod order;
+mod peak;
 mod pieces;
 mod record;
 mod safety;
@@ -60,12 +60,14 @@ mod transport;
 use std::time::Duration;
 
 pub use config::{Config, MAX_REPLICAS, Rule};
-pub use envelope::{Envelope, Position};
+pub use envelope::Envelope;
 pub use message::{MessageKind, message_kind};
-pub use order::{CheckOps, Order};
+pub use order::Order;
+pub use record::Position;
 pub use safety::cut::{Cut, founding_at};
 pub use safety::disk::{LogRoom, Synced, Write, hurried};
 pub use safety::founding::{founding_record, is_founding_record};
+pub use safety::{CheckOps, Core};
 pub use status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status, Suspicion};
 pub use timestamp::{Calendar, Time};
 pub use transport::Outgoing;

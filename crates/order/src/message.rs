@@ -5,17 +5,15 @@
 
 use bytes::Bytes;
 
-use crate::envelope::Position;
 use crate::pieces::{Offset, Piece};
-use crate::record::{self, Ballot, Boot, Proposal, TermRecord};
-use crate::safety::founding::{Founding, Mark};
+use crate::record::{self, Ballot, Boot, Founding, Mark, Position, Proposal, TermRecord};
 use crate::{Error, MAX_NUMBER, MAX_TIME, Time, ensure};
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Message {
     #[prost(uint32, tag = "1")]
     pub author: u32,
-    /// Absent if it is for everyone.
+    /// The addressee, or `None` if the message is for everyone.
     #[prost(uint32, optional, tag = "2")]
     pub to: Option<u32>,
     /// The latest boot of each replica that the author knows: its crash vector.
@@ -38,12 +36,19 @@ pub(crate) struct Message {
     /// The founding of the author's disk, if it has one yet.
     #[prost(message, optional, tag = "15")]
     pub founding: Option<Founding>,
-    /// Asks the replicas outside the author's founding to confirm their own.
+    /// A nonce that asks the replicas outside the author's founding to confirm their own.
     #[prost(fixed64, optional, tag = "16")]
     pub challenge: Option<u64>,
-    /// See [`crate::Order::is_cleared`].
+    /// Whether the author knows that the shard has not gone back in time as a whole.
     #[prost(bool, tag = "30")]
     pub is_cleared: bool,
+}
+
+/// An encoded message, for one replica or for all.
+pub(crate) struct Packet {
+    pub to: Option<usize>,
+    pub bulk: bool,
+    pub bytes: Bytes,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -73,7 +78,7 @@ pub(crate) struct Heartbeat {
     pub time: Time,
     #[prost(message, repeated, tag = "2")]
     pub lanes: Vec<LaneReport>,
-    /// Asks for an echo at once.
+    /// Whether the author wants an echo at once.
     #[prost(bool, tag = "3")]
     pub hurry: bool,
     /// The author's envelopes past this position did not fit in the heartbeat, and follow in
@@ -121,12 +126,6 @@ impl LaneReport {
     }
 }
 
-impl Position {
-    pub(crate) fn unless_fenced(self, fenced: bool) -> Position {
-        Position::new(self.term, if fenced { 0 } else { self.seq })
-    }
-}
-
 /// The part of a lane that a replica can serve: everything after `kept`, up to `held`.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct HeldRange {
@@ -152,7 +151,7 @@ pub(crate) struct Echo {
     pub sent: u64,
     #[prost(message, required, tag = "2")]
     pub time: Time,
-    /// How long ago it arrived, in nanoseconds.
+    /// How long ago the heartbeat arrived, in nanoseconds.
     #[prost(uint64, tag = "3")]
     pub age: u64,
 }
@@ -199,9 +198,10 @@ pub(crate) struct FenceReport {
 /// A starting replica asks its peers to record the boot that this message names.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Hello {
+    /// A boot numbers its hellos from 1.
     #[prost(uint64, tag = "1")]
-    pub round: u64,
-    /// Sent only by a marked disk that has no founding yet.
+    pub number: u64,
+    /// The disk's mark, which it sends only while it has no founding.
     #[prost(message, optional, tag = "2")]
     pub mark: Option<Mark>,
 }
@@ -209,8 +209,9 @@ pub(crate) struct Hello {
 /// A peer's answer to a [`Hello`]: all that the starting replica may have forgotten.
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Answer {
+    /// The number of the hello that this answers.
     #[prost(uint64, tag = "1")]
-    pub round: u64,
+    pub hello: u64,
     /// When the hello was sent, on the starter's clock.
     #[prost(uint64, tag = "2")]
     pub asked: u64,
@@ -266,6 +267,11 @@ impl Message {
         ensure(message.sent < MAX_NUMBER, "send time")?;
         message.body.as_ref().map_or(Ok(()), |body| body.check(replicas))?;
         Ok(message)
+    }
+
+    /// Whether this is catch-up traffic, which must not queue ahead of a heartbeat.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.body, Some(Body::Chunk(_)))
     }
 }
 

@@ -6,11 +6,12 @@
 
 use bytes::Bytes;
 
-use crate::envelope::{Envelope, Position};
+use crate::envelope::Envelope;
+use crate::record::Position;
 
 /// The largest envelope that a peer may announce.
 const ENVELOPE_BYTES_MAX: u64 = 2 << 30;
-/// The most memory that is reserved when a first piece arrives, whatever total it claims.
+/// The most memory that is reserved when a first piece arrives, whatever total it announces.
 const RESERVE_BYTES_MAX: u64 = 128 << 20;
 
 /// A place inside an envelope's record.

@@ -7,8 +7,6 @@ use std::fmt;
 
 use bytes::{Buf, Bytes};
 
-use crate::envelope::Position;
-use crate::safety::founding::{Founding, Mark};
 use crate::{Error, MAX_NUMBER, Time, ensure};
 
 const VERSION: u8 = 1;
@@ -25,6 +23,41 @@ pub(crate) fn decode<M: prost::Message + Default>(mut bytes: Bytes) -> Result<M,
         Ok(VERSION) => Ok(M::decode(bytes)?),
         Ok(version) => Err(Error::Version(version)),
         Err(_) => Err(Error::Invalid("empty input")),
+    }
+}
+
+/// A place in a lane: just after envelope `seq` of `term`. Seq 0 is the start of the term.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct Position {
+    /// A stretch of the lane written by one boot of its owner. Term 0 is always empty.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// The envelope's number within the term, from 1.
+    #[prost(uint64, tag = "2")]
+    pub seq: u64,
+}
+
+impl Position {
+    pub(crate) fn new(term: u64, seq: u64) -> Position {
+        Position { term, seq }
+    }
+
+    pub(crate) fn next(self) -> Position {
+        Position::new(self.term, self.seq + 1)
+    }
+
+    pub(crate) fn unless_fenced(self, fenced: bool) -> Position {
+        Position::new(self.term, if fenced { 0 } else { self.seq })
+    }
+
+    pub(crate) fn is_sane(self) -> bool {
+        self.term < MAX_NUMBER && self.seq < MAX_NUMBER
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.term, self.seq)
     }
 }
 
@@ -134,12 +167,66 @@ pub(crate) struct Member {
     /// The machine's address when it last finished a start.
     #[prost(uint64, tag = "1")]
     pub address: u64,
-    /// It has heard, at that address, that another machine has taken its place.
+    /// Whether the machine has heard, at that address, that another machine has taken its place.
     #[prost(bool, tag = "2")]
     pub retired: bool,
-    /// An operator has said that it is not an old copy. That holds until the next start is done.
+    /// Whether an operator has said that the disk is no old copy. The next start clears this.
     #[prost(bool, tag = "3")]
     pub trusted: bool,
+}
+
+/// The state with which a founding begins.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub(crate) struct Origin {
+    #[prost(uint64, tag = "1")]
+    pub shard: u64,
+    /// The time of the backup, or zero if the shard begins empty.
+    #[prost(message, required, tag = "2")]
+    pub backup: Time,
+}
+
+/// What `form` or `restore` leaves on a disk.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub(crate) struct Mark {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
+    #[prost(fixed64, tag = "2")]
+    pub token: u64,
+}
+
+impl Mark {
+    pub fn new(shard: usize, backup: Time, token: u64) -> Mark {
+        Mark { origin: Origin { shard: shard as u64, backup }, token: token.max(1) }
+    }
+}
+
+/// The name of one founding.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub(crate) struct Founding {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
+    /// For each lane, the token of its founder, or zero if it was not there.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub tokens: Vec<u64>,
+}
+
+impl Founding {
+    pub fn is_same_as(&self, other: &Founding) -> bool {
+        let pairs = self.tokens.iter().zip(&other.tokens);
+        let mut shared = pairs.filter(|&(&mine, &theirs)| mine != 0 && theirs != 0).peekable();
+        self.origin == other.origin
+            && shared.peek().is_some()
+            && shared.all(|(mine, theirs)| mine == theirs)
+    }
+
+    pub fn check(&self, replicas: usize) -> Result<(), Error> {
+        ensure(self.tokens.len() == replicas, "number of replicas")?;
+        ensure(self.tokens.iter().any(|&token| token != 0), "founding")
+    }
+
+    pub fn lists(&self, lane: usize, mark: Mark) -> bool {
+        self.origin == mark.origin && self.tokens[lane] == mark.token
+    }
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]

@@ -3,10 +3,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::envelope::Position;
-use crate::order::Order;
-use crate::safety::start::Life;
-use crate::{Now, Time};
+use crate::Time;
+use crate::record::Position;
 
 /// Where a replica is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,28 +38,28 @@ pub enum LaneState {
 /// One lane, as this replica sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct LaneStatus {
-    /// Its highest term.
+    /// The lane's highest term.
     pub term: u64,
     /// The state of that term.
     pub state: LaneState,
-    /// How far it is held here.
+    /// How far the lane is held here.
     pub held: Position,
-    /// How far it is applied here.
+    /// How far the lane is applied here.
     pub applied: Position,
-    /// How far its promises trail this replica's clock. Zero if it is sealed.
+    /// How far the lane's promises trail this replica's clock, or zero if it is sealed.
     pub lag: Duration,
 }
 
 /// Another replica, as this one hears it.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerStatus {
-    /// Its lane.
+    /// The peer's lane.
     pub lane: usize,
     /// The shortest recent RTT.
     pub rtt: Option<Duration>,
-    /// Time since it was last heard by any path, if ever.
+    /// The time since the peer was last heard by any path, if ever.
     pub silence: Option<Duration>,
-    /// Whether it is heard over its own link.
+    /// Whether the peer is heard over its own link.
     pub direct: bool,
 }
 
@@ -87,7 +85,7 @@ pub struct Counters {
 /// A snapshot of one replica's view.
 #[derive(Clone, Debug)]
 pub struct Status {
-    /// Where it is in its life.
+    /// Where the replica is in its life.
     pub phase: Phase,
     /// Whether its disk belongs to a founding of the shard.
     pub is_founded: bool,
@@ -95,21 +93,21 @@ pub struct Status {
     pub is_marked: bool,
     /// The number of this boot.
     pub boot: u64,
-    /// See [`Order::hears_majority`].
+    /// Whether a majority both reaches it and hears it.
     pub hears_majority: bool,
-    /// See [`Order::is_slow`].
+    /// Whether it is a straggler, and so keeps its lane closed.
     pub is_slow: bool,
-    /// See [`Order::fenced_by`].
+    /// How far its time is ahead of the cluster's clock, if that has fenced it off.
     pub fenced_by: Option<Duration>,
-    /// See [`Order::horizon`].
+    /// The time up to which it holds every envelope that will ever commit.
     pub horizon: Time,
-    /// See [`Order::applied_time`].
+    /// The time up to which it has applied every envelope.
     pub applied_time: Time,
     /// How many envelopes the shard has ever applied, up to here.
     pub applied_count: u64,
     /// How far the applied time trails the cluster's clock.
     pub lag: Duration,
-    /// See [`Order::head_start`].
+    /// How far ahead of the cluster's clock it stamps, promises and vouches.
     pub head_start: Duration,
     /// The silence after which a lane would now be suspected.
     pub patience: Duration,
@@ -121,7 +119,7 @@ pub struct Status {
     pub lanes: Vec<LaneStatus>,
     /// Every other replica.
     pub peers: Vec<PeerStatus>,
-    /// Totals.
+    /// The totals since the process began.
     pub counters: Counters,
 }
 
@@ -186,69 +184,6 @@ impl fmt::Display for Event {
                 write!(f, "fenced off: its order time is {ahead:.0?} ahead of the cluster's clock")
             }
             Event::Outvoted => write!(f, "retired: a majority belongs to another founding"),
-        }
-    }
-}
-
-impl Order {
-    /// A snapshot for operators.
-    pub fn status(&self, now: Now) -> Status {
-        let clock = self.clock(now);
-        Status {
-            phase: self.phase(),
-            is_founded: self.lineage.founding().is_some(),
-            is_marked: self.lineage.is_marked(),
-            boot: self.boot().number,
-            hears_majority: self.hears_majority(),
-            is_slow: self.is_slow(),
-            fenced_by: self.fenced_by(now),
-            horizon: self.progress.horizon,
-            applied_time: self.progress.applied_time,
-            applied_count: self.progress.applied_count,
-            lag: self.cluster_time(now).since(self.progress.applied_time),
-            head_start: self.head_start(),
-            patience: self.shared_patience(),
-            retained_bytes: self.retained_bytes(),
-            unapplied_bytes: self.unapplied_bytes(),
-            lanes: (0..self.lanes.len()).map(|lane| self.lane_status(lane, clock)).collect(),
-            peers: self.config.others().map(|peer| self.peer_status(peer, now)).collect(),
-            counters: self.counters,
-        }
-    }
-
-    fn phase(&self) -> Phase {
-        match self.life {
-            Life::Retired => Phase::Retired,
-            Life::Unfounded { .. } | Life::Asking(_) | Life::Flushing => Phase::Starting,
-            Life::Running if self.tenure.is_leaving() => Phase::Leaving,
-            Life::Running if self.is_caught_up() => Phase::Running,
-            Life::Running => Phase::CatchingUp,
-        }
-    }
-
-    fn lane_status(&self, index: usize, clock: Time) -> LaneStatus {
-        let lane = &self.lanes[index];
-        let state = if lane.is_decided(lane.top) {
-            LaneState::Sealed
-        } else if lane.term(lane.top).fence.is_some() {
-            LaneState::Fenced
-        } else if index == self.config.me && self.tenure.is_knocking() {
-            LaneState::Knocking
-        } else {
-            LaneState::Open
-        };
-        let promised = self.lane_promised(index).max(self.progress.horizon);
-        let lag = clock.since(promised);
-        LaneStatus { term: lane.top, state, held: lane.head, applied: lane.cursor, lag }
-    }
-
-    fn peer_status(&self, lane: usize, now: Now) -> PeerStatus {
-        let peer = &self.links[lane];
-        PeerStatus {
-            lane,
-            rtt: peer.measured_rtt(),
-            silence: peer.silence(now.mono),
-            direct: self.hears_directly(lane),
         }
     }
 }

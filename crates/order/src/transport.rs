@@ -2,14 +2,21 @@
 //!
 //! Every message says whom its author does not hear. While a peer says so, the others pass it the
 //! missing replica's messages, byte for byte. On a healthy network nothing is relayed.
+//!
+//! Heartbeats feed the failure detector, so they must stay small. Envelopes that do not fit in one
+//! go by the bulk link instead, where they hold up no later heartbeat.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::message::{Body, Message};
-use crate::order::Order;
-use crate::{nanos, record};
+use crate::envelope::Envelope;
+use crate::liveness::view::View;
+use crate::message::{Message, Packet};
+use crate::record::Position;
+use crate::status::Counters;
+use crate::{Config, Rule};
 
 /// A message for the peer of lane `to`.
 #[derive(Clone, Debug)]
@@ -23,60 +30,80 @@ pub struct Outgoing {
     pub bytes: Bytes,
 }
 
-/// An encoded message, for one replica or for all.
-pub(crate) struct Packet {
-    to: Option<usize>,
-    bulk: bool,
-    bytes: Bytes,
-}
-
 /// A new process gives its links this long to come up before it calls any of them broken.
 const LISTEN_FIRST: Duration = Duration::from_millis(200);
 
-impl Order {
-    /// The next message to send.
-    pub fn poll_message(&mut self) -> Option<Outgoing> {
+#[derive(Default)]
+pub(crate) struct Transport {
+    launched: Duration,
+    /// My envelopes since the last heartbeat.
+    unsent: Vec<Envelope>,
+    outbox: VecDeque<Outgoing>,
+    /// The totals of messages. The other totals stay zero here.
+    counters: Counters,
+}
+
+impl Transport {
+    pub fn new(now: Duration) -> Transport {
+        Transport { launched: now, ..Transport::default() }
+    }
+
+    pub fn poll(&mut self) -> Option<Outgoing> {
         self.outbox.pop_front()
     }
 
-    pub(crate) fn pack(
-        &self,
-        to: Option<usize>,
-        body: Option<Body>,
-        envelopes: Vec<Bytes>,
-    ) -> Packet {
-        let bulk = matches!(body, Some(Body::Chunk(_)));
-        let has_listened = self.now.mono >= self.launched + LISTEN_FIRST;
-        let unheard = self.config.others().filter(|&it| has_listened && !self.hears_directly(it));
-        let message = Message {
-            author: self.config.me as u32,
-            to: to.map(|to| to as u32),
-            boots: self.boots.clone(),
-            sent: nanos(self.now.mono),
-            cluster_time: self.now.cluster_time,
-            deaf_to: unheard.map(|peer| 1 << peer).sum(),
-            envelopes,
-            body,
-            challenge: self.lineage.challenge(),
-            founding: self.lineage.founding().cloned(),
-            is_cleared: self.is_cleared,
-        };
-        Packet { to, bulk, bytes: record::encode(&message) }
+    pub fn counters(&self) -> Counters {
+        self.counters
     }
 
-    pub(crate) fn broadcast(&mut self, body: Body) {
-        self.post(self.pack(None, Some(body), Vec::new()));
+    /// One bit for each peer whose messages the others should relay to me.
+    pub fn deaf_to(&self, view: &View) -> u32 {
+        let has_listened = view.now.mono >= self.launched + LISTEN_FIRST;
+        let unheard = view.config.others().filter(|&it| has_listened && !view.hears_directly(it));
+        unheard.map(|peer| 1 << peer).sum()
     }
 
-    pub(crate) fn send(&mut self, to: usize, body: Body) {
-        self.post(self.pack(Some(to), Some(body), Vec::new()));
+    pub fn push_unsent(&mut self, envelope: Envelope) {
+        self.unsent.push(envelope);
     }
 
-    pub(crate) fn post(&mut self, Packet { to, bulk, bytes }: Packet) {
-        let detour = to.is_some_and(|to| self.peers[to].is_deaf_to(self.config.me));
-        for peer in self.config.others() {
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// The records that fit in a heartbeat, and the position after which the rest did not.
+    pub fn take_unsent(&mut self, config: &Config) -> (Vec<Bytes>, Option<Position>) {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        for Envelope { term, seq, record, .. } in self.unsent.drain(..) {
+            bytes += record.len();
+            if bytes > config.heartbeat_bytes && config.keeps(Rule::Pieces) {
+                return (records, Some(Position::new(term, seq - 1)));
+            }
+            records.push(record);
+        }
+        (records, None)
+    }
+
+    pub fn post(&mut self, view: &View, Packet { to, bulk, bytes }: Packet) {
+        let detour = to.is_some_and(|to| view.gossip[to].is_deaf_to(view.config.me));
+        for peer in view.config.others() {
             if to.is_none_or(|to| to == peer) || detour {
                 self.enqueue(peer, bulk, bytes.clone());
+            }
+        }
+    }
+
+    /// Passes on a message that came straight from its author, to those who would miss it.
+    pub fn relay(&mut self, view: &View, message: &Message, bytes: &Bytes) {
+        let author = message.author as usize;
+        for peer in view.config.others().filter(|&peer| peer != author) {
+            let wanted = match message.to {
+                Some(to) => to as usize == peer,
+                None => view.gossip[peer].is_deaf_to(author) && view.is_present(peer),
+            };
+            if wanted {
+                self.counters.relayed += 1;
+                self.enqueue(peer, message.is_bulk(), bytes.clone());
             }
         }
     }
@@ -85,21 +112,5 @@ impl Order {
         self.counters.messages_sent += 1;
         self.counters.bytes_sent += bytes.len() as u64;
         self.outbox.push_back(Outgoing { to, bulk, bytes });
-    }
-
-    /// Passes on a message that came straight from its author, to those who would miss it.
-    pub(crate) fn relay(&mut self, message: &Message, bytes: &Bytes) {
-        let author = message.author as usize;
-        let bulk = matches!(message.body, Some(Body::Chunk(_)));
-        for peer in self.config.others().filter(|&peer| peer != author) {
-            let wanted = match message.to {
-                Some(to) => to as usize == peer,
-                None => self.peers[peer].is_deaf_to(author) && self.is_present(peer),
-            };
-            if wanted {
-                self.counters.relayed += 1;
-                self.enqueue(peer, bulk, bytes.clone());
-            }
-        }
     }
 }

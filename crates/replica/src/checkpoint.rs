@@ -1,6 +1,6 @@
 //! A [`Snapshot`] as a checkpoint on disk: one part for each slot, and one for the tables.
 //!
-//! The checkpoint's head is the cut, followed by the records from [`order::Order::restate`]. Those
+//! The checkpoint's head is the cut, followed by the records from [`order::Core::restate`]. Those
 //! records and the log from the checkpoint's position on are all that [`order::Order::recover`]
 //! needs.
 
@@ -31,7 +31,7 @@ pub struct Recovered {
 pub struct Capture {
     /// The replica's own snapshot, or that of a peer which is further ahead.
     pub snapshot: Snapshot,
-    /// The records that replace the old log, from [`order::Order::restate`].
+    /// The records that replace the old log, from [`order::Core::restate`].
     pub restated: Vec<Bytes>,
     /// The log's end, once every write that the order had handed out by then is durable.
     pub log_position: Position,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use crate::order::Order;
+use super::view::View;
+use crate::safety::lane::Lane;
 
 /// Each retry waits longer, up to this factor, so that some ballot eventually has time to finish.
 const RETRY_FACTOR_MAX: u32 = 8;
@@ -47,27 +48,25 @@ impl BallotTimers {
         self.0.entry((lane, term)).or_default().attempts += 1;
     }
 
-    pub fn forget_decided(&mut self, is_decided: impl Fn(usize, u64) -> bool) {
-        self.0.retain(|&(lane, term), _| !is_decided(lane, term));
+    pub fn forget_decided(&mut self, lanes: &[Lane]) {
+        self.0.retain(|&(lane, term), _| !lanes[lane].is_decided(term));
     }
 }
 
-impl Order {
-    /// The least time in which a ballot can be expected to finish.
-    pub(crate) fn ballot_time(&self) -> Duration {
-        let step = self.widest_rtt() + self.disk.sync_time(self.now.mono);
-        step * 3 / 2 + self.shared_patience() / 2
-    }
+/// The least time in which a ballot can be expected to finish.
+pub fn ballot_time(view: &View) -> Duration {
+    let step = view.widest_rtt() + view.core.disk().sync_time(view.now.mono);
+    step * 3 / 2 + view.network.patience(view.core) / 2
+}
 
-    /// Whether the first ballot cannot finish, since one of its voters is missing, and I am the
-    /// lowest replica that can propose another.
-    pub(crate) fn should_propose_at_once(&self, lane: usize) -> bool {
-        let (me, replicas) = (self.config.me, self.config.replicas);
-        let patience = self.shared_patience();
-        let is_live = |replica: usize| {
-            replica == me || self.links[replica].ticked_within(self.now.mono, patience)
-        };
-        let hopeless = replicas < 3 || (0..replicas).any(|it| it != lane && !is_live(it));
-        hopeless && !(0..me).any(|lower| lower != lane && is_live(lower))
-    }
+/// Whether the first ballot cannot finish, since one of its voters is missing, and I am the
+/// lowest replica that can propose another.
+pub fn should_propose_at_once(view: &View, lane: usize) -> bool {
+    let (me, replicas) = (view.config.me, view.config.replicas);
+    let patience = view.network.patience(view.core);
+    let is_live = |replica: usize| {
+        replica == me || view.links[replica].ticked_within(view.now.mono, patience)
+    };
+    let hopeless = replicas < 3 || (0..replicas).any(|it| it != lane && !is_live(it));
+    hopeless && !(0..me).any(|lower| lower != lane && is_live(lower))
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::envelope::{Envelope, Position};
+use super::view::View;
+use crate::envelope::Envelope;
 use crate::message::{Chunk, Fetch};
 use crate::pieces::Piece;
+use crate::record::Position;
 use crate::safety::lane::Lane;
-use crate::safety::peer::Peer;
 use crate::{Config, Rule};
 
 /// The most that is sent of a lane unasked. The receiver fetches the rest.
@@ -58,25 +59,31 @@ impl FetchServer {
         }
     }
 
+    /// Sends the other replicas, unasked, what they seem to lack of a lane that is being sealed.
+    /// They may accept the seal only once they hold it, and asking would take another RTT.
+    pub fn share_tail(&mut self, view: &View, lane: usize, until: Position) {
+        for peer in view.config.others().filter(|&peer| peer != lane) {
+            let after = view.gossip[peer].ranges[lane].held;
+            if after.term == until.term && after < until && view.is_present(peer) {
+                self.send_unasked(peer, lane, after, until);
+            }
+        }
+    }
+
     /// When the next chunk may leave, if there is one.
     pub fn next_due(&self) -> Option<Duration> {
         (!self.serving.is_empty()).then(|| self.busy_until.saturating_sub(PACE_BURST))
     }
 
     /// The next chunk, if one is due.
-    pub fn poll(
-        &mut self,
-        now: Duration,
-        config: &Config,
-        lanes: &[Lane],
-        peers: &[Peer],
-    ) -> Option<Delivery> {
+    pub fn poll(&mut self, view: &View) -> Option<Delivery> {
+        let (now, config) = (view.now.mono, view.config);
         self.next_due().filter(|&due| due <= now)?;
         let (to, mut fetch) = self.serving.remove(0);
-        if peers[to].is_deaf_to(config.me) {
+        if view.gossip[to].is_deaf_to(config.me) {
             fetch.bytes = fetch.bytes.min(DETOUR_BYTES);
         }
-        let (chunk, records) = take_chunk(&lanes[fetch.lane as usize], &mut fetch, config);
+        let (chunk, records) = take_chunk(&view.lanes[fetch.lane as usize], &mut fetch, config);
         if !chunk.last {
             self.serving.push((to, fetch));
         }

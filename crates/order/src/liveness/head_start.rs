@@ -11,8 +11,8 @@
 use std::time::Duration;
 
 use super::jitter_margin::JitterMargin;
-use crate::order::Order;
-use crate::{Config, MAX_REPLICAS, Now};
+use super::view::{Delays, View};
+use crate::{Config, MAX_REPLICAS};
 
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
 const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
@@ -21,12 +21,8 @@ const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
 /// more for this long.
 const CONTENTION_LASTS: Duration = Duration::from_secs(60);
 
-/// The one-way delay between each pair of replicas that are in service, where it is known.
-pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
-
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct HeadStart {
-    length: Duration,
     outlasts_heartbeat: bool,
     contended_until: Duration,
     jitter_margin: JitterMargin,
@@ -41,12 +37,18 @@ impl HeadStart {
         self.outlasts_heartbeat
     }
 
-    /// Works the head start out afresh. It stays as it was while no majority is in reach.
-    pub fn review(&mut self, order: &Order) {
-        let (config, delays) = (&order.config, &order.delays());
-        let has_contended_reads = order.now.mono < self.contended_until;
-        let Some(saved) = time_to_save(config, delays, has_contended_reads) else { return };
-        let heartbeat_interval = order.next_heartbeat_interval();
+    pub fn note_contended_read(&mut self, now: Duration) {
+        self.contended_until = now + CONTENTION_LASTS;
+    }
+
+    /// Works the head start out afresh, unless no majority is in reach.
+    pub fn review(&mut self, view: &View) -> Option<Duration> {
+        let (config, delays) = (view.config, &view.delays());
+        let has_contended_reads = view.now.mono < self.contended_until;
+        let saved = time_to_save(config, delays, has_contended_reads)?;
+        // The shard may turn idle before the next heartbeat.
+        let heartbeat_interval =
+            view.network.heartbeat_interval(config, view.now.mono + config.active_heartbeat);
         self.outlasts_heartbeat = heartbeat_interval <= saved;
         let farthest = delays[config.me].into_iter().flatten().max().unwrap_or_default();
         let promise_life = match self.outlasts_heartbeat {
@@ -54,32 +56,20 @@ impl HeadStart {
             false => Duration::ZERO,
         };
         let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
-        let overdue = has_contended_reads.then(|| overdue(order, delays, saved)).flatten();
-        let jitter = self.jitter_margin.review(order.now.mono, overdue.unwrap_or_default());
+        let overdue = has_contended_reads.then(|| overdue(view, delays, saved)).flatten();
+        let jitter = self.jitter_margin.review(view.now.mono, overdue.unwrap_or_default());
         let margin = (config.commit_margin + jitter).mul_f64(share);
-        self.length = (saved.max(promise_life) + margin).min(config.max_head_start);
-    }
-}
-
-impl Order {
-    /// Says that a read here has had to wait for a write to its key.
-    pub fn note_contended_read(&mut self, now: Now) {
-        self.head_start.contended_until = now.mono + CONTENTION_LASTS;
-    }
-
-    /// How far ahead of the cluster's clock this replica stamps, promises and vouches.
-    pub fn head_start(&self) -> Duration {
-        self.head_start.length
+        Some((saved.max(promise_life) + margin).min(config.max_head_start))
     }
 }
 
 /// By how much my oldest unsaved envelope is too late for every replica to learn of it in time.
 /// That takes `saved` in all, and I may be among the first to learn.
-fn overdue(order: &Order, delays: &Delays, saved: Duration) -> Option<Duration> {
-    let me = order.config.me;
-    let my_lead = saved.saturating_sub(known_saved_at(&order.config, delays, me, me)?);
-    let last_learns_at = order.cluster_time(order.now) + my_lead;
-    let oldest = order.oldest_unsaved_time()?;
+fn overdue(view: &View, delays: &Delays, saved: Duration) -> Option<Duration> {
+    let me = view.config.me;
+    let my_lead = saved.saturating_sub(known_saved_at(view.config, delays, me, me)?);
+    let last_learns_at = view.core.cluster_time(view.now) + my_lead;
+    let oldest = view.core.oldest_unsaved_time()?;
     (last_learns_at >= oldest).then(|| last_learns_at.since(oldest))
 }
 

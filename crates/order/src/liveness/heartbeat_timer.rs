@@ -6,21 +6,15 @@
 
 use std::time::Duration;
 
-use super::within;
+use super::view::View;
 use crate::Time;
-use crate::order::Order;
-
-/// How long after its last envelope a shard still uses the active interval.
-const ACTIVE_FOR: Duration = Duration::from_secs(1);
-/// [`Order::gap`] shortens the configured gaps in proportion where the RTT is below this.
-const WIDE: Duration = Duration::from_millis(100);
-const GAP_MIN: Duration = Duration::from_micros(250);
+use crate::safety::Core;
 
 #[derive(Default)]
 pub(crate) struct HeartbeatTimer {
-    /// There is news that should not wait for the timer.
+    /// Whether there is news that should not wait for the timer.
     has_news: bool,
-    /// The next heartbeat should ask every peer to answer at once.
+    /// Whether the next heartbeat should ask every peer to answer at once.
     hurries: bool,
     /// The order time in the last heartbeat that asked for answers at once. Those answers will
     /// bring the horizon up to it.
@@ -28,7 +22,8 @@ pub(crate) struct HeartbeatTimer {
     /// The highest time that someone is waiting for the horizon to reach.
     awaited: Time,
     last_sent: Option<Duration>,
-    last_envelope: Option<Duration>,
+    /// When a heartbeat was last hurried for the sake of a barrier.
+    hurried_for_barrier: Option<Duration>,
 }
 
 impl HeartbeatTimer {
@@ -41,19 +36,26 @@ impl HeartbeatTimer {
         self.awaited = self.awaited.max(time);
     }
 
-    pub fn note_envelope(&mut self, now: Duration, time: Time) {
-        self.last_envelope = Some(now);
-        self.note_awaited(time);
-    }
-
     /// Makes the next heartbeat an early one, which every peer answers at once.
     pub fn hurry(&mut self) {
         self.has_news = true;
         self.hurries = true;
     }
 
-    pub fn hurries(&self) -> bool {
-        self.hurries
+    /// Hurries a heartbeat for a barrier that covers `since`, unless one has been already.
+    /// Returns whether it did.
+    pub fn hurry_for_barrier(&mut self, now: Duration, since: Duration) -> bool {
+        let is_needed = self.hurried_for_barrier < Some(since);
+        if is_needed {
+            self.hurried_for_barrier = Some(now);
+            self.hurry();
+        }
+        is_needed
+    }
+
+    /// Notes a new boot, for which the echoes of earlier heartbeats do not count.
+    pub fn note_boot(&mut self) {
+        self.hurried_for_barrier = None;
     }
 
     /// Whether the answers to a hurried heartbeat that has left will get the horizon to `time`.
@@ -61,54 +63,29 @@ impl HeartbeatTimer {
         time <= self.hurried_to
     }
 
-    pub fn note_sent(&mut self, now: Duration, time: Time) {
+    /// Notes a heartbeat that is leaving. Returns whether it should ask for answers at once.
+    pub fn note_sent(&mut self, now: Duration, time: Time) -> bool {
         if self.hurries {
             self.hurried_to = time;
         }
         self.last_sent = Some(now);
         self.has_news = false;
-        self.hurries = false;
+        std::mem::take(&mut self.hurries)
     }
 
     /// Whether a heartbeat now would vouch or promise further towards a time that is awaited.
-    pub fn owes_time(&self, order: &Order) -> bool {
-        let reachable = self.awaited.min(order.sendable());
-        order.peers[order.config.me].time < reachable || order.can_promise(reachable)
+    pub fn owes_time(&self, core: &Core) -> bool {
+        let reachable = self.awaited.min(core.sendable());
+        core.peers()[core.config().me].time < reachable || core.can_promise(reachable)
     }
 
-    pub fn next_due(&self, order: &Order) -> Duration {
+    pub fn next_due(&self, view: &View) -> Duration {
         // If records are queued for the log, their sync will cause a heartbeat anyway, and that
         // will carry the time.
-        let is_urgent = self.has_news || (self.owes_time(order) && !order.disk.has_records());
-        let pause = if is_urgent {
-            order.gap(order.config.heartbeat_gap)
-        } else {
-            order.heartbeat_interval()
-        };
+        let is_urgent =
+            self.has_news || (self.owes_time(view.core) && !view.core.disk().has_records());
+        let pause =
+            if is_urgent { view.gap(view.config.heartbeat_gap) } else { view.heartbeat_interval() };
         self.last_sent.map_or(Duration::ZERO, |last| last + pause)
-    }
-}
-
-impl Order {
-    /// The most time between two heartbeats at present.
-    pub(crate) fn heartbeat_interval(&self) -> Duration {
-        self.heartbeat_interval_at(self.now.mono)
-    }
-
-    /// The most time until the next heartbeat, given that the shard may turn idle meanwhile.
-    pub(crate) fn next_heartbeat_interval(&self) -> Duration {
-        self.heartbeat_interval_at(self.now.mono + self.config.active_heartbeat)
-    }
-
-    fn heartbeat_interval_at(&self, instant: Duration) -> Duration {
-        let is_active = within(self.heartbeat_timer.last_envelope, instant, ACTIVE_FOR);
-        if is_active { self.config.active_heartbeat } else { self.config.idle_heartbeat }
-    }
-
-    /// How long news may wait for more to join it: `wanted`, or less where RTTs are short.
-    pub(crate) fn gap(&self, wanted: Duration) -> Duration {
-        let rtt = self.majority_rtt(self.config.me).unwrap_or_default();
-        let scaled = wanted.as_nanos() * rtt.min(WIDE).as_nanos() / WIDE.as_nanos();
-        Duration::from_nanos(scaled as u64).max(GAP_MIN).min(wanted)
     }
 }

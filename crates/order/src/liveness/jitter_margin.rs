@@ -13,7 +13,7 @@ const MARGIN_MAX: Duration = Duration::from_millis(25);
 const GROWTH: u32 = 10;
 const DECAY: u32 = 1000;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct JitterMargin {
     length: Duration,
     reviewed: Duration,

@@ -1,10 +1,10 @@
 //! What this replica has measured of one peer: its RTT, and when it was last heard.
-//! These measurements are kept when the peer restarts, whereas a `Peer` is reset.
+//! These measurements are kept when the peer restarts, whereas its `Gossip` is reset.
 
 use std::time::Duration;
 
-use super::peak::Peak;
 use super::within;
+use crate::peak::Peak;
 
 /// Assumed until an RTT has been measured.
 const RTT_UNKNOWN: Duration = Duration::from_millis(100);

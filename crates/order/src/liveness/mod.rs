@@ -1,27 +1,25 @@
 //! The heuristics that make the order quick. A mistake in one costs time, and never an answer.
 //!
-//! Each heuristic is a type with private state. It may read the whole replica, as `&Order`, and it
-//! returns advice: a lane to suspect, a time to send, a range to fetch. Nothing in this folder gets
-//! `&mut Order`, so nothing here can write the state of `safety`.
-//!
-//! A heuristic that is itself part of the `Order` that it reads is small and `Copy`. Its caller
-//! updates a copy, and stores that back.
+//! Each heuristic is a type with private state. It reads a [`view::View`], which borrows the safety
+//! rules and the measurements of the network, and it returns advice: a lane to suspect, a time to
+//! send, a range to fetch. Nothing in this folder gets `&mut Core`.
 
 pub mod ballots;
 pub mod failure_detector;
 pub mod fetch_server;
 pub mod head_start;
 pub mod heartbeat_timer;
-pub mod jitter_margin;
-pub mod link_stats;
-mod network;
+mod jitter_margin;
+mod link_stats;
+pub mod network;
 pub mod pace;
-pub mod peak;
+mod patience;
 pub mod reopening;
 pub mod repair;
 pub mod retention;
 pub mod start_delay;
 pub mod straggler;
+pub mod view;
 
 use std::time::Duration;
 

@@ -1,104 +1,156 @@
-//! The shard's network as this replica sees it: who is in touch, and how far apart they are.
+//! What this replica has measured of the shard, and what its peers say that no rule relies on.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::head_start::Delays;
-use super::link_stats::RTT_MAX;
-use crate::order::Order;
-use crate::{Config, MAX_REPLICAS, nth_highest};
+use super::link_stats::LinkStats;
+use super::patience::Patience;
+use super::within;
+use crate::message::{Answer, Fetch, Heartbeat, HeldRange, Message};
+use crate::safety::Core;
+use crate::{Config, MAX_REPLICAS, Rule, Time};
 
-/// A peer that has been silent this long is not worth sending anything extra to.
-const PRESENCE: Duration = Duration::from_millis(500);
-/// Losing the majority turns clients away, so that takes this much more silence than suspecting a
-/// lane does.
-const SILENCE_SLACK: Duration = Duration::from_millis(100);
-/// How much later than an RTT the majority's echoes may come before it counts as lost.
-const ECHO_SLACK: Duration = Duration::from_millis(400);
+/// How long after its last envelope a shard still uses the active heartbeat interval.
+const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
-impl Order {
-    /// Whether a majority both reaches this replica and hears it. If not, stop appending.
-    pub fn hears_majority(&self) -> bool {
-        let now = self.now.mono;
-        let silence = self.shared_patience() * 2 + SILENCE_SLACK;
-        let in_touch = self.config.others().filter(|&peer| {
-            let link = &self.links[peer];
-            let echo_due = link.rtt() + silence + ECHO_SLACK;
-            link.heard_within(now, silence)
-                && self.peers[peer].echoed.is_some_and(|(sent, _)| now <= sent + echo_due)
-        });
-        self.is_started() && 1 + in_touch.count() >= self.config.majority()
+/// One replica's measurements, by lane: the lateness of each peer's heartbeats, and at its own lane
+/// the lateness of its fsyncs.
+pub(crate) type Report = [Duration; MAX_REPLICAS];
+
+/// What one boot of a peer has said for the sake of the heuristics.
+#[derive(Clone, Default)]
+pub(crate) struct Gossip {
+    /// When the peer sent its newest message, on its own monotonic clock.
+    newest: u64,
+    /// The part of each lane that the peer can serve.
+    pub ranges: [HeldRange; MAX_REPLICAS],
+    /// The peer's RTT to each replica in microseconds, or zero if it has none.
+    pub rtts: [u32; MAX_REPLICAS],
+    /// The lateness of each replica, as the peer measures it.
+    pub lateness: Report,
+    /// How far the peer has applied the order.
+    pub applied: Time,
+    /// Whether the peer knows the seal of my lane's highest term.
+    pub knows_my_seal: bool,
+    /// One bit for each replica that the peer does not hear directly.
+    deaf_to: u32,
+    /// The id of the peer's latest fetch of each lane.
+    fetch_ids: [u64; MAX_REPLICAS],
+}
+
+impl Gossip {
+    pub fn is_deaf_to(&self, replica: usize) -> bool {
+        self.deaf_to >> replica & 1 == 1
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    links: [LinkStats; MAX_REPLICAS],
+    gossip: [Gossip; MAX_REPLICAS],
+    last_envelope: Option<Duration>,
+    patience: Patience,
+}
+
+impl Network {
+    pub fn links(&self) -> &[LinkStats] {
+        &self.links
     }
 
-    /// Whether a peer's messages are coming over its own link.
-    pub(crate) fn hears_directly(&self, peer: usize) -> bool {
-        // On a machine that is short of CPU every link seems to stall, and relaying would only add
-        // to the load. So this grows with the patience.
-        let stalled_after =
-            (self.heartbeat_interval() * 3).max(self.failure_detector.patience() * 2 / 5);
-        self.links[peer].heard_directly_within(self.now.mono, stalled_after)
+    pub fn link_mut(&mut self, lane: usize) -> &mut LinkStats {
+        &mut self.links[lane]
     }
 
-    /// Whether a peer has been heard lately, by any path.
-    pub(crate) fn is_present(&self, peer: usize) -> bool {
-        self.links[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_heartbeat * 2)
+    pub fn gossip(&self) -> &[Gossip] {
+        &self.gossip
     }
 
-    /// The RTT that replica `from` measures to `to`, if both are present.
-    pub(crate) fn rtt_between(&self, from: usize, to: usize) -> Option<Duration> {
-        if from == self.config.me {
-            return self.links[to].measured_rtt().filter(|_| self.is_present(to));
+    /// Notes a new boot of my own. The measurements of the links are kept.
+    pub fn note_boot(&mut self) {
+        self.gossip = Default::default();
+        self.patience = Patience::default();
+    }
+
+    pub fn note_restart(&mut self, config: &Config, peer: usize) {
+        let earlier = std::mem::take(&mut self.gossip[peer]);
+        if !config.keeps(Rule::CrashVectors) {
+            self.gossip[peer] = Gossip { newest: 0, fetch_ids: Default::default(), ..earlier };
         }
-        let rtt = Duration::from_micros(self.peers[from].rtts[to].into());
-        (self.is_present(from) && !rtt.is_zero()).then_some(rtt.min(RTT_MAX))
     }
 
-    /// The delays among the replicas that are in service, this one included.
-    ///
-    /// A replica whose lane is closed is dead, slow or behind, so its acknowledgements cannot be
-    /// relied on, and its gateways go elsewhere. It counts only if there is no majority without it.
-    pub(crate) fn delays(&self) -> Delays {
-        let Config { me, replicas, .. } = self.config;
-        let is_open = |it: usize| !self.lanes[it].is_decided(self.lanes[it].top);
-        let in_service = |it: usize| it == me || (self.is_present(it) && is_open(it));
-        let suffice = (0..replicas).filter(|&it| in_service(it)).count() >= self.config.majority();
-        let counts = |it: usize| in_service(it) || (!suffice && self.is_present(it));
+    pub fn note_envelope(&mut self, now: Duration) {
+        self.last_envelope = Some(now);
+    }
 
-        let mut delays = Delays::default();
-        for from in (0..replicas).filter(|&it| counts(it)) {
-            delays[from][from] = Some(Duration::ZERO);
-            for to in (0..from).filter(|&it| counts(it)) {
-                let reports = [self.rtt_between(from, to), self.rtt_between(to, from)];
-                let delay = reports.into_iter().flatten().min().map(|rtt| rtt / 2);
-                delays[from][to] = delay;
-                delays[to][from] = delay;
+    /// Notes a message from its author's latest boot, which came over the link from `from`.
+    pub fn note_message(&mut self, now: Duration, from: usize, message: &Message) {
+        let author = message.author as usize;
+        if from == author {
+            self.links[author].note_direct_message(now);
+        }
+        let gossip = &mut self.gossip[author];
+        if message.sent > gossip.newest || gossip.newest == 0 {
+            gossip.newest = message.sent;
+            gossip.deaf_to = message.deaf_to;
+            self.links[author].note_message(now);
+        }
+    }
+
+    pub fn note_heartbeat(&mut self, core: &Core, message: &Message, heartbeat: &Heartbeat) {
+        let (author, me, now) = (message.author as usize, core.config().me, core.now().mono);
+        let gossip = &mut self.gossip[author];
+        if message.sent == gossip.newest {
+            for (lane, report) in heartbeat.lanes.iter().enumerate() {
+                gossip.ranges[lane] = report.range;
+                gossip.rtts[lane] = report.rtt;
+                gossip.lateness[lane] = Duration::from_millis(report.lateness.into());
+            }
+            gossip.applied = heartbeat.applied;
+            gossip.knows_my_seal =
+                heartbeat.lanes[me].seal.is_some_and(|it| it.term == core.lanes()[me].top);
+        }
+        if let Some(echo) = core.my_echo(message, heartbeat).filter(|_| core.is_started()) {
+            let elapsed = now - Duration::from_nanos(echo.sent);
+            let rtt = elapsed.saturating_sub(Duration::from_nanos(echo.age));
+            self.links[author].record_rtt(now, rtt);
+        }
+    }
+
+    pub fn note_answer(&mut self, now: Duration, message: &Message, answer: &Answer) {
+        let author = message.author as usize;
+        self.links[author].record_rtt(now, now.saturating_sub(Duration::from_nanos(answer.asked)));
+        let gossip = &mut self.gossip[author];
+        for (known, range) in gossip.ranges.iter_mut().zip(&answer.ranges) {
+            if range.held >= known.held || message.sent == gossip.newest {
+                *known = *range;
             }
         }
-        delays
     }
 
-    /// How much longer a lane's promises take through the quickest third replica than over the
-    /// direct link.
-    pub(crate) fn detour(&self, lane: usize) -> Duration {
-        let me = self.config.me;
-        let via = |third| Some(self.rtt_between(me, third)? + self.rtt_between(third, lane)?);
-        let quickest = self.config.others().filter_map(via).min().unwrap_or_default();
-        quickest.saturating_sub(self.links[lane].rtt()) / 2
+    /// Returns whether the fetch is new. One that takes a detour arrives once by each path.
+    pub fn note_fetch(&mut self, peer: usize, fetch: &Fetch) -> bool {
+        let latest = &mut self.gossip[peer].fetch_ids[fetch.lane as usize];
+        fetch.id > std::mem::replace(latest, fetch.id.max(*latest))
     }
 
-    /// The RTT from a replica to its nearest majority.
-    pub(crate) fn majority_rtt(&self, from: usize) -> Option<Duration> {
-        let mut rtts = [None; MAX_REPLICAS];
-        for (to, rtt) in rtts.iter_mut().enumerate().take(self.config.replicas) {
-            *rtt = if to == from { Some(Duration::ZERO) } else { self.rtt_between(from, to) };
-        }
-        let nearness = rtts.into_iter().map(|rtt| rtt.map(Reverse));
-        Some(nth_highest(nearness, self.config.majority())?.0)
+    /// The most time between two heartbeats at `instant`.
+    pub fn heartbeat_interval(&self, config: &Config, instant: Duration) -> Duration {
+        let is_active = within(self.last_envelope, instant, ACTIVE_FOR);
+        if is_active { config.active_heartbeat } else { config.idle_heartbeat }
     }
 
-    /// The RTT to the farthest peer that is present.
-    pub(crate) fn widest_rtt(&self) -> Duration {
-        let present = self.config.others().filter(|&peer| self.is_present(peer));
-        present.map(|peer| self.links[peer].rtt()).max().unwrap_or_default()
+    /// Returns how long this process has stalled since the last call.
+    pub fn review_patience(&mut self, core: &Core) -> Duration {
+        let interval = self.heartbeat_interval(core.config(), core.now().mono);
+        self.patience.review(core, &self.links, interval)
+    }
+
+    pub fn patience(&self, core: &Core) -> Duration {
+        let interval = self.heartbeat_interval(core.config(), core.now().mono);
+        self.patience.get(core, &self.links, interval)
+    }
+
+    /// The patience at the last review, which is cheaper to ask for.
+    pub fn last_patience(&self) -> Duration {
+        self.patience.last()
     }
 }

@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-use crate::order::Order;
+use super::repair::Repair;
+use super::view::View;
 use crate::safety::commit::Progress;
 use crate::{Time, nth_highest};
 
@@ -30,72 +31,65 @@ const FALLEN_BEHIND: Duration = Duration::from_secs(3);
 const LEFT_BEHIND_FROM: Duration = Duration::from_millis(500);
 const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Pace {
     has_caught_up: bool,
     is_left_behind: bool,
 }
 
 impl Pace {
-    pub fn reviewed(self, order: &Order) -> Pace {
-        let is_still_close = || order.apply_lag() < FALLEN_BEHIND && !order.repair.is_stranded();
+    pub fn review(&mut self, view: &View, repair: &Repair) {
+        let is_still_close = || apply_lag(view) < FALLEN_BEHIND && !repair.is_stranded();
+        self.has_caught_up = is_current(view, repair) || (self.has_caught_up && is_still_close());
         let allowed = if self.is_left_behind { LEFT_BEHIND_UNTIL } else { LEFT_BEHIND_FROM };
-        let reach = order.applied_time() + allowed;
-        Pace {
-            has_caught_up: order.is_current() || (self.has_caught_up && is_still_close()),
-            is_left_behind: (order.config.others())
-                .any(|peer| order.peers[peer].applied > reach && order.is_present(peer)),
-        }
+        let reach = view.core.applied_time() + allowed;
+        let is_far_ahead = |peer: usize| view.gossip[peer].applied > reach && view.is_present(peer);
+        self.is_left_behind = view.config.others().any(is_far_ahead);
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
+    pub fn is_left_behind(&self) -> bool {
+        self.is_left_behind
     }
 }
 
-impl Order {
-    /// Whether this replica has started and is not far behind the majority, as last heard.
-    pub fn is_caught_up(&self) -> bool {
-        self.is_started() && self.pace.has_caught_up
-    }
+/// Whether this replica is close enough behind the majority for others to wait on its lane.
+pub fn is_current(view: &View, repair: &Repair) -> bool {
+    let Progress { vouched, horizon, .. } = *view.progress;
+    let rtt = view.widest_rtt();
+    vouched > Time::ZERO
+        && horizon + rtt + HORIZON_LAG_MAX >= vouched
+        && apply_lag(view) <= rtt * 2 + APPLY_LAG_MAX
+        && !repair.is_stranded()
+}
 
-    /// Whether a peer has applied far more than this replica, which lacks the bandwidth or the CPU
-    /// to follow. Its lane delays no one and stays open, but it answers its own writes late.
-    pub fn is_left_behind(&self) -> bool {
-        self.pace.is_left_behind
-    }
+/// Whether this replica applies as promptly as the network allows, and no backlog lies on its
+/// links. With such a backlog it would seem current, but its echoes would come late.
+pub fn keeps_pace(view: &View) -> bool {
+    let allowed = view.widest_rtt() + view.heartbeat_interval() * 2 + PACE_SLACK;
+    let echoes = view.peers.iter().filter_map(|peer| peer.echoed);
+    let prompt = echoes.filter(|&(sent, _)| sent + allowed >= view.now.mono);
+    apply_lag(view) <= allowed && prompt.count() >= view.config.majority()
+}
 
-    /// Whether this replica is close enough behind the majority for others to wait on its lane.
-    pub(crate) fn is_current(&self) -> bool {
-        let Progress { vouched, horizon, .. } = self.progress;
-        let rtt = self.widest_rtt();
-        vouched > Time::ZERO
-            && horizon + rtt + HORIZON_LAG_MAX >= vouched
-            && self.apply_lag() <= rtt * 2 + APPLY_LAG_MAX
-            && !self.repair.is_stranded()
-    }
+/// Whether the others have long been saving envelopes for which my log has no room.
+pub fn is_outrun(view: &View) -> bool {
+    let Progress { vouched, horizon, .. } = *view.progress;
+    let is_saved_without_me = |lane: usize| {
+        let seen = view.peers.iter().map(|peer| peer.seen[lane]);
+        !view.lanes[lane].holds(nth_highest(seen, view.config.majority()))
+    };
+    view.core.is_disk_behind()
+        && horizon + view.widest_rtt() + OUTRUN_BY < vouched
+        && view.config.others().any(is_saved_without_me)
+}
 
-    /// Whether this replica applies as promptly as the network allows, and no backlog lies on its
-    /// links. With such a backlog it would seem current, but its echoes would come late.
-    pub(crate) fn keeps_pace(&self) -> bool {
-        let allowed = self.widest_rtt() + self.heartbeat_interval() * 2 + PACE_SLACK;
-        let echoes = self.peers.iter().filter_map(|peer| peer.echoed);
-        let prompt = echoes.filter(|&(sent, _)| sent + allowed >= self.now.mono);
-        self.apply_lag() <= allowed && prompt.count() >= self.config.majority()
-    }
-
-    /// Whether the others have long been saving envelopes for which my log has no room.
-    pub(crate) fn is_outrun(&self) -> bool {
-        let Progress { vouched, horizon, .. } = self.progress;
-        let is_saved_without_me = |lane: usize| {
-            let seen = self.peers.iter().map(|peer| peer.seen[lane]);
-            !self.lanes[lane].holds(nth_highest(seen, self.config.majority()))
-        };
-        self.is_disk_behind()
-            && horizon + self.widest_rtt() + OUTRUN_BY < vouched
-            && self.config.others().any(is_saved_without_me)
-    }
-
-    /// How far the applied time trails the majority's clocks. The head start is subtracted, since
-    /// those clocks run that far ahead of what may be applied.
-    fn apply_lag(&self) -> Duration {
-        let Progress { vouched, applied_time, .. } = self.progress;
-        vouched.since(applied_time).saturating_sub(self.head_start())
-    }
+/// How far the applied time trails the majority's clocks. The head start is subtracted, since
+/// those clocks run that far ahead of what may be applied.
+fn apply_lag(view: &View) -> Duration {
+    let Progress { vouched, applied_time, .. } = *view.progress;
+    vouched.since(applied_time).saturating_sub(view.core.head_start())
 }

@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
+use super::pace::{is_current, keeps_pace};
+use super::repair::Repair;
+use super::view::View;
 use crate::alarm::Alarm;
-use crate::order::Order;
 
 /// A term that is sealed sooner than this counts as a flap.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
@@ -21,7 +23,7 @@ const LAPSE_RTTS: u32 = 2;
 /// current for this long may knock too.
 const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Reopening {
     backoff: Duration,
     not_before: Duration,
@@ -50,34 +52,35 @@ impl Reopening {
     }
 
     /// Notes whether the replica is current and keeps pace. Call it while the lane is closed.
-    pub fn review(&mut self, order: &Order, alarm: &mut Alarm) {
-        let now = order.now.mono;
-        self.current_since = order.is_current().then(|| self.current_since.unwrap_or(now));
-        if order.keeps_pace() {
+    pub fn review(&mut self, view: &View, repair: &Repair, alarm: &mut Alarm) {
+        let now = view.now.mono;
+        self.current_since = is_current(view, repair).then(|| self.current_since.unwrap_or(now));
+        if keeps_pace(view) {
             let from = self.paced.map_or(now, |paced| paced.from);
             self.paced = Some(Paced { from, until: now });
-            alarm.set(from + order.widest_rtt() * KEEP_PACE_RTTS);
+            alarm.set(from + view.widest_rtt() * KEEP_PACE_RTTS);
         } else {
-            self.paced.take_if(|paced| now > paced.until + order.widest_rtt() * LAPSE_RTTS);
+            self.paced.take_if(|paced| now > paced.until + view.widest_rtt() * LAPSE_RTTS);
         }
     }
 
-    pub fn should_knock(&self, order: &Order) -> bool {
-        let now = order.now.mono;
-        let is_rested = self.has_kept_pace(order) && !order.is_slow() && now >= self.not_before;
+    pub fn should_knock(&self, view: &View, repair: &Repair, is_slow: bool) -> bool {
+        let now = view.now.mono;
+        let is_rested = self.has_kept_pace(view) && !is_slow && now >= self.not_before;
         // Waiting protects the open lanes from a slow one. If no lane is open there is nothing to
         // protect, and some replica has to take writes.
-        let may_try = is_rested || order.lanes.iter().all(|lane| lane.is_closed());
-        let disk_works = order.sendable() > order.clock(order.now)
-            && !order.is_log_full()
-            && order.disk.waiting(now) <= order.config.patience + order.disk.sync_time(now);
-        may_try && disk_works && order.is_current() && order.hears_majority()
+        let may_try = is_rested || view.lanes.iter().all(|lane| lane.is_closed());
+        let disk_works = view.core.sendable() > view.core.clock(view.now)
+            && !view.core.is_log_full()
+            && view.core.disk().waiting(now)
+                <= view.config.patience + view.core.disk().sync_time(now);
+        may_try && disk_works && is_current(view, repair) && view.hears_majority()
     }
 
-    fn has_kept_pace(&self, order: &Order) -> bool {
-        let now = order.now.mono;
-        let needed = order.widest_rtt() * KEEP_PACE_RTTS;
-        let is_paced = self.paced.is_some_and(|it| now >= it.from + needed) && order.keeps_pace();
+    fn has_kept_pace(&self, view: &View) -> bool {
+        let now = view.now.mono;
+        let needed = view.widest_rtt() * KEEP_PACE_RTTS;
+        let is_paced = self.paced.is_some_and(|it| now >= it.from + needed) && keeps_pace(view);
         is_paced || self.current_since.is_some_and(|since| now >= since + AWAIT_PACE_MAX)
     }
 }

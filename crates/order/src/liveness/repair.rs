@@ -10,10 +10,10 @@
 
 use std::time::Duration;
 
+use super::view::View;
 use crate::alarm::Alarm;
-use crate::envelope::Position;
 use crate::message::{Chunk, Fetch};
-use crate::order::Order;
+use crate::record::Position;
 use crate::{Config, MAX_REPLICAS, Rule};
 
 /// A fetch is given up after two RTTs and this much more without a chunk.
@@ -29,7 +29,7 @@ const HEAR_ALL_WITHIN: Duration = Duration::from_secs(1);
 /// How far a lane is held: its head, and the bytes that have arrived of the envelope after that.
 type Frontier = (Position, u64);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Gap {
     /// A position known to exist, and since when it has been missing here.
     missing: Option<(Position, Duration)>,
@@ -48,7 +48,7 @@ struct Asked {
 }
 
 /// The state of the fetching of one lane.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct LaneRepair {
     gap: Gap,
     /// By when the next chunk of a stream that is under way should have come. Asking before then
@@ -69,12 +69,8 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    pub fn lane(&self, lane: usize) -> LaneRepair {
-        self.lanes[lane]
-    }
-
-    pub fn set_lane(&mut self, lane: usize, repair: LaneRepair) {
-        self.lanes[lane] = repair;
+    pub fn lane(&mut self, lane: usize) -> &mut LaneRepair {
+        &mut self.lanes[lane]
     }
 
     /// Whether every peer has dropped envelopes that this replica lacks.
@@ -82,10 +78,30 @@ impl Repair {
         self.stranded_since.is_some()
     }
 
-    /// Updates [`Repair::is_stranded`]. Call it after every lane has been reviewed.
-    pub fn review_stranding(&mut self, now: Duration) {
+    /// Updates [`Repair::is_stranded`], once every lane has been reviewed. Returns whether the
+    /// replica has just become stranded.
+    pub fn review_stranding(&mut self, now: Duration) -> bool {
+        let was_stranded = self.is_stranded();
         let is_stranded = self.lanes.iter().any(|lane| lane.is_stranded);
         self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
+        is_stranded && !was_stranded
+    }
+
+    /// The peer whose turn it is to be asked for a checkpoint, if this replica is stranded. Among
+    /// those in direct touch, the nearest comes last, since it already serves my region's clients.
+    pub fn checkpoint_source(&self, view: &View) -> Option<usize> {
+        let waited = view.now.mono - self.stranded_since?;
+        let is_known = |peer| is_in_touch(view, peer) && view.links[peer].measured_rtt().is_some();
+        if waited < HEAR_ALL_WITHIN && !view.config.others().all(is_known) {
+            return None;
+        }
+        let lanes = 0..view.config.replicas;
+        let mut sources =
+            nearest(view, |peer| lanes.clone().any(|lane| is_ahead(view, peer, lane)));
+        let in_touch = sources.partition_point(|&peer| is_in_touch(view, peer));
+        sources[..in_touch].rotate_left(in_touch.min(1));
+        let turn = waited.as_millis() / CHECKPOINT_TURN.as_millis();
+        sources.get(turn as usize % sources.len().max(1)).copied()
     }
 
     /// Forgets the gaps, which a checkpoint has covered.
@@ -99,46 +115,46 @@ impl LaneRepair {
     /// Returns the fetches to send now, each with its source.
     pub fn review(
         &mut self,
-        order: &Order,
+        view: &View,
         lane: usize,
         alarm: &mut Alarm,
     ) -> [Option<(usize, Fetch)>; 2] {
-        let bridge = self.bridge_stall(order, lane);
-        let ahead = order.config.others().filter(|&peer| order.is_ahead(peer, lane));
-        let Some(furthest) = ahead.map(|peer| order.held_by(peer, lane)).max() else {
+        let bridge = self.bridge_stall(view, lane);
+        let ahead = view.config.others().filter(|&peer| is_ahead(view, peer, lane));
+        let Some(furthest) = ahead.map(|peer| held_by(view, peer, lane)).max() else {
             self.gap = Gap::default();
             self.is_stranded = false;
             return [bridge, None];
         };
-        self.is_stranded = !order.config.others().any(|peer| order.can_serve(peer, lane));
+        self.is_stranded = !view.config.others().any(|peer| can_serve(view, peer, lane));
         if self.is_stranded {
             return [bridge, None];
         }
-        [bridge, self.close_gap(order, lane, furthest, alarm)]
+        [bridge, self.close_gap(view, lane, furthest, alarm)]
     }
 
     /// When an owner's link goes quiet, the others start to relay what it sends from then on. This
     /// asks at once for what it sent in between, an RTT before their heartbeats would show it.
-    fn bridge_stall(&mut self, order: &Order, lane: usize) -> Option<(usize, Fetch)> {
-        let is_heard = order.hears_directly(lane);
+    fn bridge_stall(&mut self, view: &View, lane: usize) -> Option<(usize, Fetch)> {
+        let is_heard = view.hears_directly(lane);
         let was_heard = std::mem::replace(&mut self.was_heard, is_heard);
-        if !was_heard || is_heard || !order.is_started() || order.lanes[lane].is_closed() {
+        if !was_heard || is_heard || !view.core.is_started() || view.lanes[lane].is_closed() {
             return None;
         }
-        let source = *order.nearest(|peer| peer != lane && order.hears_directly(peer)).first()?;
-        let goal = Position::new(order.lanes[lane].top, u64::MAX);
-        Some((source, self.new_fetch(order, lane, goal, order.config.fetch_window_bytes)))
+        let source = *nearest(view, |peer| peer != lane && view.hears_directly(peer)).first()?;
+        let goal = Position::new(view.lanes[lane].top, u64::MAX);
+        Some((source, self.new_fetch(view, lane, goal, view.config.fetch_window_bytes)))
     }
 
     fn close_gap(
         &mut self,
-        order: &Order,
+        view: &View,
         lane: usize,
         furthest: Position,
         alarm: &mut Alarm,
     ) -> Option<(usize, Fetch)> {
-        let now = order.now.mono;
-        if self.gap.missing.is_some_and(|(goal, _)| order.lanes[lane].holds(goal)) {
+        let now = view.now.mono;
+        if self.gap.missing.is_some_and(|(goal, _)| view.lanes[lane].holds(goal)) {
             self.gap = Gap::default();
         }
         let (goal, missing_since) = *self.gap.missing.get_or_insert((furthest, now));
@@ -149,31 +165,31 @@ impl LaneRepair {
         let has_timed_out = self.gap.asked.take_if(|asked| now >= asked.expires).is_some();
         self.gap.failures += usize::from(has_timed_out);
         // Usually the envelopes are simply still on their way from their author.
-        let is_urgent = !order.is_started() || order.sealings.awaits(lane);
-        let due = if is_urgent { now } else { missing_since + order.config.repair_after };
+        let is_urgent = !view.core.is_started() || view.core.seal_awaits(lane);
+        let due = if is_urgent { now } else { missing_since + view.config.repair_after };
         alarm.set(due);
         if let Some(asked) = self.gap.asked {
             alarm.set(asked.expires);
             return None;
         }
-        if now < due || order.is_disk_behind() {
+        if now < due || view.core.is_disk_behind() {
             return None;
         }
-        let sources = order.nearest(|peer| order.can_serve(peer, lane));
+        let sources = nearest(view, |peer| can_serve(view, peer, lane));
         let source = sources[self.gap.failures % sources.len()];
         // The window that timed out may yet arrive, so a retry asks for one chunk only.
-        let Config { chunk_bytes, fetch_window_bytes: window, .. } = order.config;
+        let Config { chunk_bytes, fetch_window_bytes: window, .. } = *view.config;
         let bytes = if has_timed_out { chunk_bytes.min(window) } else { window };
-        let fetch = self.new_fetch(order, lane, goal, bytes);
-        let frontier = order.lanes[lane].frontier();
-        let expires = self.chunk_deadline(order, source);
+        let fetch = self.new_fetch(view, lane, goal, bytes);
+        let frontier = view.lanes[lane].frontier();
+        let expires = self.chunk_deadline(view, source);
         self.gap.asked = Some(Asked { source, id: fetch.id, frontier, expires });
         Some((source, fetch))
     }
 
-    fn new_fetch(&mut self, order: &Order, lane: usize, goal: Position, bytes: usize) -> Fetch {
+    fn new_fetch(&mut self, view: &View, lane: usize, goal: Position, bytes: usize) -> Fetch {
         self.last_id += 1;
-        let held = &order.lanes[lane];
+        let held = &view.lanes[lane];
         Fetch {
             lane: lane as u32,
             id: self.last_id,
@@ -184,24 +200,24 @@ impl LaneRepair {
         }
     }
 
-    fn chunk_deadline(&self, order: &Order, source: usize) -> Duration {
+    fn chunk_deadline(&self, view: &View, source: usize) -> Duration {
         let doublings = (self.gap.failures / 2).min(SLACK_DOUBLINGS_MAX);
-        let doublings = if order.config.keeps(Rule::Pieces) { doublings } else { 0 };
-        order.now.mono + order.links[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
+        let doublings = if view.config.keeps(Rule::Pieces) { doublings } else { 0 };
+        view.now.mono + view.links[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
     }
 
     /// Notes that `source` is sending what follows `after` in its lane.
-    pub fn expect_chunks(&mut self, order: &Order, source: usize, after: Position) {
+    pub fn expect_chunks(&mut self, view: &View, source: usize, after: Position) {
         self.announced_after = self.announced_after.max(Some(after));
-        if order.lanes[source].holds(after) {
-            self.chunk_due = self.chunk_deadline(order, source);
+        if view.lanes[source].holds(after) {
+            self.chunk_due = self.chunk_deadline(view, source);
         }
     }
 
     /// Notes a chunk whose envelopes have been stored. `before` is the lane's frontier before that.
-    pub fn note_chunk(&mut self, order: &Order, source: usize, chunk: &Chunk, before: Frontier) {
-        let frontier = order.lanes[chunk.lane as usize].frontier();
-        let expires = self.chunk_deadline(order, source);
+    pub fn note_chunk(&mut self, view: &View, source: usize, chunk: &Chunk, before: Frontier) {
+        let frontier = view.lanes[chunk.lane as usize].frontier();
+        let expires = self.chunk_deadline(view, source);
         if frontier != before {
             // Heartbeats pass chunks, so the owner's next stream may be queued behind this one.
             let is_unasked = chunk.id == 0 && source == chunk.lane as usize;
@@ -222,48 +238,28 @@ impl LaneRepair {
     }
 }
 
-impl Order {
-    /// A peer to load a checkpoint from, if every peer has dropped envelopes that I lack.
-    /// Each gets a turn until [`Order::install`] succeeds. Among those in direct touch, the nearest
-    /// comes last, since it already serves my region's clients while I cannot.
-    pub fn wants_checkpoint(&self) -> Option<usize> {
-        let waited = self.now.mono - self.repair.stranded_since?;
-        let is_known = |peer| self.is_in_touch(peer) && self.links[peer].measured_rtt().is_some();
-        if waited < HEAR_ALL_WITHIN && !self.config.others().all(is_known) {
-            return None;
-        }
-        let lanes = 0..self.config.replicas;
-        let mut sources = self.nearest(|peer| lanes.clone().any(|lane| self.is_ahead(peer, lane)));
-        let in_touch = sources.partition_point(|&peer| self.is_in_touch(peer));
-        sources[..in_touch].rotate_left(in_touch.min(1));
-        let turn = waited.as_millis() / CHECKPOINT_TURN.as_millis();
-        sources.get(turn as usize % sources.len().max(1)).copied()
-    }
+/// How far a peer holds a lane. The lane's owner holds every envelope that its promise names,
+/// even one that it has not yet synced.
+fn held_by(view: &View, peer: usize, lane: usize) -> Position {
+    let written = view.peers[peer].promise.filter(|_| peer == lane).map(|promise| promise.last);
+    view.gossip[peer].ranges[lane].held.max(written.unwrap_or_default())
+}
 
-    /// How far a peer holds a lane. The lane's owner holds every envelope that its promise names,
-    /// even one that it has not yet synced.
-    fn held_by(&self, peer: usize, lane: usize) -> Position {
-        let said = &self.peers[peer];
-        let written = said.promise.filter(|_| peer == lane).map(|promise| promise.last);
-        said.ranges[lane].held.max(written.unwrap_or_default())
-    }
+fn is_ahead(view: &View, peer: usize, lane: usize) -> bool {
+    !view.lanes[lane].holds(held_by(view, peer, lane)) && view.is_present(peer)
+}
 
-    fn is_ahead(&self, peer: usize, lane: usize) -> bool {
-        !self.lanes[lane].holds(self.held_by(peer, lane)) && self.is_present(peer)
-    }
+fn can_serve(view: &View, peer: usize, lane: usize) -> bool {
+    is_ahead(view, peer, lane) && view.lanes[lane].holds(view.gossip[peer].ranges[lane].kept)
+}
 
-    fn can_serve(&self, peer: usize, lane: usize) -> bool {
-        self.is_ahead(peer, lane) && self.lanes[lane].holds(self.peers[peer].ranges[lane].kept)
-    }
+/// The peers that qualify, those with a working direct link first, and then by distance.
+fn nearest(view: &View, qualifies: impl Fn(usize) -> bool) -> Vec<usize> {
+    let mut peers: Vec<usize> = view.config.others().filter(|&peer| qualifies(peer)).collect();
+    peers.sort_by_key(|&peer| (!is_in_touch(view, peer), view.links[peer].rtt()));
+    peers
+}
 
-    /// The peers that qualify, those with a working direct link first, and then by distance.
-    fn nearest(&self, qualifies: impl Fn(usize) -> bool) -> Vec<usize> {
-        let mut peers: Vec<usize> = self.config.others().filter(|&peer| qualifies(peer)).collect();
-        peers.sort_by_key(|&peer| (!self.is_in_touch(peer), self.links[peer].rtt()));
-        peers
-    }
-
-    fn is_in_touch(&self, peer: usize) -> bool {
-        self.hears_directly(peer) && !self.peers[peer].is_deaf_to(self.config.me)
-    }
+fn is_in_touch(view: &View, peer: usize) -> bool {
+    view.hears_directly(peer) && !view.gossip[peer].is_deaf_to(view.config.me)
 }

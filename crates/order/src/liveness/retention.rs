@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
+use super::view::View;
 use crate::Config;
-use crate::envelope::Position;
-use crate::order::Order;
+use crate::record::Position;
 
 /// An absent peer can keep at most this many applied terms in memory here. The limit on bytes would
 /// not bound terms that are empty.
@@ -59,30 +59,30 @@ impl Retention {
     }
 
     /// The position up to which no peer needs `lane` any more.
-    pub fn unneeded_through(&self, order: &Order, lane: usize) -> Position {
-        let cursor = order.lanes[lane].cursor;
-        let held = order.config.others().map(|peer| order.peers[peer].ranges[lane].held);
+    pub fn unneeded_through(&self, view: &View, lane: usize) -> Position {
+        let cursor = view.lanes[lane].cursor;
+        let held = view.config.others().map(|peer| view.gossip[peer].ranges[lane].held);
         let ancient = Position::new(cursor.term.saturating_sub(OLD_TERMS_MAX), 0);
         held.min().unwrap_or(cursor).max(ancient)
     }
 
     /// Whether more is kept than the ordinary limit allows. A pinned checkpoint has a higher limit.
-    pub fn is_over_limit(&self, order: &Order) -> bool {
-        order.retained_bytes() > self.limit(&order.config)
+    pub fn is_over_limit(&self, view: &View) -> bool {
+        view.core.retained_bytes() > self.limit(view.config)
     }
 
     /// The lane and position of the oldest envelope, if it has to go although a peer lacks it.
-    pub fn next_to_evict(&self, order: &Order) -> Option<(usize, Position)> {
-        if !self.is_over_limit(order) {
+    pub fn next_to_evict(&self, view: &View) -> Option<(usize, Position)> {
+        if !self.is_over_limit(view) {
             return None;
         }
-        let fronts = order.lanes.iter().filter_map(|lane| lane.oldest_applied());
+        let fronts = view.lanes.iter().filter_map(|lane| lane.oldest_applied());
         let oldest = fronts.min_by_key(|it| (it.time, it.lane))?;
         let (lane, position) = (oldest.lane, oldest.position());
         let is_spared = self.pin.as_ref().is_some_and(|pin| {
-            let follows_pin = position > pin.positions[lane] && !pin.has_lapsed(order.now.mono);
-            (follows_pin || is_being_fetched(order, lane, position))
-                && order.retained_bytes() <= self.pinned_limit(&order.config, pin)
+            let follows_pin = position > pin.positions[lane] && !pin.has_lapsed(view.now.mono);
+            (follows_pin || is_being_fetched(view, lane, position))
+                && view.core.retained_bytes() <= self.pinned_limit(view.config, pin)
         });
         (!is_spared).then_some((lane, position))
     }
@@ -99,8 +99,8 @@ impl Retention {
 }
 
 /// Whether a peer that is present lacks `position`, and lacks nothing that I have already dropped.
-fn is_being_fetched(order: &Order, lane: usize, position: Position) -> bool {
-    let present = order.config.others().filter(|&peer| order.is_present(peer));
-    let mut held = present.map(|peer| order.peers[peer].ranges[lane].held);
-    held.any(|held| (order.lanes[lane].kept..position).contains(&held))
+fn is_being_fetched(view: &View, lane: usize, position: Position) -> bool {
+    let present = view.config.others().filter(|&peer| view.is_present(peer));
+    let mut held = present.map(|peer| view.gossip[peer].ranges[lane].held);
+    held.any(|held| (view.lanes[lane].kept..position).contains(&held))
 }

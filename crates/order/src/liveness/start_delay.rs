@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::order::Order;
+use crate::safety::Core;
 use crate::safety::disk::SYNC_TIME_MAX;
 
 #[derive(Default)]
@@ -23,22 +23,18 @@ impl StartDelay {
         self.shard_time = self.shard_time.max(time);
     }
 
-    /// Notes that the start is ready in every other respect.
-    pub fn begin(&mut self, now: Duration) {
-        self.since.get_or_insert(now);
-    }
-
-    /// When the start may go ahead, as far as can be told now.
-    pub fn ends_at(&self, order: &Order) -> Duration {
-        let now = order.now;
+    /// When a start that is otherwise ready may go ahead, as far as can be told now. It will begin
+    /// above the time `latest`.
+    pub fn ends_at(&mut self, core: &Core, latest: Time) -> Duration {
+        let now = core.now();
         // This is the furthest that a ceiling can be ahead, which is after a slow fsync or a pause
         // that looked like one. Behind a fence, no time is so far ahead as not to be worth waiting for.
-        let longest = match order.config.fence {
+        let longest = match core.config().fence {
             Some(_) => Duration::MAX,
-            None => order.config.ceiling_lead * 2 + SYNC_TIME_MAX * 3,
+            None => core.config().ceiling_lead * 2 + SYNC_TIME_MAX * 3,
         };
-        let at_latest = self.since.unwrap_or(now.mono).saturating_add(longest);
-        let ahead = order.clock.latest.since(self.shard_time.max(order.cluster_time(now)));
+        let at_latest = self.since.get_or_insert(now.mono).saturating_add(longest);
+        let ahead = latest.since(self.shard_time.max(core.cluster_time(now)));
         if now.cluster_time == Time::ZERO {
             // The node does not know the time yet.
             at_latest
@@ -50,7 +46,7 @@ impl StartDelay {
         } else {
             // Only the cluster's clock moves by itself. A peer's time may stay a nanosecond short
             // until its next message, and waking for that nanosecond would spin.
-            let short_by = order.clock.latest.since(order.cluster_time(now));
+            let short_by = latest.since(core.cluster_time(now));
             at_latest.min(now.mono + short_by)
         }
     }

@@ -11,9 +11,11 @@
 
 use std::time::Duration;
 
-use super::peak::Peak;
+use super::network::Report;
+use super::view::View;
 use crate::message::Message;
-use crate::order::Order;
+use crate::peak::Peak;
+use crate::safety::lane::Lane;
 use crate::{Config, MAX_REPLICAS, Time, nth_highest};
 
 /// Lateness fades by a factor of e in this time. So 100 ms of it means late a tenth of the time.
@@ -52,42 +54,63 @@ impl Lateness {
     }
 }
 
-/// One replica's measurements, by lane: the lateness of each peer's heartbeats, and at its own lane
-/// the lateness of its fsyncs.
-pub(crate) type Report = [Duration; MAX_REPLICAS];
-
 #[derive(Default)]
 pub(crate) struct Straggler {
     heartbeats: [Lateness; MAX_REPLICAS],
     fsyncs: Lateness,
     /// Each replica's highest recent lateness, as the reports agree on it.
     worst: [Peak; MAX_REPLICAS],
+    /// What I tell my peers, as of the last review.
+    report: Report,
     is_me: bool,
 }
 
 impl Straggler {
-    /// Notes a heartbeat that came `gap` after the peer's last one. The time in that last one had
-    /// by then fallen `overdue` behind the clock.
-    pub fn note_heartbeat(&mut self, now: Duration, peer: usize, gap: Duration, overdue: Duration) {
-        self.heartbeats[peer].add(now, overdue.saturating_sub(HEARTBEAT_TOLERANCE).min(gap));
+    pub fn is_me(&self) -> bool {
+        self.is_me
+    }
+
+    pub fn report(&self) -> &Report {
+        &self.report
+    }
+
+    /// Notes a heartbeat that raises its author's time from `before` to `time`. It is late by as
+    /// much as `before` has fallen behind the clock.
+    ///
+    /// A wrong clock is no reason to close a lane. So this counts at most what the gap and the RTT
+    /// explain, given how far ahead of its own clock the peer sends its times.
+    pub fn note_heartbeat(&mut self, view: &View, message: &Message, before: Time, time: Time) {
+        let (now, author) = (view.now.mono, message.author as usize);
+        let gap = view.links[author].since_tick(now);
+        let lead = time.since(message.cluster_time) + view.config.idle_heartbeat;
+        let explained = (gap + view.links[author].rtt()).saturating_sub(lead);
+        let overdue = view.core.cluster_time(view.now).since(before).min(explained);
+        self.heartbeats[author].add(now, overdue.saturating_sub(HEARTBEAT_TOLERANCE).min(gap));
     }
 
     pub fn note_fsync(&mut self, now: Duration, took: Duration) {
         self.fsyncs.add(now, took.saturating_sub(FSYNC_TOLERANCE));
     }
 
-    /// What this replica tells its peers. `syncing_for` is the age of the fsync in flight.
-    pub fn report(&self, now: Duration, me: usize, syncing_for: Duration) -> Report {
-        let mut report = self.heartbeats.map(|lateness| lateness.get(now));
+    /// Brings my own report up to date, and judges this replica again.
+    pub fn review(&mut self, view: &View) {
+        let (now, me) = (view.now.mono, view.config.me);
+        self.report = self.heartbeats.map(|lateness| lateness.get(now));
         // A quarter of the unfinished fsync counts. A replica whose disk hangs thus gives up its
         // lane within half a second, before its promises reach the ceiling and stop.
-        let hanging = syncing_for.saturating_sub(FSYNC_TOLERANCE) / 4;
-        report[me] = (self.fsyncs.get(now) + hanging).min(LATENESS_MAX);
-        report
+        let hanging = view.core.disk().waiting(now).saturating_sub(FSYNC_TOLERANCE) / 4;
+        self.report[me] = (self.fsyncs.get(now) + hanging).min(LATENESS_MAX);
+
+        let is_present = |it| it < view.config.replicas && view.is_present(it);
+        let mut reports =
+            std::array::from_fn(|it| is_present(it).then(|| view.gossip[it].lateness));
+        reports[me] = Some(self.report);
+        let closed = std::array::from_fn(|it| view.lanes.get(it).is_none_or(Lane::is_closed));
+        self.judge(now, view.config, &reports, closed);
     }
 
     /// Judges this replica by the latest report of each replica that is present, its own included.
-    pub fn review(
+    fn judge(
         &mut self,
         now: Duration,
         config: &Config,
@@ -122,35 +145,6 @@ impl Straggler {
     }
 }
 
-impl Order {
-    /// Whether this replica is late while a majority of the others are not: it stalls, is short of
-    /// CPU or has a slow disk. Its lane is then kept closed, and reads are better sent to a peer.
-    pub fn is_slow(&self) -> bool {
-        self.straggler.is_me
-    }
-
-    /// The latest report of each replica that is present, this one included.
-    pub(crate) fn lateness_reports(&self) -> [Option<Report>; MAX_REPLICAS] {
-        let Config { me, replicas, .. } = self.config;
-        let is_present = |it| it == me || (it < replicas && self.is_present(it));
-        std::array::from_fn(|it| is_present(it).then(|| self.peers[it].lateness))
-    }
-
-    /// How far the time in a peer's previous heartbeat had fallen behind the clock when `message`
-    /// brought the new `time`.
-    ///
-    /// A wrong clock is no reason to close a lane. So this is at most what the gap and the RTT
-    /// explain, given how far ahead of its own clock the peer sends its times.
-    pub(crate) fn overdue(&self, message: &Message, time: Time) -> Duration {
-        let author = message.author as usize;
-        let link = &self.links[author];
-        let behind = self.cluster_time(self.now).since(self.peers[author].time);
-        let lead = time.since(message.cluster_time);
-        let in_transit = link.since_tick(self.now.mono) + link.rtt();
-        behind.min(in_transit.saturating_sub(lead + self.config.idle_heartbeat))
-    }
-}
-
 /// How late a replica is: by its own disk, or as most of its peers find it. One peer's word is not
 /// enough, since a replica that stalls finds everyone else late.
 fn agreed_lateness(reports: &[Option<Report>; MAX_REPLICAS], replica: usize) -> Option<Duration> {
@@ -173,7 +167,7 @@ mod tests {
         let gives_up_lane = |closed: Option<usize>| {
             let mut straggler = Straggler::default();
             let closed_lanes = std::array::from_fn(|it| Some(it) == closed);
-            straggler.review(MEMORY, &Config::new(0, 4, 0), &reports, closed_lanes);
+            straggler.judge(MEMORY, &Config::new(0, 4, 0), &reports, closed_lanes);
             straggler.is_me
         };
         assert_eq!([None, Some(2)].map(gives_up_lane), [true, false]);

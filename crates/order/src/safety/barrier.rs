@@ -12,8 +12,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::order::Order;
-use crate::{Now, Time, nth_highest};
+use super::Core;
+use crate::{Time, nth_highest};
 
 /// Entries of [`Barriers::echoed`] that are older than this are dropped, but for the newest of
 /// them, once their times have been applied.
@@ -25,8 +25,6 @@ pub(crate) struct Barriers {
     /// My heartbeats that a majority has echoed, oldest first: when each was sent, and the barrier
     /// that it gives.
     echoed: VecDeque<(Duration, Time)>,
-    /// When a heartbeat was last hurried for the sake of a barrier.
-    hurried: Option<Duration>,
 }
 
 impl Barriers {
@@ -39,13 +37,9 @@ impl Barriers {
     }
 }
 
-impl Order {
-    /// A time at or above every horizon that any replica had at my monotonic instant `since`.
-    ///
-    /// `None` until a majority has echoed a heartbeat sent since then; asking hurries one. For an
-    /// instant more than a few seconds old, the answer is a time that has already been applied.
-    pub fn barrier(&mut self, now: Now, since: Duration) -> Option<Time> {
-        self.set_now(now);
+impl Core {
+    /// The barrier for my monotonic instant `since`, if a majority has echoed a later heartbeat.
+    pub(crate) fn barrier(&mut self, since: Duration) -> Option<Time> {
         let echoed = &self.barriers.echoed;
         // An instant before the oldest entry needs no search.
         let oldest = echoed.front().filter(|echo| echo.0 >= since);
@@ -60,10 +54,6 @@ impl Order {
                 self.observe(cluster_time);
             }
             return Some(covered.max(cluster_time));
-        }
-        if self.barriers.hurried < Some(since) {
-            self.barriers.hurried = Some(self.now.mono);
-            self.hurry_heartbeat();
         }
         None
     }

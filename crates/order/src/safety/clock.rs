@@ -11,15 +11,15 @@
 
 use std::time::Duration;
 
+use super::{Core, Effect};
 use crate::message::{Body, Message};
-use crate::order::Order;
 use crate::record::Record;
 use crate::status::Event;
 use crate::{Now, Rule, Time, plausible};
 
 #[derive(Default)]
 pub(crate) struct Clock {
-    /// At or above every time sent, received or observed.
+    /// A time at or above every time sent, received or observed.
     pub latest: Time,
     /// The highest ceiling logged, which may not be on disk yet.
     pub ceiling: Time,
@@ -33,7 +33,7 @@ impl Clock {
     }
 }
 
-impl Order {
+impl Core {
     /// The cluster's clock, or zero while this node does not know it.
     pub fn cluster_time(&self, now: Now) -> Time {
         plausible(now.cluster_time)
@@ -42,7 +42,7 @@ impl Order {
     /// The time for a new envelope: the cluster's clock plus the head start, and at least every
     /// time sent, received or observed.
     pub fn clock(&self, now: Now) -> Time {
-        self.clock.latest.max(self.cluster_time(now) + self.head_start())
+        self.clock.latest.max(self.cluster_time(now) + self.head_start)
     }
 
     /// Whether `time` is too far ahead to have come from the cluster's clock. A node that does not
@@ -68,7 +68,7 @@ impl Order {
     }
 
     /// Whether a message must be dropped. Envelopes come with a heartbeat, or are fetched after one.
-    pub(crate) fn is_fenced_from(&self, message: &Message) -> bool {
+    pub(super) fn is_fenced_from(&self, message: &Message) -> bool {
         let theirs = match &message.body {
             Some(Body::Heartbeat(heartbeat)) => heartbeat.time,
             Some(Body::Answer(answer)) => answer.clock,
@@ -83,39 +83,23 @@ impl Order {
         self.has_relearned().then_some(self.clock.latest)
     }
 
-    /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
-    pub fn observe(&mut self, time: Time) {
-        let time = plausible(time);
-        self.clock.raise(time);
-        self.heartbeat_timer.note_awaited(time);
-        if self.heartbeat_timer.owes_time(self) {
-            self.wake_now();
-        }
+    /// Raises the clock to `time`, for someone who waits for the horizon to get there.
+    pub(crate) fn observe(&mut self, time: Time) {
+        self.clock.raise(plausible(time));
+        self.effects.push_back(Effect::Awaited(plausible(time)));
     }
 
-    /// Gets the horizon to `time` as soon as can be, for a read that waits for it.
-    ///
-    /// A lone replica does it at once. Where RTTs are shorter than the heartbeat interval, the
-    /// peers are asked for a heartbeat, which takes one RTT. On a wider network nothing is sent:
-    /// the heartbeats that will get the horizon there are on their way already.
-    pub fn await_horizon(&mut self, time: Time) {
-        let time = plausible(time);
-        if time <= self.horizon() || !self.is_started() {
-            return;
-        }
-        self.observe(time);
-        if self.config.replicas == 1 {
-            self.send_heartbeat();
-            self.advance_commit();
-        } else if !self.head_start.outlasts_heartbeat()
-            && !self.heartbeat_timer.has_hurried_to(time)
-        {
-            self.hurry_heartbeat();
-        }
+    /// How far ahead of the cluster's clock this replica stamps, promises and vouches.
+    pub fn head_start(&self) -> Duration {
+        self.head_start
+    }
+
+    pub(crate) fn set_head_start(&mut self, length: Duration) {
+        self.head_start = length;
     }
 
     /// Advances the clock, and returns its time, or the ceiling on disk if that is lower.
-    pub(crate) fn tick(&mut self) -> Time {
+    pub(super) fn tick(&mut self) -> Time {
         self.clock.latest = self.clock.latest.next().max(self.clock(self.now));
         self.clock.latest.min(self.sendable())
     }

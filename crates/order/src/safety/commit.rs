@@ -1,8 +1,9 @@
 //! Works out from the heartbeats which envelopes are saved, and how far the horizon has come. Every
 //! replica does this for itself, and no message announces a commit.
 
-use crate::envelope::{Envelope, Position};
-use crate::order::Order;
+use super::Core;
+use crate::envelope::Envelope;
+use crate::record::Position;
 use crate::{MAX_REPLICAS, Rule, Time, nth_highest};
 
 #[derive(Default)]
@@ -11,9 +12,9 @@ pub(crate) struct Progress {
     saved: [Position; MAX_REPLICAS],
     /// The time that a majority's clocks have passed.
     pub vouched: Time,
-    /// See [`Order::horizon`].
+    /// See [`Core::horizon`].
     pub horizon: Time,
-    /// See [`Order::applied_time`].
+    /// See [`Core::applied_time`].
     pub applied_time: Time,
     /// The time of the last envelope applied.
     pub last_time: Time,
@@ -21,22 +22,16 @@ pub(crate) struct Progress {
     pub applied_count: u64,
 }
 
-impl Order {
-    /// The next envelope of the order, once it is final.
-    pub fn poll_commit(&mut self) -> Option<Envelope> {
+impl Core {
+    pub(crate) fn poll_commit(&mut self) -> Option<Envelope> {
         let (_, lane) = self.next_commit()?;
         self.progress.applied_count += 1;
         self.apply_next(lane)
     }
 
-    /// The time of the envelope that [`Order::poll_commit`] would return.
-    pub fn next_commit_time(&mut self) -> Option<Time> {
-        self.next_commit().map(|(time, _)| time)
-    }
-
     /// Returns the time and lane of the next envelope, if it is final. Any fillers before it are
     /// applied here, since the caller never sees those.
-    fn next_commit(&mut self) -> Option<(Time, usize)> {
+    pub(crate) fn next_commit(&mut self) -> Option<(Time, usize)> {
         loop {
             let &Envelope { time, lane, filler, .. } =
                 self.next_unapplied().filter(|next| self.is_final(next))?;
@@ -59,7 +54,7 @@ impl Order {
         self.progress.horizon
     }
 
-    /// The time up to which every envelope has come out of [`Order::poll_commit`].
+    /// The time up to which every envelope has been applied.
     pub fn applied_time(&self) -> Time {
         self.progress.applied_time
     }
@@ -135,7 +130,7 @@ impl Order {
         usable.map(|promise| promise.time).fold(lane.head_time, Time::max)
     }
 
-    pub(crate) fn raise_applied_time(&mut self) {
+    fn raise_applied_time(&mut self) {
         let before_next = self.next_unapplied().map_or(Time::MAX, |it| it.time.previous());
         let progress = &mut self.progress;
         progress.applied_time = progress.applied_time.max(progress.horizon.min(before_next));

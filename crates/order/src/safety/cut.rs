@@ -5,12 +5,10 @@
 
 use bytes::Bytes;
 
-use crate::envelope::Position;
-use crate::order::Order;
-use crate::record::{self, Boots, Record, TermRecord};
-use crate::safety::founding::{Founding, Mark};
+use super::Core;
+use crate::record::{self, Boots, Founding, Mark, Position, Record, TermRecord};
 use crate::status::Event;
-use crate::{Error, MAX_NUMBER, MAX_REPLICAS, MAX_TIME, Now, Rule, Time, ensure};
+use crate::{Error, MAX_NUMBER, MAX_REPLICAS, MAX_TIME, Rule, Time, ensure};
 
 /// An applied position in the order.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -20,7 +18,7 @@ pub struct Cut {
     positions: Vec<Position>,
     #[prost(message, required, tag = "2")]
     applied_time: Time,
-    /// The time of the last envelope. Above `applied_time` if another lane shares it.
+    /// The time of the last envelope. It is above `applied_time` if another lane shares it.
     #[prost(message, required, tag = "3")]
     last_time: Time,
     #[prost(uint64, tag = "4")]
@@ -54,7 +52,7 @@ impl Cut {
     fn has_higher_position(&self, other: &Cut) -> bool {
         // Cuts are prefixes of one sequence, so one that is ahead in any lane is behind in none.
         let mut lanes = self.positions.iter().zip(&other.positions);
-        self.lanes() == other.lanes() && lanes.any(|(mine, theirs)| mine > theirs)
+        self.positions.len() == other.positions.len() && lanes.any(|(mine, theirs)| mine > theirs)
     }
 
     /// Its form in a checkpoint.
@@ -65,10 +63,10 @@ impl Cut {
     /// Reads what [`Cut::encode`] wrote.
     pub fn decode(bytes: Bytes) -> Result<Cut, Error> {
         let cut: Cut = record::decode(bytes)?;
-        ensure((1..=MAX_REPLICAS).contains(&cut.lanes()), "cut")?;
+        ensure((1..=MAX_REPLICAS).contains(&cut.positions.len()), "cut")?;
         ensure(cut.positions.iter().all(|position| position.is_sane()), "cut")?;
         ensure(cut.applied_time.max(cut.last_time) < MAX_TIME && cut.count < MAX_NUMBER, "cut")?;
-        cut.founding().map_or(Ok(()), |founding| founding.check(cut.lanes()))?;
+        cut.founding().map_or(Ok(()), |founding| founding.check(cut.positions.len()))?;
         Ok(cut)
     }
 
@@ -76,8 +74,8 @@ impl Cut {
         self.founding.as_ref()
     }
 
-    pub(crate) fn lanes(&self) -> usize {
-        self.positions.len()
+    pub(crate) fn positions(&self) -> &[Position] {
+        &self.positions
     }
 }
 
@@ -100,8 +98,8 @@ pub fn founding_at(
     Ok((Cut::decode(cut.encode())?, records.map(|record| record.to_bytes()).collect()))
 }
 
-impl Order {
-    /// The position that [`Order::poll_commit`] has reached.
+impl Core {
+    /// The position up to which the order has been applied.
     pub fn cut(&self) -> Cut {
         Cut {
             positions: self.lanes.iter().map(|lane| lane.cursor).collect(),
@@ -113,7 +111,7 @@ impl Order {
     }
 
     /// The records to store in a checkpoint at `cut`, so that the log written so far can be
-    /// deleted. `cut` is the present [`Order::cut`], or a peer's that is further along.
+    /// deleted. `cut` is the present [`Core::cut`], or a peer's that is further along.
     ///
     /// Envelopes within the cut are left out. For a replica that restarted too far behind, and so
     /// has applied nothing, those are its whole log.
@@ -138,46 +136,18 @@ impl Order {
         }
     }
 
-    /// Jumps to a peer's checkpoint, which must already be durable here.
-    /// Returns false, having done nothing, if this replica is already as far.
-    pub fn install(&mut self, now: Now, cut: Cut) -> bool {
-        self.set_now(now);
-        let is_ahead = self.is_behind(&cut);
+    pub(crate) fn install(&mut self, cut: &Cut) -> bool {
+        let is_ahead = self.is_behind(cut);
         if is_ahead {
-            self.skip_to(&cut);
-            self.repair.reset();
+            self.skip_to(cut);
             // Heartbeats report the positions as of the last write, so there has to be one.
             self.log(Record::Ceiling(self.clock.ceiling));
             self.emit(Event::Installed { time: cut.applied_time });
-            self.wake_now();
         }
         is_ahead
     }
 
-    /// Whether the peers still have the envelopes that follow `cut`, as last heard.
-    pub fn can_follow(&self, cut: &Cut) -> bool {
-        let present = || self.config.others().filter(|&peer| self.is_present(peer));
-        cut.positions.iter().enumerate().all(|(lane, &position)| {
-            present().any(|peer| self.peers[peer].ranges[lane].kept <= position)
-        })
-    }
-
-    /// Keeps the envelopes past `cut` while a peer loads that checkpoint. The limit on kept
-    /// envelopes is raised meanwhile, and `extra_bytes` raises it further, though never much beyond
-    /// the state's own size.
-    pub fn retain_from(&mut self, cut: &Cut, extra_bytes: usize) {
-        if cut.lanes() == self.lanes.len() {
-            self.retention.pin(cut.positions.clone(), extra_bytes);
-        }
-    }
-
-    /// Reports that the peer has loaded its checkpoint or given up. The envelopes after it are
-    /// still kept while the peer is fetching them.
-    pub fn end_retention(&mut self) {
-        self.retention.release(self.now.mono);
-    }
-
-    pub(crate) fn skip_to(&mut self, cut: &Cut) {
+    pub(super) fn skip_to(&mut self, cut: &Cut) {
         for (lane, &position) in self.lanes.iter_mut().zip(&cut.positions) {
             lane.skip_to(position);
         }
@@ -189,23 +159,9 @@ impl Order {
         progress.applied_count = cut.count;
     }
 
-    /// Says how large the state is that the envelopes are applied to.
-    pub fn note_state(&mut self, bytes: usize) {
-        self.retention.note_state(bytes);
-    }
-
     /// Drops applied envelopes. A lane never drops one that is not applied, whatever it is told.
-    pub(crate) fn prune(&mut self) {
-        for lane in 0..self.config.replicas {
-            let position = self.retention.unneeded_through(self, lane);
-            self.lanes[lane].drop_through(position);
-        }
-        while let Some((lane, position)) = self.retention.next_to_evict(self) {
-            self.lanes[lane].drop_through(position);
-        }
-        if !self.retention.is_over_limit(self) {
-            self.retention.forget_lapsed_pin(self.now.mono);
-        }
+    pub(crate) fn drop_through(&mut self, lane: usize, position: Position) {
+        self.lanes[lane].drop_through(position);
     }
 
     pub(crate) fn retained_bytes(&self) -> usize {

@@ -8,25 +8,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::envelope::Position;
-use crate::liveness::peak::Peak;
-use crate::message::Vote;
-use crate::order::Order;
-use crate::record::{Boot, Record};
-use crate::transport::Packet;
-use crate::{MAX_REPLICAS, Now, Time};
+use super::{Core, Effect};
+use crate::message::{Packet, Vote};
+use crate::peak::Peak;
+use crate::record::{Boot, Position, Record};
+use crate::{MAX_REPLICAS, Time};
 
 /// Records to append to the log and fsync, by way of [`Write::persist`].
 #[derive(Debug)]
 pub struct Write {
-    /// Counts up from 1 in each `Order`.
+    /// The write's number, which counts up from 1 in each process.
     pub id: u64,
-    /// A crash may keep any prefix of these.
+    /// The records, of which a crash may keep any prefix.
     pub records: Vec<Bytes>,
 }
 
-/// Proof that a [`Write`] is on disk. [`Order::handle_synced`] needs it and only persisting the
-/// write makes it, so a write cannot be acknowledged ahead of its sync by mistake.
+/// Proof that a [`Write`] is on disk. `handle_synced` needs it and only persisting the write
+/// makes it, so a write cannot be acknowledged ahead of its sync by mistake.
 #[derive(Debug)]
 pub struct Synced(u64);
 
@@ -133,7 +131,8 @@ impl Disk {
         !self.records.is_empty()
     }
 
-    fn next_write(&self) -> Option<Duration> {
+    /// When the next write may begin, if there is one to make and none is in flight.
+    pub fn next_write(&self) -> Option<Duration> {
         let gap = match self.record_bytes {
             // Votes and starts are rare, and someone is waiting for each.
             _ if !self.deferred.is_empty() => Duration::ZERO,
@@ -168,9 +167,8 @@ pub fn hurried(gap: Duration) -> Duration {
     (gap / 8).max(gap.min(Duration::from_millis(1)))
 }
 
-impl Order {
-    /// Says how much more the log can take. Call it again whenever that changes.
-    pub fn limit_log(&mut self, room: LogRoom) {
+impl Core {
+    pub(crate) fn limit_log(&mut self, room: LogRoom) {
         self.disk.room = room;
     }
 
@@ -184,14 +182,13 @@ impl Order {
         self.disk.unsynced_bytes() >= self.disk.room.most.min(self.config.unsynced_bytes)
     }
 
-    /// The next records to write, unless a write is still in flight or the gap since the last one
-    /// has not passed.
-    pub fn poll_write(&mut self) -> Option<Write> {
-        self.disk.next_write().filter(|&due| due <= self.now.mono)?;
-        self.disk.last_began = self.now.mono;
-        self.disk.gap = self.gap(self.config.sync_gap);
+    /// Begins the write that is due. The one after it will wait up to `gap` for more to join it.
+    pub(crate) fn begin_write(&mut self, gap: Duration) -> Write {
+        assert!(self.disk.in_flight.is_none(), "one write is in flight at a time");
         let durable = self.summarize();
         let disk = &mut self.disk;
+        disk.last_began = self.now.mono;
+        disk.gap = gap;
         disk.last_id += 1;
         disk.in_flight = Some(InFlight {
             id: disk.last_id,
@@ -200,27 +197,16 @@ impl Order {
             bytes: std::mem::take(&mut disk.record_bytes),
             since: self.now.mono,
         });
-        self.counters.writes += 1;
-        Some(Write { id: disk.last_id, records: std::mem::take(&mut disk.records) })
+        Write { id: disk.last_id, records: std::mem::take(&mut disk.records) }
     }
 
-    pub(crate) fn advance_disk(&mut self) {
-        if let Some(due) = self.disk.next_write() {
-            self.alarm.set(due);
-        }
-    }
-
-    /// Reports that a [`Write`] is on disk.
-    pub fn handle_synced(&mut self, now: Now, Synced(write): Synced) {
-        self.set_now(now);
+    pub(crate) fn handle_synced(&mut self, Synced(write): Synced) {
         let done = self.disk.in_flight.take().expect("a write is in flight");
         assert_eq!(done.id, write, "writes complete in order");
         let took = self.now.mono - done.since;
         self.disk.sync_times.record(self.now.mono, took.min(SYNC_TIME_MAX));
-        self.straggler.note_fsync(self.now.mono, took);
-        if done.durable.lanes != self.disk.durable.lanes {
-            self.heartbeat_timer.note_news();
-        }
+        let has_news = done.durable.lanes != self.disk.durable.lanes;
+        self.effects.push_back(Effect::Synced { took, has_news });
         self.disk.durable = done.durable;
         for deferred in done.deferred {
             self.run_deferred(deferred);
@@ -228,7 +214,7 @@ impl Order {
     }
 
     /// What will be durable once every record queued so far is.
-    pub(crate) fn summarize(&self) -> Durable {
+    pub(super) fn summarize(&self) -> Durable {
         let mut durable = Durable { ceiling: self.clock.ceiling, ..Durable::default() };
         for (summary, lane) in durable.lanes.iter_mut().zip(&self.lanes) {
             *summary = DurableLane { top: lane.top, held: lane.head, fenced: lane.is_fenced() };
@@ -236,11 +222,11 @@ impl Order {
         durable
     }
 
-    pub(crate) fn log(&mut self, record: Record) {
+    pub(super) fn log(&mut self, record: Record) {
         self.disk.log(record.to_bytes());
     }
 
-    pub(crate) fn after_sync(&mut self, deferred: Deferred) {
+    pub(super) fn after_sync(&mut self, deferred: Deferred) {
         if self.disk.has_records() {
             self.disk.deferred.push(deferred);
         } else if let Some(write) = &mut self.disk.in_flight {
@@ -250,9 +236,9 @@ impl Order {
         }
     }
 
-    pub(crate) fn run_deferred(&mut self, deferred: Deferred) {
+    pub(super) fn run_deferred(&mut self, deferred: Deferred) {
         match deferred {
-            Deferred::Send(message) => self.post(message),
+            Deferred::Send(packet) => self.effects.push_back(Effect::Send(packet)),
             Deferred::CountOwn(boot, vote) if boot == self.boot() => {
                 self.handle_own_vote(vote);
             }

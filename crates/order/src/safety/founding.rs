@@ -24,66 +24,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 
+use super::Core;
+use super::start::{HELLO_INTERVAL, Life};
 use crate::message::{Body, Hello, Message};
-use crate::order::Order;
-use crate::record::Record;
-use crate::safety::start::{HELLO_INTERVAL, Life};
+use crate::record::{Founding, Mark, Origin, Record};
 use crate::status::Event;
-use crate::{Config, Error, MAX_REPLICAS, Rule, Time, ensure};
-
-/// The state with which a founding begins.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
-pub(crate) struct Origin {
-    #[prost(uint64, tag = "1")]
-    pub shard: u64,
-    /// The time of the backup, or zero if the shard begins empty.
-    #[prost(message, required, tag = "2")]
-    pub backup: Time,
-}
-
-/// What `form` or `restore` leaves on a disk.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
-pub(crate) struct Mark {
-    #[prost(message, required, tag = "1")]
-    origin: Origin,
-    #[prost(fixed64, tag = "2")]
-    token: u64,
-}
-
-impl Mark {
-    pub fn new(shard: usize, backup: Time, token: u64) -> Mark {
-        Mark { origin: Origin { shard: shard as u64, backup }, token: token.max(1) }
-    }
-}
-
-/// The name of one founding.
-#[derive(Clone, PartialEq, Eq, prost::Message)]
-pub(crate) struct Founding {
-    #[prost(message, required, tag = "1")]
-    origin: Origin,
-    /// For each lane, the token of its founder, or zero if it was not there.
-    #[prost(fixed64, repeated, tag = "2")]
-    tokens: Vec<u64>,
-}
-
-impl Founding {
-    pub fn is_same_as(&self, other: &Founding) -> bool {
-        let pairs = self.tokens.iter().zip(&other.tokens);
-        let mut shared = pairs.filter(|&(&mine, &theirs)| mine != 0 && theirs != 0).peekable();
-        self.origin == other.origin
-            && shared.peek().is_some()
-            && shared.all(|(mine, theirs)| mine == theirs)
-    }
-
-    pub fn check(&self, replicas: usize) -> Result<(), Error> {
-        ensure(self.tokens.len() == replicas, "number of replicas")?;
-        ensure(self.tokens.iter().any(|&token| token != 0), "founding")
-    }
-
-    fn lists(&self, lane: usize, mark: Mark) -> bool {
-        self.origin == mark.origin && self.tokens[lane] == mark.token
-    }
-}
+use crate::{Config, Error, MAX_REPLICAS, Rule, Time};
 
 /// The first log record of a disk that is to found an empty shard. `token` must be random.
 ///
@@ -263,10 +209,10 @@ fn check_shard(origin: Origin, config: &Config) -> Result<(), Error> {
     if origin.shard == config.shard as u64 { Ok(()) } else { Err(Error::OtherShard(origin.shard)) }
 }
 
-impl Order {
+impl Core {
     /// Whether the message comes from this replica's own founding. Any other counts only towards
     /// finding a founding, or towards learning that the shard has gone on in another.
-    pub(crate) fn admit(&mut self, message: &Message) -> bool {
+    pub(super) fn shares_founding(&mut self, message: &Message) -> bool {
         let author = message.author as usize;
         if self.lineage.shares(message.founding.as_ref(), &self.config) {
             self.note_disk_state(author, None);
@@ -284,7 +230,7 @@ impl Order {
             }
             (Some(Body::Confirm(_)), ..) => {}
             (_, Some(nonce), _) if self.lineage.founding.is_some() => {
-                self.send(author, Body::Confirm(nonce));
+                self.send(Some(author), Body::Confirm(nonce), Vec::new());
             }
             _ => {}
         }
@@ -304,8 +250,8 @@ impl Order {
             && !matches!(self.lineage.outsiders[peer], Some(DiskState::Founded(_)))
         {
             // The peer may have had no founding to confirm when the last challenge reached it.
-            // A change between two foundings waits for the timer: two machines that claim one lane
-            // would each answer every hello, and so double the hellos with every round trip.
+            // A change between two foundings waits for the timer: two machines that bid for one lane
+            // would each answer every hello, and so double the hellos with every RTT.
             *next_hello = Duration::ZERO;
         }
         self.lineage.outsiders[peer] = state;
@@ -345,17 +291,13 @@ impl Order {
     }
 
     /// Tells the peers what kind of disk this is, for as long as it has no founding.
-    pub(crate) fn advance_founding(&mut self) {
-        let Life::Unfounded { next_hello } = self.life else { return };
-        self.alarm.set(next_hello);
-        if self.now.mono >= next_hello {
-            self.life = Life::Unfounded { next_hello: self.now.mono + HELLO_INTERVAL };
-            self.broadcast(Body::Hello(Hello { round: 0, mark: self.lineage.mark }));
-        }
+    pub(super) fn seek_founding(&mut self) {
+        self.life = Life::Unfounded { next_hello: self.now.mono + HELLO_INTERVAL };
+        self.send(None, Body::Hello(Hello { number: 0, mark: self.lineage.mark }), Vec::new());
     }
 
     /// Begins a boot, or the search for a founding.
-    pub(crate) fn begin_life(&mut self) {
+    pub(super) fn begin_life(&mut self) {
         if self.lineage.founding.is_some() {
             self.begin_boot();
         } else {

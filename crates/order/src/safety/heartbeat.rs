@@ -2,79 +2,34 @@
 //!
 //! This module says what goes into one, and what may be counted of one. All peers get the same
 //! bytes.
-//!
-//! Heartbeats also feed the failure detector, so they must stay small. Envelopes that do not fit in
-//! one go by the bulk link instead, where they hold up no later heartbeat.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
-use crate::envelope::{Envelope, Position};
-use crate::message::{Body, Echo, Heartbeat, HeldRange, LaneReport, Message, Promise};
-use crate::order::Order;
+use super::Core;
+use crate::message::{Echo, Heartbeat, HeldRange, LaneReport, Message, Promise};
 use crate::record::TermRecord;
-use crate::{Error, Rule, Time, nanos};
+use crate::{Error, Time, nanos};
 
-impl Order {
-    /// Sends a heartbeat soon, and asks every peer to answer it at once.
-    pub(crate) fn hurry_heartbeat(&mut self) {
-        self.heartbeat_timer.hurry();
-        self.wake_now();
-    }
-
-    pub(crate) fn advance_heartbeats(&mut self) {
-        let due = self.heartbeat_timer.next_due(self);
-        if self.tenure.has_unsent() || self.now.mono >= due {
-            self.review_before_heartbeat();
-            self.send_heartbeat();
-            self.alarm.set(self.now.mono + self.heartbeat_interval());
-        } else {
-            self.alarm.set(due);
-        }
-    }
-
-    pub(crate) fn send_heartbeat(&mut self) {
-        let (me, now) = (self.config.me, self.now.mono);
+impl Core {
+    /// Advances the clock, and vouches and promises up to its time, which is returned.
+    pub(crate) fn vouch(&mut self) -> Time {
         let time = self.tick();
         let promise = self.promise(time);
-        let own = &mut self.peers[me];
-        if time > own.time {
-            own.time = time;
-            // Gaps between my own heartbeats say nothing about the network. Passing each tick as a
-            // first one keeps them from being recorded.
-            self.links[me].note_tick(now, true);
-        }
+        let own = &mut self.peers[self.config.me];
+        own.time = own.time.max(time);
         own.promise = promise;
-        own.echoed = Some((now, time));
-
-        let hurry = self.heartbeat_timer.hurries();
-        self.heartbeat_timer.note_sent(now, time);
-        let unsent = self.tenure.take_unsent();
-        if self.config.replicas == 1 {
-            return;
-        }
-        let (records, chunks_after) = self.fill_heartbeat(unsent);
-        let lanes = (0..self.config.replicas).map(|lane| self.report(lane)).collect();
-        let heartbeat =
-            Heartbeat { time, lanes, hurry, chunks_after, applied: self.applied_time() };
-        self.post(self.pack(None, Some(Body::Heartbeat(heartbeat)), records));
-        if let Some(after) = chunks_after {
-            self.config.others().for_each(|peer| self.send_unasked(peer, me, after));
-        }
+        own.echoed = Some((self.now.mono, time));
+        time
     }
 
-    /// The records that fit in a heartbeat, and the position after which the rest did not.
-    fn fill_heartbeat(&self, unsent: Vec<Envelope>) -> (Vec<Bytes>, Option<Position>) {
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        for Envelope { term, seq, record, .. } in unsent {
-            bytes += record.len();
-            if bytes > self.config.heartbeat_bytes && self.config.keeps(Rule::Pieces) {
-                return (records, Some(Position::new(term, seq - 1)));
-            }
-            records.push(record);
+    /// The heartbeat for my latest vouch. The fields that only heuristics read are left empty.
+    pub(crate) fn heartbeat(&self) -> Heartbeat {
+        Heartbeat {
+            time: self.peers[self.config.me].time,
+            lanes: (0..self.config.replicas).map(|lane| self.report(lane)).collect(),
+            applied: self.applied_time(),
+            ..Heartbeat::default()
         }
-        (records, None)
     }
 
     fn report(&self, index: usize) -> LaneReport {
@@ -88,12 +43,11 @@ impl Order {
             seal: lane.seals_from(0).next_back(),
             promise: peer.promise,
             echo: peer.heartbeat.map(echo),
-            rtt: self.rtt_between(self.config.me, index).map_or(0, |rtt| rtt.as_micros() as u32),
-            lateness: self.peers[self.config.me].lateness[index].as_millis() as u32,
+            ..LaneReport::default()
         }
     }
 
-    pub(crate) fn handle_heartbeat(
+    pub(super) fn handle_heartbeat(
         &mut self,
         message: &Message,
         heartbeat: &Heartbeat,
@@ -108,22 +62,7 @@ impl Order {
                 self.learn(TermRecord::sealed(lane, end))?;
             }
         }
-        if let Some(after) = heartbeat.chunks_after {
-            self.expect_chunks(author, after);
-        }
-        let peer = &mut self.peers[author];
-        if message.sent == peer.newest {
-            for (lane, report) in heartbeat.lanes.iter().enumerate() {
-                peer.ranges[lane] = report.range;
-                peer.rtts[lane] = report.rtt;
-                peer.lateness[lane] = Duration::from_millis(report.lateness.into());
-            }
-            peer.applied = heartbeat.applied;
-            peer.knows_my_seal =
-                heartbeat.lanes[me].seal.is_some_and(|it| it.term == self.lanes[me].top);
-        }
         if !self.is_started() {
-            self.start_delay.note_heartbeat(heartbeat.time);
             return Ok(());
         }
         self.count_time(message, heartbeat.time);
@@ -137,23 +76,15 @@ impl Order {
         }
         let peer = &mut self.peers[author];
         peer.my_term = peer.my_term.max(heartbeat.lanes[me].term);
-        if let Some(echo) = heartbeat.lanes[me].echo.filter(|_| message.boots[me] == self.boot()) {
-            self.count_echo(author, echo);
-        }
-        if heartbeat.hurry {
-            // If my promises are limited just now, another heartbeat will follow once the limit is
-            // lifted.
-            self.heartbeat_timer.note_awaited(heartbeat.time);
-            self.heartbeat_timer.note_news();
+        if let Some(echo) = self.my_echo(message, heartbeat) {
+            let peer = &mut self.peers[author];
+            peer.echoed = peer.echoed.max(Some((Duration::from_nanos(echo.sent), echo.time)));
         }
         Ok(())
     }
 
     fn count_time(&mut self, message: &Message, time: Time) {
         let (author, sent, now) = (message.author as usize, message.sent, self.now.mono);
-        if time > self.peers[author].time {
-            self.note_tick(message, time);
-        }
         self.clock.raise(time);
         let peer = &mut self.peers[author];
         peer.time = peer.time.max(time);
@@ -170,13 +101,9 @@ impl Order {
         }
     }
 
-    fn count_echo(&mut self, author: usize, echo: Echo) {
-        let (now, peer) = (self.now.mono, &mut self.peers[author]);
-        let sent = Duration::from_nanos(echo.sent);
-        if let Some(elapsed) = now.checked_sub(sent) {
-            let rtt = elapsed.saturating_sub(Duration::from_nanos(echo.age));
-            self.links[author].record_rtt(now, rtt);
-            peer.echoed = peer.echoed.max(Some((sent, echo.time)));
-        }
+    /// What a peer's heartbeat echoes of one that this boot has sent.
+    pub(crate) fn my_echo(&self, message: &Message, heartbeat: &Heartbeat) -> Option<Echo> {
+        let echo = heartbeat.lanes[self.config.me].echo?;
+        (self.knows_my_boot(message) && echo.sent <= nanos(self.now.mono)).then_some(echo)
     }
 }

@@ -1,16 +1,16 @@
 //! What holds of a replica's state between any two calls.
 
+use super::Core;
 use crate::Time;
-use crate::order::Order;
 
-impl Order {
+impl Core {
     /// Checks the replica's own state. The simulators call this after every step, so its cost does
     /// not grow with the number of envelopes.
     ///
     /// # Panics
     /// If the state is one that the rules should have made impossible.
     pub fn check_invariants(&self) {
-        // With a rule removed on purpose, it is the simulators' judges that must notice.
+        // With a rule removed on purpose, it is the simulators' judges that must catch it.
         if !self.config.keeps_every_rule() {
             return;
         }

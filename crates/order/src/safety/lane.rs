@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
-use crate::envelope::{Envelope, Position};
+use crate::envelope::Envelope;
 use crate::pieces::{Assembly, Offset, Piece};
-use crate::record::TermRecord;
+use crate::record::{Position, TermRecord};
 use crate::{Error, Time, ensure};
 
 /// Envelopes that arrived ahead of a gap are kept up to this size. The rest are fetched later.

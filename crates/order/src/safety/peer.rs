@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use crate::envelope::Position;
-use crate::liveness::straggler::Report;
-use crate::message::{Echo, HeldRange, Promise};
+use crate::message::{Echo, Promise};
+use crate::record::Position;
 use crate::{MAX_REPLICAS, Time};
 
 #[derive(Default)]
 pub(crate) struct Peer {
-    // The safety rules count these.
     /// The latest time that the peer has vouched for.
     pub time: Time,
     /// The peer's acknowledgement of each lane.
@@ -24,28 +22,4 @@ pub(crate) struct Peer {
     pub heartbeat: Option<(Echo, Duration)>,
     /// The newest heartbeat of mine that the peer has echoed: when I sent it, and its time.
     pub echoed: Option<(Duration, Time)>,
-
-    // Only the heuristics rely on these.
-    /// When the peer sent its newest message, on its own monotonic clock.
-    pub newest: u64,
-    /// The part of each lane that the peer can serve.
-    pub ranges: [HeldRange; MAX_REPLICAS],
-    /// The peer's RTT to each replica in microseconds, or zero if it has none.
-    pub rtts: [u32; MAX_REPLICAS],
-    /// The lateness of each replica, as the peer measures it.
-    pub lateness: Report,
-    /// How far the peer has applied the order.
-    pub applied: Time,
-    /// Whether the peer knows the seal of my lane's highest term.
-    pub knows_my_seal: bool,
-    /// One bit for each replica that the peer does not hear directly.
-    pub deaf_to: u32,
-    /// The id of the peer's latest fetch of each lane.
-    pub fetch_ids: [u64; MAX_REPLICAS],
-}
-
-impl Peer {
-    pub fn is_deaf_to(&self, replica: usize) -> bool {
-        self.deaf_to >> replica & 1 == 1
-    }
 }

@@ -12,11 +12,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::envelope::Position;
+use super::disk::Deferred;
+use super::{Core, Effect};
 use crate::message::{Body, FenceReport, Step, Vote};
-use crate::order::Order;
-use crate::record::{Ballot, Proposal, TermRecord};
-use crate::safety::disk::Deferred;
+use crate::record::{Ballot, Position, Proposal, TermRecord};
 use crate::{Error, MAX_REPLICAS, Rule};
 
 fn is_first(ballot: Ballot) -> bool {
@@ -49,20 +48,23 @@ impl Sealings {
             }
         }
     }
-
-    /// Whether a proposal is waiting for this lane's envelopes.
-    pub fn awaits(&self, lane: usize) -> bool {
-        self.0.range((lane, 0)..(lane + 1, 0)).any(|(_, sealing)| sealing.offered.is_some())
-    }
 }
 
 fn vote(lane: usize, term: u64, step: Step) -> Vote {
     Vote { lane: lane as u32, term, step: Some(step) }
 }
 
-impl Order {
+impl Core {
     fn sealing(&mut self, lane: usize, term: u64) -> &mut Sealing {
         self.sealings.0.entry((lane, term)).or_default()
+    }
+
+    /// Whether a proposal is waiting for this lane's envelopes.
+    pub(crate) fn seal_awaits(&self, lane: usize) -> bool {
+        self.sealings
+            .0
+            .range((lane, 0)..(lane + 1, 0))
+            .any(|(_, sealing)| sealing.offered.is_some())
     }
 
     /// Asks the other replicas to seal my own lane.
@@ -82,7 +84,7 @@ impl Order {
     pub(crate) fn join_first_ballot(&mut self, lane: usize, term: u64) {
         if self.lanes[lane].term(term).fence.is_none() {
             self.fence(lane, term, Ballot::default());
-            self.share_tail(lane);
+            self.effects.push_back(Effect::Fenced { lane, head: self.lanes[lane].head });
         }
     }
 
@@ -100,17 +102,17 @@ impl Order {
 
     /// Sends a vote to every replica, this one included.
     fn cast(&mut self, vote: Vote, durably: bool) {
-        let packet = self.pack(None, Some(Body::Vote(vote)), Vec::new());
+        let packet = self.pack(None, Body::Vote(vote), Vec::new());
         for deferred in [Deferred::Send(packet), Deferred::CountOwn(self.boot(), vote)] {
             if durably { self.after_sync(deferred) } else { self.run_deferred(deferred) }
         }
     }
 
-    pub(crate) fn handle_own_vote(&mut self, vote: Vote) {
+    pub(super) fn handle_own_vote(&mut self, vote: Vote) {
         self.handle_vote(self.config.me, vote).expect("a seal that we voted for is consistent");
     }
 
-    pub(crate) fn handle_vote(&mut self, voter: usize, cast: Vote) -> Result<(), Error> {
+    pub(super) fn handle_vote(&mut self, voter: usize, cast: Vote) -> Result<(), Error> {
         let (lane, term) = (cast.lane as usize, cast.term);
         let Some(step) = cast.step else { return Ok(()) };
         if let Step::Sealed(seq) = step {
@@ -150,7 +152,7 @@ impl Order {
 
     fn reply(&mut self, to: usize, vote: Vote) {
         if to != self.config.me {
-            self.send(to, Body::Vote(vote));
+            self.send(Some(to), Body::Vote(vote), Vec::new());
         }
     }
 
@@ -164,10 +166,9 @@ impl Order {
         true
     }
 
-    /// Gives a ballot that is under way time to finish before I try one of my own.
+    /// Notes a ballot that is under way, which should get time to finish before I try one.
     fn make_way(&mut self, lane: usize, term: u64, ballot: Ballot) {
-        let least = self.ballot_time();
-        self.ballot_timers.restart(lane, term, self.now.mono, least, &mut self.rng);
+        self.effects.push_back(Effect::Ballot { lane, term });
         let sealing = self.sealing(lane, term);
         sealing.highest_round = sealing.highest_round.max(ballot.round);
     }
@@ -255,49 +256,25 @@ impl Order {
         Ok(())
     }
 
+    pub(crate) fn is_sealing(&self) -> bool {
+        !self.sealings.0.is_empty()
+    }
+
+    /// Forgets the votes on decided terms, and accepts the proposals whose envelopes have come.
     pub(crate) fn advance_seals(&mut self) {
-        if !self.sealings.0.is_empty() {
-            self.sealings.0.retain(|&(lane, term), _| !self.lanes[lane].is_decided(term));
-            self.ballot_timers.forget_decided(|lane, term| self.lanes[lane].is_decided(term));
-            for (lane, term) in self.sealings.0.keys().copied().collect::<Vec<_>>() {
-                self.accept_if_held(lane, term);
-            }
-        }
-        // A replica that has fenced a term acknowledges none of it, so it must keep trying until
-        // the term is sealed.
-        for lane in 0..self.config.replicas {
-            if let Some(term) = self.lanes[lane].lowest_unsealed()
-                && let Some(fence) = self.lanes[lane].term(term).fence
-            {
-                self.press_on(lane, term, fence);
-            }
+        self.sealings.0.retain(|&(lane, term), _| !self.lanes[lane].is_decided(term));
+        for (lane, term) in self.sealings.0.keys().copied().collect::<Vec<_>>() {
+            self.accept_if_held(lane, term);
         }
     }
 
-    /// Proposes a ballot of my own if the one under way has had its time, or cannot finish.
-    fn press_on(&mut self, lane: usize, term: u64, fence: Ballot) {
-        let Some(retry_at) = self.ballot_timers.retry_at(lane, term) else {
-            if self.should_propose_at_once(lane) {
-                return self.propose(lane, term, fence);
-            }
-            return self.make_way(lane, term, fence);
-        };
-        self.alarm.set(retry_at);
-        if self.now.mono >= retry_at {
-            self.propose(lane, term, fence);
-        }
-    }
-
-    fn propose(&mut self, lane: usize, term: u64, fence: Ballot) {
-        // A replica that is cut off would only pile up ballots with which to disturb the others.
-        if !self.hears_majority() {
-            return;
-        }
+    /// Begins a ballot of my own, above every one that I know of for the term.
+    pub(crate) fn propose(&mut self, lane: usize, term: u64) {
+        let fence = self.lanes[lane].term(term).fence.unwrap_or_default();
         let (replica, boot) = (self.config.me as u32, self.boot());
         let sealing = self.sealing(lane, term);
         let ballot = Ballot { round: sealing.highest_round.max(fence.round) + 1, replica, boot };
         sealing.preparing = Some((ballot, Default::default()));
-        self.ballot_timers.note_proposal(lane, term);
         self.cast(vote(lane, term, Step::Prepare(ballot)), false);
     }
 }

@@ -16,14 +16,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::envelope::Position;
+use super::barrier::Barriers;
+use super::disk::Deferred;
+use super::peer::Peer;
+use super::seal::Sealings;
+use super::{Core, Effect};
 use crate::message::{Answer, Body, HeldRange, Hello, Message};
-use crate::order::Order;
-use crate::record::{Boot, Boots, Member, Record, TermRecord};
-use crate::safety::barrier::Barriers;
-use crate::safety::disk::Deferred;
-use crate::safety::peer::Peer;
-use crate::safety::seal::Sealings;
+use crate::record::{Boot, Boots, Member, Position, Record, TermRecord};
 use crate::status::Event;
 use crate::{Error, MAX_REPLICAS, Rule};
 
@@ -44,7 +43,8 @@ pub(crate) enum Life {
 
 #[derive(Default)]
 pub(crate) struct Asking {
-    round: u64,
+    /// The number of my latest hello.
+    hello: u64,
     next_hello: Duration,
     witnesses: [Option<Witness>; MAX_REPLICAS],
     /// Seals that peers have accepted. I take one over only with its envelopes: otherwise it could
@@ -52,30 +52,37 @@ pub(crate) struct Asking {
     accepts: Vec<TermRecord>,
 }
 
+impl Asking {
+    fn witnesses(&self) -> impl Iterator<Item = &Witness> {
+        self.witnesses.iter().flatten()
+    }
+}
+
 /// One boot of a peer that has answered.
 #[derive(Clone, Copy)]
 struct Witness {
-    /// My latest round of hellos when its first answer came.
+    /// The number of my latest hello when the peer's first answer came.
     first_heard: u64,
-    /// The latest round that it has answered.
+    /// The number of the latest hello that the peer has answered.
     answered: u64,
-    /// How far it held each lane. Its answer counts only once I hold as much.
+    /// How far the peer held each lane. Its answer counts only once I hold as much.
     held: [Position; MAX_REPLICAS],
 }
 
-impl Order {
+impl Core {
     /// Whether this boot has relearned all that it may have forgotten, and takes part.
     pub fn is_started(&self) -> bool {
         matches!(self.life, Life::Running)
     }
 
-    /// Whether this boot has heard all that it must, though its start may still wait for the clock.
-    pub(crate) fn has_relearned(&self) -> bool {
-        match &self.life {
-            Life::Asking(asking) => !self.boot().is_tentative() && self.is_witnessed(asking),
-            Life::Flushing | Life::Running => true,
-            Life::Unfounded { .. } | Life::Retired => false,
-        }
+    /// Whether this boot has heard all that it must, and waits only for [`Core::start`].
+    pub(crate) fn may_start(&self) -> bool {
+        let Life::Asking(asking) = &self.life else { return false };
+        !self.boot().is_tentative() && self.is_witnessed(asking)
+    }
+
+    pub(super) fn has_relearned(&self) -> bool {
+        matches!(self.life, Life::Flushing | Life::Running) || self.may_start()
     }
 
     /// Whether a machine at another address has replaced this one, or a majority of the replicas
@@ -93,18 +100,17 @@ impl Order {
 
     /// Whether the shard is known not to have gone back in time as a whole, which its own replicas
     /// cannot tell once they have all restarted. The caller finds that out, and says so with
-    /// [`Order::clear`]. A replica passes it on to the peers that start while it runs, so the shard
+    /// `Order::clear`. A replica passes it on to the peers that start while it runs, so the shard
     /// knows it for as long as any one of them is up. A trusted disk begins with it.
     pub fn is_cleared(&self) -> bool {
         self.is_cleared
     }
 
-    /// See [`Order::is_cleared`].
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.is_cleared = true;
     }
 
-    pub(crate) fn is_trusted(&self) -> bool {
+    pub(super) fn is_trusted(&self) -> bool {
         self.member.is_some_and(|member| member.trusted && member.address == self.config.address)
     }
 
@@ -118,13 +124,13 @@ impl Order {
         self.member.is_some() || self.lineage.is_founder(self.config.me)
     }
 
-    /// Whether this machine has had its lane, rather than coming to claim it from another.
+    /// Whether this machine has had its lane, rather than coming to take it from another.
     fn has_had_lane(&self) -> bool {
         self.member.is_some() || self.lineage.is_first_in(self.config.me)
     }
 
     /// Begins a boot above the highest one known.
-    pub(crate) fn begin_boot(&mut self) {
+    pub(super) fn begin_boot(&mut self) {
         let boot = self.boot().successor(self.config.address, self.has_had_lane(), &mut self.rng);
         self.ask_as(boot);
     }
@@ -137,7 +143,6 @@ impl Order {
         self.tenure.abandon();
         self.sealings = Sealings::default();
         self.barriers = Barriers::default();
-        self.reset_heuristics();
         self.emit(Event::Starting { boot: boot.number });
     }
 
@@ -145,7 +150,7 @@ impl Order {
         self.log(Record::Boots(Boots { boots: self.boots.clone() }));
     }
 
-    pub(crate) fn learn_boots(&mut self, boots: &[Boot]) {
+    pub(super) fn learn_boots(&mut self, boots: &[Boot]) {
         for peer in self.config.others() {
             if boots[peer] > self.boots[peer] {
                 self.boots[peer] = boots[peer];
@@ -168,9 +173,9 @@ impl Order {
     }
 
     /// Stops this replica for good at this address. Its disk is now an old one, and must not answer
-    /// another replica's start. If it is given a new address, it claims the lane again as any
+    /// another replica's start. If it is given a new address, it bids for the lane again as any
     /// replacement would.
-    pub(crate) fn retire(&mut self) {
+    pub(super) fn retire(&mut self) {
         self.life = Life::Retired;
         self.tenure.abandon();
         self.log_member(true);
@@ -184,11 +189,9 @@ impl Order {
     }
 
     fn forget_votes_of(&mut self, peer: usize) {
+        self.effects.push_back(Effect::Restarted { peer });
         if !self.config.keeps(Rule::CrashVectors) {
-            let said = &mut self.peers[peer];
-            said.newest = 0;
-            said.heartbeat = None;
-            said.fetch_ids.fill(0);
+            self.peers[peer].heartbeat = None;
             return;
         }
         self.peers[peer] = Peer::default();
@@ -198,12 +201,12 @@ impl Order {
         }
     }
 
-    pub(crate) fn handle_hello(&mut self, message: &Message, hello: Hello) {
+    pub(super) fn handle_hello(&mut self, message: &Message, hello: Hello) {
         if !self.is_member() {
             return;
         }
         let answer = Answer {
-            round: hello.round,
+            hello: hello.number,
             asked: message.sent,
             clock: self.clock.latest,
             ranges: self
@@ -214,16 +217,20 @@ impl Order {
             terms: self.lanes.iter().flat_map(|lane| lane.live_terms()).collect(),
         };
         let to = Some(message.author as usize);
-        self.after_sync(Deferred::Send(self.pack(to, Some(Body::Answer(answer)), Vec::new())));
+        self.after_sync(Deferred::Send(self.pack(to, Body::Answer(answer), Vec::new())));
     }
 
-    pub(crate) fn handle_answer(
+    /// Whether an answer in `message` is to a hello of this boot, and is still wanted.
+    pub(crate) fn awaits_answer(&self, message: &Message) -> bool {
+        matches!(self.life, Life::Asking(_)) && self.knows_my_boot(message)
+    }
+
+    pub(super) fn handle_answer(
         &mut self,
         message: &Message,
         answer: &Answer,
     ) -> Result<(), Error> {
-        let (author, now) = (message.author as usize, self.now.mono);
-        if !matches!(self.life, Life::Asking(_)) || message.boots[self.config.me] != self.boot() {
+        if !self.awaits_answer(message) {
             return Ok(());
         }
         let mut held = [Position::default(); MAX_REPLICAS];
@@ -234,22 +241,15 @@ impl Order {
                 *held = range.held;
             }
         }
-        self.links[author].record_rtt(now, now.saturating_sub(Duration::from_nanos(answer.asked)));
-        let peer = &mut self.peers[author];
-        for (known, range) in peer.ranges.iter_mut().zip(&answer.ranges) {
-            if range.held >= known.held || message.sent == peer.newest {
-                *known = *range;
-            }
-        }
         let Life::Asking(asking) = &mut self.life else { return Ok(()) };
-        let fresh = Witness { first_heard: asking.round, answered: 0, held };
-        let witness = asking.witnesses[author].get_or_insert(fresh);
+        let fresh = Witness { first_heard: asking.hello, answered: 0, held };
+        let witness = asking.witnesses[message.author as usize].get_or_insert(fresh);
         // Only the first confirming answer sets how much I must hold. If later ones raised it, I
         // could never catch up with a busy shard.
-        if witness.answered <= witness.first_heard && answer.round > witness.answered {
+        if witness.answered <= witness.first_heard && answer.hello > witness.answered {
             witness.held = held;
         }
-        witness.answered = witness.answered.max(answer.round);
+        witness.answered = witness.answered.max(answer.hello);
         Ok(())
     }
 
@@ -263,40 +263,34 @@ impl Order {
         self.learn(TermRecord { accepted: None, ..term })
     }
 
-    pub(crate) fn advance_start(&mut self) {
+    /// Sends a hello if one is due. Otherwise returns when the next will be, if any.
+    pub(crate) fn ask_peers(&mut self) -> Option<Duration> {
         let needed = self.witnesses_needed();
-        let Life::Asking(asking) = &self.life else { return };
-        if !self.boot().is_tentative() {
-            if self.is_witnessed(asking) {
-                self.start_delay.begin(self.now.mono);
-                let ends_at = self.start_delay.ends_at(self);
-                if self.now.mono >= ends_at {
-                    return self.flush_start();
-                }
-                self.alarm.set(ends_at);
+        match &self.life {
+            Life::Unfounded { next_hello } if self.now.mono < *next_hello => {
+                return Some(*next_hello);
             }
-        } else if asking.witnesses.iter().flatten().count() >= needed {
-            let boot = self.boot().promoted(&mut self.rng);
-            self.ask_as(boot);
+            Life::Unfounded { .. } => self.seek_founding(),
+            Life::Asking(it) if self.boot().is_tentative() && it.witnesses().count() >= needed => {
+                let boot = self.boot().promoted(&mut self.rng);
+                self.ask_as(boot);
+            }
+            _ => {}
         }
-        let Life::Asking(asking) = &self.life else { return };
-        let witnesses = || asking.witnesses.iter().flatten();
-        let confirmable = witnesses().filter(|it| it.first_heard < asking.round).count();
-        let can_confirm = confirmable < needed && witnesses().count() >= needed;
-        if !can_confirm {
-            self.alarm.set(asking.next_hello);
+        let Life::Asking(asking) = &mut self.life else { return None };
+        let confirmable = asking.witnesses().filter(|it| it.first_heard < asking.hello).count();
+        let can_confirm = confirmable < needed && asking.witnesses().count() >= needed;
+        if !can_confirm && self.now.mono < asking.next_hello {
+            return Some(asking.next_hello);
         }
-        if (can_confirm || self.now.mono >= asking.next_hello)
-            && let Life::Asking(asking) = &mut self.life
-        {
-            asking.round += 1;
-            asking.next_hello = self.now.mono + HELLO_INTERVAL;
-            let round = asking.round;
-            self.broadcast(Body::Hello(Hello { round, mark: None }));
-        }
+        asking.hello += 1;
+        asking.next_hello = self.now.mono + HELLO_INTERVAL;
+        let hello = Hello { number: asking.hello, mark: None };
+        self.send(None, Body::Hello(hello), Vec::new());
+        None
     }
 
-    /// Whether enough peers have answered both before and after one round of hellos. A peer counts
+    /// Whether enough peers have answered both before and after one of my hellos. A peer counts
     /// only once I hold all the envelopes that it reported.
     fn is_witnessed(&self, asking: &Asking) -> bool {
         let needed = self.witnesses_needed();
@@ -304,14 +298,16 @@ impl Order {
             return self.is_member();
         }
         let holds_all = |it: &&Witness| self.lanes.iter().zip(it.held).all(|(l, at)| l.holds(at));
-        let witnesses = || asking.witnesses.iter().flatten().filter(holds_all);
-        witnesses().map(|witness| witness.answered).any(|round| {
-            witnesses().filter(|it| it.first_heard < round && round <= it.answered).count()
+        let witnesses = || asking.witnesses().filter(holds_all);
+        witnesses().map(|witness| witness.answered).any(|hello| {
+            witnesses().filter(|it| it.first_heard < hello && hello <= it.answered).count()
                 >= needed
         })
     }
 
-    fn flush_start(&mut self) {
+    /// Logs what this boot has relearned. It takes part once that is on disk.
+    pub(crate) fn start(&mut self) {
+        assert!(self.may_start());
         if let Life::Asking(asking) = std::mem::replace(&mut self.life, Life::Flushing) {
             for term in asking.accepts {
                 let lane = &self.lanes[term.lane as usize];
@@ -325,10 +321,9 @@ impl Order {
         self.after_sync(Deferred::FinishStart(self.boot()));
     }
 
-    pub(crate) fn finish_start(&mut self) {
+    pub(super) fn finish_start(&mut self) {
         if matches!(self.life, Life::Flushing) {
             self.life = Life::Running;
-            self.heartbeat_timer.hurry();
             self.emit(Event::Started { boot: self.boot().number });
         }
     }

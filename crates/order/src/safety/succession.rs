@@ -12,11 +12,11 @@
 //!
 //! ```text
 //! 0        an empty disk that knows of no boot yet     era 2   the second machine
-//! era 0    the founder                                 era 3   claims to succeed it
-//! era 1    claims to succeed it                        era 4   the third machine
+//! era 0    the founder                                 era 3   bids to succeed it
+//! era 1    bids to succeed it                          era 4   the third machine
 //! ```
 //!
-//! Two machines that claim a lane at once cannot be told apart here, and either may keep it.
+//! Two machines that bid for a lane at once cannot be told apart here, and either may keep it.
 
 use rand::{Rng, RngExt};
 

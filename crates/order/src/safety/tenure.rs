@@ -8,18 +8,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::{Core, Effect};
 use crate::envelope::Envelope;
 use crate::message::Promise;
-use crate::order::Order;
 use crate::record::EnvelopeRecord;
 use crate::status::Event;
-use crate::{Now, Rule, Time, plausible};
+use crate::{Rule, Time, plausible};
 
 /// A lane that has had this many terms without an envelope writes an empty one, a *filler*. Old
 /// seals can be dropped from memory only once a later envelope is applied.
 const EMPTY_TERMS_MAX: u64 = 3;
-/// A leaving replica that has not had its lane sealed in this time exits anyway.
-const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+
+/// Where a replica stands with its own lane.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum OwnLane {
+    /// The highest term is sealed, so I may knock for the next.
+    Closed,
+    Knocking,
+    Open,
+    /// The highest term is not mine to write, and is not closed yet.
+    Ending,
+}
 
 #[derive(Clone, Copy)]
 struct Running {
@@ -33,10 +42,8 @@ pub(crate) struct Tenure {
     running: Option<Running>,
     /// Whatever I write next must be stamped above this.
     promised: Time,
-    /// The limit set by [`Order::limit_promises`].
+    /// The time beyond which the caller wants nothing promised for now.
     limit: Option<Time>,
-    /// My envelopes since the last heartbeat.
-    unsent: Vec<Envelope>,
     leaving_since: Option<Duration>,
 }
 
@@ -45,30 +52,14 @@ impl Tenure {
     pub fn abandon(&mut self) {
         self.running = None;
     }
-
-    pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
-    }
-
-    pub fn take_unsent(&mut self) -> Vec<Envelope> {
-        std::mem::take(&mut self.unsent)
-    }
-
-    pub fn is_knocking(&self) -> bool {
-        self.running.is_some_and(|running| !running.open)
-    }
-
-    pub fn is_leaving(&self) -> bool {
-        self.leaving_since.is_some()
-    }
 }
 
-impl Order {
+impl Core {
     /// The term in which this replica may write now.
     pub fn open_term(&self) -> Option<u64> {
         let running = self.running().filter(|running| running.open)?;
         let fenced = self.lanes[self.config.me].is_fenced();
-        (!fenced && !self.tenure.is_leaving()).then_some(running.term)
+        (!fenced && self.leaving_since().is_none()).then_some(running.term)
     }
 
     /// My next envelope must be stamped above this.
@@ -76,31 +67,14 @@ impl Order {
         self.tenure.promised
     }
 
-    /// Keeps this lane from promising beyond `limit` until the next call, so that the caller can
-    /// still write just above it. Every replica waits meanwhile: keep a limit for a few
-    /// milliseconds at most.
-    pub fn limit_promises(&mut self, limit: Option<Time>) {
+    pub(crate) fn limit_promises(&mut self, limit: Option<Time>) {
         self.tenure.limit = limit;
-        if self.heartbeat_timer.owes_time(self) {
-            self.wake_now();
-        }
     }
 
-    /// Writes an envelope, which leaves with the next [`Order::advance`].
-    ///
-    /// Returns false, having done nothing, if the disk is not ready for it: try again later.
-    ///
-    /// # Panics
-    /// Unless [`Order::open_term`] is some and `time` is above [`Order::promised`].
-    pub fn append(&mut self, now: Now, time: Time, ops: Bytes) -> bool {
-        self.set_now(now);
+    pub(crate) fn append(&mut self, time: Time, ops: Bytes) -> bool {
         assert!(self.open_term().is_some(), "append to a lane that is not open");
         assert!(time > self.tenure.promised, "append at a time already promised");
-        let written = self.write(time, ops, false);
-        if written {
-            self.wake_now();
-        }
-        written
+        self.write(time, ops, false)
     }
 
     fn write(&mut self, time: Time, ops: Bytes, filler: bool) -> bool {
@@ -119,27 +93,18 @@ impl Order {
             filler,
         });
         self.tenure.promised = time;
-        self.heartbeat_timer.note_envelope(self.now.mono, time);
-        self.tenure.unsent.push(envelope.clone());
-        self.counters.appended += 1;
+        self.effects.push_back(Effect::Wrote(envelope.clone()));
         self.hold(envelope);
         true
     }
 
-    /// Stops writing, and has the lane sealed while still promising, so that no one waits for it.
-    pub fn leave(&mut self, now: Now) {
-        self.set_now(now);
+    /// Stops writing. The lane goes on promising until it is sealed.
+    pub(crate) fn leave(&mut self) {
         self.tenure.leaving_since.get_or_insert(self.now.mono);
-        self.wake_now();
     }
 
-    /// Whether, after [`Order::leave`], the process may exit.
-    pub fn has_left(&self) -> bool {
-        let Some(since) = self.tenure.leaving_since else { return false };
-        let mut present = self.config.others().filter(|&peer| self.is_present(peer));
-        let all_know = present.all(|peer| self.peers[peer].knows_my_seal);
-        let done = self.lanes[self.config.me].is_closed() && all_know;
-        done || !self.hears_majority() || self.now.mono >= since + LEAVE_WITHIN
+    pub(crate) fn leaving_since(&self) -> Option<Duration> {
+        self.tenure.leaving_since
     }
 
     /// The term that I am knocking for or writing, unless it has ended.
@@ -158,51 +123,41 @@ impl Order {
     }
 
     /// The promise for a heartbeat at `time`.
-    pub(crate) fn promise(&mut self, time: Time) -> Option<Promise> {
+    pub(super) fn promise(&mut self, time: Time) -> Option<Promise> {
         self.running()?;
         self.tenure.promised = self.tenure.promised.max(time.min(self.promise_limit()));
         let last = self.lanes[self.config.me].head;
         Some(Promise { last, time: self.tenure.promised.min(time) })
     }
 
-    pub(crate) fn advance_tenure(&mut self) {
-        let me = self.config.me;
-        let running = self.running();
-        if let Some(ended) = self.tenure.running.take_if(|_| running.is_none()) {
-            self.reopening.note_term_ended(self.now.mono, ended.since);
-        }
-        match running {
-            Some(_) if self.tenure.is_leaving() => {
-                if self.lanes[me].next_unapplied().is_none() {
-                    self.ask_for_seal();
-                }
-            }
-            Some(running) if !running.open => self.count_answers(running),
-            // Once this lane is sealed, no one waits for it, and its gateways write through
-            // another.
-            Some(_) if self.is_outrun() || self.is_slow() => self.ask_for_seal(),
-            Some(_) => {}
-            None if self.lanes[me].is_closed() => self.knock_if_fit(),
-            // An earlier boot left this term unsealed. Asking spares the others the wait for
-            // silence.
-            None => self.ask_for_seal(),
+    pub(crate) fn own_lane(&self) -> OwnLane {
+        match self.running() {
+            Some(running) if running.open => OwnLane::Open,
+            Some(_) => OwnLane::Knocking,
+            None if self.lanes[self.config.me].is_closed() => OwnLane::Closed,
+            None => OwnLane::Ending,
         }
     }
 
-    fn knock_if_fit(&mut self) {
-        self.review_reopening();
-        if self.tenure.is_leaving() || !self.reopening.should_knock(self) {
-            return;
-        }
+    /// If my term has ended since the last call, returns when I had knocked for it.
+    pub(crate) fn take_ended_term(&mut self) -> Option<Duration> {
+        let has_ended = self.running().is_none();
+        self.tenure.running.take_if(|_| has_ended).map(|ended| ended.since)
+    }
+
+    /// Knocks for the next term of my lane, which must be closed.
+    pub(crate) fn knock(&mut self) {
+        assert!(self.is_started() && self.own_lane() == OwnLane::Closed);
         let me = self.config.me;
         let term = self.lanes[me].top + 1;
         self.learn_term(me, term);
         self.tenure.running = Some(Running { term, since: self.now.mono, open: false });
-        self.heartbeat_timer.note_news();
         self.emit(Event::Knocked { term });
     }
 
-    fn count_answers(&mut self, running: Running) {
+    /// Opens the term that I am knocking for, if a majority has it on disk.
+    pub(crate) fn count_answers(&mut self) {
+        let Some(running) = self.running().filter(|it| !it.open) else { return };
         let me = self.config.me;
         self.peers[me].my_term = self.disk.durable.lanes[me].top;
         let answers = self.peers.iter().filter(|peer| peer.my_term >= running.term).count();

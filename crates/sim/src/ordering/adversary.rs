@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use order::{Config, Event, MessageKind, Order, Rule};
+use order::{Config, Event, MessageKind, Rule};
 
 use super::disk::Disk;
 use super::judge::letter;
@@ -464,7 +464,7 @@ impl Adversary {
             })
         };
         let unstarted =
-            survivors().filter(|&it| !self.world.order(it).is_some_and(Order::is_started));
+            survivors().filter(|&it| !self.world.order(it).is_some_and(|it| it.is_started()));
         let rebuilding = survivors().any(|index| self.world.machines[index].rebuilding);
         let has_slack = self.world.copies_promised() * 2 > self.lanes + 1 && !rebuilding;
         let doomed_are_needed = unstarted.count() > 0 && !has_slack;

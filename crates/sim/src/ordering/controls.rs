@@ -162,7 +162,7 @@ impl World {
 
     /// Writes one op at the replica's clock, if it is taking writes. Returns the op's number.
     pub fn write(&mut self, index: usize) -> Result<Option<usize>, Violation> {
-        self.write_at(index, Order::clock)
+        self.write_at(index, |order, now| order.clock(now))
     }
 
     /// The same, with an op of about this size.

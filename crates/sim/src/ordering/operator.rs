@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use order::{Config, Order, Time};
+use order::{Config, Time};
 
 use super::adversary::{Adversary, Options, RECOVERY_LIMIT, Tally};
 use super::disk::Disk;
@@ -381,7 +381,8 @@ impl Operator {
                     world.write(machine)?;
                 }
             }
-            let is_on = |world: &World, &it: &usize| world.order(it).is_some_and(Order::is_started);
+            let is_on =
+                |world: &World, &it: &usize| world.order(it).is_some_and(|it| it.is_started());
             if waiting.is_empty() && machines.iter().all(|it| is_on(world, it)) {
                 return Ok(());
             }
@@ -396,12 +397,12 @@ impl Operator {
         for &machine in &self.has_outdated_copies {
             let world = &mut self.adversary.world;
             let has_old_disk = world.machines[machine].rebuilding;
-            if has_old_disk && world.order(machine).is_some_and(Order::is_retired) {
+            if has_old_disk && world.order(machine).is_some_and(|it| it.is_retired()) {
                 world.wipe(machine);
             }
         }
         let world = &self.adversary.world;
-        let retired = |&it: &usize| world.order(it).is_some_and(Order::is_retired);
+        let retired = |&it: &usize| world.order(it).is_some_and(|it| it.is_retired());
         let wronged = (0..self.lanes()).filter(retired).find(|&it| !world.machines[it].is_stray);
         require(wronged.is_none(), "retirement", || {
             format!("{:?} retires, though its disk is sound", wronged.map(letter))

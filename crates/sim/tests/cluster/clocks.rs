@@ -94,7 +94,7 @@ fn a_write_from_the_future_is_waited_for_behind_a_filler_too() {
             script.wait_until_whole().unwrap();
         }
     }
-    assert!(script.run_until(millis(9000), |it| first(it, order::Order::is_started)).unwrap());
+    assert!(script.run_until(millis(9000), |it| first(it, |it| it.is_started())).unwrap());
     // It will find the filler and the write final at the same moment.
     script.pause(2, 0, millis(50));
     assert!(script.run_until(millis(30), |it| first(it, |it| it.open_term() == Some(4))).unwrap());

@@ -1,0 +1,152 @@
+//! What every heuristic may read, and what follows from it: who is in touch, and how far apart.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::link_stats::{LinkStats, RTT_MAX};
+use super::network::{Gossip, Network};
+use crate::safety::Core;
+use crate::safety::commit::Progress;
+use crate::safety::lane::Lane;
+use crate::safety::peer::Peer;
+use crate::{Config, MAX_REPLICAS, Now, nth_highest};
+
+/// A peer that has been silent this long is not worth sending anything extra to.
+const PRESENCE: Duration = Duration::from_millis(500);
+/// Losing the majority turns clients away, so that takes this much more silence than suspecting a
+/// lane does.
+const SILENCE_SLACK: Duration = Duration::from_millis(100);
+/// How much later than an RTT the majority's echoes may come before it counts as lost.
+const ECHO_SLACK: Duration = Duration::from_millis(400);
+/// [`View::gap`] shortens the configured gaps in proportion where the RTT is below this.
+const WIDE: Duration = Duration::from_millis(100);
+const GAP_MIN: Duration = Duration::from_micros(250);
+
+/// The one-way delay between each pair of replicas that are in service, where it is known.
+pub(crate) type Delays = [[Option<Duration>; MAX_REPLICAS]; MAX_REPLICAS];
+
+/// The safety rules and the network, borrowed, with their parts that heuristics read most.
+pub(crate) struct View<'a> {
+    pub core: &'a Core,
+    pub config: &'a Config,
+    pub now: Now,
+    pub lanes: &'a [Lane],
+    pub peers: &'a [Peer],
+    pub progress: &'a Progress,
+    pub network: &'a Network,
+    pub links: &'a [LinkStats],
+    pub gossip: &'a [Gossip],
+}
+
+impl<'a> View<'a> {
+    pub fn new(core: &'a Core, network: &'a Network) -> View<'a> {
+        View {
+            core,
+            config: core.config(),
+            now: core.now(),
+            lanes: core.lanes(),
+            peers: core.peers(),
+            progress: core.progress(),
+            network,
+            links: network.links(),
+            gossip: network.gossip(),
+        }
+    }
+
+    /// The most time between two heartbeats at present.
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.network.heartbeat_interval(self.config, self.now.mono)
+    }
+
+    /// How long news may wait for more to join it: `wanted`, or less where RTTs are short.
+    pub fn gap(&self, wanted: Duration) -> Duration {
+        let rtt = self.majority_rtt(self.config.me).unwrap_or_default();
+        let scaled = wanted.as_nanos() * rtt.min(WIDE).as_nanos() / WIDE.as_nanos();
+        Duration::from_nanos(scaled as u64).max(GAP_MIN).min(wanted)
+    }
+
+    /// Whether a majority both reaches this replica and hears it.
+    pub fn hears_majority(&self) -> bool {
+        let now = self.now.mono;
+        let silence = self.network.patience(self.core) * 2 + SILENCE_SLACK;
+        let in_touch = self.config.others().filter(|&peer| {
+            let link = &self.links[peer];
+            let echo_due = link.rtt() + silence + ECHO_SLACK;
+            link.heard_within(now, silence)
+                && self.peers[peer].echoed.is_some_and(|(sent, _)| now <= sent + echo_due)
+        });
+        self.core.is_started() && 1 + in_touch.count() >= self.config.majority()
+    }
+
+    /// Whether a peer's messages are coming over its own link.
+    pub fn hears_directly(&self, peer: usize) -> bool {
+        // On a machine that is short of CPU every link seems to stall, and relaying would only add
+        // to the load. So this grows with the patience.
+        let stalled_after =
+            (self.heartbeat_interval() * 3).max(self.network.last_patience() * 2 / 5);
+        self.links[peer].heard_directly_within(self.now.mono, stalled_after)
+    }
+
+    /// Whether a peer has been heard lately, by any path.
+    pub fn is_present(&self, peer: usize) -> bool {
+        self.links[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_heartbeat * 2)
+    }
+
+    /// The RTT that replica `from` measures to `to`, if both are present.
+    pub fn rtt_between(&self, from: usize, to: usize) -> Option<Duration> {
+        if from == self.config.me {
+            return self.links[to].measured_rtt().filter(|_| self.is_present(to));
+        }
+        let rtt = Duration::from_micros(self.gossip[from].rtts[to].into());
+        (self.is_present(from) && !rtt.is_zero()).then_some(rtt.min(RTT_MAX))
+    }
+
+    /// The delays among the replicas that are in service, this one included.
+    ///
+    /// A replica whose lane is closed is dead, slow or behind, so its acknowledgements cannot be
+    /// relied on, and its gateways go elsewhere. It counts only if there is no majority without it.
+    pub fn delays(&self) -> Delays {
+        let Config { me, replicas, .. } = *self.config;
+        let is_open = |it: usize| !self.lanes[it].is_decided(self.lanes[it].top);
+        let in_service = |it: usize| it == me || (self.is_present(it) && is_open(it));
+        let suffice = (0..replicas).filter(|&it| in_service(it)).count() >= self.config.majority();
+        let counts = |it: usize| in_service(it) || (!suffice && self.is_present(it));
+
+        let mut delays = Delays::default();
+        for from in (0..replicas).filter(|&it| counts(it)) {
+            delays[from][from] = Some(Duration::ZERO);
+            for to in (0..from).filter(|&it| counts(it)) {
+                let reports = [self.rtt_between(from, to), self.rtt_between(to, from)];
+                let delay = reports.into_iter().flatten().min().map(|rtt| rtt / 2);
+                delays[from][to] = delay;
+                delays[to][from] = delay;
+            }
+        }
+        delays
+    }
+
+    /// How much longer a lane's promises take through the quickest third replica than over the
+    /// direct link.
+    pub fn detour(&self, lane: usize) -> Duration {
+        let me = self.config.me;
+        let via = |third| Some(self.rtt_between(me, third)? + self.rtt_between(third, lane)?);
+        let quickest = self.config.others().filter_map(via).min().unwrap_or_default();
+        quickest.saturating_sub(self.links[lane].rtt()) / 2
+    }
+
+    /// The RTT from a replica to its nearest majority.
+    pub fn majority_rtt(&self, from: usize) -> Option<Duration> {
+        let mut rtts = [None; MAX_REPLICAS];
+        for (to, rtt) in rtts.iter_mut().enumerate().take(self.config.replicas) {
+            *rtt = if to == from { Some(Duration::ZERO) } else { self.rtt_between(from, to) };
+        }
+        let nearness = rtts.into_iter().map(|rtt| rtt.map(Reverse));
+        Some(nth_highest(nearness, self.config.majority())?.0)
+    }
+
+    /// The RTT to the farthest peer that is present.
+    pub fn widest_rtt(&self) -> Duration {
+        let present = self.config.others().filter(|&peer| self.is_present(peer));
+        present.map(|peer| self.links[peer].rtt()).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,395 @@
+//! One replica as its caller sees it: the safety rules, and the heuristics that say when they act.
+//!
+//! This file has the calls that a caller makes. `steps.rs` has what a message and the passing of
+//! time set off.
+
+mod steps;
+
+use std::collections::VecDeque;
+use std::ops::Deref;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::alarm::Alarm;
+use crate::envelope::Envelope;
+use crate::liveness::ballots::BallotTimers;
+use crate::liveness::failure_detector::FailureDetector;
+use crate::liveness::fetch_server::FetchServer;
+use crate::liveness::head_start::HeadStart;
+use crate::liveness::heartbeat_timer::HeartbeatTimer;
+use crate::liveness::network::Network;
+use crate::liveness::pace::Pace;
+use crate::liveness::reopening::Reopening;
+use crate::liveness::repair::Repair;
+use crate::liveness::retention::Retention;
+use crate::liveness::start_delay::StartDelay;
+use crate::liveness::straggler::Straggler;
+use crate::liveness::view::View;
+use crate::safety::cut::Cut;
+use crate::safety::disk::{LogRoom, Synced, Write};
+use crate::safety::tenure::OwnLane;
+use crate::safety::{CheckOps, Core};
+use crate::status::{Counters, Event, LaneState, LaneStatus, PeerStatus, Phase, Status};
+use crate::transport::{Outgoing, Transport};
+use crate::{Config, Error, Now, Time, plausible};
+
+/// A leaving replica that has not had its lane sealed in this time exits anyway.
+const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+
+/// One replica's part in ordering a shard. The crate's documentation says how to drive it.
+///
+/// It dereferences to its [`Core`], which answers the questions that involve no heuristic.
+pub struct Order {
+    core: Core,
+    transport: Transport,
+    network: Network,
+
+    failure_detector: FailureDetector,
+    straggler: Straggler,
+    head_start: HeadStart,
+    heartbeat_timer: HeartbeatTimer,
+    pace: Pace,
+    reopening: Reopening,
+    ballot_timers: BallotTimers,
+    start_delay: StartDelay,
+    repair: Repair,
+    fetch_server: FetchServer,
+    retention: Retention,
+
+    counters: Counters,
+    events: VecDeque<Event>,
+    alarm: Alarm,
+}
+
+impl Deref for Order {
+    type Target = Core;
+
+    fn deref(&self) -> &Core {
+        &self.core
+    }
+}
+
+impl Order {
+    /// Rebuilds a replica from its checkpoint's cut and its log, and begins a new boot.
+    ///
+    /// Envelopes past the cut come out of [`Order::poll_commit`] again once the start is done.
+    pub fn recover(
+        config: Config,
+        cut: Option<Cut>,
+        records: impl IntoIterator<Item = Bytes>,
+        now: Now,
+    ) -> Result<Order, Error> {
+        let mut order = Order {
+            core: Core::recover(config, cut, records, now)?,
+            transport: Transport::new(now.mono),
+            network: Network::default(),
+            failure_detector: FailureDetector::default(),
+            straggler: Straggler::default(),
+            head_start: HeadStart::default(),
+            heartbeat_timer: HeartbeatTimer::default(),
+            pace: Pace::default(),
+            reopening: Reopening::default(),
+            ballot_timers: BallotTimers::default(),
+            start_delay: StartDelay::default(),
+            repair: Repair::default(),
+            fetch_server: FetchServer::default(),
+            retention: Retention::default(),
+            counters: Counters::default(),
+            events: VecDeque::new(),
+            alarm: Alarm::default(),
+        };
+        order.take_effects();
+        Ok(order)
+    }
+
+    /// Makes [`Order::handle_message`] refuse envelopes that fail `check`, so that none can commit.
+    pub fn check_ops_with(&mut self, check: CheckOps) {
+        self.core.check_ops_with(check);
+    }
+
+    /// Reports that the link to the replica of `lane` has ended. If that replica now stays silent,
+    /// it is suspected after the shortest patience: a process that was only short of CPU would have
+    /// kept its links.
+    pub fn handle_link_lost(&mut self, now: Now, lane: usize) {
+        self.core.set_now(now);
+        self.network.link_mut(lane).note_link_lost(self.core.now().mono);
+    }
+
+    /// Reports that a [`Write`] is on disk.
+    pub fn handle_synced(&mut self, now: Now, synced: Synced) {
+        self.core.set_now(now);
+        self.act(|core| core.handle_synced(synced));
+    }
+
+    /// When [`Order::advance`] must next be called, on the monotonic clock.
+    pub fn next_wake(&self) -> Duration {
+        self.alarm.rings_at()
+    }
+
+    /// The next message to send.
+    pub fn poll_message(&mut self) -> Option<Outgoing> {
+        self.transport.poll()
+    }
+
+    /// The next records to write, unless a write is still in flight or the gap since the last one
+    /// has not passed.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.disk().next_write().filter(|&due| due <= self.now().mono)?;
+        self.counters.writes += 1;
+        Some(self.core.begin_write(self.view().gap(self.config().sync_gap)))
+    }
+
+    /// The next envelope of the order, once it is final.
+    pub fn poll_commit(&mut self) -> Option<Envelope> {
+        self.core.poll_commit()
+    }
+
+    /// The time of the envelope that [`Order::poll_commit`] would return.
+    pub fn next_commit_time(&mut self) -> Option<Time> {
+        self.core.next_commit().map(|(time, _)| time)
+    }
+
+    /// The next event, for the operator's log.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Says how much more the log can take. Call it again whenever that changes.
+    pub fn limit_log(&mut self, room: LogRoom) {
+        self.core.limit_log(room);
+    }
+
+    /// See [`Core::is_cleared`].
+    pub fn clear(&mut self) {
+        self.core.clear();
+    }
+
+    /// Writes an envelope, which leaves with the next [`Order::advance`].
+    ///
+    /// Returns false, having done nothing, if the disk is not ready for it: try again later.
+    ///
+    /// # Panics
+    /// Unless [`Core::open_term`] is some and `time` is above [`Core::promised`].
+    pub fn append(&mut self, now: Now, time: Time, ops: Bytes) -> bool {
+        self.core.set_now(now);
+        let is_written = self.core.append(time, ops);
+        if is_written {
+            self.take_effects();
+            self.wake_now();
+        }
+        is_written
+    }
+
+    /// Keeps this lane from promising beyond `limit` until the next call, so that the caller can
+    /// still write just above it. Every replica waits meanwhile: keep a limit for a few
+    /// milliseconds at most.
+    pub fn limit_promises(&mut self, limit: Option<Time>) {
+        self.core.limit_promises(limit);
+        self.wake_if_time_is_owed();
+    }
+
+    /// Raises the clock to `time`, and tells the peers soon so that the horizon gets there.
+    pub fn observe(&mut self, time: Time) {
+        self.core.observe(time);
+        self.take_effects();
+    }
+
+    /// Gets the horizon to `time` as soon as can be, for a read that waits for it.
+    ///
+    /// A lone replica does it at once. Where RTTs are shorter than the heartbeat interval, the
+    /// peers are asked for a heartbeat, which takes one RTT. On a wider network nothing is sent:
+    /// the heartbeats that will get the horizon there are on their way already.
+    pub fn await_horizon(&mut self, time: Time) {
+        let time = plausible(time);
+        if time <= self.horizon() || !self.is_started() {
+            return;
+        }
+        self.observe(time);
+        if self.config().replicas == 1 {
+            self.send_heartbeat();
+            self.core.advance_commit();
+        } else if !self.head_start.outlasts_heartbeat()
+            && !self.heartbeat_timer.has_hurried_to(time)
+        {
+            self.heartbeat_timer.hurry();
+            self.wake_now();
+        }
+    }
+
+    /// Says that a read here has had to wait for a write to its key.
+    pub fn note_contended_read(&mut self, now: Now) {
+        self.head_start.note_contended_read(now.mono);
+    }
+
+    /// A time at or above every horizon that any replica had at my monotonic instant `since`.
+    ///
+    /// `None` until a majority has echoed a heartbeat sent since then; asking hurries one. For an
+    /// instant more than a few seconds old, the answer is a time that has already been applied.
+    pub fn barrier(&mut self, now: Now, since: Duration) -> Option<Time> {
+        self.core.set_now(now);
+        let barrier = self.core.barrier(since);
+        self.take_effects();
+        let awaits_echoes = barrier.is_none() && self.config().replicas > 1;
+        if awaits_echoes && self.heartbeat_timer.hurry_for_barrier(self.core.now().mono, since) {
+            self.wake_now();
+        }
+        barrier
+    }
+
+    /// Stops writing, and has the lane sealed while still promising, so that no one waits for it.
+    pub fn leave(&mut self, now: Now) {
+        self.core.set_now(now);
+        self.core.leave();
+        self.wake_now();
+    }
+
+    /// Whether, after [`Order::leave`], the process may exit.
+    pub fn has_left(&self) -> bool {
+        let Some(since) = self.leaving_since() else { return false };
+        let view = self.view();
+        let mut present = view.config.others().filter(|&peer| view.is_present(peer));
+        let all_know = present.all(|peer| view.gossip[peer].knows_my_seal);
+        let done = view.lanes[view.config.me].is_closed() && all_know;
+        done || !view.hears_majority() || view.now.mono >= since + LEAVE_WITHIN
+    }
+
+    /// A peer to load a checkpoint from, if every peer has dropped envelopes that I lack.
+    /// Each gets a turn until [`Order::install`] succeeds.
+    pub fn wants_checkpoint(&self) -> Option<usize> {
+        self.repair.checkpoint_source(&self.view())
+    }
+
+    /// Whether the peers still have the envelopes that follow `cut`, as last heard.
+    pub fn can_follow(&self, cut: &Cut) -> bool {
+        let view = self.view();
+        let present = || view.config.others().filter(|&peer| view.is_present(peer));
+        cut.positions().iter().enumerate().all(|(lane, &position)| {
+            present().any(|peer| view.gossip[peer].ranges[lane].kept <= position)
+        })
+    }
+
+    /// Jumps to a peer's checkpoint, which must already be durable here.
+    /// Returns false, having done nothing, if this replica is already as far.
+    pub fn install(&mut self, now: Now, cut: Cut) -> bool {
+        self.core.set_now(now);
+        self.act(|core| core.install(&cut))
+    }
+
+    /// Keeps the envelopes past `cut` while a peer loads that checkpoint. The limit on kept
+    /// envelopes is raised meanwhile, and `extra_bytes` raises it further, though never much beyond
+    /// the state's own size.
+    pub fn retain_from(&mut self, cut: &Cut, extra_bytes: usize) {
+        if cut.positions().len() == self.lanes().len() {
+            self.retention.pin(cut.positions().to_vec(), extra_bytes);
+        }
+    }
+
+    /// Reports that the peer has loaded its checkpoint or given up. The envelopes after it are
+    /// still kept while the peer is fetching them.
+    pub fn end_retention(&mut self) {
+        self.retention.release(self.core.now().mono);
+    }
+
+    /// Says how large the state is that the envelopes are applied to.
+    pub fn note_state(&mut self, bytes: usize) {
+        self.retention.note_state(bytes);
+    }
+
+    /// Whether a majority both reaches this replica and hears it. If not, stop appending.
+    pub fn hears_majority(&self) -> bool {
+        self.view().hears_majority()
+    }
+
+    /// Whether this replica has started and is not far behind the majority, as last heard.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_started() && self.pace.has_caught_up()
+    }
+
+    /// Whether a peer has applied far more than this replica, which lacks the bandwidth or the CPU
+    /// to follow. Its lane delays no one and stays open, but it answers its own writes late.
+    pub fn is_left_behind(&self) -> bool {
+        self.pace.is_left_behind()
+    }
+
+    /// Whether this replica is late while a majority of the others are not: it stalls, is short of
+    /// CPU or has a slow disk. Its lane is then kept closed, and reads are better sent to a peer.
+    pub fn is_slow(&self) -> bool {
+        self.straggler.is_me()
+    }
+
+    /// A snapshot for operators.
+    pub fn status(&self, now: Now) -> Status {
+        let (view, clock) = (self.view(), self.clock(now));
+        let Counters { messages_sent, bytes_sent, relayed, .. } = self.transport.counters();
+        let peer_status = |lane: usize| PeerStatus {
+            lane,
+            rtt: view.links[lane].measured_rtt(),
+            silence: view.links[lane].silence(now.mono),
+            direct: view.hears_directly(lane),
+        };
+        Status {
+            phase: self.phase(),
+            is_founded: self.lineage().founding().is_some(),
+            is_marked: self.lineage().is_marked(),
+            boot: self.boot().number,
+            hears_majority: self.hears_majority(),
+            is_slow: self.is_slow(),
+            fenced_by: self.fenced_by(now),
+            horizon: self.horizon(),
+            applied_time: self.applied_time(),
+            applied_count: self.progress().applied_count,
+            lag: self.cluster_time(now).since(self.applied_time()),
+            head_start: self.head_start(),
+            patience: self.network.patience(&self.core),
+            retained_bytes: self.retained_bytes(),
+            unapplied_bytes: self.unapplied_bytes(),
+            lanes: (0..view.lanes.len()).map(|lane| self.lane_status(lane, clock)).collect(),
+            peers: view.config.others().map(peer_status).collect(),
+            counters: Counters { messages_sent, bytes_sent, relayed, ..self.counters },
+        }
+    }
+
+    fn phase(&self) -> Phase {
+        if self.is_retired() {
+            Phase::Retired
+        } else if !self.is_started() {
+            Phase::Starting
+        } else if self.leaving_since().is_some() {
+            Phase::Leaving
+        } else if self.is_caught_up() {
+            Phase::Running
+        } else {
+            Phase::CatchingUp
+        }
+    }
+
+    fn lane_status(&self, index: usize, clock: Time) -> LaneStatus {
+        let lane = &self.lanes()[index];
+        let state = if lane.is_decided(lane.top) {
+            LaneState::Sealed
+        } else if lane.term(lane.top).fence.is_some() {
+            LaneState::Fenced
+        } else if index == self.config().me && self.own_lane() == OwnLane::Knocking {
+            LaneState::Knocking
+        } else {
+            LaneState::Open
+        };
+        let lag = clock.since(self.lane_promised(index).max(self.horizon()));
+        LaneStatus { term: lane.top, state, held: lane.head, applied: lane.cursor, lag }
+    }
+
+    fn view(&self) -> View<'_> {
+        View::new(&self.core, &self.network)
+    }
+
+    fn wake_now(&mut self) {
+        self.alarm.ring(self.core.now().mono);
+    }
+
+    fn wake_if_time_is_owed(&mut self) {
+        if self.heartbeat_timer.owes_time(&self.core) {
+            self.wake_now();
+        }
+    }
+}
