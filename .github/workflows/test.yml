@@ -37,7 +37,7 @@ jobs:
         command:
           - cargo run --release -p waybill-sim -- order --from "$FIRST_SEED" --seeds 300000
           - cargo run --release -p waybill-sim -- order --from "$FIRST_SEED" --seeds 100000 --operator
-          - cargo run --release -p waybill-sim -- cluster --from "$FIRST_SEED" --seeds 20000 --keep-going
+          - cargo run --profile sweep -p waybill-sim -- cluster --from "$FIRST_SEED" --seeds 20000 --keep-going
           - cargo run --release -- check --duration 30m
           - cargo install --locked cargo-fuzz && scripts/fuzz 600
     env:

@@ -253,8 +253,11 @@ pub fn run_with(
 }
 
 fn without_panics<T>(run: impl FnOnce() -> Verdict<T> + UnwindSafe) -> Verdict<T> {
-    let verdict = std::panic::catch_unwind(run);
-    verdict.unwrap_or_else(|_| Err(Violation { promise: "no panics", detail: "see above".into() }))
+    std::panic::catch_unwind(run).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("see above").into();
+        Err(Violation { promise: "no panics", detail })
+    })
 }
 
 impl Adversary {

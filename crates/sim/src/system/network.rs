@@ -177,6 +177,17 @@ impl Network {
         self.connections.retain(|&(from, to, _), _| from != node && to != node);
     }
 
+    /// Loses what a shard's replicas have sent each other. They must all be down.
+    ///
+    /// Elsewhere a message may reach a later process than it was sent to, which is harsher than TCP.
+    /// That is fair while the disks go forward. But no connection joins two processes that never ran
+    /// at the same time, so a shard's new disks never hear from its old ones.
+    pub fn drop_peer_messages(&mut self, of: usize) {
+        self.agenda.retain(|_, event| {
+            !matches!(event, Event::Peer { shard, .. } | Event::Sent { shard, .. } if *shard == of)
+        });
+    }
+
     /// Sends a message whose last byte has just left.
     pub fn transmit(&mut self, from: usize, to: usize, shard: usize, bytes: Bytes) {
         let arrival = self.now + self.delay(from, to) + self.lags[to];

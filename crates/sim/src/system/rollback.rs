@@ -129,6 +129,7 @@ impl World {
             assert!(self.nodes[node].process.is_none());
             self.nodes[node].disks.insert(shard, disk);
         }
+        self.net.drop_peer_messages(shard);
         // Writes that were on their way may now come out differently.
         self.history.trails[shard].clear();
         self.fingerprints.retain(|&(it, _), _| it != shard);
