@@ -97,6 +97,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [short-hand-overs.md](short-hand-overs.md): declining a late *take*, and braking the writers that outrun a copy
 - [draining.md](draining.md): why receipts stay with the giver, and three wrong answers after a move
 - [one-owner.md](one-owner.md): one owner for each slot, through restores, old disks, and shards that come and go
+- [asking-every-shard.md](asking-every-shard.md): why a restarted shard waits for all the others, and what no system could tell
 - [resizing.md](resizing.md): growing and shrinking with a command that keeps no state
 - [scale.md](scale.md): what grows with the cluster, what breaks at 1,000 nodes, and adding shards
 

@@ -7,8 +7,6 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 These default seeds fail at `2bb0fac`. Any of them may be the fault of the system or of the simulator.
 
-- **4001144 stops a node** with "invalid seal: it ends before an applied envelope". That happens as all of a shard's nodes are killed, given other disks and started
-  at one instant, so a message from before may be involved. It also ends a sweep.
 - **4001044 breaks `progress`.** In a run with restores and clock faults, a move stays in its copy.
 
 ## A job can be lost without a ledger entry
@@ -23,9 +21,7 @@ These default seeds fail at `2bb0fac`. Any of them may be the fault of the syste
 - **A minority's monotonic clocks can still end a key or lease early**, by under a second in the cases that we have seen. [The clock's entry](order-time-and-calendar.md#what-is-still-known) lists them.
   Seed 3000447 still fails: a clock jumped by 140 ms while its replicas' thread was stalled, and local reads use the old proof meanwhile.
   Two seeds of the clock's own simulator fail beyond the 100 that CI runs: 626 and 907.
-- **Two shards can serve one slot** in [four cases](../docs/owners.md#what-the-rules-do-not-cover), all of which begin with old disks.
 - **A pipeline can have a hole** behind an `OOM` that the gateway cannot foresee, or on a connection that sends on for a second after an error without a pause.
-- **A wrong `stop_scripts` can lose a write**, if every replica that finished that script has [lost its note](stopping-a-script.md#still-known).
 
 ## Errors with no fault, and stalls
 

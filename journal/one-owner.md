@@ -1,7 +1,7 @@
 # One owner for each slot, when a shard goes back in time
 
-**Decision, which stands.** Every shard logs a map of all owners, with an epoch for each slot. A giver announces its move to most shards
-before it gives. A shard whose replicas have all restarted asks most shards before it serves, and gives up what they say it has lost.
+**Decision, which stands in part.** [A restarted shard now asks every shard](asking-every-shard.md), which replaces what this entry says of majorities.
+Every shard logs a map of all owners, with an epoch for each slot. A shard whose replicas have all restarted asks the others before it serves, and gives up what they say it has lost.
 [docs/owners.md](../docs/owners.md) has the rules.
 
 ## The problem
@@ -87,8 +87,6 @@ for all, the announcement, the higher epoch, or the loss of a slot that came bac
 If attempts are only counted, or a *take* does not name its *give*, a move loses jobs.
 
 ## What is still weak
-
-[docs/owners.md](../docs/owners.md#what-the-rules-do-not-cover) lists four cases in which two shards can still serve a slot. Besides:
 
 - A forgotten slot can get its keys back only by a restore of its whole shard, which takes that shard's other slots back to the backup too.
 - Seed 2239 of `--resizing --pubsub --weather rolling` failed when last run. A stopping node served clients for 2.8 s and then carried a hand-over for 0.8 s more,

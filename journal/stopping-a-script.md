@@ -1,7 +1,7 @@
 # A replica notes each script before it runs, and a stop needs the consent of every replica
 
 The note is a few words in a file that is mapped into memory. After any kind of death the log names the call, and the operator copies that name into
-the cluster file. A node that has finished the call refuses to start, and no replica skips the call until all have started.
+the cluster file. A node refuses to start unless its note shows that it never finished the call, and no replica skips the call until all have started.
 
 ## The problem
 
@@ -32,10 +32,20 @@ Skipping a call is safe exactly if no replica has finished it, because one repli
 |---|---|
 | The call's name has a checksum, so it comes from a log | A node that was killed by chance, or for a reason of its own, in a call that others finished |
 | A node refuses to start if its stops differ from before at a call that it has finished | The other three may lag, form a majority, and skip the call |
-| A replica waits at a new stop until it has had a link to every peer. Links already compared the stops | See below |
+| A replica waits at a new stop until it has had a link to every peer. Links already compared the stops | The replica that finished the call may have lost its note, to a power cut or with its folder |
+| A node also refuses unless its note shows that it ended in that call, and that its machine has been up since before it | See below |
 
-The price is that a shard with a hostile script and a dead machine waits until that node has been started somewhere else. A flag to do without one replica
-would say the same as an empty folder does, so there is none.
+The price is that a shard with a hostile script and a dead machine waits until that node has been started somewhere else. A node that cannot show its note needs
+`vouched = true` in the table. At first an empty folder said that by itself, but a node also empties a damaged folder, and then nobody has vouched.
+
+The last check turns the evidence round. A missing sign of having finished proves nothing, while a sign of having died in the call is on no new folder and no
+earlier copy. The boot's id covers a node that died in the call, finished it at the next try, and then lost power. We weighed three other ways, and built none:
+
+| | Why not |
+|---|---|
+| Sync the note before a script is answered | An fsync for each script, and it does nothing for a lost folder |
+| Answer only once a second replica has noted the call | Another trip between regions for each script |
+| Let such a node start, and only withhold its consent | A node that is emptied years later would need no word in the file. But peers would have to tell each other whether they had skipped the call or run it, which is a protocol for a case of which we know no instance |
 
 A stop covers ten seconds after its call, and not only the call. An attacker can send many scripts at once, and the operator should not need a restart for each.
 No replica has finished a later call, so this adds no risk.
@@ -51,5 +61,6 @@ started, and had the acknowledged push. The cluster simulator draws no stops, so
 
 ## Still known
 
-- The evidence is on the disk of the replica that finished the call. A wrong stop gets through if every such replica has lost that: its folder was emptied or found damaged, or
-  its machine lost power before the note was written back. The call must also be one in which another node really died.
+- Without `vouched`, a wrong stop needs all of this: every replica died in the call, one then finished it and answered, and that one's folder was put back to a
+  copy from between the two tries, with no restart of its machine. The disks are then the same, bit for bit, as if the second try had never been made. Only a later
+  answer to every script could tell the two apart. The stop is the operator's own act, and docs/scripting.md tells them not to make it after putting a folder back.

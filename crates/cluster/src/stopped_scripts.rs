@@ -11,6 +11,9 @@ pub(crate) struct StopScripts {
     shard: ShardId,
     /// The call's name, as [`Config::name_of_call`] gives it.
     call: String,
+    /// The operator's word that this node has not answered the call, whatever its own note lacks.
+    #[serde(default)]
+    vouched: bool,
 }
 
 /// One time that a shard's log has a script compiled or run.
@@ -30,6 +33,12 @@ impl Config {
         calls.sort();
         calls.dedup();
         calls
+    }
+
+    /// Whether the table that stops this call says `vouched = true`.
+    pub fn is_stop_vouched(&self, shard: ShardId, call: ScriptCall) -> bool {
+        let mut vouched = self.stop_scripts.iter().filter(|it| it.shard == shard && it.vouched);
+        vouched.any(|it| self.call_named(shard, &it.call) == Some(call))
     }
 
     /// The name ends with a checksum, so that it can be copied from a node's log but not guessed,

@@ -244,7 +244,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
                 self.clock.handle_saved(hosted.shard().0, time, calendar);
             }
         }
-        if self.replicas().any(|it| it.order().is_cleared()) {
+        if self.replicas().any(|it| it.order().is_cleared() || it.order().is_trusted()) {
             self.clock.handle_cleared();
         }
         let is_current = |it: &&Replica| it.order().is_caught_up();
@@ -396,5 +396,7 @@ fn cluster_time(clock: &Clock, mono: Duration) -> Now {
 fn list_shards(hosted: &mut [impl HostedReplica], clock: &clock::Config) {
     let listed = ShardId::all(clock.shards.len()).filter(|&shard| !clock.shards[shard].is_empty());
     let listed = Vec::from_iter(listed);
-    hosted.iter_mut().for_each(|hosted| hosted.replica_mut().set_shards(&listed));
+    hosted
+        .iter_mut()
+        .for_each(|hosted| hosted.replica_mut().set_shards(&listed, clock.shards.len()));
 }

@@ -46,20 +46,24 @@ pub enum Rule {
     KeylessWaitsForTake,
     /// Nothing that was sent behind an op for another shard's slot is applied.
     BounceStallsSession,
-    /// A shard whose replicas have all restarted serves nothing until most others have answered.
+    /// A shard whose replicas have all restarted serves nothing until the others have answered.
     RestartAsksOthers,
-    /// It also waits for the taker of any move of its own that the map does not show as ended.
-    RestartAsksTaker,
-    /// It waits a while for the rest, since those that have answered may have gone back too.
+    /// That means all of them, since those that have answered may have gone back too.
     RestartAwaitsAll,
-    /// Slots are given only once most shards have logged that the move has begun.
+    /// It includes any that its map shows to matter, and its cluster file lacks.
+    RestartAwaitsUnlisted,
+    /// An operator cannot excuse the taker of a move that the shard has forgotten.
+    ForgottenMoveAwaitsTaker,
+    /// The steps of a move that were made before either shard restarted are void.
+    RestartVoidsSteps,
+    /// Of two shards that were founded with one slot, one gives it up before either serves.
+    RivalFoundersYield,
+    /// An added shard gets its first slots only once every active shard has logged that move.
     MoveIsAnnounced,
     /// A shard gives up a slot for which it hears of a higher epoch.
     HigherEpochWins,
     /// It also gives up one that it hears has left and come back since its own state.
     ReturnedSlotsAreLost,
-    /// A taker numbers an attempt by its order time, so that no other disks have the same one.
-    AttemptsAreDated,
     /// A giver frees its copy only for a *take* that followed its last *give*.
     TakeNamesItsGive,
     /// No slot is given to a closed shard, and it takes none.

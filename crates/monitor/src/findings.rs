@@ -95,8 +95,8 @@ impl Kind {
             Kind::Unlisted => ("The cluster file lacks",
                 "Nodes with this file cannot reach its slots. Use the latest file, or restart them with the one that had it."),
             Kind::Unchecked => ("Waiting for other shards in",
-                "All their replicas have restarted, so they serve nothing until others confirm their slots. \
-                 Start those, or see `waybill trust-disk`."),
+                "All their replicas have restarted, so they serve nothing until all others confirm their slots. \
+                 Start those, or see `waybill trust-disk --without-shard`."),
             Kind::SetAside => ("Keys of lost slots are kept in",
                 "No client sees them. If a slot has no owner, they may be its last copy, so settle that first. \
                  Save them with `waybill export --set-aside`, then free them with WB.MOVE DISCARD."),

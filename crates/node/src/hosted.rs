@@ -7,7 +7,7 @@ use order::Now;
 use replica::Replica;
 
 use crate::event_log::EventLog;
-use crate::storage::{DataFolder, Hooks, Storage};
+use crate::storage::{DataFolder, Hooks, Storage, excuses};
 use crate::{script_witness, settings};
 
 pub struct Hosted {
@@ -26,6 +26,7 @@ impl Hosted {
             Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
         let mut settings = settings::replica(config, shard, lane);
         script_witness::attach(folder, shard, &mut settings)?;
+        settings.excused_shards = excuses::take(folder, shard)?;
         let replica = Replica::new(settings, order, saved);
         Ok(Hosted { shard, lane, replica, storage, event_log: EventLog::new(config, shard, lane) })
     }

@@ -30,6 +30,7 @@ mod timed_snapshots;
 pub mod transfer;
 mod unapplied;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use clock::Proof;
@@ -79,6 +80,9 @@ pub struct Config {
     pub shard: ShardId,
     /// How many shards the cluster began with.
     pub founding_shards: usize,
+    /// The shards that this start need not hear from. An operator has vouched that they have none of
+    /// the slots which this disk claims.
+    pub excused_shards: Vec<ShardId>,
     /// This replica's lane.
     pub lane: usize,
     /// What the shard owns before its first envelope.
@@ -105,6 +109,7 @@ impl Config {
         Config {
             shard: ShardId(0),
             founding_shards: 1,
+            excused_shards: Vec::new(),
             lane,
             founding_slots: founding_slots.into(),
             max_memory: usize::MAX,
@@ -170,6 +175,8 @@ pub struct Replica {
     /// depends on.
     commit_wait_ends: Duration,
     next_chore_check: Duration,
+    /// The scripts' witness, until it has been told the time.
+    unclocked_witness: Option<Arc<dyn Witness>>,
 }
 
 impl Replica {
@@ -200,6 +207,7 @@ impl Replica {
             has_backlog: false,
             commit_wait_ends: Duration::MAX,
             next_chore_check: Duration::ZERO,
+            unclocked_witness: config.scripts.witness.clone(),
             config,
             order,
         }
@@ -314,7 +322,9 @@ impl Replica {
                 self.links.send_outcomes(attach.session, &self.state.tables);
             }
             Request::ErrandResult(result) => self.moving.handle_result(now, link, result),
-            Request::MapExchange(exchange) => self.map_sync.handle(now, link, exchange)?,
+            Request::MapExchange(exchange) => {
+                self.map_sync.handle(now, link, exchange, &self.state)?
+            }
             Request::Detach(()) => self.links.detach(link),
             Request::Ping(()) => self.links.send(link, Response::Pong(self.timed_status(now))),
         }
@@ -439,6 +449,12 @@ impl Replica {
     }
 
     fn apply_commits(&mut self, now: Now) {
+        if let Some(witness) = &self.unclocked_witness
+            && let Some(latest) = self.clock.at(now.mono).latest
+        {
+            witness.note_clock(latest);
+            self.unclocked_witness = None;
+        }
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let (mut bytes, mut work) = (0, 0);
         let waits = self.state.rules.keeps(Rule::CommitWait);

@@ -2,16 +2,16 @@
 //! serve. Nothing here is replicated.
 //!
 //! A shard cannot tell whether all its disks have been put back, restored or formed again. If they
-//! have, it may claim slots that have since moved. Two rules keep it from serving those:
+//! have, it may claim slots that have since moved, and any other shard may be the only one to know.
+//! So a shard whose replicas have all restarted serves nothing until every other shard has logged its
+//! map, and it has logged theirs. Only an operator can excuse a shard from that.
 //!
-//! - A giver gives nothing until most other shards have logged that its move has begun.
-//! - A shard whose replicas have all restarted serves nothing until most other shards have told it
-//!   their maps. One of those then knows its last move. If that has not ended, the taker must answer
-//!   too.
+//! If it is in the middle of a move, its map first says that it has restarted. That voids the steps
+//! which are still on their way, so no answer is overtaken by one of them.
 //!
 //! A replica that restarts while a peer runs on is *cleared* by that peer, and needs no other shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::{ShardId, SlotSet};
@@ -31,10 +31,6 @@ const OVERDUE: Duration = Duration::from_secs(1);
 /// A map that was put in an envelope has been logged by this time, unless that envelope was lost.
 const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 
-/// How long a restarted shard waits for all the others, before it makes do with most. Those that
-/// answer first may have gone back in time together with it.
-const AWAIT_ALL: Duration = Duration::from_secs(3);
-
 /// Questions beyond this many are dropped. Their askers repeat them.
 const QUESTIONS_MAX: usize = 4096;
 
@@ -46,7 +42,6 @@ enum Phase {
     /// earlier process can pass for one of its own.
     Asking {
         from: Time,
-        since: Duration,
     },
     /// The shard is cleared, and had logged all that it heard by `at`.
     Cleared {
@@ -77,6 +72,10 @@ pub struct MapSync {
     founding_shards: usize,
     rules: Rules,
     phase: Phase,
+    /// The cluster has never had another shard, as far as its file says.
+    is_alone: bool,
+    /// See [`Config::excused_shards`].
+    excused: Vec<ShardId>,
     /// Each other shard in the cluster file, with the time as of which it has logged this one's map.
     others: BTreeMap<ShardId, Option<Time>>,
     /// What this replica has heard, and its shard has not logged yet.
@@ -111,6 +110,8 @@ impl MapSync {
             founding_shards: config.founding_shards,
             rules: config.rules(),
             phase: Phase::Starting,
+            is_alone: true,
+            excused: config.excused_shards.clone(),
             others: BTreeMap::new(),
             unlogged: None,
             next_proposal: Duration::ZERO,
@@ -121,12 +122,24 @@ impl MapSync {
     }
 
     pub fn may_serve(&self) -> bool {
-        self.phase == Phase::Serving || self.others.is_empty()
+        self.phase == Phase::Serving || self.is_alone
     }
 
-    pub fn handle(&mut self, now: Now, link: LinkId, it: MapExchange) -> Result<(), Malformed> {
-        if !it.map.is_sound() {
+    pub fn handle(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        mut it: MapExchange,
+        state: &State,
+    ) -> Result<(), Malformed> {
+        if !it.map.is_sound() || !it.without_epoch.is_sound() {
             return Err(Malformed::Content("a damaged map of owners"));
+        }
+        if it.is_answer && self.rules.keeps(Rule::RivalFoundersYield) {
+            // Two shards that were founded for different layouts may both have a slot. Each gives it
+            // to the lower one, with an epoch that loses to any true claim.
+            let shared = it.without_epoch.intersection(&state.tables.moves.without_epoch());
+            it.map.claim(&shared, self.me.min(ShardId(it.asked as usize)), Time::ZERO);
         }
         if self.unlogged.get_or_insert_default().merge(&it.map) {
             self.next_proposal = self.next_proposal.min(now.mono);
@@ -141,7 +154,7 @@ impl MapSync {
         } else if let Some(logged) = self.others.get_mut(&ShardId(it.asked as usize)) {
             let is_ours = match self.phase {
                 Phase::Starting => false,
-                Phase::Asking { from, .. } => it.as_of >= from,
+                Phase::Asking { from } => it.as_of >= from,
                 Phase::Cleared { .. } | Phase::Serving => true,
             };
             *logged = (*logged).max(is_ours.then_some(it.as_of));
@@ -151,63 +164,63 @@ impl MapSync {
 
     /// Whether the move may go on to *give*. By then the gateways have been told that its taker is
     /// active, since this shard has logged that.
+    ///
+    /// An older cluster file lacks a shard that was added. So before that gets its first slots, all
+    /// the others must know of it, and can tell a shard that goes back together with its file.
     pub fn is_announced(&self, departure: &Departure, state: &State) -> bool {
         let (map, taker) = (state.tables.moves.owners().map(), departure.taker_id());
-        let has_logged = |shard| self.others.get(&shard) >= Some(&Some(departure.id));
-        let is_known = has_logged(taker) && self.is_most(map, has_logged);
-        map.state(taker) != ShardState::Joining && is_known
+        let has_logged = |shard| self.has_logged(shard, departure.id);
+        let is_active =
+            |&it: &ShardId| map.state_among(it, self.founding_shards) == ShardState::Active;
+        let is_known = taker.0 < self.founding_shards
+            || self.others.keys().copied().filter(is_active).all(has_logged)
+            || !map.slots_of(taker).is_empty();
+        map.state(taker) != ShardState::Joining && has_logged(taker) && is_known
             || !self.rules.keeps(Rule::MoveIsAnnounced)
     }
 
-    fn others_in<'a>(
-        &'a self,
-        state: ShardState,
-        map: &'a OwnerMap,
-    ) -> impl Iterator<Item = ShardId> + Clone {
-        let others = self.others.keys().copied();
-        others.filter(move |&shard| map.state_among(shard, self.founding_shards) == state)
+    /// Whether `shard` has told this replica that it has logged this one's map as of `time`.
+    fn has_logged(&self, shard: ShardId, time: Time) -> bool {
+        self.others.get(&shard) >= Some(&Some(time))
     }
 
-    /// Whether most of the other active shards pass the test. A shard that knows of none may have
-    /// forgotten them, so it counts those that it takes to be joining.
-    fn is_most(&self, map: &OwnerMap, test: impl Fn(ShardId) -> bool) -> bool {
-        let lists = [ShardState::Active, ShardState::Joining].map(|it| self.others_in(it, map));
-        let voters = lists.into_iter().find(|list| list.clone().next().is_some());
-        voters.is_none_or(|it| 2 * it.clone().filter(|&shard| test(shard)).count() > it.count())
+    /// The shards that a restart still waits for. One that seems never to have started is among
+    /// them, since the disks that would know better may all have gone back.
+    fn awaited(&self, state: &State) -> BTreeSet<ShardId> {
+        let owners = state.tables.moves.owners();
+        let map = owners.map();
+        let mut awaited = BTreeSet::from_iter(self.others.keys().copied());
+        if self.rules.keeps(Rule::RestartAwaitsUnlisted) {
+            let unended = map.last_move(self.me).filter(|it| it.state() != MoveState::Ended);
+            awaited.extend(map.shards_in(ShardState::Active).chain(unended.map(|it| it.taker())));
+        }
+        // This shows that the disks are old, whatever the operator has said.
+        let forgotten = map.last_move(self.me).filter(|it| {
+            it.state() == MoveState::Abandoned
+                && self.others.contains_key(&it.taker())
+                && self.rules.keeps(Rule::ForgottenMoveAwaitsTaker)
+        });
+        let is_excused =
+            |shard| self.excused.contains(&shard) && forgotten.is_none_or(|it| it.taker() != shard);
+        awaited.retain(|&shard| {
+            shard != self.me
+                && map.state(shard) != ShardState::Closed
+                && !self.has_logged(shard, owners.last_news())
+                && !is_excused(shard)
+        });
+        awaited
     }
 
-    fn has_answered(&self, shard: ShardId) -> bool {
-        self.others.get(&shard).is_none_or(Option::is_some)
+    fn has_heard_enough(&self, state: &State) -> bool {
+        let awaited = self.awaited(state).len();
+        let is_enough = awaited == 0
+            || 2 * awaited < self.others.len() && !self.rules.keeps(Rule::RestartAwaitsAll);
+        self.unlogged.is_none() && is_enough || !self.rules.keeps(Rule::RestartAsksOthers)
     }
 
-    /// The shards that may know something, and have not answered since this replica started.
-    fn silent<'a>(&'a self, map: &'a OwnerMap) -> impl Iterator<Item = ShardId> {
-        let open = self.others.keys().filter(|&&it| map.state(it) != ShardState::Closed);
-        open.copied().filter(|&shard| !self.has_answered(shard))
-    }
-
-    /// The taker of this shard's last move, if only it can say who owns that move's slots.
-    fn awaited_taker(&self, map: &OwnerMap) -> Option<ShardId> {
-        let last = map.last_move(self.me).filter(|_| self.rules.keeps(Rule::RestartAsksTaker))?;
-        let is_settled = match last.state() {
-            MoveState::Begun => self.has_answered(last.taker()),
-            MoveState::Abandoned => !self.others.contains_key(&last.taker()),
-            MoveState::Ended => true,
-        };
-        (!is_settled && map.state(last.taker()) != ShardState::Closed).then_some(last.taker())
-    }
-
-    fn has_heard_enough(&self, waited: Duration, map: &OwnerMap) -> bool {
-        let is_patient = waited < AWAIT_ALL && self.rules.keeps(Rule::RestartAwaitsAll);
-        self.unlogged.is_none()
-            && self.is_most(map, |shard| self.has_answered(shard))
-            && self.awaited_taker(map).is_none()
-            && !(is_patient && self.silent(map).next().is_some())
-            || !self.rules.keeps(Rule::RestartAsksOthers)
-    }
-
-    /// Forgets what the shard has logged by now, and claims the slots that have no epoch yet. Those
-    /// came with `form` or `restore`, and lose to any claim until the shard has begun to serve them.
+    /// Forgets what the shard has logged by now, notes a restart in the middle of a move, and claims
+    /// the slots that have no epoch yet. Those came with `form` or `restore`, and lose to any claim
+    /// until the shard has begun to serve them.
     fn review(&mut self, applied: Time, state: &State) {
         let (moves, stamp) = (&state.tables.moves, state.tables.stamp);
         if self.reviewed.replace(stamp) == Some(stamp) {
@@ -218,10 +231,16 @@ impl MapSync {
         for question in self.questions.values_mut().filter(|it| !it.is_logged) {
             question.is_logged = self.unlogged.is_none() || map.covers(&question.exchange.map);
         }
+        if let Phase::Asking { from } = self.phase
+            && (!moves.is_idle() || map.is_moving(self.me))
+            && map.restarted(self.me) < from
+        {
+            self.unlogged.get_or_insert_default().set_restarted(self.me, from);
+        }
         if self.phase == Phase::Serving && !self.others.is_empty() && self.unlogged.is_none() {
-            let unowned = moves.owned().difference(&map.slots_where(|_| true));
-            if !unowned.is_empty() {
-                self.unlogged.insert(OwnerMap::default()).claim(&unowned, self.me, applied);
+            let without_epoch = moves.without_epoch();
+            if !without_epoch.is_empty() {
+                self.unlogged.insert(OwnerMap::default()).claim(&without_epoch, self.me, applied);
             }
         }
     }
@@ -242,12 +261,13 @@ impl MapSync {
 }
 
 impl Replica {
-    /// Says which shards the cluster file has.
-    pub fn set_shards(&mut self, listed: &[ShardId]) {
+    /// Says which shards the cluster file has, and how many it has ever had.
+    pub fn set_shards(&mut self, listed: &[ShardId], numbered: usize) {
         let sync = &mut self.map_sync;
-        if sync.others.is_empty() && self.status.serving {
+        if sync.is_alone && self.status.serving {
             sync.phase = Phase::Serving;
         }
+        sync.is_alone = numbered == 1;
         let others = listed.iter().filter(|&&shard| shard != sync.me);
         sync.others = others.map(|&it| (it, sync.others.get(&it).copied().flatten())).collect();
         (sync.asking, sync.reviewed) = (None, None);
@@ -266,10 +286,7 @@ impl Replica {
         let map = moves.owners().map();
         let must_ask = matches!(sync.phase, Phase::Starting | Phase::Asking { .. })
             && !self.order.is_cleared();
-        let mut awaited = Vec::from_iter(sync.silent(map).chain(sync.awaited_taker(map)));
-        awaited.retain(|_| must_ask);
-        awaited.sort_unstable();
-        awaited.dedup();
+        let awaited = sync.awaited(&self.state).into_iter().filter(|_| must_ask).collect();
         let known = sync.others.keys().copied().chain([sync.me]);
         let mut needed = Vec::from_iter(known.chain(map.shards_in(ShardState::Active)));
         needed.retain(|&shard| !self.can_spare(shard));
@@ -304,7 +321,7 @@ impl Replica {
     /// Answers, asks, and takes the next step towards serving. Call it after applying envelopes.
     pub(crate) fn exchange_maps(&mut self, now: Now) {
         let (order, sync) = (&mut self.order, &mut self.map_sync);
-        if sync.others.is_empty() && sync.questions.is_empty() {
+        if sync.is_alone && sync.questions.is_empty() {
             // With no other shard, nothing can have been missed.
             return order.clear();
         }
@@ -317,7 +334,9 @@ impl Replica {
         sync.questions.retain(|_, question| {
             let is_due = applied >= *question.floor.get_or_insert(latest) && question.is_logged;
             if is_due {
-                let answer = MapExchange { map: map.clone(), is_answer: true, ..question.exchange };
+                let (map, without_epoch) = (map.clone(), self.state.tables.moves.without_epoch());
+                let answer =
+                    MapExchange { map, without_epoch, is_answer: true, ..question.exchange };
                 self.links.send(question.link, Response::MapExchange(answer));
             }
             !is_due
@@ -327,10 +346,8 @@ impl Replica {
             Phase::Starting | Phase::Asking { .. } if order.is_cleared() => {
                 Phase::Cleared { at: latest }
             }
-            Phase::Starting => Phase::Asking { from: latest, since: now.mono },
-            Phase::Asking { from, since }
-                if applied >= from && sync.has_heard_enough(now.mono - since, map) =>
-            {
+            Phase::Starting => Phase::Asking { from: latest },
+            Phase::Asking { from } if applied >= from && sync.has_heard_enough(&self.state) => {
                 order.clear();
                 Phase::Serving
             }
@@ -342,7 +359,7 @@ impl Replica {
         }
 
         let may_ask = match sync.phase {
-            Phase::Asking { from, .. } => applied >= from,
+            Phase::Asking { from } => applied >= from,
             phase => phase == Phase::Serving,
         };
         let link = self.links.open_or_any(self.moving.own_link()).filter(|_| may_ask);
@@ -356,6 +373,7 @@ impl Replica {
                 map: map.clone(),
                 is_answer: false,
                 is_overdue: sync.asking.is_some_and(|it| it.last >= it.first + OVERDUE),
+                without_epoch: SlotSet::default(),
             };
             self.links.send(link, Response::MapExchange(question));
         }

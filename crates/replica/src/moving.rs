@@ -94,8 +94,10 @@ impl Replica {
         let (clock, applied) = (self.order.clock(now), self.order.applied_time());
         let is_announced = self.map_sync.is_announced(departure, &self.state);
         let state = &self.state;
-        let view = View { now: now.mono, clock, applied, state, departure, is_announced };
-        self.moving.mover.take_if(|(mover, used)| (mover.id(), *used) != (departure.id, link));
+        let map = state.tables.moves.owners().map();
+        let restarts = map.restarts(self.config.shard, departure.taker_id());
+        let view = View { now: now.mono, clock, applied, state, departure, is_announced, restarts };
+        self.moving.mover.take_if(|(mover, used)| !mover.is_for(&view) || *used != link);
         let new = || (Mover::new(&view, self.config.lane, self.state.rules), link);
         let (mover, _) = self.moving.mover.get_or_insert_with(new);
         mover.advance(&view);

@@ -67,15 +67,17 @@ pub enum Command {
     /// Let a stopped node start with a bare majority, on your word that its disk is not an old copy
     ///
     /// A node cannot tell whether its disk has lost writes, so with three or five regions it starts
-    /// only while one more replica than a majority is up. If all of a shard's replicas have
-    /// restarted, this also lets it serve without hearing from the other shards. Without --accept-risk this only explains
-    /// the risk.
+    /// only while one more replica than a majority is up. Without --accept-risk this only explains the
+    /// risk.
     TrustDisk {
         #[command(flatten)]
         node: Node,
         /// Only this one of the node's shards
         #[arg(long)]
         shard: Option<ShardId>,
+        /// If all of a shard's replicas have restarted, let it serve without hearing from these shards
+        #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
+        without_shard: Vec<ShardId>,
         /// If the disk is old after all, acknowledged writes may be lost and jobs handed out twice
         #[arg(long)]
         accept_risk: bool,
@@ -86,8 +88,8 @@ const TRUST_RISK: &str = "\
 Trust a disk only if it is the very one that this node last ran on, and has lost nothing since: it \
 is no snapshot, backup or copy, and it does not lie about fsync. If you are wrong, the writes that \
 only it and the absent replicas had are lost although they were acknowledged, jobs may be handed out \
-twice, and the absent replicas may come back with other data than the rest. If the \
-shard has given slots away since, they will have two owners. Bringing an absent \
+twice, and the absent replicas may come back with other data than the rest. Slots that \
+have moved since to a shard which you name in --without-shard will have two owners. Bringing an absent \
 replica back has no such risk.";
 
 #[derive(clap::Args)]
@@ -148,12 +150,22 @@ impl Command {
                 println!("Saved {} keys of shard {shard} in {}.\n", recovery.keys, to.display());
                 print_losses(&name, shard, &recovery);
             }
-            Command::TrustDisk { node: Node { config, name }, shard, accept_risk } => {
+            Command::TrustDisk {
+                node: Node { config, name },
+                shard,
+                without_shard,
+                accept_risk,
+            } => {
                 ensure!(
                     accept_risk,
                     "{TRUST_RISK}\nNothing was changed. To go on, add --accept-risk"
                 );
-                let shards = node::storage::trust_disk(&Config::load(&config)?, &name, shard)?;
+                let shards = node::storage::trust_disk(
+                    &Config::load(&config)?,
+                    &name,
+                    shard,
+                    &without_shard,
+                )?;
                 println!("{TRUST_RISK}\n");
                 println!("The next start of {name}, and no later one, trusts shards {shards:?}.");
             }

@@ -35,7 +35,7 @@ pub use moves::{
 };
 pub use op::{Once, Op, OpDecoder, Watch, put_varint};
 pub use ops::{OpsWriter, push_op, split_ops};
-pub use owner_map::{LastMove, MapExchange, MoveState, OwnerMap, ShardState};
+pub use owner_map::{LastMove, MapExchange, MoveState, OwnerMap, Restarts, ShardState};
 pub use pubsub::{
     CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Messages, Poll, Publication, Rank, TopicCount,
 };

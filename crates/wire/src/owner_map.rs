@@ -48,6 +48,25 @@ struct Entry {
     state: i32,
     #[prost(message, optional, tag = "2")]
     last_move: Option<LastMove>,
+    /// When all the shard's replicas last restarted in the middle of a move.
+    #[prost(message, required, tag = "3")]
+    restarted: Time,
+}
+
+/// The last restarts of a move's two shards. What either said before those may be from other disks.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Restarts {
+    #[prost(message, required, tag = "1")]
+    giver: Time,
+    #[prost(message, required, tag = "2")]
+    taker: Time,
+}
+
+impl Restarts {
+    /// Whether `other` knows of a restart that this does not.
+    pub fn lacks_any_of(self, other: Restarts) -> bool {
+        self.giver < other.giver || self.taker < other.taker
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enumeration)]
@@ -181,7 +200,7 @@ impl OwnerMap {
 
     /// A shard's state never goes back.
     pub fn set_state(&mut self, shard: ShardId, state: ShardState) {
-        self.raise(shard.0 as u32, Entry { state: state as i32, last_move: None });
+        self.raise(shard.0 as u32, Entry { state: state as i32, ..Entry::default() });
     }
 
     pub fn last_move(&self, giver: ShardId) -> Option<LastMove> {
@@ -198,6 +217,25 @@ impl OwnerMap {
     /// Does nothing if it knows a later move of that giver, or a later state of this one.
     pub fn set_last_move(&mut self, giver: ShardId, last_move: LastMove) {
         self.raise(giver.0 as u32, Entry { last_move: Some(last_move), ..Entry::default() });
+    }
+
+    /// Whether the shard is the giver or the taker of a move that has not ended.
+    pub fn is_moving(&self, shard: ShardId) -> bool {
+        let mut moves = self.moves_to(shard).map(|(_, it)| it).chain(self.last_move(shard));
+        moves.any(|it| it.state() != MoveState::Ended)
+    }
+
+    /// When all the shard's replicas last restarted in the middle of a move. Zero if they never have.
+    pub fn restarted(&self, shard: ShardId) -> Time {
+        self.shards.get(&(shard.0 as u32)).map_or(Time::ZERO, |entry| entry.restarted)
+    }
+
+    pub fn set_restarted(&mut self, shard: ShardId, time: Time) {
+        self.raise(shard.0 as u32, Entry { restarted: time, ..Entry::default() });
+    }
+
+    pub fn restarts(&self, giver: ShardId, taker: ShardId) -> Restarts {
+        Restarts { giver: self.restarted(giver), taker: self.restarted(taker) }
     }
 
     /// As [`OwnerMap::state`], in a cluster that began with this many shards. Those never join.
@@ -220,6 +258,7 @@ impl OwnerMap {
         let higher = Entry {
             state: entry.state.max(other.state),
             last_move: entry.last_move.max(other.last_move),
+            restarted: entry.restarted.max(other.restarted),
         };
         std::mem::replace(entry, higher) != higher
     }
@@ -282,6 +321,9 @@ pub struct MapExchange {
     /// The nearest replica has not answered, so the gateway is to try the others too.
     #[prost(bool, tag = "7")]
     pub is_overdue: bool,
+    /// In an answer, the slots that the shard has from `form` or `restore`, and that have no claim yet.
+    #[prost(message, required, tag = "8")]
+    pub without_epoch: SlotSet,
 }
 
 #[cfg(test)]

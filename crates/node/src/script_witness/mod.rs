@@ -1,4 +1,4 @@
-//! Names the script in which a node died or is stuck, and refuses a `stop_scripts` that comes too late.
+//! Names the script in which a node died or is stuck, and refuses a `stop_scripts` that may come too late.
 //!
 //! `replica::Oversight` explains the whole procedure, and docs/scripting.md the operator's part.
 
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use cluster::{Config, ScriptCall, ShardId};
+use order::Time;
 use replica::{Consent, Witness};
 use script::Sha;
 use tracing::warn;
@@ -37,11 +38,21 @@ struct Watched {
 }
 
 /// Gives the replica of `shard` its witness, and logs the script that its last run did not finish.
-/// Fails if the cluster file would change the result of a call that this replica has finished.
+/// Fails if the cluster file would change the result of a call that this replica may have finished.
 pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config) -> Result<()> {
     let (config, path) = (folder.config(), folder.files.shard_path(shard.0).join("scripts"));
     let trouble = || format!("cannot use {}", path.display());
     let mut note = Note::open(&path).with_context(trouble)?;
+    let interrupted = note.take_over(machine_boot());
+    if let Some(running) = interrupted {
+        report(
+            config,
+            shard,
+            "script_interrupted",
+            running,
+            "this node's last run ended in a script",
+        );
+    }
     let (stops, finished) = (&replica.scripts.stops, note.finished());
     let recorded = note.stops().with_context(trouble)?;
     let find_changed = |ones: &[ScriptCall], others: &[ScriptCall]| {
@@ -61,6 +72,16 @@ pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config
              \"{call}\", so that table must stay in the cluster file"
         );
     }
+    let unproved =
+        stops.iter().filter(|&&it| !recorded.contains(&it) && !config.is_stop_vouched(shard, it));
+    if let Some((call, why)) = unproved.into_iter().find_map(|&it| Some((it, note.doubt(it)?))) {
+        bail!(
+            "this node cannot show that it never answered call {} of shard {shard}: {why}. If the \
+             shard has got past that call already, add `vouched = true` to its `stop_scripts` \
+             table. If not, that could lose a write; see docs/scripting.md",
+            config.name_of_call(shard, call)
+        );
+    }
     if recorded != *stops {
         note = note.with_stops(stops).with_context(trouble)?;
     }
@@ -74,10 +95,6 @@ pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config
     }
 
     let watched = Arc::new(Watched { config: config.clone(), shard, note });
-    if let Some(running) = watched.note.running() {
-        watched.report("script_interrupted", running, "this node's last run ended in a script");
-        watched.note.forget_running();
-    }
     replica.scripts.witness = Some(Arc::new(ScriptWitness { watched, watcher: Once::new() }));
     Ok(())
 }
@@ -95,26 +112,36 @@ impl Witness for ScriptWitness {
     fn note_end(&self) {
         self.watched.note.end();
     }
+
+    fn note_clock(&self, latest: Time) {
+        self.watched.note.note_clock(latest.nanos());
+    }
 }
 
-impl Watched {
-    fn report(&self, event: &str, Running { script, call, .. }: Running, what: &str) {
-        let shard = self.shard;
-        let call = call.map(|call| self.config.name_of_call(shard, call));
-        warn!(event, %shard, %script, call, "{what}; see docs/scripting.md");
-    }
+/// Differs after each restart of the machine. Where the kernel does not say, it differs at each call.
+fn machine_boot() -> u64 {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    u128::from_str_radix(&id.trim().replace('-', ""), 16)
+        .map_or_else(|_| rand::random(), |it| it as u64)
+}
+
+fn report(config: &Config, shard: ShardId, event: &str, running: Running, what: &str) {
+    let (script, call) =
+        (running.script, running.call.map(|call| config.name_of_call(shard, call)));
+    warn!(event, %shard, %script, call, "{what}; see docs/scripting.md");
 }
 
 /// Runs on a thread of its own, so that it notices a script wherever that is stuck.
 fn watch(watched: Weak<Watched>) {
     let mut lookout = Lookout::default();
     while let Some(watched) = watched.upgrade() {
+        let (config, shard) = (&watched.config, watched.shard);
         match lookout.look(watched.note.running()) {
             Some(News::Slow(it)) => {
-                watched.report("script_slow", it, "a script holds up its shard")
+                report(config, shard, "script_slow", it, "a script holds up its shard")
             }
             Some(News::Ended(it)) => {
-                watched.report("script_ended", it, "the slow script has ended")
+                report(config, shard, "script_ended", it, "the slow script has ended")
             }
             None => {}
         }
@@ -150,6 +177,24 @@ impl Lookout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A power cut shows as another boot. It may have hidden a later try that finished the call.
+    #[test]
+    fn only_a_death_in_the_call_with_no_power_cut_since_shows_that_it_was_never_finished() {
+        let folder = tempfile::tempdir().unwrap();
+        let note = Note::open(&folder.path().join("scripts")).unwrap();
+        let (script, call) = (Sha::of(b"return 1"), ScriptCall { number: 3, nanos: 40 });
+        note.take_over(1);
+        note.note_clock(10);
+        assert!(note.doubt(call).is_some_and(|why| why.contains("does not show")));
+        for (boot, now, is_proof) in [(1, 50, true), (1, 60, true), (2, 70, false), (2, 80, false)]
+        {
+            note.begin(script, Some(call));
+            assert_eq!(note.take_over(boot).and_then(|it| it.call), Some(call));
+            assert_eq!(note.doubt(call).is_none(), is_proof);
+            note.note_clock(now);
+        }
+    }
 
     #[test]
     fn one_long_call_is_slow_and_many_short_ones_are_not() {

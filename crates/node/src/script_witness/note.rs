@@ -1,7 +1,8 @@
 //! The file in which a replica notes the script that it is running.
 //!
 //! Its words are mapped into memory, so a note costs a few stores and outlasts the process, however
-//! that ends. They are never synced. A power cut can therefore set them back by half a minute.
+//! that ends. They are never synced. A power cut can therefore set them back by half a minute, so
+//! the note also says since when the machine has been up.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -25,6 +26,12 @@ struct Words {
     script: [AtomicU64; 3],
     /// The highest number of a call that has ended.
     finished: AtomicU64,
+    /// The highest number of a call in which a process has ended.
+    interrupted: AtomicU64,
+    /// Names the boot of the machine in which the note was last opened.
+    boot: AtomicU64,
+    /// The note has missed no call above this order time. Zero until that boot has known the time.
+    complete_after: AtomicU64,
 }
 
 const WORDS_BYTES: usize = size_of::<Words>();
@@ -52,6 +59,39 @@ impl Note {
         }
         let map = MmapRaw::map_raw(&File::options().read(true).write(true).open(path)?)?;
         Ok(Note { path: path.into(), map })
+    }
+
+    /// Takes the note over from the last process, and returns the script in which that one ended.
+    pub fn take_over(&self, boot: u64) -> Option<Running> {
+        let (words, running) = (self.words(), self.running());
+        if words.boot.load(Relaxed) != boot {
+            words.complete_after.store(0, Relaxed);
+            words.boot.store(boot, Release);
+        }
+        let call = running.and_then(|it| it.call);
+        words.interrupted.fetch_max(call.map_or(0, |call| call.number), Relaxed);
+        self.forget_running();
+        running
+    }
+
+    /// Only the first time in each boot of the machine counts.
+    pub fn note_clock(&self, nanos: u64) {
+        _ = self.words().complete_after.compare_exchange(0, nanos, Relaxed, Relaxed);
+    }
+
+    /// Why the note cannot show that this replica never finished a call above [`Note::finished`].
+    ///
+    /// A note that is new, or an old copy, has no sign of a call that was finished. So only having
+    /// ended in the call counts as a sign, and only if no power cut can have hidden a later try.
+    pub fn doubt(&self, call: ScriptCall) -> Option<&'static str> {
+        let words = self.words();
+        if words.interrupted.load(Relaxed) != call.number {
+            Some("its folder does not show that it ever ended in that call")
+        } else if !(1..call.nanos).contains(&words.complete_after.load(Relaxed)) {
+            Some("its machine has restarted since that call, and may have lost the last notes")
+        } else {
+            None
+        }
     }
 
     pub fn stops(&self) -> io::Result<Vec<ScriptCall>> {
@@ -93,7 +133,7 @@ impl Note {
         self.forget_running();
     }
 
-    pub fn forget_running(&self) {
+    fn forget_running(&self) {
         let turn = &self.words().turn;
         turn.store((turn.load(Relaxed) | 1).wrapping_add(1), Release);
     }

@@ -12,6 +12,7 @@ use order::{Now, Order};
 use replica::checkpoint::{self, Recovered};
 use store::{Disk, Folder, Identity, Options};
 
+use super::excuses;
 use crate::settings;
 
 /// An open data folder. No other process can open it until this is dropped.
@@ -130,12 +131,17 @@ pub fn form(config: &Config, name: &str) -> anyhow::Result<()> {
 }
 
 /// Records an operator's word that the node's disk is the one that it last wrote, for `only` that
-/// shard or for all. The next start of each then needs no more than a majority. Returns the shards.
+/// shard or for all. The next start of each then needs no more than a majority, and no answer from
+/// the shards in `excused`. Returns the shards.
 pub fn trust_disk(
     config: &Config,
     name: &str,
     only: Option<ShardId>,
+    excused: &[ShardId],
 ) -> anyhow::Result<Vec<ShardId>> {
+    for &shard in excused {
+        ensure!(shard < config.next_shard(), "the cluster file has never had a shard {shard}");
+    }
     let folder = DataFolder::open(config, name)?;
     let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
     let mut pending = Vec::new();
@@ -161,5 +167,6 @@ pub fn trust_disk(
     for (mut log, record) in pending {
         log.append(&[record])?;
     }
+    shards.iter().try_for_each(|&shard| excuses::write(&folder, shard, excused))?;
     Ok(shards)
 }

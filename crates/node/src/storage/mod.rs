@@ -10,6 +10,7 @@
 
 mod budget;
 mod checkpoint_thread;
+pub(crate) mod excuses;
 mod folder;
 mod log_thread;
 mod pacer;

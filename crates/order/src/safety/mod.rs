@@ -141,7 +141,6 @@ impl Core {
             core.clock.raise(core.clock.ceiling);
         }
         core.disk.durable = core.summarize();
-        core.is_cleared = core.is_trusted();
         if core.member.is_some_and(|it| it.retired && it.address == core.config.address) {
             core.retire();
         } else {

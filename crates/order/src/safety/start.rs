@@ -101,7 +101,7 @@ impl Core {
     /// Whether the shard is known not to have gone back in time as a whole, which its own replicas
     /// cannot tell once they have all restarted. The caller finds that out, and says so with
     /// `Order::clear`. A replica passes it on to the peers that start while it runs, so the shard
-    /// knows it for as long as any one of them is up. A trusted disk begins with it.
+    /// knows it for as long as any one of them is up.
     pub fn is_cleared(&self) -> bool {
         self.is_cleared
     }
@@ -110,7 +110,8 @@ impl Core {
         self.is_cleared = true;
     }
 
-    pub(super) fn is_trusted(&self) -> bool {
+    /// Whether this start rests on an operator's word that the disk is not old.
+    pub fn is_trusted(&self) -> bool {
         self.member.is_some_and(|member| member.trusted && member.address == self.config.address)
     }
 

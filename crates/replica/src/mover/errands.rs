@@ -42,7 +42,8 @@ impl Errands {
         };
         let stops_reads =
             matches!(action, Action::Give(_)) && self.rules.keeps(Rule::GiveStopsReads);
-        let step = Step { id: departure.id, giver: departure.giver, action: Some(action) };
+        let (id, giver, restarts) = (departure.id, departure.giver, view.restarts);
+        let step = Step { id, giver, restarts, action: Some(action) };
         let op = Op::MoveStep(step.encode_to_vec().into()).encode(Protocol::Resp2);
         let id = self.ids.end;
         self.ids.end += 1;

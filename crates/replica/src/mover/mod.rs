@@ -25,11 +25,11 @@ use std::time::Duration;
 use order::Time;
 use prost::Message;
 use resp::Reply;
-use wire::{Errand, ErrandResult};
+use wire::{Errand, ErrandResult, Restarts};
 
-use crate::Rules;
 use crate::state::State;
 use crate::state::moves::{Action, Departure, Drive, Standing};
+use crate::{Rule, Rules};
 use driver::Driver;
 use errands::{Errands, Pending};
 use watch::Watch;
@@ -45,13 +45,15 @@ pub struct View<'a> {
     pub applied: Time,
     pub state: &'a State,
     pub departure: &'a Departure,
-    /// The taker and most shards have logged that the move has begun.
+    /// The shards that must know of the move before *give* have logged that it has begun.
     pub is_announced: bool,
+    pub restarts: Restarts,
 }
 
-/// Lives for as long as one move lasts, and one gateway runs its errands.
+/// Lives for as long as one move lasts, one gateway runs its errands, and neither shard restarts.
 pub struct Mover {
     id: Time,
+    restarts: Restarts,
     lane: usize,
     rules: Rules,
     errands: Errands,
@@ -67,6 +69,7 @@ impl Mover {
     pub fn new(view: &View, lane: usize, rules: Rules) -> Mover {
         Mover {
             id: view.departure.id,
+            restarts: view.restarts,
             lane,
             rules,
             errands: Errands::new(view, rules),
@@ -77,8 +80,10 @@ impl Mover {
         }
     }
 
-    pub fn id(&self) -> Time {
-        self.id
+    /// Whether the answers that it has had still hold. A taker that has restarted may have other disks.
+    pub fn is_for(&self, view: &View) -> bool {
+        self.id == view.departure.id
+            && (self.restarts == view.restarts || !self.rules.keeps(Rule::RestartVoidsSteps))
     }
 
     pub fn next_wake(&self) -> Duration {

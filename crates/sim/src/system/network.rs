@@ -100,6 +100,8 @@ pub struct Network {
     pub connection_stalls: BTreeMap<usize, Duration>,
     /// The current boot of each node.
     pub boots: Vec<u64>,
+    /// By node, the shards that its next start need not hear from.
+    pub excuses: BTreeMap<usize, Vec<cluster::ShardId>>,
     pub is_traced: bool,
     last_arrivals: Vec<Vec<Duration>>,
     /// The connections by sending node, receiving node and shard.
@@ -122,6 +124,7 @@ impl Network {
             socket_stalls: vec![Duration::ZERO; nodes],
             connection_stalls: BTreeMap::new(),
             boots: vec![0; nodes],
+            excuses: BTreeMap::new(),
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],
             connections: BTreeMap::new(),

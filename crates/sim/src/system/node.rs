@@ -146,6 +146,7 @@ impl Node {
             Hosted::open(shard, node, self.address, disk, host::time_unknown(now.mono), net)
         };
         let hosted = self.file.shards_on(node).map(open).collect();
+        net.excuses.remove(&node);
         let (file, plan) = (&self.file, &net.plan);
         let (local, routes) = (file.replicas_on(node, plan), file.routes(node, plan));
         let config = gateway::Config {

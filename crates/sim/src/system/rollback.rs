@@ -8,6 +8,7 @@ use order::Time;
 use replica::{Layout, Replica, Snapshot};
 use store::SimulatedDisk;
 
+use super::cluster_file::ClusterFile;
 use super::network::ProcessId;
 use super::storage::{formed_disk, restored_disk};
 use super::{Crash, Verdict, World, promise};
@@ -133,6 +134,19 @@ impl World {
         // Writes that were on their way may now come out differently.
         self.history.trails[shard].clear();
         self.fingerprints.retain(|&(it, _), _| it != shard);
+    }
+
+    /// Gives a stopped shard's nodes an earlier cluster file, as snapshots of whole machines would.
+    pub fn put_file_back(&mut self, shard: usize, file: &ClusterFile) {
+        for &node in file.hosts(shard) {
+            assert!(self.nodes[node].process.is_none());
+            self.nodes[node].file = file.clone();
+        }
+    }
+
+    /// What `waybill trust-disk --without-shard` adds to a stopped node's next start.
+    pub fn excuse(&mut self, node: usize, shards: &[usize]) {
+        self.net.excuses.insert(node, shards.iter().copied().map(ShardId).collect());
     }
 
     /// As `waybill backup` does, asks one replica of each shard for its state at a time just ahead.

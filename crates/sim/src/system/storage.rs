@@ -120,6 +120,7 @@ impl Hosted {
         let config = replica::Config {
             shard: ShardId(shard),
             founding_shards: net.plan.shards,
+            excused_shards: net.excuses.get(&node).cloned().unwrap_or_default(),
             max_memory,
             max_outbox_bytes,
             reads_need_quorum: net.plan.reads_need_quorum,

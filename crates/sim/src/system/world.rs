@@ -293,6 +293,18 @@ impl World {
         }
     }
 
+    /// Holds up what the node's gateway sends to a shard on the links that it has now.
+    pub fn hold_requests(&mut self, node: usize, shard: usize, length: Duration) {
+        self.fault(|| format!("n{node}'s requests to shard {shard} are held for {length:?}"));
+        let gateway = ProcessId { node, boot: self.net.boots[node] };
+        let Network { links, now, .. } = &mut self.net;
+        for link in links.iter_mut().filter(|link| link.ends[End::Gateway as usize] == gateway) {
+            if link.replica.shard == ShardId(shard) {
+                link.stalled_until[End::Replica as usize] = *now + length;
+            }
+        }
+    }
+
     /// Delays all that the node's replicas hear from their peers.
     pub fn lag(&mut self, node: usize, lag: Duration) {
         self.fault(|| format!("n{node} lags by {lag:?}"));

@@ -25,6 +25,7 @@ use timestamp::Time;
 use wire::{Holdings, Malformed, MoveCommand, ShardState};
 
 use super::State;
+use crate::Rule;
 pub use claims::Claims;
 pub use giver::{Departure, GIVE_WINDOW, Phase};
 use owners::Owners;
@@ -167,9 +168,19 @@ impl Moves {
 impl State {
     /// Runs a step of a move. A step for a taker is answered with its [`Standing`].
     pub(super) fn run_move_step(&mut self, encoded: &Bytes) -> Reply {
-        let Ok(Step { id, giver, action: Some(action) }) = Step::decode(encoded.clone()) else {
+        let Ok(Step { id, giver, restarts, action: Some(action) }) = Step::decode(encoded.clone())
+        else {
             return Reply::error("ERR a malformed step of a move");
         };
+        // A step can outlive the disks from which it was made, in a gateway or on the network.
+        let moves = &self.tables.moves;
+        let own_taker = moves.departure.as_ref().filter(|_| !action.is_for_taker());
+        let taker = own_taker.map_or(self.shard, Departure::taker_id);
+        if restarts.lacks_any_of(moves.owners.map().restarts(ShardId(giver as usize), taker))
+            && self.rules.keeps(Rule::RestartVoidsSteps)
+        {
+            return Reply::error("ERR a shard has restarted since this step of a move was made");
+        }
         let standing = match action {
             Action::Open(slots) if slots.is_sound() => self.open_arrival(giver, id, slots),
             Action::Decline(it) if it.slots.is_sound() => self.decline_arrival(giver, id, it),

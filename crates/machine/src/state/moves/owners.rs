@@ -70,6 +70,11 @@ impl Moves {
         leaving.chain(arriving).flat_map(SlotSet::ranges).collect()
     }
 
+    /// The slots that came with `form` or `restore`, and that no shard is known to have served.
+    pub fn without_epoch(&self) -> SlotSet {
+        self.owned.difference(&self.owners.map.slots_where(|_| true))
+    }
+
     /// The slots that the map says are its own, and of which it has no record.
     pub fn forgotten(&self, shard: ShardId) -> SlotSet {
         self.owners.map.slots_of(shard).difference(&self.owned).difference(self.frozen())
@@ -83,7 +88,10 @@ impl State {
         let before = self.tables.moves.owners.map.clone();
         self.change_map(|map| _ = map.merge(heard));
         let moves = &mut self.tables.moves;
-        if !moves.owners.map.slots_of(me).is_subset(&before.slots_of(me)) {
+        let map = &moves.owners.map;
+        if !map.slots_of(me).is_subset(&before.slots_of(me))
+            || map.restarted(me) > before.restarted(me)
+        {
             moves.owners.last_news = self.tables.stamp;
         }
         self.follow_own_move();

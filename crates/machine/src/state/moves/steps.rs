@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cluster::SlotSet;
 use prost::{Enumeration, Message, Oneof};
 use timestamp::Time;
-use wire::Brake;
+use wire::{Brake, Restarts};
 
 use crate::state::ledger::Unclaimed;
 
@@ -15,6 +15,9 @@ pub struct Step {
     pub id: Time,
     #[prost(uint32, tag = "2")]
     pub giver: u32,
+    /// Those that its sender knew of. A shard that knows of a later one ignores the step.
+    #[prost(message, required, tag = "14")]
+    pub restarts: Restarts,
     #[prost(oneof = "Action", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
     pub action: Option<Action>,
 }
@@ -247,7 +250,7 @@ pub enum Stage {
 pub struct Standing {
     #[prost(enumeration = "Stage", tag = "1")]
     pub stage: i32,
-    /// Names its latest attempt at the copy. It is about the order time at which that began.
+    /// Counts its attempts at the copy. Other disks may have the same count, so a restart ends them.
     #[prost(uint64, tag = "2")]
     pub attempt: u64,
     /// How many parcels of that attempt it has applied.

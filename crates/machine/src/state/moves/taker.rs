@@ -345,11 +345,7 @@ impl State {
     fn begin_attempt(&mut self, position: usize) -> Standing {
         let arrival = &mut self.tables.moves.arrivals[position];
         if arrival.is_staging() {
-            // A mere count would begin again after a restore. If that were undone, the driver would
-            // take the old copy for its own, and its parcels for applied.
-            let is_dated = self.rules.keeps(Rule::AttemptsAreDated);
-            let least = if is_dated { self.tables.stamp.nanos() } else { 0 };
-            let attempt = least.max(arrival.standing.attempt + 1);
+            let attempt = arrival.standing.attempt + 1;
             *arrival = arrival.bare(Standing { attempt, parcels: 0, ..arrival.standing });
             self.builders.remove(&arrival.giver);
         }

@@ -4,8 +4,8 @@
 //! restart. So a [`Witness`] notes each call before it begins, and the operator can stop that call.
 //!
 //! A stop changes what a log means. That is safe only if no replica has finished the call, since
-//! that replica may have answered it. A node does not start with a stop that it is too late for, and
-//! `crate::consent` keeps a replica from applying a stop before all its peers have started with it.
+//! that replica may have answered it. A node starts with a new stop only if it can show that it never
+//! finished the call, and no replica applies a stop before all its peers have started with it.
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use cluster::ScriptCall;
 use script::Sha;
+use timestamp::Time;
 
 /// A stop also covers the calls that follow within this much order time. They were logged before the
 /// shard stood still, and may be more of the same.
@@ -23,6 +24,8 @@ pub trait Witness: Debug + Send + Sync {
     /// A script is about to be compiled or run. A read outside the log is no numbered call.
     fn note_beginning(&self, script: Sha, call: Option<ScriptCall>);
     fn note_end(&self);
+    /// The cluster's clock has not passed this time, so no earlier process has run a later call.
+    fn note_clock(&self, latest: Time);
 }
 
 #[derive(Clone, Debug, Default)]

@@ -47,7 +47,7 @@ impl Move {
         let rig = if is_for_taker { &mut self.taker } else { &mut self.giver };
         rig.time = time;
         rig.restart();
-        let step = Step { id, giver: 0, action: Some(action) };
+        let step = Step { id, giver: 0, action: Some(action), ..Step::default() };
         match rig.run_op(Op::MoveStep(step.encode_to_vec().into())) {
             Reply::Bulk(standing) => Standing::decode(standing).unwrap(),
             _ => Standing::default(),

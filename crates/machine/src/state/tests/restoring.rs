@@ -31,7 +31,7 @@ fn save(rigs: &[Rig; 2]) -> Saved {
 }
 
 fn step(rig: &mut Rig, id: Time, action: Action) -> Standing {
-    let step = Step { id, giver: 0, action: Some(action) };
+    let step = Step { id, giver: 0, action: Some(action), ..Step::default() };
     match rig.run_op(Op::MoveStep(step.encode_to_vec().into())) {
         Reply::Bulk(standing) => Standing::decode(standing).unwrap(),
         _ => Standing::default(),

@@ -30,6 +30,8 @@ impl Witness for Diary {
     fn note_end(&self) {
         self.0.lock().unwrap().last_mut().unwrap().2 = true;
     }
+
+    fn note_clock(&self, _: timestamp::Time) {}
 }
 
 #[test]
