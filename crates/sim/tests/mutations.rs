@@ -244,25 +244,30 @@ fn a_slot_has_two_owners_or_none_without_any_one_rule_of_the_map() {
     let verdicts = [
         giver_is_put_back(without(RestartAsksOthers, 2)),
         giver_is_put_back(without(HigherEpochWins, 2)),
-        giver_is_put_back_after_a_move_in_private(without(MoveIsAnnounced, 4)),
-        giver_is_put_back_at_take(without(RestartAsksTaker, 4)),
+        giver_is_put_back_after_a_move_in_private(without(RestartAwaitsAll, 4)),
+        giver_is_put_back_at_take(without(RestartAwaitsAll, 4)),
+        giver_is_put_back_while_take_is_on_its_way(without(RestartVoidsSteps, 2)),
+        giver_is_put_back_with_its_cluster_file(without(MoveIsAnnounced, 2)),
+        giver_is_put_back_with_its_cluster_file(without(RestartAwaitsUnlisted, 2)),
+        taker_of_a_forgotten_move_is_excused(without(ForgottenMoveAwaitsTaker, 3)),
+        shards_are_founded_for_different_layouts(without(RivalFoundersYield, 2)),
         most_shards_are_put_back(without(RestartAwaitsAll, 4)),
         taker_is_put_back_to_when_it_had_the_slot(without(ReturnedSlotsAreLost, 3)),
     ];
     assert_eq!(
         verdicts.map(|it| it.err().map(|violation| violation.promise)),
-        [Some("one owner"); 6]
+        [Some("one owner"); 11]
     );
     assert_eq!(move_to_a_closed_shard(without(ClosedTakesNone, 2)).unwrap_err().promise, "answers");
 }
 
 #[test]
-fn a_move_loses_jobs_if_its_taker_does_not_date_its_attempts_or_its_take() {
+fn a_move_loses_jobs_if_it_heeds_what_its_taker_said_on_other_disks() {
     use old_disks::*;
     use replica::Rule::*;
     let without = |rule| Plan { replica_without: Some(rule), ..plan(2) };
     let verdicts = [
-        taker_returns_to_an_earlier_copy(without(AttemptsAreDated)),
+        taker_returns_to_an_earlier_copy(without(RestartVoidsSteps)),
         taker_returns_to_an_earlier_take(without(TakeNamesItsGive)),
     ];
     for violation in verdicts.map(Result::unwrap_err) {

@@ -391,7 +391,13 @@ mod deadly {
         fs::write(cluster.config_path(), format!("{before}{guess}")).unwrap();
         assert_refuses_to_start(&cluster, "eu", "no node of this shard has named such a call");
 
+        // The last nodes may have lost their majority before they met the call, and need the operator's word.
         fs::write(cluster.config_path(), format!("{before}{table}")).unwrap();
+        REGIONS
+            .into_iter()
+            .filter(|it| has_died(&cluster, it))
+            .for_each(|it| cluster.start(it).unwrap());
+        fs::write(cluster.config_path(), format!("{before}{table}vouched = true\n")).unwrap();
         cluster.start("all").unwrap();
         for (region, length) in REGIONS.into_iter().zip(2..) {
             let mut client = patient_client(&cluster, region);
@@ -418,6 +424,11 @@ mod deadly {
 
         fs::write(cluster.config_path(), format!("{before}{table}")).unwrap();
         assert_refuses_to_start(&cluster, "eu", "could lose a write");
+        // So does one that has lost its note.
+        let data = cluster::Config::load(&cluster.config_path()).unwrap().nodes;
+        let eu = data.iter().find(|node| node.region == "eu").unwrap();
+        fs::remove_file(eu.data.join("shard-0/scripts")).unwrap();
+        assert_refuses_to_start(&cluster, "eu", "cannot show that it never answered");
         cluster.start("ap").unwrap();
 
         // A replica that has a stop which the others lack is kept out.

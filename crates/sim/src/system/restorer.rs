@@ -115,8 +115,7 @@ impl Restorer<'_> {
         shards.iter().for_each(|&shard| self.world.stop_shard(shard));
     }
 
-    /// Another shard may be out of reach meanwhile. If several go back, that is only brief, since
-    /// their old maps outvote it.
+    /// Another shard may be out of reach meanwhile, and be the only one that has not gone back.
     fn start(&mut self, disks: Vec<Disks>, victims: &[usize]) -> Verdict {
         disks.into_iter().for_each(|disks| self.world.put_in(disks));
         let other = self.dice.pick(&Vec::from_iter(self.world.file().shards()));
@@ -132,7 +131,7 @@ impl Restorer<'_> {
             _ => {}
         }
         victims.iter().for_each(|&shard| self.world.start_shard(shard));
-        let outage = self.dice.millis(if victims.len() > 1 { &[0, 300] } else { &[0, 1000, 5000] });
+        let outage = self.dice.millis(&[0, 1000, 5000]);
         self.work_for(outage)?;
         self.world.heal();
         self.world.wait_until_whole()?;

@@ -33,8 +33,11 @@ impl Scene {
 
     /// Sends a command through the first node of a shard, and checks its reply or its error's code.
     pub fn expect(&mut self, shard: usize, command: &str, wanted: &str) -> Verdict {
+        self.expect_through(self.world.file().hosts(shard)[0], command, wanted)
+    }
+
+    pub fn expect_through(&mut self, node: usize, command: &str, wanted: &str) -> Verdict {
         let command = command.replace("LIST", &self.list).replace("SLOT", &self.slot.to_string());
-        let node = self.world.file().hosts(shard)[0];
         let client = self.world.connect(node, Reads::Linearizable, Duration::ZERO);
         let call = self.world.send(client, vec![Ask::Setting(command.clone())]).start;
         self.world.run_until(10 * SECOND, |it| it.unanswered(client) == 0)?;
@@ -104,13 +107,14 @@ pub fn giver_is_put_back(plan: Plan) -> Verdict {
     scene.end("1")
 }
 
-/// Of four shards, the two that have no part in the move hear nothing of it.
+/// Of four shards, the two that have no part in the move hear nothing of it. They are most of the others.
 pub fn giver_is_put_back_after_a_move_in_private(plan: Plan) -> Verdict {
     let mut scene = Scene::new(plan)?;
     let old = scene.world.copy_shard(0);
     scene.part(&[0, 1], &[2, 3]);
     scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
     scene.await_take(5 * SECOND)?;
+    assert!(scene.owns(1));
     scene.restart_with(0, old);
     scene.world.heal();
     scene.part(&[1], &[0, 2, 3]);
@@ -139,8 +143,108 @@ pub fn most_shards_are_put_back(plan: Plan) -> Verdict {
     scene.move_and_pop()?;
     old.into_iter().for_each(|(shard, disks)| scene.restart_with(shard, disks));
     scene.part(&[1], &[0, 2, 3]);
-    scene.world.run_for(2 * SECOND)?;
+    scene.world.run_for(6 * SECOND)?;
     scene.end("1")
+}
+
+/// The giver goes back to the copy of a move, while *take* is held up on the network.
+pub fn giver_is_put_back_while_take_is_on_its_way(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(Plan { distance: 0.05, ..plan })?;
+    let slot = scene.slot;
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    let departure = |it: &World| it.freshest(0).unwrap().departure().unwrap().clone();
+    assert!(scene.world.run_until(10 * SECOND, |it| departure(it).give_at.is_some())?);
+    let old = scene.world.copy_shard(0);
+    let driver = departure(&scene.world).driver.unwrap().lane as usize;
+    let is_due = |it: &World| {
+        let applied = it.freshest(0).unwrap().order().applied_time();
+        Some(applied + SECOND / 50) >= departure(it).give_at
+    };
+    assert!(scene.world.run_until(10 * SECOND, is_due)?);
+    scene.world.hold_requests(driver, 1, SECOND * 65 / 100);
+    let is_given = |it: &World| !it.freshest(0).unwrap().owned_slots().contains(slot);
+    assert!(scene.world.run_until(SECOND, is_given)?);
+    scene.world.run_for(SECOND / 50)?;
+    scene.restart_with(0, old);
+    // A new link from the driver's node would close the old one.
+    scene.world.run_for(Duration::from_micros(1))?;
+    scene.world.hold_requests(driver, 1, SECOND);
+    assert!(scene.world.run_until(5 * SECOND, |it| {
+        it.replicas().any(|(shard, it)| shard == 0 && it.is_serving())
+    })?);
+    // And a new attempt at the copy would end the old one.
+    let pairs = (0..3).flat_map(|from| (3..6).map(move |to| (from, to)));
+    pairs
+        .filter(|&pair| pair != (driver, driver + 3))
+        .for_each(|(from, to)| scene.world.cut(from, to));
+    scene.world.run_for(2 * SECOND)?;
+    scene.end("2")
+}
+
+/// Shard 0's machines go back to snapshots from before shard 2 was added, cluster file and all. Only
+/// shard 1 can tell them of it, and that was out of reach when the move was to end.
+pub fn giver_is_put_back_with_its_cluster_file(mut plan: Plan) -> Verdict {
+    plan.add_resizing();
+    let mut scene = Scene::new(plan)?;
+    let (old, old_file) = (scene.world.copy_shard(0), scene.world.file().clone());
+    scene.world.add_shard(vec![6, 7, 8]);
+    assert!((0..6).all(|node| scene.world.reload(node)));
+    (6..9).for_each(|node| scene.world.install_file(node));
+    scene.world.wait_until_whole()?;
+    scene.world.run_for(SECOND)?;
+    scene.part(&[1], &[0, 2]);
+    scene.expect(0, "WB.MOVE START 0 2 SLOT", "OK")?;
+    scene.world.run_for(5 * SECOND)?;
+    if !scene.owns(2) {
+        // Shard 1 hears that the move has begun, and not how it ends.
+        scene.world.heal();
+        let is_warned = |it: &World| it.freshest(0).unwrap().departure().unwrap().give_at.is_some();
+        assert!(scene.world.run_until(10 * SECOND, is_warned)?);
+        scene.world.stop_shard(1);
+        scene.world.run_for(3 * SECOND)?;
+    }
+    assert!(scene.owns(2));
+    scene.world.stop_shard(0);
+    scene.world.put_in(old);
+    scene.world.put_file_back(0, &old_file);
+    scene.world.heal();
+    scene.part(&[1], &[2]);
+    scene.world.run_for(6 * SECOND)?;
+    scene.world.stop_shard(0);
+    (0..3).for_each(|node| scene.world.install_file(node));
+    scene.end("2")
+}
+
+/// The operator excuses shard 1, which is out of reach. Shard 2 knows of a move to it that has not ended.
+pub fn taker_of_a_forgotten_move_is_excused(plan: Plan) -> Verdict {
+    let mut scene = Scene::new(plan)?;
+    let old = scene.world.copy_shard(0);
+    scene.part(&[1], &[2]);
+    scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
+    scene.await_take(10 * SECOND)?;
+    assert!(scene.owns(1));
+    scene.world.excuse(0, &[1]);
+    scene.restart_with(0, old);
+    scene.part(&[1], &[0]);
+    scene.world.run_for(5 * SECOND)?;
+    scene.end("2")
+}
+
+/// A cluster of two shards has grown to three. All lose their disks, and some are formed again while
+/// the last is restored. So shards 1 and 2 both begin with the last third of the slots.
+pub fn shards_are_founded_for_different_layouts(mut plan: Plan) -> Verdict {
+    plan.add_resizing();
+    let mut scene = Scene::new(plan)?;
+    scene.world.add_shard(vec![6, 7, 8]);
+    assert!((0..6).all(|node| scene.world.reload(node)));
+    (6..9).for_each(|node| scene.world.install_file(node));
+    scene.world.wait_until_whole()?;
+    let backup = scene.world.save(&[0, 1, 2])?.unwrap();
+    let world = &mut scene.world;
+    let disks = [world.formed(0), world.formed(1), world.restored(2, &backup, None)];
+    (0..3).for_each(|shard| world.stop_shard(shard));
+    disks.into_iter().for_each(|disks| world.put_in(disks));
+    scene.end("0")
 }
 
 /// Seed 2025 of `--restores`. The slot is on its way back, and the giver has not heard of *take*,

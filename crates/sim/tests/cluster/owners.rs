@@ -24,6 +24,48 @@ fn a_shard_that_goes_back_serves_no_slot_that_it_has_given_away() {
     giver_is_put_back_at_take(plan(4)).unwrap();
     most_shards_are_put_back(plan(4)).unwrap();
     taker_is_put_back_to_when_it_had_the_slot(plan(3)).unwrap();
+    giver_is_put_back_while_take_is_on_its_way(plan(2)).unwrap();
+    giver_is_put_back_with_its_cluster_file(plan(2)).unwrap();
+    taker_of_a_forgotten_move_is_excused(plan(3)).unwrap();
+}
+
+#[test]
+fn shards_that_are_founded_with_the_same_slots_do_not_both_serve_them() {
+    shards_are_founded_for_different_layouts(plan(2)).unwrap();
+}
+
+/// The disks are old, and the operator is wrong to trust them. The shard that knows better is still asked.
+#[test]
+fn a_restart_does_without_only_the_shard_that_the_operator_excuses() -> Verdict {
+    let mut scene = Scene::new(plan(3))?;
+    let old = scene.world.copy_shard(0);
+    scene.move_and_pop()?;
+    scene.world.stop_shard(2);
+    scene.restart_with(0, old);
+    let serves = |it: &World| it.freshest(0).unwrap().is_serving();
+    assert!(!scene.world.run_until(6 * SECOND, serves)?);
+    scene.world.crash(0, Crash::Kill);
+    scene.world.excuse(0, &[2]);
+    scene.world.start(0);
+    assert!(scene.world.run_until(6 * SECOND, serves)?);
+    scene.end("1")
+}
+
+/// Seed 4001144. A shard's nodes are killed as they seal each other's lanes, and start at once on
+/// disks on which those terms went on. The simulator brought the old seals to the new processes.
+#[test]
+fn a_shards_new_disks_hear_nothing_from_its_old_ones() -> Verdict {
+    let mut scene = Scene::new(plan(2))?;
+    let old = scene.world.copy_shard(0);
+    (0..3).try_for_each(|node| scene.expect_through(node, "SET LIST:other 1", "OK"))?;
+    scene.world.stop_shard(0);
+    let new = scene.world.copy_shard(0);
+    scene.restart_with(0, old);
+    scene.world.wait_until_whole()?;
+    (0..3).for_each(|node| scene.world.lag(node, SECOND / 2));
+    scene.world.run_for(SECOND / 10)?;
+    scene.restart_with(0, new);
+    scene.end("2")
 }
 
 #[test]

@@ -108,8 +108,19 @@ fn a_restore_of_too_few_stopped_shards_takes_no_slot_from_the_others() {
 
     // A shard can be started without the other on the operator's word.
     (0..2).for_each(|shard| kill_shard(&cluster, shard));
-    succeeds(waybill("trust-disk", &cluster.config_path(), "eu-1", "--accept-risk"));
+    let trust = |words| succeeds(waybill("trust-disk", &cluster.config_path(), "eu-1", words));
+    trust("--accept-risk --without-shard 0");
     start_shard(&cluster, 1);
+    await_reply(&mut cluster.client("ap-1"), "LLEN {b}jobs", 1);
+
+    // That word holds for one start, and trusting a disk excuses no shard by itself.
+    for is_trusted in [false, true] {
+        kill_shard(&cluster, 1);
+        is_trusted.then(|| trust("--accept-risk"));
+        start_shard(&cluster, 1);
+        await_finding(&cluster, "has not heard from shard 0");
+    }
+    start_shard(&cluster, 0);
     await_reply(&mut cluster.client("ap-1"), "LLEN {b}jobs", 1);
 }
 
