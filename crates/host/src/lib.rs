@@ -19,6 +19,7 @@
 //! take input do not accept a time. They accept input that is already in memory, and a function
 //! that reads the clock, which they then call.
 
+mod clients;
 mod gateway_side;
 mod replica_side;
 
@@ -28,6 +29,7 @@ use cluster::NodeId;
 use gateway::ReplicaId;
 use wire::{Request, Response};
 
+pub use clients::{ClientSocket, Clients};
 pub use gateway_side::{GatewayOutput, GatewaySide};
 pub use replica_side::{Exit, HostedReplica, ReplicaInput, ReplicaOutput, ReplicaSide};
 

@@ -9,12 +9,12 @@ use std::{io, thread};
 use anyhow::{Context, Result, ensure};
 use cluster::{Address, Config, NodeId, ShardId};
 use gateway::{Entrance, Gateway};
-use host::{GatewaySide, ReplicaSide};
+use host::{Clients, GatewaySide, ReplicaSide};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing::{info, warn};
 
 use crate::Wake;
-use crate::clients::Clients;
+use crate::clients::Reception;
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
@@ -84,12 +84,12 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let gateway_thread = GatewayThread {
         commands: signals::watch(signals, reloader, wake_gateway)?,
         side,
-        clients: Clients::new(clock, registry.try_clone()?, client_tls, client_limit),
+        reception: Reception::new(registry.try_clone()?, client_tls, client_limit),
+        clients: Clients::default(),
         links: Table::new(identity.clone(), registry.try_clone()?),
         identity: identity.clone(),
         inbox: from_replicas,
         outbox: to_replicas,
-        buffer: Default::default(),
         has_forwarded: false,
         messages: Vec::new(),
         clock,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use gateway::{Attempt, Entrance};
-use host::{GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
+use host::{Clients, GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, ToReplica};
 use tracing::{debug, info, warn};
 use wire::{Request, Response};
 
@@ -14,12 +14,12 @@ use super::SharedReplicas;
 use super::event_loop::Handler;
 use super::mailbox::{Receiver, Sender};
 use super::replica_thread::Mail;
-use crate::clients::Clients;
+use crate::clients::Reception;
 use crate::clock::Clock;
 use crate::http::Probe;
 use crate::links::{Event, Table};
 use crate::net::hello::{Channel, Identity, Kind};
-use crate::net::{Listener, ReadBuffer};
+use crate::net::{Listener, Socket};
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, Source};
 use crate::reload::Reload;
@@ -39,7 +39,8 @@ pub struct GatewayThread {
     pub commands: mpsc::Receiver<Command>,
     pub side: GatewaySide,
     pub listeners: Vec<(Entrance, Listener)>,
-    pub clients: Clients,
+    pub reception: Reception,
+    pub clients: Clients<Socket>,
     pub passwords: Passwords,
     /// The sockets of the gateway's links to other nodes' replicas.
     pub links: Table,
@@ -47,7 +48,6 @@ pub struct GatewayThread {
     pub inbox: Receiver<(Link, ToGateway)>,
     pub outbox: Sender<Mail>,
     pub probe: Probe,
-    pub buffer: ReadBuffer,
     /// A read has gone to another node since the last tick.
     pub has_forwarded: bool,
     /// Scratch space, empty between turns.
@@ -58,7 +58,8 @@ impl Handler for GatewayThread {
     fn handle_ready(&mut self, now: Duration, source: Source, event: &mio::event::Event) {
         match source {
             Source::Client(id) => {
-                self.clients.handle_ready(now, self.side.gateway_mut(), id, event)
+                self.clients
+                    .handle_ready(now, self.side.gateway_mut(), id, |it| it.handle_event(event))
             }
             Source::Link(id) => self.links.handle_ready(id, event),
             // All listeners share one poll token, so each is tried.
@@ -71,7 +72,7 @@ impl Handler for GatewayThread {
         self.read_links(polled);
         self.accept();
         self.clients.note_poll(polled, self.listeners.iter().all(|(_, it)| it.is_drained()));
-        self.clients.read(self.side.gateway_mut(), &mut self.buffer);
+        self.clients.read(self.side.gateway_mut(), &mut self.reception, || self.clock.mono());
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(self.clock.mono(), command);
         }
@@ -104,8 +105,8 @@ impl Handler for GatewayThread {
 
     fn write(&mut self, polled: Duration, now: Duration) {
         self.links.write(now);
-        self.clients.write(now, self.side.gateway_mut());
-        self.clients.look(polled, self.side.gateway_mut());
+        self.clients.write(now, self.side.gateway_mut(), || self.clock.mono());
+        self.clients.look(polled, self.side.gateway_mut(), || self.clock.mono());
         // Writing can itself release a client's next commands, or end a connection.
         self.carry_out(self.clock.mono());
     }
@@ -124,7 +125,7 @@ impl Handler for GatewayThread {
 impl GatewayThread {
     fn read_links(&mut self, polled: Duration) {
         self.inbox.take(&mut self.messages);
-        self.links.read(polled, &mut self.buffer);
+        self.links.read(polled, &mut self.reception.buffer);
         while let Some(event) = self.links.poll_event() {
             let (end, message) = match event {
                 Event::Up(end) => (end, ToGateway::Opened),
@@ -153,7 +154,10 @@ impl GatewayThread {
         for (entrance, listener) in &mut self.listeners {
             for (stream, from) in std::iter::from_fn(|| listener.accept()).take(ACCEPTS_MAX) {
                 let now = self.clock.mono();
-                if let Err(error) = self.clients.accept(now, gateway, stream, from, *entrance) {
+                let clients = &mut self.clients;
+                let accepted =
+                    self.reception.accept(now, gateway, clients, (stream, from), *entrance);
+                if let Err(error) = accepted {
                     debug!(%from, %error, "lost a client as it connected");
                 }
             }
@@ -164,7 +168,9 @@ impl GatewayThread {
     fn carry_out(&mut self, now: Duration) {
         while let Some(output) = self.side.poll_output() {
             match output {
-                GatewayOutput::Client(event) => self.handle_client_event(now, event),
+                GatewayOutput::Client(event) => {
+                    self.clients.handle_event(now, self.side.gateway_mut(), event)
+                }
                 GatewayOutput::CheckPassword(Attempt { client, from, user, password }) => {
                     if let Some(verdict) = self.passwords.check(client, from, &user, &password) {
                         self.side.gateway_mut().handle_verdict(client, verdict);
@@ -181,19 +187,6 @@ impl GatewayThread {
             }
         }
         self.outbox.flush();
-    }
-
-    fn handle_client_event(&mut self, now: Duration, event: gateway::Event) {
-        use gateway::Event::*;
-        let gateway = self.side.gateway_mut();
-        match event {
-            Output(client) => self.clients.schedule_write(client),
-            Resume(client) => self.clients.schedule_read(client),
-            AwaitDelivery(client) => self.clients.await_delivery(now, gateway, client),
-            Close(client) => self.clients.close(now, client),
-            Abort(client) => self.clients.abort(now, gateway, client),
-            Dial(_) | HangUp(_) => unreachable!("the gateway side handles links itself"),
-        }
     }
 
     fn send(&mut self, now: Duration, link: Link, message: ToReplica) {
@@ -250,7 +243,7 @@ impl GatewayThread {
         *self.shared_identity.write().expect("no holder panics") = identity.clone();
         self.links.set_identity(identity.clone());
         self.outbox.push(Mail::Reload(identity.clone(), founded));
-        self.clients.set_tls(client_tls);
+        self.reception.set_tls(client_tls);
         info!(revision = config.revision, "reloaded addresses, users and certificates");
     }
 }

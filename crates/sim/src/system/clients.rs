@@ -18,8 +18,8 @@ use super::workload::large;
 /// One way, between a client and its node.
 pub const DELAY: Duration = Duration::from_micros(200);
 
-/// How long bytes must go without a reset to count as delivered.
-const CONFIRM_AFTER: Duration = Duration::from_millis(200);
+/// The longest that a host delays an acknowledgement.
+const ACK_DELAY: Duration = Duration::from_millis(40);
 
 /// From a node to a client.
 pub enum Down {
@@ -31,11 +31,20 @@ pub struct ClientEnd {
     server: ProcessId,
     last_arrival: Duration,
     input: Vec<u8>,
+    /// The bytes that have reached the client's host, whether or not the client has read them.
     received: u64,
     /// Each unanswered call, with the number of replies still to come for it.
     expected: VecDeque<(CallId, usize)>,
-    is_reading: bool,
+    phase: Phase,
     raw: Option<Raw>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Reading,
+    /// The client's process is dying. It reads no more, but its host still acknowledges what comes.
+    Dying,
+    Closed,
 }
 
 /// For a connection whose commands are not calls, and whose replies its owner collects.
@@ -145,7 +154,7 @@ impl World {
             input: Vec::new(),
             received: 0,
             expected: VecDeque::new(),
-            is_reading: true,
+            phase: Phase::Reading,
             raw: None,
         });
         let address = SocketAddr::from(((host as u32).to_be_bytes(), 1));
@@ -190,6 +199,21 @@ impl World {
         }
     }
 
+    /// The client reads no more, and its host resets the connection only after `length`.
+    pub fn die_slowly(&mut self, connection: ConnectionId, length: Duration) {
+        if self.is_open(connection) {
+            self.net.trace(|| format!("c{connection} dies, which takes {length:?}"));
+            self.clients[connection].phase = Phase::Dying;
+            self.history.connections[connection].is_torn = true;
+            self.net.schedule(self.net.now + length, Event::ClientDied(connection));
+        }
+    }
+
+    pub(super) fn finish_dying(&mut self, connection: ConnectionId) {
+        self.send_up(connection, Up::Reset, Duration::ZERO);
+        self.end(connection);
+    }
+
     /// Sends a FIN, but goes on reading.
     pub fn stop_sending(&mut self, connection: ConnectionId) {
         self.net.trace(|| format!("c{connection} stops sending"));
@@ -198,7 +222,7 @@ impl World {
     }
 
     pub fn is_open(&self, connection: ConnectionId) -> bool {
-        self.clients[connection].is_reading
+        self.clients[connection].phase == Phase::Reading
     }
 
     pub fn unanswered(&self, connection: ConnectionId) -> usize {
@@ -207,17 +231,21 @@ impl World {
     }
 
     pub(super) fn handle_down(&mut self, connection: ConnectionId, down: Down) {
-        match (down, self.is_open(connection)) {
-            (Down::Bytes(bytes), true) => self.receive(connection, &bytes),
-            (Down::Bytes(_), false) => {
+        match (down, self.clients[connection].phase) {
+            (Down::Bytes(bytes), Phase::Reading) => {
+                self.acknowledge(connection, bytes.len());
+                self.receive(connection, &bytes);
+            }
+            (Down::Bytes(bytes), Phase::Dying) => self.acknowledge(connection, bytes.len()),
+            (Down::Bytes(_), Phase::Closed) => {
                 self.history.connections[connection].is_torn = true;
                 self.send_up(connection, Up::Reset, Duration::ZERO);
             }
-            (Down::Closed, true) => {
+            (Down::Closed, Phase::Reading) => {
                 self.net.trace(|| format!("c{connection} is closed by its node"));
                 self.end(connection);
             }
-            (Down::Closed, false) => {}
+            (Down::Closed, Phase::Dying | Phase::Closed) => {}
         }
     }
 
@@ -225,13 +253,20 @@ impl World {
         let connection = &mut self.history.connections[id];
         connection.ended = Some(self.net.now);
         connection.is_torn |= !self.clients[id].expected.is_empty();
-        self.clients[id].is_reading = false;
+        self.clients[id].phase = Phase::Closed;
+    }
+
+    fn acknowledge(&mut self, connection: ConnectionId, bytes: usize) {
+        let client = &mut self.clients[connection];
+        client.received += bytes as u64;
+        let input = Input::Socket(connection, Up::Acknowledged(client.received));
+        let arrival = self.net.now + DELAY + self.net.dice.pick(&[Duration::ZERO, ACK_DELAY]);
+        self.net.schedule(arrival, Event::Input(client.server, input));
     }
 
     fn receive(&mut self, connection: ConnectionId, bytes: &[u8]) {
         let (now, client) = (self.net.now, &mut self.clients[connection]);
         client.input.extend_from_slice(bytes);
-        client.received += bytes.len() as u64;
         let mut start = 0;
         while let Some((reply, length)) =
             Reply::decode(&client.input[start..]).expect("a node speaks RESP")
@@ -251,8 +286,6 @@ impl World {
             }
         }
         client.input.drain(..start);
-        let delivered = Input::Socket(connection, Up::Delivered(client.received));
-        self.net.schedule(now + CONFIRM_AFTER, Event::Input(client.server, delivered));
     }
 
     /// `gap` is the least time until the next thing that the client sends.

@@ -81,6 +81,7 @@ pub enum Event {
     },
     Pump(usize, End),
     ToClient(usize, Down),
+    ClientDied(usize),
 }
 
 pub struct Network {

@@ -181,7 +181,7 @@ impl Node {
             launched: net.now,
             mono_shift: 0,
             skew: self.skew,
-            sockets: Sockets::default(),
+            sockets: Sockets::new(node),
             dialled: BTreeMap::new(),
             dialling: BTreeSet::new(),
             accepted: BTreeSet::new(),
@@ -354,7 +354,7 @@ impl Process {
                 Side::Gateway => {
                     self.gateway_read_at = arrived.mono;
                     self.feed_gateway(now.mono, inputs, net);
-                    self.sockets.read(now.mono, last_ran.mono, self.gateway_side.gateway_mut());
+                    self.sockets.read(now.mono, self.gateway_side.gateway_mut(), net);
                 }
             }
         }
@@ -451,7 +451,7 @@ impl Process {
                     sockets::send(connection, Down::Closed, net);
                 }
                 Input::Socket(connection, up) => {
-                    self.sockets.handle(now, connection, up, self.gateway_side.gateway_mut());
+                    self.sockets.handle(now, connection, up, self.gateway_side.gateway_mut(), net);
                 }
                 _ => {}
             }
@@ -486,16 +486,9 @@ impl Process {
     fn follow_gateway(&mut self, now: MachineTime, net: &mut Network) {
         while let Some(output) = self.gateway_side.poll_output() {
             match output {
-                GatewayOutput::Client(gateway::Event::Close(client)) => self.sockets.close(client),
-                GatewayOutput::Client(gateway::Event::Abort(client)) => {
-                    if let Some(connection) = self.sockets.connection_of(client) {
-                        sockets::send(connection, Down::Closed, net);
-                        let gateway = self.gateway_side.gateway_mut();
-                        self.sockets.handle(now.mono, connection, Up::Reset, gateway);
-                    }
+                GatewayOutput::Client(event) => {
+                    self.sockets.follow(now.mono, event, self.gateway_side.gateway_mut(), net);
                 }
-                // Every socket is looked at in every turn.
-                GatewayOutput::Client(_) => {}
                 GatewayOutput::CheckPassword(_) => unreachable!("no simulated client logs in"),
                 GatewayOutput::Link(link, message) => self.send_to_replica(link, message, net),
                 GatewayOutput::Left { .. } => {
@@ -573,11 +566,11 @@ impl Process {
             .stall
             .map_or(Duration::MAX, |(_, until)| self.mono_at(until) + Duration::from_nanos(1));
         if self.runs(Side::Gateway) {
-            let gateway = self.gateway_side.gateway_mut();
-            wake = wake.min(self.sockets.write(now.mono, self.id.node, gateway, net));
+            self.sockets.write(now.mono, self.gateway_side.gateway_mut(), net);
             // Writing can itself release a client's next commands, or end a connection.
             self.follow_gateway(now, net);
-            wake = wake.min(self.gateway_side.next_wake());
+            wake =
+                wake.min(self.gateway_side.next_wake()).min(self.sockets.next_wake(now.mono, net));
         }
         if self.runs(Side::Replicas) {
             wake = wake.min(self.replica_side.next_wake());

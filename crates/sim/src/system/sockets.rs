@@ -1,139 +1,237 @@
-//! A node's end of its clients' TCP connections.
+//! A node's end of its clients' TCP connections, as its kernel shows them to `host::Clients`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use gateway::{ClientId, Entrance, Gateway};
+use host::{ClientSocket, Clients};
 
 use super::clients::Down;
 use super::network::{Event, Network};
+use crate::dice::Dice;
 
-/// How long after a client's last word its socket is watched for a reset.
-const LINGER: Duration = Duration::from_millis(250);
+/// The most that one read brings.
+const READ_BYTES: usize = 64 << 10;
 
-/// From a client to its node.
+/// From a client's host to its node.
 pub enum Up {
     Connect(SocketAddr, Entrance),
     Bytes(Vec<u8>),
     Fin,
     Reset,
-    /// The client's host acknowledged this much a while ago, and has sent no reset since.
-    Delivered(u64),
+    /// This much of all output has arrived. The client may never read it.
+    Acknowledged(u64),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Incoming {
+    Open,
+    /// A FIN has come, behind any unread bytes.
+    Finished,
+    /// The FIN has been read.
+    Ended,
+    Reset,
 }
 
 struct Socket {
-    client: ClientId,
-    /// `None` stands for the end of the input.
-    unread: VecDeque<Option<Vec<u8>>>,
-    /// Since when input has been waiting. As in a real node, this holds until all of it is read.
-    unread_since: Option<Duration>,
-    closes_at: Option<Duration>,
-    is_closing: bool,
+    connection: usize,
+    unread: Vec<u8>,
+    incoming: Incoming,
+    is_full: bool,
+    written: u64,
+    acknowledged: u64,
+    dice: Dice,
+    wire: mpsc::Sender<(usize, Down)>,
 }
 
-/// By connection.
-#[derive(Default)]
-pub struct Sockets(BTreeMap<usize, Socket>);
+impl Socket {
+    fn send(&self, down: Down) {
+        self.wire.send((self.connection, down)).expect("the node outlives its sockets");
+    }
+}
+
+impl ClientSocket for Socket {
+    type Reader = Vec<u8>;
+
+    fn is_readable(&self) -> bool {
+        !self.unread.is_empty() || self.incoming == Incoming::Finished
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.is_full
+    }
+
+    fn is_hung_up(&self) -> bool {
+        self.incoming != Incoming::Open
+    }
+
+    fn has_ended(&self) -> bool {
+        self.incoming == Incoming::Ended
+    }
+
+    fn has_failed(&self) -> bool {
+        self.incoming == Incoming::Reset
+    }
+
+    fn read<'a>(
+        &mut self,
+        buffer: &'a mut Vec<u8>,
+        _: impl FnMut(Option<&str>),
+    ) -> io::Result<&'a [u8]> {
+        *buffer = self.unread.drain(..self.unread.len().min(READ_BYTES)).collect();
+        if buffer.is_empty() && self.incoming == Incoming::Finished {
+            self.incoming = Incoming::Ended;
+        }
+        Ok(buffer)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.is_full || bytes.is_empty() {
+            return Ok(0);
+        }
+        let is_partial = self.dice.chance(0.1);
+        let length = if is_partial { 1 + self.dice.below(bytes.len()) } else { bytes.len() };
+        self.send(Down::Bytes(bytes[..length].to_vec()));
+        self.written += length as u64;
+        Ok(length)
+    }
+
+    fn written(&self) -> u64 {
+        self.written
+    }
+
+    fn acknowledged(&mut self) -> u64 {
+        self.acknowledged
+    }
+
+    fn close(self) {
+        self.send(Down::Closed);
+    }
+
+    fn abort(self) {
+        self.send(Down::Closed);
+    }
+}
+
+/// An open connection, as the poll last reported it.
+struct Polled {
+    client: ClientId,
+    is_full: bool,
+}
+
+pub struct Sockets {
+    node: usize,
+    clients: Clients<Socket>,
+    /// By connection.
+    open: BTreeMap<usize, Polled>,
+    /// What the sockets have sent, on its way to the network.
+    wire: (mpsc::Sender<(usize, Down)>, mpsc::Receiver<(usize, Down)>),
+}
 
 impl Sockets {
+    pub fn new(node: usize) -> Sockets {
+        Sockets { node, clients: Clients::default(), open: BTreeMap::new(), wire: mpsc::channel() }
+    }
+
     pub fn connections(&self) -> impl Iterator<Item = usize> {
-        self.0.keys().copied()
+        self.open.keys().copied()
     }
 
-    pub fn handle(&mut self, now: Duration, connection: usize, up: Up, gateway: &mut Gateway) {
-        if let Up::Connect(address, entrance) = up {
-            let client = gateway.handle_connect(now, address, entrance);
-            let unread = VecDeque::new();
-            self.0.insert(
-                connection,
-                Socket { client, unread, unread_since: None, closes_at: None, is_closing: false },
-            );
-        }
-        let Some(socket) = self.0.get_mut(&connection) else { return };
-        match up {
-            Up::Connect(..) => {}
-            Up::Bytes(bytes) => socket.unread.push_back(Some(bytes)),
-            Up::Fin => socket.unread.push_back(None),
-            Up::Delivered(total) => gateway.handle_delivered(socket.client, total),
-            Up::Reset => {
-                gateway.handle_closed(now, socket.client);
-                self.0.remove(&connection);
-            }
-        }
-    }
-
-    /// The sockets were last read at `last_read`.
-    pub fn read(&mut self, now: Duration, last_read: Duration, gateway: &mut Gateway) {
-        for socket in self.0.values_mut() {
-            let since = socket.unread_since.unwrap_or(last_read);
-            let has_hung_up = socket.unread.back() == Some(&None);
-            if has_hung_up
-                && !gateway.wants_input(socket.client)
-                && gateway.is_waiting(socket.client)
-            {
-                gateway.handle_eof(now, socket.client);
-                socket.unread.clear();
-            }
-            while gateway.wants_input(socket.client)
-                && let Some(bytes) = socket.unread.pop_front()
-            {
-                match bytes {
-                    Some(bytes) => {
-                        gateway.handle_unread_since(socket.client, since);
-                        gateway.handle_input(now, socket.client, &bytes);
-                    }
-                    None => gateway.handle_eof(now, socket.client),
-                }
-            }
-            socket.unread_since = (!socket.unread.is_empty()).then_some(since);
-        }
-    }
-
-    pub fn close(&mut self, client: ClientId) {
-        self.0.values_mut().filter(|it| it.client == client).for_each(|it| it.is_closing = true);
-    }
-
-    pub fn connection_of(&self, client: ClientId) -> Option<usize> {
-        self.0.iter().find(|(_, socket)| socket.client == client).map(|(&id, _)| id)
-    }
-
-    /// Writes what the sockets will take. Returns when to do so again.
-    pub fn write(
+    pub fn handle(
         &mut self,
         now: Duration,
-        node: usize,
+        connection: usize,
+        up: Up,
         gateway: &mut Gateway,
         net: &mut Network,
-    ) -> Duration {
-        let mut wake = Duration::MAX;
-        self.0.retain(|&connection, socket| {
-            let stall = net.connection_stalls.get(&connection).copied().unwrap_or_default();
-            let full_for = stall.max(net.socket_stalls[node]).saturating_sub(net.now);
-            let output = gateway.output(socket.client);
-            if !output.is_empty() && !full_for.is_zero() {
-                wake = wake.min(now + full_for);
-            } else if !output.is_empty() {
-                let is_partial = net.dice.chance(0.1);
-                let length = if is_partial { net.dice.below(output.len()) } else { output.len() };
-                send(connection, Down::Bytes(output[..length].to_vec()), net);
-                gateway.handle_written(now, socket.client, length);
-                wake = wake.min(now + Duration::from_micros(300));
-            } else if socket.is_closing && socket.closes_at.is_none() {
-                send(connection, Down::Closed, net);
-                socket.closes_at = Some(now + LINGER);
-            }
-            if !socket.unread.is_empty() && gateway.wants_input(socket.client) {
-                wake = now;
-            }
-            wake = wake.min(socket.closes_at.unwrap_or(Duration::MAX));
-            socket.closes_at.take_if(|at| now >= *at).is_none() || {
-                gateway.handle_closed(now, socket.client);
-                false
-            }
-        });
-        wake
+    ) {
+        if let Up::Connect(address, entrance) = up {
+            let client = gateway.handle_connect(now, address, entrance);
+            self.accept(connection, client, Dice::new(net.dice.bits()));
+        }
+        let Some(&Polled { client, .. }) = self.open.get(&connection) else { return };
+        let Some(socket) = self.clients.socket_mut(client) else { return };
+        match up {
+            // The poll does not report an acknowledgement.
+            Up::Acknowledged(total) => return socket.acknowledged = socket.acknowledged.max(total),
+            Up::Reset => socket.incoming = Incoming::Reset,
+            _ if socket.is_hung_up() => return,
+            Up::Fin => socket.incoming = Incoming::Finished,
+            Up::Bytes(bytes) => socket.unread.extend(bytes),
+            Up::Connect(..) => {}
+        }
+        self.clients.handle_ready(now, gateway, client, |_| {});
     }
+
+    fn accept(&mut self, connection: usize, client: ClientId, dice: Dice) {
+        let socket = Socket {
+            connection,
+            unread: Vec::new(),
+            incoming: Incoming::Open,
+            is_full: false,
+            written: 0,
+            acknowledged: 0,
+            dice,
+            wire: self.wire.0.clone(),
+        };
+        self.clients.add(client, socket);
+        self.open.insert(connection, Polled { client, is_full: false });
+    }
+
+    /// Ends a poll, in which everything that had arrived has been handled, and reads.
+    pub fn read(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) {
+        for (&connection, polled) in &mut self.open {
+            let is_full = !full_for(self.node, connection, net).is_zero();
+            if std::mem::replace(&mut polled.is_full, is_full) != is_full {
+                self.clients.handle_ready(now, gateway, polled.client, |it| it.is_full = is_full);
+            }
+        }
+        self.clients.note_poll(now, true);
+        self.clients.read(gateway, &mut Vec::new(), || now);
+        self.transmit(net);
+    }
+
+    pub fn follow(
+        &mut self,
+        now: Duration,
+        event: gateway::Event,
+        gateway: &mut Gateway,
+        net: &mut Network,
+    ) {
+        self.clients.handle_event(now, gateway, event);
+        self.transmit(net);
+    }
+
+    pub fn write(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) {
+        self.clients.write(now, gateway, || now);
+        self.clients.look(now, gateway, || now);
+        self.transmit(net);
+    }
+
+    pub fn next_wake(&self, now: Duration, net: &Network) -> Duration {
+        let full = self.open.iter().filter(|(_, polled)| polled.is_full);
+        let drained = full.map(|(&connection, _)| now + full_for(self.node, connection, net));
+        let due = if self.clients.has_work() { now } else { self.clients.next_look() };
+        drained.fold(due, Duration::min)
+    }
+
+    fn transmit(&mut self, net: &mut Network) {
+        for (connection, down) in self.wire.1.try_iter() {
+            if let Down::Closed = down {
+                self.open.remove(&connection);
+            }
+            send(connection, down, net);
+        }
+    }
+}
+
+/// How much longer the connection takes no output.
+fn full_for(node: usize, connection: usize, net: &Network) -> Duration {
+    let stall = net.connection_stalls.get(&connection).copied().unwrap_or_default();
+    stall.max(net.socket_stalls[node]).saturating_sub(net.now)
 }
 
 pub fn send(connection: usize, down: Down, net: &mut Network) {

@@ -150,6 +150,7 @@ impl World {
                     }
                 }
                 Event::ToClient(connection, down) => self.handle_down(connection, down),
+                Event::ClientDied(connection) => self.finish_dying(connection),
             }
         }
         Ok(())

@@ -226,9 +226,11 @@ impl Workload {
         for line in app.lines.drain(..) {
             if self.is_rude && self.dice.chance(0.1) {
                 world.stop_sending(line.connection);
-                continue;
+            } else if self.is_rude && self.dice.chance(0.3) {
+                world.die_slowly(line.connection, self.dice.millis(&[20, 200, 200]));
+            } else {
+                world.hang_up(line.connection, self.is_rude && self.dice.chance(0.4));
             }
-            world.hang_up(line.connection, self.is_rude && self.dice.chance(0.5));
         }
         if is_broken && self.dice.chance(0.5) {
             app.moves_at = world.now() + self.dice.millis(&[20, 100]);

@@ -1,24 +1,21 @@
-//! Client sockets: moves bytes between them and the gateway, a bounded amount in each turn.
+//! Moves bytes between clients' sockets and the gateway, a bounded amount in each turn, and judges
+//! whether each pop's reply was delivered.
+//!
+//! A socket is behind the [`ClientSocket`] trait, so the simulator runs this code on a model of TCP.
 
 mod delivery;
+mod socket;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::io::{self, IoSlice, Write};
-use std::mem;
-use std::net::SocketAddr;
 use std::time::Duration;
+use std::{io, mem};
 
-use gateway::{ClientId, Entrance, Gateway};
-use mio::Registry;
-use mio::net::TcpStream;
+use gateway::{ClientId, Event, Gateway};
 use rustc_hash::FxHashMap;
 
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
-use crate::clock::Clock;
-use crate::net::tls::{ClientTls, is_invalid_certificate};
-use crate::net::{ReadBuffer, Socket};
-use crate::poller::Source;
+pub use self::socket::ClientSocket;
 
 /// How long one turn may read from clients. Workers that wait for the same commit are answered
 /// together, and ask again together. If a turn read all of them, they would stay bunched and queue
@@ -37,12 +34,10 @@ const LOOKS_MAX: usize = 256;
 /// A connection that is being closed, and takes no bytes for this long, is reset.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct Clients {
-    clock: Clock,
-    registry: Registry,
-    tls: Option<ClientTls>,
-    limit: usize,
-    clients: FxHashMap<ClientId, Client>,
+/// The connections of one node's clients. Methods that must know how long they have taken are
+/// given a function that reads the monotonic clock.
+pub struct Clients<S> {
+    clients: FxHashMap<ClientId, Client<S>>,
     reads: VecDeque<ClientId>,
     writes: VecDeque<ClientId>,
     looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
@@ -52,8 +47,8 @@ pub struct Clients {
     accepted: Duration,
 }
 
-struct Client {
-    socket: Socket,
+struct Client<S> {
+    socket: S,
     delivery: Delivery,
     /// Present once the gateway has asked to close the connection. It is when the closing last made
     /// progress.
@@ -65,13 +60,9 @@ struct Client {
     in_looks: bool,
 }
 
-impl Clients {
-    pub fn new(clock: Clock, registry: Registry, tls: Option<ClientTls>, limit: usize) -> Clients {
+impl<S> Default for Clients<S> {
+    fn default() -> Self {
         Clients {
-            clock,
-            registry,
-            tls,
-            limit,
             clients: FxHashMap::default(),
             reads: VecDeque::new(),
             writes: VecDeque::new(),
@@ -79,6 +70,12 @@ impl Clients {
             polled: Duration::ZERO,
             accepted: Duration::ZERO,
         }
+    }
+}
+
+impl<S: ClientSocket> Clients<S> {
+    pub fn count(&self) -> usize {
+        self.clients.len()
     }
 
     /// Notes that every event up to `polled` has been handled.
@@ -89,41 +86,27 @@ impl Clients {
         }
     }
 
+    /// Gives access to a socket, for changes that do not affect its readiness.
+    pub fn socket_mut(&mut self, id: ClientId) -> Option<&mut S> {
+        self.clients.get_mut(&id).map(|client| &mut client.socket)
+    }
+
     /// Whether the client has closed its side of the connection, or is gone.
     pub fn has_hung_up(&self, id: ClientId) -> bool {
         self.clients.get(&id).is_none_or(|client| client.socket.is_hung_up())
-    }
-
-    pub fn set_tls(&mut self, tls: Option<ClientTls>) {
-        self.tls = tls;
     }
 
     pub fn has_work(&self) -> bool {
         !(self.reads.is_empty() && self.writes.is_empty())
     }
 
-    pub fn accept(
-        &mut self,
-        now: Duration,
-        gateway: &mut Gateway,
-        mut stream: TcpStream,
-        from: SocketAddr,
-        entrance: Entrance,
-    ) -> io::Result<()> {
-        if self.clients.len() >= self.limit {
-            // A TLS client is only closed: a handshake is more than a full node should spend.
-            if self.tls.is_none() {
-                stream.write_all(b"-ERR max number of clients reached\r\n")?;
-            }
-            return Ok(());
-        }
-        let tls = self.tls.as_ref().map(ClientTls::accept).transpose()?;
-        let mut socket = Socket::new(stream, tls)?;
-        let id = gateway.handle_connect(now, from, entrance);
-        if let Err(error) = socket.register(&self.registry, Source::Client(id).token()) {
-            gateway.handle_closed(now, id);
-            return Err(error);
-        }
+    /// When [`Self::look`] next has something to do. It does no harm to call that a little later.
+    pub fn next_look(&self) -> Duration {
+        self.looks.peek().map_or(Duration::MAX, |&Reverse((due, _))| due)
+    }
+
+    /// Takes over a socket for which [`Gateway::handle_connect`] has given this id.
+    pub fn add(&mut self, id: ClientId, socket: S) {
         let client = Client {
             socket,
             delivery: Delivery::default(),
@@ -134,19 +117,19 @@ impl Clients {
             in_looks: false,
         };
         self.clients.insert(id, client);
-        Ok(())
     }
 
+    /// Handles a change in a socket's readiness, which `update` records in the socket.
     pub fn handle_ready(
         &mut self,
         now: Duration,
         gateway: &mut Gateway,
         id: ClientId,
-        event: &mio::event::Event,
+        update: impl FnOnce(&mut S),
     ) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         let was_writable = client.socket.is_writable();
-        client.socket.handle_event(event);
+        update(&mut client.socket);
         let since = client.unread_since.unwrap_or(self.polled);
         client.unread_since = client.socket.is_readable().then_some(since);
         if client.socket.has_failed() {
@@ -163,7 +146,19 @@ impl Clients {
         }
     }
 
-    pub fn schedule_read(&mut self, id: ClientId) {
+    /// Does what the gateway asks in a [`crate::GatewayOutput::Client`].
+    pub fn handle_event(&mut self, now: Duration, gateway: &mut Gateway, event: Event) {
+        match event {
+            Event::Output(id) => self.schedule_write(id),
+            Event::Resume(id) => self.schedule_read(id),
+            Event::AwaitDelivery(id) => self.await_delivery(now, gateway, id),
+            Event::Close(id) => self.close(now, id),
+            Event::Abort(id) => self.abort(now, gateway, id),
+            Event::Dial(_) | Event::HangUp(_) => unreachable!("the gateway side handles links"),
+        }
+    }
+
+    fn schedule_read(&mut self, id: ClientId) {
         if let Some(client) = self.clients.get_mut(&id)
             && client.socket.is_readable()
             && !mem::replace(&mut client.in_reads, true)
@@ -172,7 +167,7 @@ impl Clients {
         }
     }
 
-    pub fn schedule_write(&mut self, id: ClientId) {
+    fn schedule_write(&mut self, id: ClientId) {
         if let Some(client) = self.clients.get_mut(&id)
             && !mem::replace(&mut client.in_writes, true)
         {
@@ -189,14 +184,14 @@ impl Clients {
     }
 
     /// Starts watching the delivery of the client's output so far, which contains a pop's reply.
-    pub fn await_delivery(&mut self, now: Duration, gateway: &Gateway, id: ClientId) {
+    fn await_delivery(&mut self, now: Duration, gateway: &Gateway, id: ClientId) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         client.delivery.await_up_to(client.socket.written() + gateway.unwritten_bytes(id) as u64);
         self.schedule_look(now + FIRST_LOOK, id);
     }
 
     /// Closes once the output is written and its delivery judged.
-    pub fn close(&mut self, now: Duration, id: ClientId) {
+    fn close(&mut self, now: Duration, id: ClientId) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         client.closing.get_or_insert(now);
         client.delivery.delay_later_replies();
@@ -205,7 +200,7 @@ impl Clients {
         self.schedule_look(now + RESET_WINDOW, id);
     }
 
-    pub fn abort(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) {
+    fn abort(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) {
         if let Some(client) = self.clients.remove(&id) {
             client.socket.abort();
             gateway.handle_closed(now, id);
@@ -213,12 +208,17 @@ impl Clients {
     }
 
     /// Reads once from each ready client, in order of arrival, until the slice is spent.
-    pub fn read(&mut self, gateway: &mut Gateway, buffer: &mut ReadBuffer) {
+    pub fn read(
+        &mut self,
+        gateway: &mut Gateway,
+        reader: &mut S::Reader,
+        clock: impl Fn() -> Duration,
+    ) {
         let mut started = None;
         for _ in 0..self.reads.len() {
             let Some(id) = self.reads.pop_front() else { break };
-            let read = self.read_one(gateway, buffer, id).unwrap_or_else(|_| {
-                let now = self.clock.mono();
+            let read = self.read_one(gateway, reader, &clock, id).unwrap_or_else(|_| {
+                let now = clock();
                 self.abort(now, gateway, id);
                 now
             });
@@ -232,16 +232,17 @@ impl Clients {
     fn read_one(
         &mut self,
         gateway: &mut Gateway,
-        buffer: &mut ReadBuffer,
+        reader: &mut S::Reader,
+        clock: impl Fn() -> Duration,
         id: ClientId,
     ) -> io::Result<Duration> {
-        let Some(client) = self.clients.get_mut(&id) else { return Ok(self.clock.mono()) };
+        let Some(client) = self.clients.get_mut(&id) else { return Ok(clock()) };
         client.in_reads = false;
         // Input after a close is read and dropped. Left unread, it would turn our close into a
         // reset, which could cost the client its last replies.
         let is_open = client.closing.is_none();
         if is_open && !gateway.wants_input(id) {
-            let now = self.clock.mono();
+            let now = clock();
             // The client has hung up behind input that is not being read. The gateway must hear
             // that now, or the client's held writes or blocked pop would go on without it.
             if client.socket.is_hung_up() && gateway.is_waiting(id) {
@@ -249,20 +250,8 @@ impl Clients {
             }
             return Ok(now);
         }
-        let was_handshaking = client.socket.is_handshaking();
-        let input = client.socket.read(buffer).inspect_err(|error| {
-            if is_invalid_certificate(error) {
-                gateway.handle_certificate(id, None);
-            }
-        })?;
-        // Only the end of the handshake proves that the client has the certificate's key.
-        if was_handshaking
-            && let Some(session) = client.socket.tls().filter(|it| !it.is_handshaking())
-            && let (Some(tls), Some([certificate, ..])) = (&self.tls, session.peer_certificates())
-        {
-            gateway.handle_certificate(id, tls.user_of(certificate).as_deref());
-        }
-        let now = self.clock.mono();
+        let input = client.socket.read(reader, |user| gateway.handle_certificate(id, user))?;
+        let now = clock();
         if let Some(since) = client.unread_since.filter(|&since| now > since + FRESH_FOR) {
             gateway.handle_unread_since(id, since);
         }
@@ -286,21 +275,27 @@ impl Clients {
     }
 
     /// Writes to each client with output, until the slice is spent.
-    pub fn write(&mut self, now: Duration, gateway: &mut Gateway) {
-        let started = self.clock.mono();
+    pub fn write(&mut self, now: Duration, gateway: &mut Gateway, clock: impl Fn() -> Duration) {
+        let started = clock();
         let catching_up = started + (started - now).min(CATCH_UP_MAX);
         for _ in 0..self.writes.len() {
             let Some(id) = self.writes.pop_front() else { break };
-            if self.write_one(now, gateway, id).is_err() {
+            if self.write_one(now, gateway, &clock, id).is_err() {
                 self.abort(now, gateway, id);
             }
-            if !self.writes.is_empty() && self.clock.mono() > catching_up + WRITE_SLICE {
+            if !self.writes.is_empty() && clock() > catching_up + WRITE_SLICE {
                 break;
             }
         }
     }
 
-    fn write_one(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) -> io::Result<()> {
+    fn write_one(
+        &mut self,
+        now: Duration,
+        gateway: &mut Gateway,
+        clock: impl Fn() -> Duration,
+        id: ClientId,
+    ) -> io::Result<()> {
         let Some(client) = self.clients.get_mut(&id) else { return Ok(()) };
         client.in_writes = false;
         let mut left = WRITE_BYTES_MAX;
@@ -309,10 +304,10 @@ impl Clients {
             let output = gateway.output(id);
             let allowed = client.delivery.write_limit().saturating_sub(client.socket.written());
             let ready = allowed.min(output.len() as u64) as usize;
-            let count = client.socket.write(&[IoSlice::new(&output[..ready.min(left)])])?;
+            let count = client.socket.write(&output[..ready.min(left)])?;
             left -= count;
             if count > 0 {
-                gateway.handle_written(self.clock.mono(), id, count);
+                gateway.handle_written(clock(), id, count);
                 client.closing = client.closing.and(Some(now));
             }
             if count < ready || count == 0 || gateway.output(id).is_empty() {
@@ -334,7 +329,7 @@ impl Clients {
 
     /// Checks the delivery of pops' replies on the sockets that were due by `polled`. Later ones
     /// must wait, because a reset that came after that time has not been reported yet.
-    pub fn look(&mut self, polled: Duration, gateway: &mut Gateway) {
+    pub fn look(&mut self, polled: Duration, gateway: &mut Gateway, clock: impl Fn() -> Duration) {
         for _ in 0..LOOKS_MAX {
             let Some(&Reverse((due, id))) = self.looks.peek() else { break };
             if due > polled {
@@ -344,10 +339,9 @@ impl Clients {
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.in_looks = false;
             let mut sample = None;
-            let confirmed =
-                client.delivery.look(|| *sample.insert(client.socket.acknowledged().unwrap_or(0)));
+            let confirmed = client.delivery.look(|| *sample.insert(client.socket.acknowledged()));
             // The window starts at the sample, even if this process was paused just before it.
-            let now = self.clock.mono();
+            let now = clock();
             if let Some(bytes) = sample {
                 gateway.handle_acknowledged(now, id, bytes);
             }

@@ -1,0 +1,132 @@
+//! Accepts clients' sockets, with or without TLS. `host::Clients` then drives them.
+
+use std::io::{self, IoSlice, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use gateway::{Entrance, Gateway};
+use host::{ClientSocket, Clients};
+use mio::Registry;
+use mio::net::TcpStream;
+
+use crate::net::tls::{ClientTls, is_invalid_certificate};
+use crate::net::{ReadBuffer, Socket};
+use crate::poller::Source;
+
+pub struct Reception {
+    registry: Registry,
+    tls: Option<ClientTls>,
+    limit: usize,
+    /// The thread's links read into this too.
+    pub buffer: ReadBuffer,
+}
+
+impl Reception {
+    pub fn new(registry: Registry, tls: Option<ClientTls>, limit: usize) -> Reception {
+        Reception { registry, tls, limit, buffer: ReadBuffer::default() }
+    }
+
+    pub fn set_tls(&mut self, tls: Option<ClientTls>) {
+        self.tls = tls;
+    }
+
+    pub fn accept(
+        &self,
+        now: Duration,
+        gateway: &mut Gateway,
+        clients: &mut Clients<Socket>,
+        (mut stream, from): (TcpStream, SocketAddr),
+        entrance: Entrance,
+    ) -> io::Result<()> {
+        if clients.count() >= self.limit {
+            // A TLS client is only closed: a handshake is more than a full node should spend.
+            if self.tls.is_none() {
+                stream.write_all(b"-ERR max number of clients reached\r\n")?;
+            }
+            return Ok(());
+        }
+        let tls = self.tls.as_ref().map(ClientTls::accept).transpose()?;
+        let mut socket = Socket::new(stream, tls)?;
+        let id = gateway.handle_connect(now, from, entrance);
+        if let Err(error) = socket.register(&self.registry, Source::Client(id).token()) {
+            gateway.handle_closed(now, id);
+            return Err(error);
+        }
+        clients.add(id, socket);
+        Ok(())
+    }
+}
+
+impl ClientSocket for Socket {
+    type Reader = Reception;
+
+    fn is_readable(&self) -> bool {
+        Socket::is_readable(self)
+    }
+
+    fn is_writable(&self) -> bool {
+        Socket::is_writable(self)
+    }
+
+    fn is_hung_up(&self) -> bool {
+        Socket::is_hung_up(self)
+    }
+
+    fn has_ended(&self) -> bool {
+        Socket::has_ended(self)
+    }
+
+    fn has_failed(&self) -> bool {
+        Socket::has_failed(self)
+    }
+
+    fn read<'a>(
+        &mut self,
+        reception: &'a mut Reception,
+        mut certify: impl FnMut(Option<&str>),
+    ) -> io::Result<&'a [u8]> {
+        let was_handshaking = self.is_handshaking();
+        let input = Socket::read(self, &mut reception.buffer).inspect_err(|error| {
+            if is_invalid_certificate(error) {
+                certify(None);
+            }
+        })?;
+        // Only the end of the handshake proves that the client has the certificate's key.
+        if was_handshaking
+            && let Some(session) = self.tls().filter(|it| !it.is_handshaking())
+            && let Some([certificate, ..]) = session.peer_certificates()
+            && let Some(tls) = &reception.tls
+        {
+            certify(tls.user_of(certificate).as_deref());
+        }
+        Ok(input)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Socket::write(self, &[IoSlice::new(bytes)])
+    }
+
+    fn written(&self) -> u64 {
+        Socket::written(self)
+    }
+
+    fn acknowledged(&mut self) -> u64 {
+        Socket::acknowledged(self).unwrap_or(0)
+    }
+
+    fn close(self) {
+        Socket::close(self);
+    }
+
+    fn abort(self) {
+        Socket::abort(self);
+    }
+
+    fn is_handshaking(&self) -> bool {
+        Socket::is_handshaking(self)
+    }
+
+    fn has_unflushed(&self) -> bool {
+        Socket::has_unflushed(self)
+    }
+}
