@@ -144,6 +144,7 @@ impl World {
             reads,
             hold,
             stopped_sending: None,
+            stopped_reading: None,
             ended: None,
             is_torn: false,
         };
@@ -204,7 +205,8 @@ impl World {
         if self.is_open(connection) {
             self.net.trace(|| format!("c{connection} dies, which takes {length:?}"));
             self.clients[connection].phase = Phase::Dying;
-            self.history.connections[connection].is_torn = true;
+            let record = &mut self.history.connections[connection];
+            (record.stopped_reading, record.is_torn) = (Some(self.net.now), true);
             self.net.schedule(self.net.now + length, Event::ClientDied(connection));
         }
     }

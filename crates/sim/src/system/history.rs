@@ -63,6 +63,8 @@ pub struct Connection {
     pub hold: Duration,
     /// When it sent a FIN but went on reading.
     pub stopped_sending: Option<Duration>,
+    /// When its client began to die. No answer reaches it from then on, though it has not yet ended.
+    pub stopped_reading: Option<Duration>,
     pub ended: Option<Duration>,
     /// It ended with a reset, or with calls unanswered.
     pub is_torn: bool,

@@ -288,7 +288,8 @@ fn check_waits(history: &History) -> Verdict {
     let mut barriers = vec![Duration::ZERO; history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
         let (connection, node) = (history.connections[call.connection], history.node_of(call));
-        let end = call.answer.as_ref().map(|(at, _)| *at).or(connection.ended).unwrap_or(call.sent);
+        let gone = connection.stopped_reading.or(connection.ended);
+        let end = call.answer.as_ref().map(|(at, _)| *at).or(gone).unwrap_or(call.sent);
         let began = call.sent.max(barriers[call.connection]);
         let (large_writes, mut ahead) = (&mut large_writes[call.connection], 0);
         let backlog = large_writes.iter().rfind(|(bytes, _)| {
