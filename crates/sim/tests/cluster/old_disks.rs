@@ -60,6 +60,17 @@ impl Scene {
         self.world.run_until(limit, has_taken).map(drop)
     }
 
+    /// Stops shard 0 once shard 1 has taken the slot, and before it can have heard of that.
+    pub fn stop_giver_at_take(&mut self) -> Verdict {
+        let deadline = self.world.now() + SECOND;
+        while !self.owns(1) {
+            assert!(self.world.now() < deadline, "the slot is not taken");
+            self.world.run_for(Duration::from_micros(50))?;
+        }
+        self.world.stop_shard(0);
+        Ok(())
+    }
+
     /// Moves the slot to shard 1, where its first job is popped.
     pub fn move_and_pop(&mut self) -> Verdict {
         self.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
@@ -300,8 +311,7 @@ pub fn taker_returns_to_an_earlier_take(plan: Plan) -> Verdict {
     scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
     assert!(scene.world.run_until(10 * SECOND, |it| !owns(it, 0))?);
     let before_take = scene.world.copy_shard(1);
-    scene.await_take(SECOND)?;
-    scene.world.stop_shard(0);
+    scene.stop_giver_at_take()?;
     scene.world.run_for(SECOND / 2)?;
     let after_take = scene.world.copy_shard(1);
     scene.restart_with(1, before_take);

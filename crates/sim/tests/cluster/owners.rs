@@ -319,8 +319,7 @@ fn a_move_ends_though_its_taker_goes_back_before_take_and_then_forward_again() -
     scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
     assert!(scene.world.run_until(10 * SECOND, |it| !owns(it, 0))?);
     let before = scene.world.copy_shard(1);
-    assert!(scene.world.run_until(SECOND, |it| owns(it, 1))?);
-    scene.world.stop_shard(0);
+    scene.stop_giver_at_take()?;
     scene.world.run_for(SECOND / 2)?;
     let after = scene.world.copy_shard(1);
     scene.restart_with(1, before);

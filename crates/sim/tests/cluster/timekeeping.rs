@@ -150,10 +150,16 @@ fn writes_take_no_longer_with_one_wall_clock_a_day_off() {
     let slowest = |skews| {
         let mut script = Script::new(Plan { skews, ..Plan::new(1, 4) });
         [0, 1, 2, 3].map(|node| {
-            let client = script.client(node);
+            // A raw client sends each command in one piece, so no drawn pause adds to its time.
+            let client = script.connect_raw(node);
             let times = (0..10).map(|_| {
-                let calls = script.send(client, vec![write("INCR counter")]);
-                script.finish(calls)
+                let sent = script.now();
+                script.send_raw(client, &["INCR counter".into()]);
+                script.run_until(millis(1000), |it| it.unanswered(client) == 0).unwrap();
+                let [(answered, resp::Reply::Integer(_))] = script.take_raw(client)[..] else {
+                    panic!("n{node} failed a write")
+                };
+                answered - sent
             });
             times.max().unwrap()
         })
