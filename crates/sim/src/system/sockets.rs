@@ -127,13 +127,16 @@ pub struct Sockets {
     clients: Clients<Socket>,
     /// By connection.
     open: BTreeMap<usize, Polled>,
-    /// What the sockets have sent, on its way to the network.
-    wire: (mpsc::Sender<(usize, Down)>, mpsc::Receiver<(usize, Down)>),
+    /// Each socket sends into a copy of this.
+    wire: mpsc::Sender<(usize, Down)>,
+    /// What they have sent, on its way to the network.
+    sent: mpsc::Receiver<(usize, Down)>,
 }
 
 impl Sockets {
     pub fn new(node: usize) -> Sockets {
-        Sockets { node, clients: Clients::default(), open: BTreeMap::new(), wire: mpsc::channel() }
+        let (wire, sent) = mpsc::channel();
+        Sockets { node, clients: Clients::default(), open: BTreeMap::new(), wire, sent }
     }
 
     pub fn connections(&self) -> impl Iterator<Item = usize> {
@@ -175,7 +178,7 @@ impl Sockets {
             written: 0,
             acknowledged: 0,
             dice,
-            wire: self.wire.0.clone(),
+            wire: self.wire.clone(),
         };
         self.clients.add(client, socket);
         self.open.insert(connection, Polled { client, is_full: false });
@@ -219,7 +222,7 @@ impl Sockets {
     }
 
     fn transmit(&mut self, net: &mut Network) {
-        for (connection, down) in self.wire.1.try_iter() {
+        for (connection, down) in self.sent.try_iter() {
             if let Down::Closed = down {
                 self.open.remove(&connection);
             }
