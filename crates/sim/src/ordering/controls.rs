@@ -6,7 +6,7 @@ use order::{Config, Order, Time};
 
 use super::disk::{Disk, encode_op};
 use super::judge::{millis, name};
-use super::machine::{Input, Machine, Process};
+use super::machine::{EPOCH, Input, Machine, Process};
 use super::network::Link;
 use super::world::World;
 use crate::Violation;
@@ -51,6 +51,33 @@ impl World {
     /// Swaps in an empty disk.
     pub fn wipe(&mut self, index: usize) {
         self.swap_disk(index, Disk::default());
+    }
+
+    /// Restores a backup on this machine alone, which puts its disk outside the shard's founding.
+    pub fn restore_alone(&mut self, index: usize) {
+        let (cut, log) = order::founding_at(EPOCH, 0, self.config.replicas, self.dice.bits())
+            .expect("the time is valid");
+        self.swap_disk(index, Disk { checkpoint: Some(cut), log });
+        self.machines[index].is_stray = true;
+    }
+
+    pub fn set_sync_time(&mut self, index: usize, sync_time: Duration) {
+        self.machines[index].sync_time = sync_time;
+    }
+
+    /// Sets how far the machine's clock is off, in nanoseconds.
+    pub fn set_skew(&mut self, index: usize, skew: i64) {
+        self.machines[index].skew = skew;
+    }
+
+    /// Adds the replica's horizon and the states of the lanes to the trace.
+    pub fn show(&mut self, index: usize) {
+        let now = self.machines[index].clocks(self.now);
+        let Some(status) = self.order(index).map(|order| order.status(now)) else { return };
+        let lanes = Vec::from_iter(status.lanes.iter().map(|lane| lane.state));
+        self.note(index, || {
+            format!("has the horizon {} and lanes {lanes:?}", millis(status.horizon))
+        });
     }
 
     pub(super) fn swap_disk(&mut self, index: usize, disk: Disk) {
