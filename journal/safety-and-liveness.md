@@ -13,7 +13,7 @@ which only had to be quick.
 
 | | |
 |---|---|
-| Two structs, with the rules' state in one | The cleanest, but it rewrites every rule, and the rules are what the model check covered. |
+| Two structs, with the rules' state in one | The cleanest, but it rewrites every rule, and the rules are what [the model](../crates/order-model/README.md) covered. |
 | A view that borrows the fields that a heuristic may read | Heuristics also read each other, so the view would borrow the very one that is being updated. |
 | **Heuristics read `&Order`, and return advice** | Chosen. The rules keep their code. A heuristic that reads the `Order` around it is updated as a copy. |
 
