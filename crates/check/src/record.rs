@@ -59,9 +59,9 @@ pub struct Batch {
     pub tie: Tie,
     pub mode: Mode,
     pub via: Via,
-    /// Just before the connection was dialled.
+    /// A time just before the connection was dialled.
     pub opened: Micros,
-    /// Just before the first byte was sent.
+    /// A time just before the first byte was sent.
     pub sent: Micros,
     pub calls: Vec<Call>,
 }

@@ -102,7 +102,7 @@ pub struct Node {
     pub data: PathBuf,
     /// The shards of which it hosts a replica.
     pub shards: Vec<ShardId>,
-    /// Raised when another machine takes this node's place. One that comes back with a lower
+    /// This is raised when another machine takes this node's place. One that comes back with a lower
     /// number in its own file is told to retire.
     #[serde(default)]
     pub generation: u32,

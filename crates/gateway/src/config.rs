@@ -17,7 +17,7 @@ pub struct Config {
     pub nearest_lanes: Vec<Vec<Lane>>,
     /// The slots were first divided evenly among this many shards.
     pub founding_shards: usize,
-    /// Needed to take connections at [`crate::Entrance::Cluster`].
+    /// The node needs this to take connections at [`crate::Entrance::Cluster`].
     pub directory: Option<cluster::Directory>,
     pub limits: resp::Limits,
     /// Connections start as strangers. The caller must then check the passwords that they send.

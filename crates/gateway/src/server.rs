@@ -61,7 +61,7 @@ pub struct Stats {
 /// What one connection holds, or all of them together.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
-    /// Unanswered commands, without and with `WB.HOLD`.
+    /// The memory of unanswered commands, without and with `WB.HOLD`.
     pub queued_bytes: usize,
     pub held_bytes: usize,
     /// Replies that wait to be written.

@@ -22,7 +22,7 @@ const VERBS: &[&str] = &["GET [count]", "LEN", "RESET"];
 
 #[derive(Default)]
 pub struct SlowLog {
-    /// Newest first, as `SLOWLOG GET` shows them.
+    /// The records, newest first, as `SLOWLOG GET` shows them.
     records: VecDeque<Reply>,
     next_id: i64,
     /// When the last record was made, and how many were made then.

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct Traffic {
     pub seconds: f64,
     pub commands: u64,
-    /// Answered with `TRYAGAIN` or `OOM`.
+    /// Commands answered with `TRYAGAIN` or `OOM`.
     pub refused: u64,
-    /// Answered with `UNKNOWN`.
+    /// Commands answered with `UNKNOWN`.
     pub unknown: u64,
     /// Blocking pops that had to wait. Their time is the producer's, so it is not in `pops`.
     pub parked_pops: u64,

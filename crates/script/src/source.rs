@@ -50,7 +50,7 @@ pub struct Script {
     sha: Sha,
     source: Bytes,
     flags: Option<Flags>,
-    /// Made at the first call, so that loading a checkpoint compiles nothing.
+    /// The bytecode is made at the first call, so that loading a checkpoint compiles nothing.
     bytecode: OnceLock<Bytecode>,
 }
 

@@ -49,7 +49,7 @@ pub struct Batch {
     /// The gateway has given up on every unapplied batch below this one.
     #[prost(uint64, tag = "4")]
     pub base: u64,
-    /// Rises each time that the gateway sends its open batches again. A later copy may have ops
+    /// This rises each time that the gateway sends its open batches again. A later copy may have ops
     /// blanked out, so an earlier copy of its successor must not be applied after it.
     #[prost(uint64, tag = "5")]
     pub attempt: u64,

@@ -33,7 +33,7 @@ pub fn late_after(
 /// Remembers the earliest time at which each part of a connection's unparsed input may have arrived.
 #[derive(Default)]
 pub struct Arrivals {
-    /// Oldest first. Each has the position in the stream at which its bytes end.
+    /// The arrivals, oldest first. Each has the position in the stream at which its bytes end.
     marks: VecDeque<(u64, Duration)>,
     received: u64,
     backdated: Option<Duration>,

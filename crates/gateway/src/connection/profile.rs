@@ -52,13 +52,13 @@ pub struct Profile {
     pub name: Bytes,
     pub library: String,
     pub library_version: String,
-    /// Set by `READONLY`.
+    /// `READONLY` sets this.
     pub allows_stale_reads: bool,
-    /// Set by `WB.HOLD`. Until then the user's hold applies.
+    /// `WB.HOLD` sets this. Until then the user's hold applies.
     pub hold: Option<Duration>,
-    /// Set by `WB.WRITES STRICT`.
+    /// `WB.WRITES STRICT` sets this.
     pub is_strict: bool,
-    /// Set by `CLIENT REPLY OFF`.
+    /// `CLIENT REPLY OFF` sets this.
     pub is_muted: bool,
     pub transaction: Transaction,
 }

@@ -71,7 +71,7 @@ pub enum Loss {
 struct Change {
     subscriber: SubscriberId,
     question: Question,
-    /// Known once the question has its answer.
+    /// Its place in the order, which is known once the question has its answer.
     time: Option<Time>,
 }
 

@@ -46,7 +46,7 @@ enum Reservation {
 }
 
 pub struct Shard {
-    /// Nearest first. A link is named by its position here.
+    /// The links to its replicas, nearest first. A link is named by its position here.
     links: Vec<Link>,
     home: Home,
     session: Session,

@@ -14,7 +14,7 @@ const REMEMBERED_MAX: usize = 1 << 14;
 pub struct SpreadScripts {
     /// What each shard has last said.
     statuses: BTreeMap<ShardId, ScriptsStatus>,
-    /// Rises whenever some shard may have come to lack a script.
+    /// This rises whenever some shard may have come to lack a script.
     epoch: u64,
     everywhere: FxHashSet<Sha>,
 }

@@ -43,7 +43,7 @@ pub enum Handle {
 /// A shard's reply to one read or op.
 #[derive(Debug)]
 pub struct Answer {
-    /// Encoded for the client.
+    /// The reply, encoded for the client.
     pub reply: Bytes,
     /// When the op took effect, or when what the read saw was last changed.
     pub time: Time,

@@ -18,7 +18,7 @@ const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(7).unwrap();
 
 pub struct Waiters {
     parked: BTreeMap<OpId, Ticket>,
-    /// Kept until the op's last outcome comes, each with whether it timed out.
+    /// The cancelled ops, each with whether it timed out. One is kept until its last outcome comes.
     cancels: BTreeMap<OpId, bool>,
     unsent_cancels: Vec<Cancel>,
     /// Those of `cancels` whose clients want no reply, and that no numbered batch has carried yet.

@@ -167,7 +167,7 @@ pub struct SlotBuilder {
     number: u16,
     base: Slot,
     slot: Slot,
-    /// Known once the header has been read.
+    /// The number of keys, which is known once the header has been read.
     keys: Option<u64>,
     open: Option<OpenKey>,
 }

@@ -97,11 +97,11 @@ pub struct Verdict {
     pub still_listed: u64,
     /// Entries in the server's unclaimed ledger, whether or not their reply did arrive.
     pub unclaimed: u64,
-    /// Taken by a pop whose reply no worker got.
+    /// The jobs taken by a pop whose reply no worker got.
     pub in_doubt: u64,
-    /// Popped twice, or popped and still listed.
+    /// The jobs that were popped twice, or popped and still listed.
     pub duplicated: u64,
-    /// Acknowledged, and nowhere to be found.
+    /// The jobs that were acknowledged, and are nowhere to be found.
     pub lost: u64,
     /// Found, although its push was refused or never sent.
     pub invented: u64,

@@ -231,7 +231,7 @@ pub struct Coverage(BTreeMap<Feature, Runs>);
 struct Runs {
     drawn: u64,
     exercised: u64,
-    /// Exercised, with no other feature drawn.
+    /// The runs that exercised it, with no other feature drawn.
     alone: u64,
 }
 

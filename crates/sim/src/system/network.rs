@@ -91,7 +91,7 @@ pub struct Network {
     pub links: Vec<Link>,
     /// For each pair of nodes, how many cuts stand between them in that direction.
     pub cuts: Vec<Vec<u32>>,
-    /// Added to all that each node receives from its replicas' peers.
+    /// The delay added to all that each node receives from its replicas' peers.
     pub lags: Vec<Duration>,
     /// No write to a node's disk completes before this.
     pub disk_stalls: Vec<Duration>,

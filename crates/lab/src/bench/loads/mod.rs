@@ -36,7 +36,7 @@ pub(super) struct Setting<'a> {
     /// Makes this run's keys fresh.
     pub run: u64,
     pub regions: Vec<String>,
-    /// Taking turns by region, so that any stretch of them is spread evenly.
+    /// The nodes take turns by region, so that any stretch of them is spread evenly.
     pub nodes: Vec<Node>,
     /// Each region's slot map. There are none on the gateway route.
     pub maps: BTreeMap<String, Arc<SlotMap>>,

@@ -32,7 +32,7 @@ type Text = (String, Vec<String>);
 
 pub struct Effect {
     pub shard: usize,
-    /// Rises along its shard's order.
+    /// Its position, which rises along its shard's order.
     pub position: usize,
     /// The order time that its replica alleges for it.
     pub stamp: Time,
@@ -62,7 +62,7 @@ pub struct Model {
     pub woken: u64,
     pub repeats: u64,
 
-    /// Oldest first, each with the envelope that gave it its place.
+    /// The parked pops, oldest first, each with the envelope that gave it its place.
     waiters: Vec<(usize, WriteId)>,
     /// Each time at which a write has parked, with the envelope.
     parkings: HashMap<WriteId, Vec<(Time, usize)>>,
