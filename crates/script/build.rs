@@ -1,11 +1,9 @@
 //! Builds Lua 5.1.5, from the source in the crate `lua-src` and the changes in `lua/`.
 
-#[allow(dead_code)]
-#[path = "src/price.rs"]
-mod price;
-
 use std::path::{Path, PathBuf};
 use std::{env, fs};
+
+use level::Level;
 
 /// The libraries that reach outside a script are not even compiled.
 const LEFT_OUT: [&str; 5] = ["ldblib.c", "linit.c", "liolib.c", "loadlib.c", "loslib.c"];
@@ -26,8 +24,8 @@ fn main() {
         }
     }
     apply_patch(&patched);
-    for (name, price) in price::IN_LUA {
-        build.define(name, price.to_string().as_str());
+    for (name, price) in prices_in_c() {
+        build.define(&format!("WB_{}", name.to_uppercase()), price.as_str());
     }
     build
         .define("LUA_USE_POSIX", None)
@@ -39,6 +37,20 @@ fn main() {
         // `mlua-sys` calls into it too, and comes after it on the linker's command line.
         .link_lib_modifier("+whole-archive")
         .compile("waybill-lua");
+}
+
+/// Each price as an expression, which asks for the call's level only if the levels differ.
+fn prices_in_c() -> Vec<(&'static str, String)> {
+    let mut prices = Level::FIRST.lua_prices().entries();
+    for level in Level::FIRST.0..=Level::OF_THIS_BUILD.0 {
+        for ((_, earlier), (_, later)) in prices.iter_mut().zip(Level(level).lua_prices().entries())
+        {
+            if *earlier != later {
+                *earlier = format!("(wb_meter.level >= {level} ? {later} : {earlier})");
+            }
+        }
+    }
+    prices
 }
 
 /// `lua-src` builds its source but does not say where that is. So this has it built once, quickly,

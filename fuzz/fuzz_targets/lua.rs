@@ -16,6 +16,10 @@ const DECODERS: &[u8] = b"
 struct Budget(Option<usize>);
 
 impl Host for Budget {
+    fn level(&self) -> script::Level {
+        script::Level::OF_THIS_BUILD
+    }
+
     fn call(&mut self, _: &[Bytes]) -> Reply {
         Reply::OK
     }

@@ -364,7 +364,9 @@ impl DataCommand {
     pub fn recognise(args: Args) -> Recognised {
         let spec = keyspace::lookup(&args[0]);
         let is_write = match spec {
-            Some(spec) => spec.check_arity(&args).map(|()| spec.access == keyspace::Access::Write),
+            Some(spec) => spec
+                .check_arity(&args, level::Level::OF_THIS_BUILD.limits())
+                .map(|()| spec.access == keyspace::Access::Write),
             None => match LedgerCommand::parse(&args) {
                 Some(parsed) => parsed.map(|command| command.is_write()),
                 None => return Recognised::Other(args),

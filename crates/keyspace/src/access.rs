@@ -6,7 +6,6 @@ use crate::audience::{Audience, Published};
 use crate::collections::position_of;
 use crate::errors::OTHER_SHARD;
 use crate::keyspace::Keyspace;
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use crate::removals::Removals;
 use crate::taken::Taken;
@@ -14,6 +13,7 @@ use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
 use bytes::Bytes;
 use cluster::Database;
+use level::{Limits, Prices};
 use resp::Reply;
 use timestamp::{Calendar, Time};
 
@@ -96,8 +96,8 @@ impl<'a> Place<'a> {
 }
 
 #[inline]
-fn lookup_cost(key: &[u8]) -> usize {
-    cost::LOOKUP + 4 * cost::compare(key.len())
+fn lookup_cost(key: &[u8], prices: Prices) -> usize {
+    prices.lookup() + 4 * prices.compare(key.len())
 }
 
 /// Any use of a packed entry may scan it or copy it whole.
@@ -154,6 +154,16 @@ impl<'a> Reader<'a> {
         }
     }
 
+    #[inline]
+    pub fn prices(&self) -> Prices {
+        self.meter.prices()
+    }
+
+    #[inline]
+    pub fn limits(&self) -> Limits {
+        self.meter.limits()
+    }
+
     pub fn finish(self, reply: Reply) -> Reading {
         let Reader { stamp, expires, is_repeatable, .. } = self;
         let [stamp, expires] = [stamp, expires].map(Time::from_nanos);
@@ -168,7 +178,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&'a Entry>, Reply> {
-        self.meter.charge(lookup_cost(key));
+        self.meter.charge(lookup_cost(key, self.prices()));
         self.meter.check().map_err(Excess::reply)?;
         let place = Place::new(self.keyspace, self.database, key)?;
         let slot = self.keyspace.slot(place.slot);
@@ -194,7 +204,7 @@ impl<'a> Reader<'a> {
         self.meter.charge(4 * self.keyspace.owned_in(self.database).len());
         self.stamp = self.stamp.max(self.keyspace.changed());
         for (number, slot) in self.keyspace.slots_ending_by(self.time) {
-            self.meter.charge(2 * cost::LOOKUP);
+            self.meter.charge(2 * self.prices().lookup());
             if Database::of_slot(number) != self.database {
                 continue;
             }
@@ -222,12 +232,12 @@ impl<'a> Reader<'a> {
             let entries = keyspace.slot(slot).entries.iter_from(rank).reading_ahead();
             entries.map(move |(position, entry)| (slot, position, entry))
         });
-        entries.take_while(|_| meter.charge(cost::NEXT_ENTRY))
+        entries.take_while(|_| meter.charge(meter.prices().next_entry()))
     }
 
     /// A random number below `bound`.
     pub fn draw(&mut self, bound: usize) -> usize {
-        self.meter.charge(cost::LOOKUP);
+        self.meter.charge(self.prices().lookup());
         self.is_repeatable = false;
         draw(self.seed, bound, self.meter)
     }
@@ -250,6 +260,16 @@ pub(crate) struct Writer<'a> {
 impl<'a> Writer<'a> {
     pub fn new(keyspace: &'a mut Keyspace, time: u64, effects: &'a mut Effects) -> Self {
         Writer { keyspace, time, effects }
+    }
+
+    #[inline]
+    pub fn prices(&self) -> Prices {
+        self.effects.meter.prices()
+    }
+
+    #[inline]
+    pub fn limits(&self) -> Limits {
+        self.effects.meter.limits()
     }
 
     pub fn present(&self) -> Present {
@@ -275,7 +295,7 @@ impl<'a> Writer<'a> {
     /// Fails for a key of another shard, so a command places all its keys before it changes any.
     #[inline]
     pub fn place<'k>(&self, key: &'k [u8]) -> Result<Place<'k>, Reply> {
-        self.charge_request(lookup_cost(key));
+        self.charge_request(lookup_cost(key, self.prices()));
         self.meter().check().map_err(Excess::reply)?;
         Place::new(self.keyspace, self.effects.database, key)
     }
@@ -294,7 +314,7 @@ impl<'a> Writer<'a> {
     #[inline]
     pub fn put(&mut self, place: Place, entry: Entry) {
         let weight = entry.weight();
-        self.charge_request(cost::copy(weight));
+        self.charge_request(self.prices().copy(weight));
         self.store(place, entry, weight);
     }
 
@@ -381,7 +401,9 @@ impl<'a> Writer<'a> {
             })
         });
         if let Ok(Some(_)) = &outcome {
-            self.charge_request(cost::copy(self.keyspace.used_bytes().saturating_sub(before)));
+            self.charge_request(
+                self.prices().copy(self.keyspace.used_bytes().saturating_sub(before)),
+            );
             self.record_change(before);
         }
         outcome
@@ -391,7 +413,7 @@ impl<'a> Writer<'a> {
     /// has stopped the request and nothing may change.
     #[inline]
     fn prepare_change(&mut self, place: Place) -> Option<usize> {
-        self.charge_request(cost::CHANGE);
+        self.charge_request(self.prices().change());
         if self.effects.undo.is_some() {
             self.save(place);
         }
@@ -411,11 +433,12 @@ impl<'a> Writer<'a> {
     /// Saves a key in the undo log, and charges for rolling it back in case that is needed.
     #[inline(never)]
     fn save(&mut self, place: Place) {
+        let prices = self.prices();
         let Some(undo) = &mut self.effects.undo else { return };
         if undo.save(self.keyspace, place) {
             let is_large = self.get(place).is_some_and(|entry| entry.packed_size().is_none());
-            let unsharing = if is_large { cost::UNSHARE } else { 0 };
-            self.charge_request(cost::SAVE + place.key.len() + unsharing);
+            let unsharing = if is_large { prices.unshare() } else { 0 };
+            self.charge_request(prices.save() + place.key.len() + unsharing);
         }
     }
 
@@ -423,7 +446,7 @@ impl<'a> Writer<'a> {
     /// differ in their snapshots, so each edit pays unless it follows another of the same string.
     pub fn charge_unsharing(&mut self, place: Place, bytes: usize) {
         if self.effects.unshared_string.replace(place.position) != Some(place.position) {
-            self.charge_request(cost::copy(bytes));
+            self.charge_request(self.prices().copy(bytes));
         }
     }
 
@@ -443,7 +466,7 @@ impl<'a> Writer<'a> {
     pub fn clear(&mut self, databases: impl Iterator<Item = Database>) {
         let in_use = databases.filter(|&database| self.keyspace.counts_in(database).keys > 0);
         let slots = self.keyspace.owned().intersection(&in_use.map(Database::slots).collect());
-        self.charge_request(50 * cost::CHANGE + 4 * slots.len());
+        self.charge_request(50 * self.prices().change() + 4 * slots.len());
         if slots.is_empty() || self.meter().check().is_err() {
             return;
         }

@@ -9,16 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
+use level::Limits;
+use level::fixed::size;
 use timestamp::Time;
 
 use crate::by_prefix::ByPrefix;
-
-/// Roughly the memory that one topic takes beside its name.
-const TOPIC_BYTES: usize = 96;
-
-/// Once all nodes' topics take this much, only a node that has less than its share gets more.
-const AUDIENCE_BYTES: usize = 32 << 20;
-const SHARE_BYTES: usize = 256 << 10;
 
 /// The three ways to subscribe. Each has names of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,7 +40,7 @@ impl Topic {
     }
 
     pub fn bytes_with(name: &[u8]) -> usize {
-        TOPIC_BYTES + name.len()
+        size::TOPIC + name.len()
     }
 }
 
@@ -137,8 +132,8 @@ pub struct Audience {
 impl Audience {
     /// Whether the node should report all its counts again. Either they have been forgotten, or some
     /// were left out and there is plenty of room now.
-    pub fn wants_all_of(&self, session: u64) -> bool {
-        let has_room = self.bytes < AUDIENCE_BYTES / 2;
+    pub fn wants_all_of(&self, session: u64, limits: Limits) -> bool {
+        let has_room = self.bytes < limits.audience_bytes() / 2;
         self.listeners.get(&session).is_none_or(|listener| listener.is_partial && has_room)
     }
 
@@ -148,10 +143,11 @@ impl Audience {
         session: u64,
         until: Time,
         counts: impl Iterator<Item = (Topic, u32)>,
+        limits: Limits,
     ) {
         let mut listener = self.remove(session).unwrap_or_default();
         listener.until = until;
-        let room = AUDIENCE_BYTES.saturating_sub(self.bytes).max(SHARE_BYTES);
+        let room = limits.audience_bytes().saturating_sub(self.bytes).max(limits.audience_share());
         for (topic, count) in counts {
             let is_new = || count > 0 && listener.count(topic.kind, &topic.name) == 0;
             if listener.bytes + topic.bytes() > room && is_new() {
@@ -194,21 +190,23 @@ impl Audience {
 mod tests {
     use super::*;
 
+    const LIMITS: Limits = level::Level::FIRST.limits();
+
     fn report(audience: &mut Audience, session: u64, topics: usize) {
         let name = |number| Bytes::from(format!("{number:4096}"));
         let topics = (0..topics).map(|it| (Topic { kind: TopicKind::Channel, name: name(it) }, 1));
-        audience.update(session, Time::ZERO, topics);
+        audience.update(session, Time::ZERO, topics, LIMITS);
     }
 
     #[test]
     fn a_full_audience_takes_only_each_nodes_share_and_asks_for_the_rest_when_it_has_room() {
         let mut audience = Audience::default();
         (1..=3).for_each(|session| report(&mut audience, session, 9000));
-        assert!(audience.bytes <= AUDIENCE_BYTES + 2 * SHARE_BYTES);
+        assert!(audience.bytes <= LIMITS.audience_bytes() + 2 * LIMITS.audience_share());
         report(&mut audience, 4, 10);
         assert_eq!(audience.listeners[&4].channels.len(), 10);
-        assert!(!audience.wants_all_of(2));
+        assert!(!audience.wants_all_of(2, LIMITS));
         audience.forget(1);
-        assert!(audience.wants_all_of(2) && !audience.wants_all_of(4));
+        assert!(audience.wants_all_of(2, LIMITS) && !audience.wants_all_of(4, LIMITS));
     }
 }

@@ -5,14 +5,19 @@ use crate::audience::Audience;
 use crate::collections::position_of;
 use crate::commands::{TABLE, sort_destination, streams};
 use crate::errors;
-use crate::level::Level;
-use crate::limits::{ARGUMENTS_MAX, KEY_BYTES_MAX, KEYS_MAX, POP_KEYS_MAX, REPLY_BYTES_MAX};
 use crate::meter::Meter;
 use crate::value::Kind;
 use bytes::Bytes;
+use level::{Level, Limits};
 use resp::Reply;
 use smallvec::SmallVec;
 use std::time::Duration;
+
+/// The largest reply that a gateway may put together from the replies of several shards.
+pub const REPLY_BYTES_MAX: usize = 128 << 20;
+
+/// A gateway cuts a longer timeout to this, a century, so that it can be added to any time.
+pub(crate) const BLOCK_MILLIS_MAX: u64 = 100 * 365 * 24 * 3_600_000;
 
 /// `Err` is an early reply from a command that changed nothing. It is usually an error.
 pub(crate) type Outcome = Result<Reply, Reply>;
@@ -232,20 +237,24 @@ impl Command {
 
     /// Checks the number of arguments, against the command's arity and the limits on any request.
     #[inline]
-    pub fn check_arity(&self, args: &[Bytes]) -> Result<(), Reply> {
+    pub fn check_arity(&self, args: &[Bytes], limits: Limits) -> Result<(), Reply> {
         if !fits_arity(self.arity, args) {
             return Err(errors::arity(self.name));
         }
-        let is_small = args.len() <= POP_KEYS_MAX
-            && args.iter().map(Bytes::len).sum::<usize>() <= KEY_BYTES_MAX;
-        if is_small || self.fits_limits(args) { Ok(()) } else { Err(errors::TOO_MANY_ARGUMENTS) }
+        let is_small = args.len() <= limits.pop_keys()
+            && args.iter().map(Bytes::len).sum::<usize>() <= limits.key_bytes();
+        if is_small || self.fits_limits(args, limits) {
+            Ok(())
+        } else {
+            Err(errors::TOO_MANY_ARGUMENTS)
+        }
     }
 
-    fn fits_limits(&self, args: &[Bytes]) -> bool {
-        args.len() <= ARGUMENTS_MAX && {
+    fn fits_limits(&self, args: &[Bytes], limits: Limits) -> bool {
+        args.len() <= limits.arguments() && {
             let keys = self.keys(args);
-            keys.len() <= if self.pops { POP_KEYS_MAX } else { KEYS_MAX }
-                && keys.iter().map(|key| key.len()).sum::<usize>() <= KEY_BYTES_MAX
+            keys.len() <= if self.pops { limits.pop_keys() } else { limits.keys() }
+                && keys.iter().map(|key| key.len()).sum::<usize>() <= limits.key_bytes()
         }
     }
 
@@ -277,9 +286,15 @@ impl Command {
     /// How long a blocking command waits, or the error that it gets instead. `None` is for ever,
     /// and zero is not at all. When the time is up, every blocking command answers [`Reply::NilArray`].
     pub fn timeout(&self, args: &[Bytes]) -> Result<Option<Duration>, Reply> {
-        self.check_arity(args)?;
+        self.check_arity(args, Level::OF_THIS_BUILD.limits())?;
         self.timeout.map_or(Ok(None), |timeout| timeout(args))
     }
+}
+
+/// Finds a command as a release of this level would.
+#[inline]
+pub fn lookup_at(level: Level, name: &[u8]) -> Option<&'static Command> {
+    lookup(name).filter(|command| command.level <= level)
 }
 
 pub fn commands() -> &'static [Command] {

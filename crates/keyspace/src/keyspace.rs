@@ -9,7 +9,6 @@ use crate::audience::Audience;
 use crate::collections::{Tree, position_of};
 use crate::command::{Command, Handler};
 use crate::commands::streams::{self, Resumption};
-use crate::limits::{KEY_BYTES_MAX, cost};
 use crate::meter::Meter;
 use crate::slot::Slot;
 use crate::value::{Entry, Kind};
@@ -17,6 +16,7 @@ use crate::{chunks, reaper};
 use bytes::Bytes;
 use cluster::{ALL_SLOTS, DATABASES, Database, SlotSet};
 use ecow::EcoVec;
+use level::Limits;
 use resp::Reply;
 use std::sync::Arc;
 use timestamp::{Calendar, Time};
@@ -125,8 +125,8 @@ impl Keyspace {
             });
         };
         let mut writer = Writer::new(self, time.nanos(), effects);
-        writer.charge_request(args.len() * cost::ARGUMENT);
-        if let Err(reply) = command.check_arity(args) {
+        writer.charge_request(args.len() * writer.prices().argument());
+        if let Err(reply) = command.check_arity(args, writer.limits()) {
             return reply;
         }
         let (Ok(mut reply) | Err(mut reply)) = write(&mut writer, args);
@@ -136,23 +136,11 @@ impl Keyspace {
 
     /// Runs a read in database 0, judging expiry at `time`.
     pub fn read(&self, command: &Command, args: &[Bytes], time: Time) -> Reading {
-        self.read_salted(Database::ZERO, command, args, time, 0)
+        self.read_metered(Database::ZERO, command, args, time, 0, &Meter::default())
     }
 
-    /// As [`Keyspace::read`], with `salt` varying the draws of `RANDOMKEY` and `HRANDFIELD`, which
-    /// otherwise depend on `time` alone. Only for reads that no other replica repeats.
-    pub fn read_salted(
-        &self,
-        database: Database,
-        command: &Command,
-        args: &[Bytes],
-        time: Time,
-        salt: u64,
-    ) -> Reading {
-        self.read_metered(database, command, args, time, salt, &Meter::default())
-    }
-
-    /// As [`Keyspace::read_salted`], for one of several reads that share a meter.
+    /// Runs a read under a meter, which several may share. `salt` varies the draws of `RANDOMKEY` and
+    /// `HRANDFIELD`, which otherwise depend on `time` alone. It is zero for a read that is logged.
     #[inline]
     pub fn read_metered(
         &self,
@@ -164,9 +152,11 @@ impl Keyspace {
         meter: &Meter,
     ) -> Reading {
         let mut reader = Reader::new(self, database, time.nanos(), salt, meter);
-        meter.charge(args.len() * cost::ARGUMENT);
+        meter.charge(args.len() * meter.prices().argument());
         let (Ok(mut reply) | Err(mut reply)) = match command.handler {
-            Handler::Read(read) => command.check_arity(args).and_then(|()| read(&mut reader, args)),
+            Handler::Read(read) => {
+                command.check_arity(args, meter.limits()).and_then(|()| read(&mut reader, args))
+            }
             Handler::Audience(_) => Err(Reply::error("ERR this read cannot see the subscribers")),
             Handler::Write(_) => Err(Reply::error("ERR a write cannot run as a read")),
         };
@@ -201,10 +191,10 @@ impl Keyspace {
     /// Frees up to `budget` keys that have expired by `time`, earliest first, and counts them.
     /// They already read as absent, but this can raise the stamps of their slots' absent keys, so
     /// all replicas must sweep at the same places in the order.
-    pub fn sweep(&mut self, time: Time, budget: usize) -> usize {
+    pub fn sweep(&mut self, time: Time, budget: usize, limits: Limits) -> usize {
         let (time, mut key_bytes) = (time.nanos(), 0);
         for swept in 0..budget {
-            let next = self.slots_ending_by(time).next().filter(|_| key_bytes < KEY_BYTES_MAX);
+            let next = self.slots_ending_by(time).next().filter(|_| key_bytes < limits.key_bytes());
             let Some((number, _)) = next else { return swept };
             self.change_slot(number, |slot| {
                 let (end, key) = slot.endings.keys.nth(0).expect("the slot has an ending");
@@ -437,7 +427,7 @@ impl Audience {
     pub fn read(&self, command: &Command, args: &[Bytes], meter: &Meter) -> Option<Reply> {
         let Handler::Audience(read) = command.handler else { return None };
         let (Ok(mut reply) | Err(mut reply)) =
-            command.check_arity(args).and_then(|()| read(self, args, meter));
+            command.check_arity(args, meter.limits()).and_then(|()| read(self, args, meter));
         charge_reply(&mut reply, meter);
         Some(reply)
     }

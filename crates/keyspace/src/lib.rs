@@ -8,7 +8,7 @@
 //!   that loaded a checkpoint agrees with one that ran the history.
 //! - **No command can do harm.** A panic or a long stall here would hit all replicas at once.
 //!   Commands check everything before they change anything, and a [`Meter`] stops any request
-//!   that costs more than [`limits`] allows.
+//!   that costs more than [`level::Limits`] allows.
 //! - **A snapshot is a clone.** Every structure is copy-on-write in small pieces, so cloning a
 //!   [`Keyspace`] takes constant time, and so does the next write, whatever the size of the value.
 //!
@@ -27,8 +27,6 @@ mod commands;
 pub mod errors;
 mod guard;
 mod keyspace;
-mod level;
-pub mod limits;
 mod listing;
 mod meter;
 mod patch;
@@ -43,7 +41,10 @@ pub use access::{Effects, Reading};
 pub use audience::{Audience, Listener, Published, Topic, TopicKind};
 pub use by_prefix::{ByPrefix, Visit, prefix_of};
 pub use chunks::{ChunkError, SlotBuilder};
-pub use command::{Access, Command, Group, KeySpec, Merge, Scope, commands, fits_arity, lookup};
+pub use command::{
+    Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, commands, fits_arity, lookup,
+    lookup_at,
+};
 pub use commands::streams::Resumption;
 pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, parse_database};
 pub use guard::{Guard, Listing};

@@ -2,7 +2,7 @@
 //!
 //! A clock cannot decide where to stop, because every replica must stop at the same place. So the
 //! meter counts *work*: estimated nanoseconds, computed from the contents of requests and values
-//! and never from the way that a replica happens to store them. `limits` has the prices.
+//! and never from the way that a replica happens to store them. The crate `level` has the prices.
 //!
 //! Commands do not have to remember the meter. `access` charges for each key that they reach and
 //! each byte that they store, the collections charge for each element that they yield, and
@@ -10,7 +10,7 @@
 //! early and writes do nothing, so the command soon returns and its reply is replaced by an error.
 
 use crate::errors::{NO_ROOM, REPLY_TOO_LARGE, SCRIPT_TOO_COSTLY, TOO_COSTLY};
-use crate::limits::{SCRIPT_WORK_MAX, WORK_MAX, cost};
+use level::{Level, Limits, Prices};
 use resp::Reply;
 use std::cell::Cell;
 
@@ -37,9 +37,10 @@ impl Excess {
     }
 }
 
-/// The budget of one request. The default has no limit on memory.
+/// The budget of one request. The default is of the first level, and has no limit on memory.
 #[derive(Debug, PartialEq)]
 pub struct Meter {
+    level: Level,
     work: Cell<usize>,
     work_limit: Cell<usize>,
     /// Work that is reported, but does not count toward the limit.
@@ -53,17 +54,24 @@ pub struct Meter {
 
 impl Default for Meter {
     fn default() -> Meter {
-        Meter::new(usize::MAX)
+        Meter::at(Level::FIRST)
     }
 }
 
 impl Meter {
+    /// A meter for a request that has no limit on memory.
+    #[inline]
+    pub fn at(level: Level) -> Meter {
+        Meter::new(level, usize::MAX)
+    }
+
     /// A meter for a lone command that may add `room` bytes to the state.
     #[inline]
-    pub fn new(room: usize) -> Meter {
+    pub fn new(level: Level, room: usize) -> Meter {
         Meter {
+            level,
             work: Cell::new(0),
-            work_limit: Cell::new(WORK_MAX),
+            work_limit: Cell::new(level.limits().work()),
             exempt_work: Cell::new(0),
             room: Cell::new(room),
             excess: Cell::new(None),
@@ -73,20 +81,37 @@ impl Meter {
     }
 
     /// A meter for many commands, which carry `request_bytes` in all. It always has enough to store those.
-    pub fn for_transaction(room: usize, request_bytes: usize) -> Meter {
-        let work_limit = Cell::new(WORK_MAX.max(WORK_MAX / 8 + request_bytes / 2));
-        Meter { is_transaction: true, work_limit, ..Meter::new(room) }
+    pub fn for_transaction(level: Level, room: usize, request_bytes: usize) -> Meter {
+        let usual = level.limits().work();
+        let work_limit = Cell::new(usual.max(usual / 8 + request_bytes / 2));
+        Meter { is_transaction: true, work_limit, ..Meter::new(level, room) }
     }
 
     /// A meter for a part of a command that may be cut short without failing the command.
-    pub(crate) fn with_limit(work: usize) -> Meter {
-        Meter { work_limit: Cell::new(work), ..Meter::default() }
+    pub(crate) fn for_part(level: Level, work: usize) -> Meter {
+        Meter { work_limit: Cell::new(work), ..Meter::at(level) }
+    }
+
+    /// The level in force for the request. A command whose result has changed must ask for it.
+    #[inline]
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    #[inline]
+    pub fn prices(&self) -> Prices {
+        self.level.prices()
+    }
+
+    #[inline]
+    pub fn limits(&self) -> Limits {
+        self.level.limits()
     }
 
     /// Makes this the meter of a request that runs a script, and so may run many commands.
     pub fn admit_script(&mut self) {
         self.is_transaction = true;
-        self.work_limit.set(self.work_limit.get().max(SCRIPT_WORK_MAX));
+        self.work_limit.set(self.work_limit.get().max(self.limits().script_work()));
     }
 
     /// Stops the request because its script cannot go on. Returns the reason that its client is told.
@@ -121,7 +146,7 @@ impl Meter {
     /// Counts the work of encoding a reply and sending it on.
     #[inline]
     pub fn charge_reply(&self, reply: &Reply) -> bool {
-        self.charge_as(Excess::Reply, cost::reply(reply))
+        self.charge_as(Excess::Reply, self.prices().reply(reply))
     }
 
     /// Counts work that the size of a command bounds. A lone write is never refused for that, but a
@@ -168,7 +193,7 @@ impl Meter {
 
     /// Whether a command that can return part of its answer, such as `SCAN`, should do so now.
     pub(crate) fn is_time_to_pause(&self) -> bool {
-        self.work.get() > WORK_MAX / 4
+        self.work.get() > self.limits().work() / 4
     }
 
     /// Stops a request at once if it is sure to need more work than it has left.
@@ -181,7 +206,7 @@ impl Meter {
     /// Counts the work of copying a string of `bytes` into a reply.
     #[inline]
     pub(crate) fn charge_copy(&self, bytes: usize) -> bool {
-        self.charge_as(Excess::Reply, cost::copy(bytes))
+        self.charge_as(Excess::Reply, self.prices().copy(bytes))
     }
 
     #[inline]

@@ -9,21 +9,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use level::Prices;
 use resp::Reply;
 
 use crate::command::{Command, Group};
-use crate::limits::{POPPED_ITEMS_MAX, cost};
 use crate::meter::{Excess, Meter};
 use crate::taken::{Origin, Taken};
 use crate::value::{Blob, Entry, Kind};
 
-/// A job's record is a hash with at most so many fields, of which its taker may read only one.
-const RECORD_FIELDS: usize = 128;
-
 /// The work of finding a value in one of the tables here. Reading or storing a large one has already
 /// paid for much more than hashing it.
-fn match_cost(value: &[u8]) -> usize {
-    100 + cost::compare(value.len().min(1 << 20))
+fn match_cost(value: &[u8], prices: Prices) -> usize {
+    100 + prices.compare(value.len().min(1 << 20))
 }
 
 /// The tables are only ever searched, so their order reaches no replicated state.
@@ -171,6 +168,7 @@ impl Removals {
     /// Call this before the items of these ranks are removed. Dropping millions must stay cheap, so
     /// this looks at no more from each end of the range than the request has read of the key.
     pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>, meter: &Meter) {
+        let prices = meter.prices();
         let key = entry.label().key;
         let Some(&shown) = self.shown.get(key) else { return };
         let head = ranks.start..ranks.end.min(ranks.start.saturating_add(shown));
@@ -179,7 +177,7 @@ impl Removals {
             let mut note = |item: &[u8], origin| {
                 // A list's iterator charges for copying its items.
                 let bytes = key.len() + if origin == Origin::List { 0 } else { item.len() };
-                if meter.charge(cost::copy(bytes)) {
+                if meter.charge(prices.copy(bytes)) {
                     self.push(key, Bytes::copy_from_slice(item), origin, false);
                 }
             };
@@ -190,7 +188,7 @@ impl Removals {
                 let members = set.range(ranks, meter);
                 members.for_each(|(name, score)| note(name, Origin::SortedSet(score)));
             } else if let Ok(set) = entry.set() {
-                let ranks = ranks.take_while(|_| meter.charge(cost::NEXT_ENTRY));
+                let ranks = ranks.take_while(|_| meter.charge(prices.next_entry()));
                 ranks.filter_map(|rank| set.nth(rank)).for_each(|name| note(name, Origin::Set));
             }
         }
@@ -201,7 +199,7 @@ impl Removals {
         let key = entry.label().key;
         let Some(&shown) = self.shown.get(key) else { return };
         if let Ok(hash) = entry.hash() {
-            let fields = hash.fields(meter).take(shown + RECORD_FIELDS);
+            let fields = hash.fields(meter).take(shown + meter.limits().record_fields());
             return fields
                 .for_each(|(name, value)| self.push_field(key, name, value.as_slice(), meter));
         }
@@ -221,13 +219,13 @@ impl Removals {
 
     /// For an item that the request has named. The note shares that, but has its own copy of the key.
     fn push_named(&mut self, key: &[u8], item: &Bytes, origin: Origin, meter: &Meter) {
-        if meter.charge(cost::copy(key.len())) {
+        if meter.charge(meter.prices().copy(key.len())) {
             self.push(key, item.clone(), origin, false);
         }
     }
 
     fn push_field(&mut self, key: &[u8], name: &[u8], value: &[u8], meter: &Meter) {
-        if meter.charge(cost::copy(key.len() + name.len() + value.len())) {
+        if meter.charge(meter.prices().copy(key.len() + name.len() + value.len())) {
             self.push(key, [name, value].concat().into(), Origin::Field(name.len() as u32), false);
         }
     }
@@ -248,8 +246,9 @@ impl Removals {
         self.events.retain_mut(|event| {
             let Event::Removed(removal) = event else { return true };
             let Some(keys) = removal.originals.take() else { return true };
-            let mut keys =
-                keys.iter().take_while(|key| !shrunk.is_empty() && meter.charge(match_cost(key)));
+            let mut keys = keys.iter().take_while(|key| {
+                !shrunk.is_empty() && meter.charge(match_cost(key, meter.prices()))
+            });
             keys.find(|key| shrunk.contains(*key)).map(|key| removal.key = key.clone()).is_some()
         });
     }
@@ -280,7 +279,7 @@ impl Removals {
                 _ => return,
             };
             has_strings |= matches!(leaf, Reply::Bulk(_));
-            if meter.charge(match_cost(&text)) {
+            if meter.charge(match_cost(&text, meter.prices())) {
                 *returned.entry(text).or_default() += 1;
             }
         });
@@ -294,7 +293,7 @@ impl Removals {
         for (Removal { key, item, origin, .. }, is_returned) in verdicts {
             if !is_returned && (ids.is_empty() || !ids.contains(item)) {
                 continue;
-            } else if taken.iter().len() >= POPPED_ITEMS_MAX {
+            } else if taken.iter().len() >= meter.limits().popped_items() {
                 return meter.stop(Excess::Reply);
             } else if !meter.charge_copy(key.len()) {
                 return;
@@ -321,7 +320,7 @@ impl Removals {
             // A removal's key is compared here, and hashed as an id later. If it is a former name, no
             // command has paid for that.
             let key_cost = if let Event::Removed(_) = event { key.len() } else { 0 };
-            if !meter.charge(match_cost(&value) + key_cost) {
+            if !meter.charge(match_cost(&value, meter.prices()) + key_cost) {
                 return Vec::new();
             }
             let Whereabouts { loose, copies } = items.entry(value).or_default();

@@ -15,6 +15,8 @@ use std::collections::BTreeSet;
 use timestamp::Time;
 use waybill_keyspace as keyspace;
 
+const LEVEL: level::Level = level::Level::FIRST;
+
 const MS: u64 = 1_000_000;
 const START: u64 = 1_800_000_000_000 * MS;
 
@@ -67,8 +69,8 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
         assert_eq!(ours, theirs, "{args:?}");
         if step % 37 == 0 {
             assert_eq!(
-                ran.sweep(Time::from_nanos(time), 1),
-                loaded.sweep(Time::from_nanos(time), 1)
+                ran.sweep(Time::from_nanos(time), 1, LEVEL.limits()),
+                loaded.sweep(Time::from_nanos(time), 1, LEVEL.limits())
             );
         }
         if step % 50 == 0 {
@@ -81,7 +83,7 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
         }
     }
     run(&mut ran, &format!("del {}", generator.keys().join(" ")), time);
-    ran.sweep(Time::from_nanos(time), usize::MAX);
+    ran.sweep(Time::from_nanos(time), usize::MAX, LEVEL.limits());
     assert_eq!((ran.used_bytes(), ran.key_count(), ran.next_expiry()), (0, 0, None));
 }
 
@@ -121,7 +123,7 @@ fn a_command_that_the_meter_stops_has_changed_nothing() {
         let (expected, _) = execute(&mut unlimited, &args, time);
         let before = summary(&keyspace, slot);
         let mut effects = Effects::default();
-        effects.meter.charge(keyspace::limits::WORK_MAX - generator.rng.random_range(0..1000));
+        effects.meter.charge(LEVEL.limits().work() - generator.rng.random_range(0..1000));
         let reply = keyspace.execute(command, &args, Time::from_nanos(time), &mut effects);
         if let Err(excess) = effects.meter.check() {
             assert_eq!((reply, summary(&keyspace, slot)), (excess.reply(), before), "{args:?}");
@@ -159,7 +161,7 @@ fn only_named_keys_change_and_every_change_is_stamped() {
         keys.iter().map(|key| observe(&keyspace, key, Time::from_nanos(time))).collect();
     for step in 0..20_000 {
         time += MS / 3;
-        keyspace.sweep(Time::from_nanos(time), usize::from(step % 20 == 0));
+        keyspace.sweep(Time::from_nanos(time), usize::from(step % 20 == 0), LEVEL.limits());
         let before: Vec<_> =
             keys.iter().map(|key| observe(&keyspace, key, Time::from_nanos(time))).collect();
         let (command, args) = generator.command();
@@ -209,7 +211,7 @@ fn no_arguments_make_a_command_panic() {
             time = time.saturating_add(MS);
             let _ = (command.keys(&args), command.timeout(&args), keyspace::cursor_slot(&args));
             execute(&mut keyspace, &args, time);
-            keyspace.sweep(Time::from_nanos(time), 1);
+            keyspace.sweep(Time::from_nanos(time), 1, LEVEL.limits());
         }
         Ok(())
     })
@@ -245,7 +247,7 @@ fn damaged_chunks_give_an_error_or_a_usable_slot() {
             };
             let mut target = whole();
             target.set_slot(slot, built);
-            target.sweep(Time::MAX, 9);
+            target.sweep(Time::MAX, 9, LEVEL.limits());
             run(&mut target, "zpopmin {t}z 9", START);
             for line in ["xrevrange {t}x + -", "xadd {t}x minid 2 * a b", "xdel {t}x 2", "del {t}x"]
             {
@@ -337,10 +339,13 @@ fn expiry_follows_order_time_and_needs_no_read() {
     assert_eq!(read("dbsize", end), (Reply::Integer(1), end, START + 9001 * MS));
     assert_eq!(read("keys *", end).0, Reply::Array(vec![Reply::bulk("b")]));
     assert_eq!(
-        (keyspace.next_expiry(), keyspace.sweep(Time::from_nanos(end - 1), 9)),
+        (keyspace.next_expiry(), keyspace.sweep(Time::from_nanos(end - 1), 9, LEVEL.limits())),
         (Some(Time::from_nanos(end)), 0)
     );
-    assert_eq!((keyspace.sweep(Time::from_nanos(end + 5), 9), keyspace.key_count()), (1, 1));
+    assert_eq!(
+        (keyspace.sweep(Time::from_nanos(end + 5), 9, LEVEL.limits()), keyspace.key_count()),
+        (1, 1)
+    );
     assert_eq!(keyspace.stamp(b"a", Time::from_nanos(end + 5)), Time::from_nanos(end));
 }
 

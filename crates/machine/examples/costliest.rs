@@ -317,7 +317,9 @@ fn fuzz(keyspace: &Keyspace, duration: Duration, seed: u64) -> ExitCode {
         let form = *forms.choose(&mut rng).expect("there are forms");
         let args = Expander::default().args(&line);
         // A gateway would refuse the others.
-        if size(&args) <= REQUEST_BYTES && command.check_arity(&args).is_ok() {
+        if size(&args) <= REQUEST_BYTES
+            && command.check_arity(&args, level::Level::OF_THIS_BUILD.limits()).is_ok()
+        {
             tried.push((time(keyspace, &line, form).0, line, form));
         }
     }

@@ -20,6 +20,3 @@ pub use layout::{Layout, Share, merged_map};
 pub use payload::Payload;
 pub use rules::{Rule, Rules};
 pub use state::{State, Stats, Tables};
-
-/// The most lanes that a shard can have.
-pub const LANES_MAX: usize = 5;

@@ -4,18 +4,11 @@
 //! log. So a replica checks it before holding it.
 
 use bytes::Bytes;
+use level::fixed::format::{MEMORY_SLACK, REPEATED_BYTES_MAX};
 use prost::Message;
 use wire::{Batch, OwnerMap};
 
 use crate::state::{Announcement, CalendarStep};
-
-/// The most that a batch may grow when its ops' shared prefixes are restored. A gateway's batches
-/// stay far below this.
-const REPEATED_BYTES_MAX: usize = 4 << 20;
-
-/// How far, beyond an eighth, the state may exceed `max_memory`. It leaves room for the writes that
-/// are in flight when a shard becomes full.
-const MEMORY_SLACK: usize = 32 << 20;
 
 #[derive(Message)]
 pub struct Payload {

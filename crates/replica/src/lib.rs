@@ -61,7 +61,7 @@ use timed_snapshots::TimedSnapshots;
 /// it.
 pub type LinkId = u64;
 
-const _: () = assert!(order::MAX_REPLICAS <= machine::LANES_MAX);
+const _: () = assert!(order::MAX_REPLICAS <= level::fixed::format::LANES_MAX);
 
 /// The most that one `advance` applies, so that a backlog cannot delay this replica's heartbeats.
 const APPLY_OPS: u64 = 4096;
@@ -551,11 +551,12 @@ impl Replica {
         let applied = self.order.applied_time();
         let overdue = applied.since(self.state.next_chore());
         let is_behind = overdue > BACKLOG;
-        let is_quiet = applied.since(self.state.tables.stamp) > state::CHORE_INTERVAL;
+        let interval = self.state.lifetimes().chore_interval();
+        let is_quiet = applied.since(self.state.tables.stamp) > interval;
         if !overdue.is_zero() && (is_quiet || is_behind) {
             self.intake.request_envelope();
         }
-        self.next_chore_check = now.mono + state::CHORE_INTERVAL / if is_behind { 10 } else { 1 };
+        self.next_chore_check = now.mono + interval / if is_behind { 10 } else { 1 };
     }
 
     /// Tells the shard which release this replica runs, unless the applied state already says so.

@@ -39,7 +39,7 @@ impl History {
         let args: Vec<Bytes> = command.split(' ').map(|word| word.to_owned().into()).collect();
         let command = keyspace::lookup(&args[0]).unwrap();
         self.time += std::time::Duration::from_nanos(self.random.random_range(1..1_000_000));
-        self.keyspace.sweep(self.time, 2);
+        self.keyspace.sweep(self.time, 2, level::Level::FIRST.limits());
         self.keyspace.execute(
             command,
             &args,

@@ -1,4 +1,4 @@
-/* What waybill.patch needs. The prices, whose names begin with WB_, come from src/price.rs. */
+/* What waybill.patch needs. The prices, whose names begin with WB_, come from build.rs. */
 
 #include <float.h>
 #include <math.h>
@@ -11,6 +11,8 @@ struct wb_meter {
   int64_t left;
   /* Where wb_stop goes. It is null while Rust code runs, whose frames must not be skipped. */
   jmp_buf *exit;
+  /* The level whose prices the call pays. */
+  uint32_t level;
 };
 
 extern _Thread_local struct wb_meter wb_meter __attribute__((tls_model("initial-exec")));

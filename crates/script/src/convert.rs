@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use resp::{Protocol, Reply};
 
+use crate::Sha;
 use crate::number::{self, ALL_DIGITS, LUA_DIGITS};
 use crate::vm::{Error, Lua, Table, Value};
-use crate::{Sha, price};
 
 /// A script's reply may be inside a transaction's, and both must be fit to decode.
 const DEPTH_MAX: usize = resp::DEPTH_MAX - 2;
@@ -119,7 +119,7 @@ pub fn to_error_reply(lua: &Lua, at: i32, sha: Sha) -> Result<Reply, Error> {
 
 fn value_to_reply(lua: &Lua, value: Value, depth: usize) -> Result<Reply, Error> {
     // The reply's own memory, and the work of encoding it.
-    lua.charge(4 * price::VALUE)?;
+    lua.charge(4 * lua.prices().value())?;
     let is_resp3 = lua.settings().protocol.get() == Protocol::Resp3;
     Ok(match value {
         Value::String(text) => Reply::Bulk(copy(lua, text)?),
@@ -195,6 +195,6 @@ fn copy(lua: &Lua, text: &[u8]) -> Result<Bytes, Error> {
 
 /// A text that fits on one line of the protocol.
 fn line(lua: &Lua, text: &[u8]) -> Result<String, Error> {
-    lua.charge(4 * price::scan(text.len()))?;
+    lua.charge(4 * lua.prices().scan(text.len()))?;
     Ok(String::from_utf8_lossy(text).replace(['\r', '\n'], " "))
 }

@@ -6,8 +6,8 @@
 //!   loaded its script, and the collector never runs. Even the addresses of objects are the same everywhere, as far as Lua
 //!   looks at them, so tables have the same order and memory runs out at the same point.
 //! - **Everything is charged** to the caller's budget: steps, memory, and each loop of the interpreter,
-//!   the compiler or a library whose length a script can choose. No clock is involved. `price` has the
-//!   numbers.
+//!   the compiler or a library whose length a script can choose. No clock is involved. The crate `level`
+//!   has the numbers.
 //! - **A script that has run out cannot go on**, whatever it wraps itself in.
 //!
 //! `vm` is the only part with `unsafe` code: it owns the interpreter, and offers a safe view of its
@@ -17,19 +17,22 @@
 mod convert;
 mod library;
 mod number;
-mod price;
 mod source;
 mod vm;
 
 use bytes::Bytes;
 use resp::Reply;
 
-pub use price::{MEMORY_MAX, SOURCE_BYTES_MAX};
+pub use level::Level;
+pub use level::fixed::compiling::{MEMORY_MAX, SOURCE_BYTES_MAX};
 pub use source::{Flags, Script, Sha};
 use vm::Value;
 
 /// What a script runs against.
 pub trait Host {
+    /// The level whose prices the script pays.
+    fn level(&self) -> Level;
+
     /// Runs a command, which has at least a name. The host charges for that itself.
     fn call(&mut self, args: &[Bytes]) -> Reply;
 
@@ -62,7 +65,7 @@ pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply,
     // This may compile the script, which takes the interpreter too.
     let bytecode = script.bytecode();
     vm::with_script(bytecode, input.is_repeat, host, |lua| {
-        lua.charge(price::CALL)?;
+        lua.charge(lua.prices().call())?;
         library::begin_call(lua, input)?;
         lua.push_native(library::note_error_position)?;
         lua.insert(1);

@@ -1,6 +1,6 @@
 //! Numbers as text, and as integers, with no help from the platform.
 
-use crate::price;
+use level::LuaPrices;
 
 /// The digits that Lua and `cjson` show.
 pub const LUA_DIGITS: usize = 14;
@@ -25,11 +25,11 @@ pub fn canonical(number: f64) -> f64 {
 }
 
 /// The price of [`write`].
-pub fn price(number: f64, digits: usize) -> usize {
+pub fn price(number: f64, digits: usize, prices: LuaPrices) -> usize {
     if is_plain(number, digits) {
-        return 3 * price::VALUE;
+        return 3 * prices.value();
     }
-    price::DIGITS + price::EXPONENT * exponent(number).unsigned_abs() as usize
+    prices.digits() + prices.exponent() * exponent(number).unsigned_abs() as usize
 }
 
 /// The power of two that is next above the number's size. It is zero if there is none.

@@ -4,10 +4,10 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
+use level::fixed::compiling::{SOURCE_BYTES_MAX, compiling_price};
 use resp::Reply;
 use sha1::{Digest, Sha1};
 
-use crate::price::{SOURCE_BYTES_MAX, compiling_price};
 use crate::vm::{self, Bytecode};
 
 /// The SHA-1 of a script's text, by which clients name it.

@@ -45,17 +45,20 @@ pub use upload::{Fragment, UPLOAD_LIFE, UploadId};
 
 use std::time::Duration;
 
+/// The lifetimes that a gateway can rely on, whatever level is in force in a shard.
+const LIFETIMES: level::Lifetimes = level::Level::FIRST.lifetimes();
+
 /// How long a session's parked pops can be served after their last renewal.
-pub const WAITER_LEASE: Duration = Duration::from_millis(1300);
+pub const WAITER_LEASE: Duration = LIFETIMES.waiter_lease();
 
 /// How often a blocked `XREAD` is read again if no replica says that its streams have grown.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long a shard remembers a silent session, and so how long a batch may be sent again.
-pub const SESSION_LIFE: Duration = Duration::from_secs(3600);
+pub const SESSION_LIFE: Duration = LIFETIMES.session();
 
 /// How long a shard remembers the reply to a `WB.ONCE`.
-pub const ONCE_WINDOW: Duration = Duration::from_secs(300);
+pub const ONCE_WINDOW: Duration = LIFETIMES.once();
 
 /// How long a replica keeps a reservation after the run was expected to arrive.
 pub const RESERVATION_LIFE: Duration = Duration::from_millis(60);

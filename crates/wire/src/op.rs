@@ -6,6 +6,7 @@
 
 use bytes::{Buf, Bytes};
 use cluster::Database;
+use level::fixed::format::TRANSACTION_ARGUMENTS_MAX;
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use resp::{Args, Protocol};
 
@@ -54,8 +55,6 @@ pub struct Once {
     /// A hash of the command, by which a shard notices that an id is reused for another command.
     pub digest: Bytes,
 }
-
-const TRANSACTION_ARGUMENTS_MAX: usize = 1 << 17;
 
 const COMMAND: u8 = 0;
 const TRANSACTION: u8 = 1;

@@ -8,10 +8,10 @@ use prost::Message;
 use crate::{Malformed, Time};
 
 /// How long a shard counts a gateway's subscribers after its last [`Census`].
-pub const CENSUS_LIFE: Duration = Duration::from_secs(15);
+pub const CENSUS_LIFE: Duration = crate::LIFETIMES.census();
 
 /// The most topics in one [`Census`], which bounds the work of applying it.
-pub const CENSUS_TOPICS_MAX: usize = 512;
+pub const CENSUS_TOPICS_MAX: usize = level::Level::FIRST.limits().census_topics();
 
 /// Makes a [`crate::Read`] a *poll*, which asks for the messages that its shard has published.
 ///

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 
 /// How long a shard keeps an upload after its last fragment.
-pub const UPLOAD_LIFE: Duration = Duration::from_secs(5);
+pub const UPLOAD_LIFE: Duration = crate::LIFETIMES.upload();
 
 /// Names an op within its session. The same name always stands for the same bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]

@@ -44,7 +44,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keyspace::limits::REPLY_BYTES_MAX;
+use keyspace::REPLY_BYTES_MAX;
 use resp::Reply;
 use wire::Time;
 

@@ -154,10 +154,15 @@ impl Patterns {
         for pattern in self.all.range(first..) {
             let fits = (*room > 0 && *work > 0).then(|| {
                 *work = work.saturating_sub(PATTERN_WORK);
-                matching.resume(pattern, &message.channel, |step| {
-                    *work = work.saturating_sub(step);
-                    *work > 0
-                })
+                matching.resume(
+                    pattern,
+                    &message.channel,
+                    level::Level::OF_THIS_BUILD.prices(),
+                    |step| {
+                        *work = work.saturating_sub(step);
+                        *work > 0
+                    },
+                )
             });
             let Some(Some(fits)) = fits else {
                 self.resume_at = Some((pattern.clone(), matching));

@@ -28,8 +28,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::ShardId;
 use keyspace::errors::CHANNEL_TOO_LONG;
-use keyspace::limits::{CHANNEL_BYTES_MAX, cost};
 use keyspace::{Topic, TopicKind};
+use level::Level;
 use resp::Reply;
 use wire::Time;
 
@@ -137,7 +137,7 @@ impl PubSub {
 
     /// Fails unless the connection may subscribe to all these.
     pub fn check_room(&self, client: ClientId, names: &[Bytes]) -> Result<(), Reply> {
-        if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
+        if names.iter().any(|name| name.len() > Level::FIRST.limits().channel_bytes()) {
             return Err(CHANNEL_TOO_LONG);
         }
         let wanted: usize = names.iter().map(|name| Topic::bytes_with(name)).sum();
@@ -308,7 +308,7 @@ impl PubSub {
                 shards.raise_floor(message.time);
                 let dealing =
                     if routed.has_room_for(&message) { 0 } else { self.deal(&mut routed) };
-                let copying = cost::copy(message.payload.len());
+                let copying = Level::OF_THIS_BUILD.prices().copy(message.payload.len());
                 dealing + copying + self.routes.route(message, &mut routed) * ROUTE_WORK
             } else if let Some(time) = next {
                 let dealing = self.deal(&mut routed);

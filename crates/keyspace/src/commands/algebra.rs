@@ -7,10 +7,10 @@ use super::{count, name_reply, store};
 use crate::access::{Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{self, SYNTAX, WRONG_TYPE, error};
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use crate::value::{Entry, Member, Score, Set, SortedSet, Value};
 use bytes::Bytes;
+use level::Prices;
 use resp::Reply;
 
 const NEGATIVE_LIMIT: &str = "ERR LIMIT can't be negative";
@@ -199,12 +199,13 @@ impl<'a> Expression<'a> {
 
     fn union(&self) -> Vec<(&'a Member, Score)> {
         let total: usize = self.operands.iter().map(|operand| operand.source.len()).sum();
-        self.meter.expect(Excess::Work, total.saturating_mul(cost::NEXT_ENTRY));
+        self.meter.expect(Excess::Work, total.saturating_mul(self.meter.prices().next_entry()));
         let mut all = Vec::new();
         for Operand { source, weight } in &self.operands {
             let members = source.members(self.meter);
-            let members =
-                members.take_while(|(_, (name, _))| self.meter.charge(sorting_cost(name)));
+            let members = members.take_while(|(_, (name, _))| {
+                self.meter.charge(sorting_cost(name, self.meter.prices()))
+            });
             all.extend(
                 members.map(|(at, (name, score))| (at, name, or_zero(weight * score.get()))),
             );
@@ -245,8 +246,8 @@ impl<'a> Expression<'a> {
 }
 
 /// One member's share of a sort, which may compare its name once for each halving.
-pub fn sorting_cost(name: &[u8]) -> usize {
-    cost::NEXT_ENTRY + 4 * cost::compare(name.len())
+pub fn sorting_cost(name: &[u8], prices: Prices) -> usize {
+    prices.next_entry() + 4 * prices.compare(name.len())
 }
 
 pub fn of_sets(db: &mut Reader, args: &[Bytes], operation: Operation) -> Outcome {
@@ -261,7 +262,8 @@ pub fn store_set(db: &mut Writer, args: &[Bytes], operation: Operation) -> Outco
     let lookup = |key: &[u8]| Ok(view.get(view.place(key)?));
     let members = Expression::new(operation, &args[2..], false, meter, lookup)?.evaluate();
     let members = members.into_iter().map(|(name, _)| name.clone());
-    let set: Set = members.take_while(|name| meter.charge(sorting_cost(name))).collect();
+    let set: Set =
+        members.take_while(|name| meter.charge(sorting_cost(name, db.prices()))).collect();
     store(db, &args[1], set.len(), |label| Entry::of_set(label, set))
 }
 
@@ -288,7 +290,7 @@ pub fn of_sorted_sets(db: &mut Reader, args: &[Bytes], operation: Operation) -> 
         Expression::parse(operation, Purpose::Reply, args, meter, |key: &[u8]| db.get(key))?;
     let with_scores = expression.with_scores;
     let mut members = expression.evaluate();
-    if members.iter().all(|(name, _)| meter.charge(sorting_cost(name))) {
+    if members.iter().all(|(name, _)| meter.charge(sorting_cost(name, db.prices()))) {
         members.sort_unstable_by_key(|&(name, score)| (score.position(), &name[..]));
     }
     Ok(listing(members, with_scores, meter))

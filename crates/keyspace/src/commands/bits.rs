@@ -6,18 +6,18 @@ use super::{count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
-use crate::limits::{STRING_BYTES_MAX, cost};
 use crate::meter::Excess;
 use crate::value::Blob;
 use bytes::Bytes;
+use level::Limits;
 use resp::Reply;
 use std::ops::Range;
 
 /// The number of a bit, given in units of `width` bits.
-pub(super) fn offset(arg: &[u8], width: usize) -> Result<usize, Reply> {
+pub(super) fn offset(arg: &[u8], width: usize, limits: Limits) -> Result<usize, Reply> {
     resp::parse_integer(arg)
         .and_then(|units| usize::try_from(units).ok()?.checked_mul(width))
-        .filter(|offset| offset / 8 < STRING_BYTES_MAX)
+        .filter(|offset| offset / 8 < limits.string_bytes())
         .ok_or(error("ERR bit offset is not an integer or out of range"))
 }
 
@@ -62,12 +62,12 @@ pub(super) fn edit(
 }
 
 pub fn getbit(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let offset = offset(&args[2], 1)?;
+    let offset = offset(&args[2], 1, db.limits())?;
     Ok(flag(bit_at(or_empty(read(db, &args[1])?), offset) == Some(true)))
 }
 
 pub fn setbit(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let offset = offset(&args[2], 1)?;
+    let offset = offset(&args[2], 1, db.limits())?;
     let wanted = match &args[3][..] {
         b"0" => false,
         b"1" => true,
@@ -110,7 +110,7 @@ fn split(string: &[u8], bits: Range<usize>) -> (Range<usize>, &[[u8; 8]], Range<
 }
 
 fn charge_scan(db: &Reader, bits: &Range<usize>) -> Result<(), Reply> {
-    db.meter.charge(cost::compare(bits.len() / 8));
+    db.meter.charge(db.prices().compare(bits.len() / 8));
     db.meter.check().map_err(Excess::reply)
 }
 
@@ -175,7 +175,7 @@ pub fn bitop(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let sources: Vec<_> = sources.collect::<Result<_, Reply>>()?;
     let length = sources.iter().map(|source| source.len()).max().unwrap_or(0);
     let total: usize = sources.iter().map(|source| source.len()).sum();
-    db.meter().charge(cost::copy(length) + total / 8);
+    db.meter().charge(db.prices().copy(length) + total / 8);
     db.meter().check().map_err(Excess::reply)?;
     let mut result = sources[0].to_vec();
     if is(&args[1], "not") {

@@ -4,9 +4,7 @@
 //! never exponential time. Even that can be a lot, so each step is charged to a meter.
 
 use crate::meter::Meter;
-
-/// The work of matching one byte of a pattern.
-const STEP_COST: usize = 4;
+use level::Prices;
 
 /// Whether `text` fits `pattern`. A match that would cost too much counts as none.
 pub fn glob_matches(pattern: &[u8], text: &[u8]) -> bool {
@@ -15,7 +13,9 @@ pub fn glob_matches(pattern: &[u8], text: &[u8]) -> bool {
 
 /// Whether `text` fits `pattern`. False once the meter is exhausted.
 pub fn matches(pattern: &[u8], text: &[u8], meter: &Meter) -> bool {
-    Matching::default().resume(pattern, text, |work| meter.charge(work)).unwrap_or(false)
+    Matching::default()
+        .resume(pattern, text, meter.prices(), |work| meter.charge(work))
+        .unwrap_or(false)
 }
 
 /// How far one match has come, so that a long one can be done in parts.
@@ -35,6 +35,7 @@ impl Matching {
         &mut self,
         pattern: &[u8],
         text: &[u8],
+        prices: Prices,
         mut charge: impl FnMut(usize) -> bool,
     ) -> Option<bool> {
         if text.is_empty() {
@@ -59,7 +60,7 @@ impl Matching {
                     take_token(&mut pattern, *byte)
                 }
             };
-            let may_go_on = charge(STEP_COST * 1.max(before - pattern.len()));
+            let may_go_on = charge(prices.glob_step() * 1.max(before - pattern.len()));
             if !fits {
                 let Some((after_star, [_, rest @ ..])) = retry else { return Some(false) };
                 (pattern, text) = (after_star, rest);

@@ -7,7 +7,6 @@ use super::{blob_or_nil, count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, error};
-use crate::limits::cost;
 use crate::value::Kind;
 use crate::value::{Blob, Entry, Hash, Label, Table};
 use bytes::Bytes;
@@ -37,7 +36,8 @@ fn unpacked(hash: Hash<'_>) -> Fields<'_> {
 fn charge_fields(db: &Writer, place: Place, fields: usize) {
     if fields > 1 {
         let is_packed = db.get(place).is_none_or(|entry| entry.packed_size().is_some());
-        let each = if is_packed && Hash::may_pack(fields) { fields } else { 3 * cost::LOOKUP };
+        let each =
+            if is_packed && Hash::may_pack(fields) { fields } else { 3 * db.prices().lookup() };
         db.meter().charge(fields * each);
     }
 }

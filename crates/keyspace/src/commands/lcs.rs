@@ -5,7 +5,6 @@ use super::count;
 use crate::access::Reader;
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
-use crate::limits::LCS_CELLS_MAX;
 use crate::meter::{Excess, Meter};
 use bytes::Bytes;
 use resp::Reply;
@@ -60,7 +59,7 @@ fn operand<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<&'a [u8], Reply> {
 /// The runs of one longest subsequence, last first. Ties break as they do in Redis.
 fn common_runs(first: &[u8], second: &[u8], meter: &Meter) -> Result<Vec<Run>, Reply> {
     let cells = (first.len() + 1).saturating_mul(second.len() + 1);
-    if cells > LCS_CELLS_MAX {
+    if cells > meter.limits().lcs_cells() {
         return Err(error(
             "ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len",
         ));

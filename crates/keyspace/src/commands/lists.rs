@@ -6,15 +6,11 @@ use crate::access::{Place, Reader, Writer};
 use crate::collections::{End, List, scan_cost};
 use crate::command::Outcome;
 use crate::errors::{NO_SUCH_KEY, SYNTAX, error};
-use crate::limits::cost;
 use crate::meter::Excess;
 use crate::value::Entry;
 use bytes::Bytes;
 use resp::Reply;
 use std::ops::Range;
-
-/// Adding one item at an end, beside copying its bytes.
-const PUSH_COST: usize = 20;
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a List>, Reply> {
     db.get(key)?.map(Entry::list).transpose()
@@ -45,7 +41,7 @@ fn extend(
     end: End,
     items: &[Bytes],
 ) -> Result<Option<usize>, Reply> {
-    db.charge_request(items.len() * PUSH_COST);
+    db.charge_request(items.len() * db.prices().push());
     db.edit(place, |entry| {
         let list = entry.list_mut()?;
         items.iter().for_each(|item| list.push(end, item));
@@ -81,10 +77,11 @@ pub fn lindex(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn lrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let prices = db.prices();
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
     let list = read(db, &args[1])?.ok_or(Reply::Array(Vec::new()))?;
     let range = resolve_range(start, stop, list.len());
-    db.meter.expect(Excess::Reply, range.len() * (cost::copy(0) + cost::reply(&Reply::Nil)));
+    db.meter.expect(Excess::Reply, range.len() * (prices.copy(0) + prices.reply(&Reply::Nil)));
     let items = list.items_from(range.start, db.meter).take(range.len());
     Ok(Reply::Array(items.map(Reply::bulk).collect()))
 }
@@ -127,15 +124,17 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn lset(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let prices = db.prices();
     let place = db.place(&args[1])?;
     let list = current(db, place)?.ok_or(NO_SUCH_KEY)?;
     let index = resolve(integer(&args[2])?, list.len()).ok_or(error("ERR index out of range"))?;
-    db.meter().charge(list.seek_cost(index) + list.rewrite_cost());
+    db.meter().charge(list.seek_cost(index, prices) + list.rewrite_cost(prices));
     db.edit(place, |entry| entry.list_mut().map(|list| list.set(index, &args[3])))?;
     Ok(Reply::OK)
 }
 
 pub fn linsert(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let prices = db.prices();
     let after = is(&args[2], "after");
     if !after && !is(&args[2], "before") {
         return Err(SYNTAX);
@@ -145,12 +144,13 @@ pub fn linsert(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let pivot = list.scan(End::Left, db.meter()).position(|item| item == args[3]);
     let index = pivot.ok_or(Reply::Integer(-1))? + usize::from(after);
     let len = list.len() + 1;
-    db.meter().charge(list.seek_cost(index) + list.rewrite_cost());
+    db.meter().charge(list.seek_cost(index, prices) + list.rewrite_cost(prices));
     db.edit(place, |entry| entry.list_mut().map(|list| list.insert(index, &args[4])))?;
     Ok(count(len))
 }
 
 pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let prices = db.prices();
     let wanted = integer(&args[2])?;
     let end = if wanted < 0 { End::Right } else { End::Left };
     let limit = usize::try_from(wanted.unsigned_abs()).ok().filter(|limit| *limit > 0);
@@ -169,8 +169,9 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if copies == 0 {
         return Ok(count(0));
     }
-    let rewriting = (copies * list.rewrite_cost()).min(list.rewrite_cost() + bytes + 2 * passed);
-    db.meter().charge(scan_cost(passed, bytes) + rewriting + copies * cost::copy(0));
+    let rewriting =
+        (copies * list.rewrite_cost(prices)).min(list.rewrite_cost(prices) + bytes + 2 * passed);
+    db.meter().charge(scan_cost(passed, bytes, prices) + rewriting + copies * prices.copy(0));
     db.before_removing(place, |removals, _, meter| {
         removals.note_copies(place.key, &args[3], copies, meter)
     });
@@ -196,6 +197,8 @@ pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     })?;
     // Only the items of two blocks are dropped one by one, and the rest a group at a time.
     let (items, bytes) = trimmed.unwrap_or_default();
-    db.charge_request(items.min(8192) * cost::copy(0) + (bytes >> 3).min(1 << 20) + (bytes >> 12));
+    db.charge_request(
+        items.min(8192) * db.prices().copy(0) + (bytes >> 3).min(1 << 20) + (bytes >> 12),
+    );
     Ok(Reply::OK)
 }

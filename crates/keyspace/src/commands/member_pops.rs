@@ -8,10 +8,10 @@ use crate::access::Writer;
 use crate::collections::End;
 use crate::command::Outcome;
 use crate::errors::{REPLY_TOO_LARGE, SYNTAX};
-use crate::limits::{POPPED_ITEMS_MAX, cost};
 use crate::taken::Origin;
 use crate::value::{Kind, Set, SortedSet};
 use bytes::Bytes;
+use level::{Limits, Prices};
 use resp::Reply;
 
 pub const FROM_SORTED_SETS: MultiPop =
@@ -26,13 +26,13 @@ fn optional_count(args: &[Bytes]) -> Result<Option<usize>, Reply> {
 }
 
 /// How many members a pop takes from a collection of `len`.
-fn limited(wanted: usize, len: usize) -> Result<usize, Reply> {
-    Some(wanted.min(len)).filter(|count| *count <= POPPED_ITEMS_MAX).ok_or(REPLY_TOO_LARGE)
+fn limited(wanted: usize, len: usize, limits: Limits) -> Result<usize, Reply> {
+    Some(wanted.min(len)).filter(|count| *count <= limits.popped_items()).ok_or(REPLY_TOO_LARGE)
 }
 
 /// A popped member's reply and receipt. They are priced while the command can still be refused.
-fn delivery_cost(key: &[u8], name: &[u8]) -> usize {
-    2 * (cost::copy(key.len()) + cost::copy(name.len()))
+fn delivery_cost(key: &[u8], name: &[u8], prices: Prices) -> usize {
+    2 * (prices.copy(key.len()) + prices.copy(name.len()))
 }
 
 pub fn spop(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -43,12 +43,17 @@ pub fn spop(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 fn take_at_random(db: &mut Writer, key: &Bytes, wanted: usize) -> Result<Vec<Reply>, Reply> {
+    let prices = db.prices();
     let place = db.place(key)?;
     let Some(entry) = db.get(place) else { return Ok(Vec::new()) };
     let set = entry.set()?;
-    let ranks = distinct_ranks(limited(wanted, set.len())?, set.len(), |len| db.draw(place, len));
+    let ranks = distinct_ranks(limited(wanted, set.len(), db.limits())?, set.len(), |len| {
+        db.draw(place, len)
+    });
     let members: Vec<_> = ranks.into_iter().filter_map(|rank| set.nth(rank).cloned()).collect();
-    let price = |name: &[u8]| cost::LOOKUP + Set::change_cost(name) + delivery_cost(key, name);
+    let price = |name: &[u8]| {
+        prices.lookup() + Set::change_cost(name, prices) + delivery_cost(key, name, prices)
+    };
     charge_members(db.meter(), members.iter().map(|member| price(member)));
     if !members.is_empty() {
         db.edit(place, |entry| {
@@ -66,10 +71,11 @@ fn take_from_end(
     end: End,
     wanted: usize,
 ) -> Result<Vec<(Reply, Reply)>, Reply> {
+    let prices = db.prices();
     let place = db.place(key)?;
     let Some(entry) = db.get(place) else { return Ok(Vec::new()) };
     let set = entry.sorted_set()?;
-    let count = limited(wanted, set.len())?;
+    let count = limited(wanted, set.len(), db.limits())?;
     let ranks = if end == End::Left { 0..count } else { set.len() - count..set.len() };
     let mut members: Vec<_> =
         set.unmetered_range(ranks).map(|(it, score)| (it.clone(), score)).collect();
@@ -77,7 +83,9 @@ fn take_from_end(
         members.reverse();
     }
     let prices = members.iter().map(|(name, score)| {
-        SortedSet::change_cost(name) + delivery_cost(key, name) + score.text_cost()
+        SortedSet::change_cost(name, prices)
+            + delivery_cost(key, name, prices)
+            + score.text_cost(prices)
     });
     charge_members(db.meter(), prices);
     if !members.is_empty() {

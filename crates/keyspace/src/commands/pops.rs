@@ -10,7 +10,6 @@ use crate::access::Writer;
 use crate::collections::End;
 use crate::command::Outcome;
 use crate::errors::{self, SYNTAX, error};
-use crate::limits::{POPPED_ITEMS_MAX, WORK_MAX, cost};
 use crate::meter::Excess;
 use crate::taken::Origin;
 use crate::value::{Entry, Kind};
@@ -39,8 +38,9 @@ fn hand_out(db: &mut Writer, key: &Bytes, item: Bytes) -> Reply {
 /// Gives a popped item a receipt, and makes it a reply.
 #[inline(always)]
 pub fn hand_out_from(db: &mut Writer, key: &[u8], item: Bytes, origin: Origin) -> Reply {
+    let prices = db.prices();
     // The item was copied out of its collection, and its receipt has a copy of its key.
-    db.meter().charge(cost::copy(item.len()) + 2 * cost::copy(key.len()));
+    db.meter().charge(prices.copy(item.len()) + 2 * prices.copy(key.len()));
     match &mut db.effects.removals {
         Some(removals) => removals.note_pop(key, item.clone(), origin),
         None => db.effects.taken.push(key, &item, origin),
@@ -50,6 +50,8 @@ pub fn hand_out_from(db: &mut Writer, key: &[u8], item: Bytes, origin: Origin) -
 
 /// Pops up to `wanted` items as an array, if the list exists.
 fn take_many(db: &mut Writer, key: &Bytes, end: End, wanted: usize) -> Popped {
+    let prices = db.prices();
+    let limits = db.limits();
     let place = db.place(key)?;
     let Some(entry) = db.get(place) else { return Ok(None) };
     let list = entry.list()?;
@@ -58,9 +60,9 @@ fn take_many(db: &mut Writer, key: &Bytes, end: End, wanted: usize) -> Popped {
         return Err(Reply::Array(Vec::new()));
     }
     // The reply is priced first, while the command can still be refused. A single pop never is.
-    let price = |item: &[u8]| 3 * (cost::copy(key.len()) + cost::copy(item.len()));
+    let price = |item: &[u8]| 3 * (prices.copy(key.len()) + prices.copy(item.len()));
     let total = || list.scan(end, db.meter()).take(wanted).map(price).sum::<usize>();
-    if wanted > 1 && (wanted > POPPED_ITEMS_MAX || total() > WORK_MAX) {
+    if wanted > 1 && (wanted > limits.popped_items() || total() > limits.work()) {
         db.meter().stop(Excess::Reply);
     }
     let items = db.edit(place, |entry| {
@@ -193,7 +195,7 @@ fn move_item(db: &mut Writer, args: &[Bytes], from: End, to: End) -> Outcome {
             let list = entry.list_mut()?;
             Ok(list.pop(from).inspect(|item| list.push(to, item)))
         })?;
-        let item = item.flatten().inspect(|item| db.charge_request(cost::copy(item.len())));
+        let item = item.flatten().inspect(|item| db.charge_request(db.prices().copy(item.len())));
         return Ok(item.map_or(Reply::Nil, Reply::Bulk));
     }
     if let Some(Err(wrong_type)) = db.get(target).map(Entry::list) {
@@ -248,5 +250,5 @@ fn timeout(seconds: &[u8]) -> Timeout {
             .to_millis(),
     };
     let millis = u64::try_from(millis).or(Err(error("ERR timeout is negative")))?;
-    Ok((millis > 0).then(|| Duration::from_millis(millis.min(crate::limits::BLOCK_MILLIS_MAX))))
+    Ok((millis > 0).then(|| Duration::from_millis(millis.min(crate::command::BLOCK_MILLIS_MAX))))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use level::{Level, Limits};
 use resp::Reply;
 
 use super::{count, glob};
@@ -12,26 +13,7 @@ use crate::audience::{Audience, Published, TopicKind};
 use crate::by_prefix::Visit;
 use crate::command::Outcome;
 use crate::errors::{self, CHANNEL_TOO_LONG, quote};
-use crate::limits::{CHANNEL_BYTES_MAX, WORK_MAX, cost};
 use crate::meter::{Excess, Meter};
-
-/// Counting the receivers of messages may take this part of a shard's time.
-const COUNTING_SHARE: u128 = 8;
-
-/// The debt at which patterns are no longer counted, and the one at which channels are not either.
-/// The gap keeps costly patterns from spoiling the counts of channels.
-const PATTERNS_DEBT_MAX: usize = WORK_MAX / 4;
-const DEBT_MAX: usize = PATTERNS_DEBT_MAX + WORK_MAX / 8;
-
-/// The most work that one message spends on patterns.
-const PATTERNS_WORK_MAX: usize = WORK_MAX / 64;
-
-/// What each publisher pays toward counting, whoever is subscribed.
-const COUNTING_FEE: usize = cost::LOOKUP;
-
-/// Looking for a name among one node's, which are usually few.
-const NAME_COST: usize = 50;
-const PREFIX_SEARCH_COST: usize = 150;
 
 /// The work that a shard has lately spent on counting receivers, which time pays off.
 ///
@@ -41,19 +23,21 @@ const PREFIX_SEARCH_COST: usize = 150;
 pub struct CountingDebt(pub u64);
 
 impl CountingDebt {
-    pub fn after(self, elapsed: Duration) -> CountingDebt {
-        let repaid = u64::try_from(elapsed.as_nanos() / COUNTING_SHARE).unwrap_or(u64::MAX);
+    pub fn after(self, elapsed: Duration, limits: Limits) -> CountingDebt {
+        let repaid =
+            u64::try_from(elapsed.as_nanos() / limits.counting_share()).unwrap_or(u64::MAX);
         CountingDebt(self.0.saturating_sub(repaid))
     }
 
     /// Runs `count` with a meter that stops it after `work_max`, or at a debt of `debt_max`.
     fn spend(
         &mut self,
+        level: Level,
         work_max: usize,
         debt_max: usize,
         count: impl FnOnce(&Meter) -> usize,
     ) -> usize {
-        let meter = Meter::with_limit(debt_max.saturating_sub(self.0 as usize).min(work_max));
+        let meter = Meter::for_part(level, debt_max.saturating_sub(self.0 as usize).min(work_max));
         let receivers = count(&meter);
         self.0 += meter.work() as u64;
         receivers
@@ -69,19 +53,24 @@ const VERBS: [&str; 5] = [
 ];
 
 pub fn publish(db: &mut Writer, args: &[Bytes], kind: TopicKind) -> Outcome {
+    let prices = db.prices();
+    let limits = db.limits();
     let (channel, payload) = (&args[1], &args[2]);
-    if channel.len() > CHANNEL_BYTES_MAX {
+    if channel.len() > limits.channel_bytes() {
         return Err(CHANNEL_TOO_LONG);
     }
-    db.charge_request(COUNTING_FEE + cost::CHANGE + cost::copy(channel.len() + payload.len()));
+    db.charge_request(
+        prices.lookup() + prices.change() + prices.copy(channel.len() + payload.len()),
+    );
     db.meter().check().map_err(Excess::reply)?;
+    let level = db.meter().level();
     let (audience, debt) = (&db.effects.audience, &mut db.effects.counting_debt);
-    debt.0 = debt.0.saturating_sub(COUNTING_FEE as u64);
+    debt.0 = debt.0.saturating_sub(prices.lookup() as u64);
     let by_name = |meter: &Meter| subscribers(audience, kind, channel, meter);
-    let mut receivers = debt.spend(DEBT_MAX, DEBT_MAX, by_name);
+    let mut receivers = debt.spend(level, limits.channels_debt(), limits.channels_debt(), by_name);
     if kind == TopicKind::Channel {
         let by_pattern = |meter: &Meter| pattern_subscribers(audience, channel, meter);
-        receivers += debt.spend(PATTERNS_WORK_MAX, PATTERNS_DEBT_MAX, by_pattern);
+        receivers += debt.spend(level, limits.patterns_work(), limits.patterns_debt(), by_pattern);
     }
     // Copied, or a short message would keep a whole envelope in memory.
     let [channel, payload] = [channel, payload].map(|it| Bytes::copy_from_slice(it));
@@ -100,13 +89,13 @@ pub fn pubsub(audience: &Audience, args: &[Bytes], meter: &Meter) -> Outcome {
             Ok(Reply::Array(names.into_iter().cloned().map(Reply::Bulk).collect()))
         }
         ("numsub" | "shardnumsub", _) => {
-            let asked = rest.iter().take_while(|_| meter.charge(cost::ARGUMENT));
+            let asked = rest.iter().take_while(|_| meter.charge(meter.prices().argument()));
             let line = |name| [Reply::bulk(name), count(subscribers(audience, kind, name, meter))];
             Ok(Reply::Array(asked.flat_map(line).collect()))
         }
         ("numpat", []) => {
             // With very many patterns it counts too few, and does not fail.
-            let counting = Meter::with_limit(WORK_MAX / 4);
+            let counting = Meter::for_part(meter.level(), meter.limits().work() / 4);
             let patterns = names(audience, TopicKind::Pattern, &counting).len();
             meter.charge(counting.work());
             Ok(count(patterns))
@@ -128,17 +117,20 @@ fn misused(otherwise: &str, args: &[Bytes]) -> Reply {
 }
 
 fn subscribers(audience: &Audience, kind: TopicKind, name: &Bytes, meter: &Meter) -> usize {
-    let asked = audience.iter().take_while(|_| meter.charge(NAME_COST + cost::compare(name.len())));
+    let prices = meter.prices();
+    let asked =
+        audience.iter().take_while(|_| meter.charge(prices.topic() + prices.compare(name.len())));
     asked.map(|(_, listener)| listener.count(kind, name) as usize).sum()
 }
 
 fn pattern_subscribers(audience: &Audience, channel: &Bytes, meter: &Meter) -> usize {
+    let prices = meter.prices();
     let mut receivers = 0;
     for (_, listener) in audience.iter().take_while(|_| meter.check().is_ok()) {
         listener.patterns().candidates(channel, |visit| match visit {
-            Visit::Search => meter.charge(PREFIX_SEARCH_COST),
+            Visit::Search => meter.charge(prices.prefix_search()),
             Visit::Candidate(pattern, count) => {
-                let fits = meter.charge(NAME_COST) && glob::matches(pattern, channel, meter);
+                let fits = meter.charge(prices.topic()) && glob::matches(pattern, channel, meter);
                 receivers += if fits { count as usize } else { 0 };
                 meter.check().is_ok()
             }
@@ -148,6 +140,7 @@ fn pattern_subscribers(audience: &Audience, channel: &Bytes, meter: &Meter) -> u
 }
 
 fn names<'a>(audience: &'a Audience, kind: TopicKind, meter: &Meter) -> BTreeSet<&'a Bytes> {
+    let prices = meter.prices();
     let all = audience.iter().flat_map(|(_, listener)| listener.counts(kind)).map(|(name, _)| name);
-    all.take_while(|name| meter.charge(cost::NEXT_ENTRY + cost::compare(name.len()))).collect()
+    all.take_while(|name| meter.charge(prices.next_entry() + prices.compare(name.len()))).collect()
 }

@@ -8,7 +8,6 @@ use super::{charge_members, count, store};
 use crate::access::{Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use crate::value::{Entry, Member, Score, SortedSet};
 use bytes::Bytes;
@@ -171,10 +170,11 @@ impl<'a> Query<'a> {
 }
 
 pub fn zrange(db: &mut Reader, args: &[Bytes], implied: Implied) -> Outcome {
+    let prices = db.prices();
     let query = Query::parse(&args[2..], implied, false, db.meter)?;
     let set = read(db, &args[1])?.ok_or(Reply::Array(Vec::new()))?;
     let ranks = query.ranks(set, db.meter);
-    db.meter.expect(Excess::Reply, ranks.len() * (cost::NEXT_ENTRY + cost::copy(0)));
+    db.meter.expect(Excess::Reply, ranks.len() * (prices.next_entry() + prices.copy(0)));
     let mut members: Vec<_> = set.range(ranks, db.meter).collect();
     if query.direction == Direction::Down {
         members.reverse();
@@ -198,6 +198,7 @@ pub fn count_range(db: &mut Reader, args: &[Bytes], by: By) -> Outcome {
 
 /// The work is in proportion to the members that go or to those that stay, whichever is less.
 pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
+    let prices = db.prices();
     let span = Span::parse(by, &args[2], &args[3], db.meter())?;
     let place = db.place(&args[1])?;
     db.before_removing(place, |removals, entry, meter| {
@@ -216,9 +217,12 @@ pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
         let label = db.label(place, entry.label().expiry);
         db.put_shared(place, Entry::of_sorted_set(label, assemble(rest, meter)));
     } else {
-        meter.expect(Excess::Work, gone.len().saturating_sub(1) * SortedSet::change_cost(b""));
+        meter.expect(
+            Excess::Work,
+            gone.len().saturating_sub(1) * SortedSet::change_cost(b"", prices),
+        );
         let names: Vec<Member> = set.range(gone, meter).map(|(name, _)| name.clone()).collect();
-        charge_members(meter, names.iter().map(|name| SortedSet::change_cost(name)));
+        charge_members(meter, names.iter().map(|name| SortedSet::change_cost(name, prices)));
         return sorted_sets::remove(db, place, &names);
     }
     Ok(count(gone.len()))

@@ -3,7 +3,6 @@
 use super::args::{is, symmetric_integer};
 use crate::access::Reader;
 use crate::errors::{REPLY_TOO_LARGE, SYNTAX, error};
-use crate::limits::{WORK_MAX, cost};
 use bytes::Bytes;
 use resp::Reply;
 use std::collections::BTreeSet;
@@ -35,7 +34,7 @@ impl Sample {
     pub fn ranks(&self, db: &mut Reader, len: usize) -> Result<Vec<usize>, Reply> {
         let most = if self.wanted < 0 && len > 0 { usize::MAX } else { len };
         let draws = usize::try_from(self.wanted.abs()).map_or(most, |wanted| wanted.min(most));
-        if draws > WORK_MAX / cost::LOOKUP {
+        if draws > db.limits().work() / db.prices().lookup() {
             return Err(REPLY_TOO_LARGE);
         }
         if self.wanted < 0 {

@@ -11,18 +11,11 @@ use crate::access::Reader;
 use crate::collections::Named;
 use crate::command::Outcome;
 use crate::errors::{self, OTHER_SHARD, SYNTAX, error};
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use crate::value::{Blob, Entry, Hash, Member, Score};
 use bytes::Bytes;
 use cluster::SLOTS;
 use resp::Reply;
-
-/// `COUNT` is only a hint, and a page ends once its reply is this large.
-const PAGE_BYTES: usize = 2 << 20;
-
-/// A set or sorted set of up to this many members comes in one page, as a small one does in Redis.
-const ONE_PAGE_MEMBERS: usize = 128;
 
 /// The slot at which a `SCAN` resumes. A page ends at the first slot that its shard does not own,
 /// and returns the cursor of that slot, or 0 after the last.
@@ -73,7 +66,8 @@ fn page<T>(
 ) -> Reply {
     let (mut found, mut bytes, mut previous, mut next) = (Vec::new(), 0, None, last);
     for (visited, (cursor, item)) in items.enumerate() {
-        let is_full = visited >= count || bytes > PAGE_BYTES || meter.is_time_to_pause();
+        let is_full =
+            visited >= count || bytes > meter.limits().page_bytes() || meter.is_time_to_pause();
         // Items that share a cursor must share a page, or the next page would repeat some.
         if is_full && previous.is_some_and(|previous| previous != cursor) {
             next = cursor;
@@ -142,11 +136,15 @@ pub fn sscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn zscan(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let limits = db.limits();
     let position = parse_cursor(&args[2])? << 32;
     let set = db.get(&args[1])?.ok_or_else(empty_page)?.sorted_set()?;
     let scored = |(name, score)| (name, Some(score));
     // In the order of scores there is no cursor, so the page must not need to end early.
-    if position == 0 && set.len() <= ONE_PAGE_MEMBERS && set.weight() <= PAGE_BYTES {
+    if position == 0
+        && set.len() <= limits.one_page_members()
+        && set.weight() <= limits.page_bytes()
+    {
         let in_order = set.range(0..set.len(), db.meter).map(|member| (0, scored(member)));
         return member_page(in_order, set.len(), &args[3..], db.meter);
     }
@@ -166,12 +164,12 @@ fn member_page<'a>(
     meter: &Meter,
 ) -> Outcome {
     let Options { count, pattern, .. } = Options::parse(options, false)?;
-    let count = if len <= ONE_PAGE_MEMBERS { len } else { count };
+    let count = if len <= meter.limits().one_page_members() { len } else { count };
     let members = members.map(|(at, member)| (at >> 32, member));
     Ok(page(members, count, 0, meter, |(name, score), found| {
         if glob::matches(pattern, name, meter) {
             found.push(name_reply(name, meter));
-            let score = score.filter(|score| meter.charge(score.text_cost()));
+            let score = score.filter(|score| meter.charge(score.text_cost(meter.prices())));
             found.extend(score.map(|score| Reply::Bulk(score.text())));
         }
     }))
@@ -179,7 +177,7 @@ fn member_page<'a>(
 
 pub fn keys(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (keyspace, _) = db.everything();
-    db.meter.expect(Excess::Work, keyspace.counts_in(db.database).keys * cost::NEXT_ENTRY);
+    db.meter.expect(Excess::Work, keyspace.counts_in(db.database).keys * db.prices().next_entry());
     let owned = keyspace.owned_in(db.database);
     let entries = db.entries_from(owned.iter(), 0);
     let found = entries.filter_map(|(_, _, entry)| matching_key(db, entry, &args[1]));

@@ -6,7 +6,6 @@ use super::{charge_members, count, flag, name_reply};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::SYNTAX;
-use crate::limits::cost;
 use crate::meter::Excess;
 use crate::value::{Entry, Kind, Member, Set};
 use bytes::Bytes;
@@ -43,12 +42,12 @@ fn remove(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply
 }
 
 pub fn sadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name)));
+    charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name, db.prices())));
     add(db, db.place(&args[1])?, &args[2..]).map(count)
 }
 
 pub fn srem(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name)));
+    charge_members(db.meter(), args[2..].iter().map(|name| Set::change_cost(name, db.prices())));
     let place = db.place(&args[1])?;
     db.before_removing(place, |removals, entry, meter| {
         removals.note_names(Kind::Set, entry, &args[2..], meter)
@@ -63,7 +62,7 @@ pub fn smove(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if source.key == target.key {
         return Ok(flag(set.contains(&args[3], db.meter())));
     }
-    db.charge_request(2 * Set::change_cost(&args[3]));
+    db.charge_request(2 * Set::change_cost(&args[3], db.prices()));
     remove(db, source, &args[3..])?;
     // This gives an early reply if the target has the member already, which is no failure.
     _ = add(db, target, &args[3..]);
@@ -85,8 +84,9 @@ pub fn smismember(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn smembers(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let prices = db.prices();
     let set = read(db, &args[1])?.ok_or(Reply::Set(Vec::new()))?;
-    db.meter.expect(Excess::Reply, set.len() * (cost::NEXT_ENTRY + cost::copy(0)));
+    db.meter.expect(Excess::Reply, set.len() * (prices.next_entry() + prices.copy(0)));
     Ok(Reply::Set(set.scan(0, db.meter).map(|(_, name)| name_reply(name, db.meter)).collect()))
 }
 
@@ -98,7 +98,7 @@ pub fn srandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let empty = Set::default();
     let set = read(db, &args[1])?.unwrap_or(&empty);
     let reply = |rank| {
-        let name = meter.charge(cost::LOOKUP).then(|| set.nth(rank)).flatten();
+        let name = meter.charge(meter.prices().lookup()).then(|| set.nth(rank)).flatten();
         name.map_or(Reply::Nil, |name| name_reply(name, meter))
     };
     Ok(match sample {

@@ -8,7 +8,6 @@ use crate::access::{Reader, Writer};
 use crate::collections::{End, List};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, WRONG_TYPE, error};
-use crate::limits::cost;
 use crate::meter::Meter;
 use crate::value::{Entry, Score, Value};
 use bytes::Bytes;
@@ -85,7 +84,9 @@ impl<'a> Options<'a> {
         }
         let page = items.into_iter().skip(self.offset).take(self.limit.unwrap_or(usize::MAX));
         let cells = page.flat_map(|item| self.columns.iter().map(move |it| it.then_some(item)));
-        Ok(cells.take_while(|cell| meter.charge(cost::copy(cell.map_or(0, <[u8]>::len)))).collect())
+        Ok(cells
+            .take_while(|cell| meter.charge(meter.prices().copy(cell.map_or(0, <[u8]>::len))))
+            .collect())
     }
 }
 
@@ -95,8 +96,9 @@ fn sorted<'v>(
     is_alphabetic: bool,
     meter: &Meter,
 ) -> Result<Vec<&'v [u8]>, Reply> {
+    let prices = meter.prices();
     let number = |item: &[u8]| match item {
-        _ if !meter.charge(cost::NEXT_ENTRY + sorting_cost(item)) => None,
+        _ if !meter.charge(prices.next_entry() + sorting_cost(item, prices)) => None,
         _ if is_alphabetic || item.is_empty() => Some(Score::ZERO.position()),
         _ => Score::parse(item.trim_ascii_start(), meter).map(Score::position),
     };

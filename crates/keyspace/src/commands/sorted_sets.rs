@@ -6,7 +6,6 @@ use super::{charge_members, count, name_reply};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FLOAT, SYNTAX, error};
-use crate::limits::cost;
 use crate::meter::Meter;
 use crate::value::{Entry, Kind, Member, Score, SortedSet};
 use bytes::Bytes;
@@ -38,7 +37,8 @@ pub fn assemble<'a>(
 ) -> SortedSet {
     // No snapshot shares the new trees, and their nodes are in the processor's cache.
     let members = members.into_iter();
-    let members = members.take_while(|(name, _)| meter.charge(SortedSet::change_cost(name) / 2));
+    let members = members
+        .take_while(|(name, _)| meter.charge(SortedSet::change_cost(name, meter.prices()) / 2));
     members.map(|(name, score)| (name.clone(), score)).collect()
 }
 
@@ -148,7 +148,7 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
     let place = db.place(&args[1])?;
     charge_members(
         db.meter(),
-        members.iter().map(|(name, _)| SortedSet::scattered_change_cost(name)),
+        members.iter().map(|(name, _)| SortedSet::scattered_change_cost(name, db.prices())),
     );
     // The new score is not known yet, so an increment pays for the text of the costliest.
     db.charge_request(if conditions.increments { Score::TEXT_COST_MAX } else { 0 });
@@ -164,7 +164,10 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
 }
 
 pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    charge_members(db.meter(), args[2..].iter().map(|name| SortedSet::scattered_change_cost(name)));
+    charge_members(
+        db.meter(),
+        args[2..].iter().map(|name| SortedSet::scattered_change_cost(name, db.prices())),
+    );
     let place = db.place(&args[1])?;
     db.before_removing(place, |removals, entry, meter| {
         removals.note_names(Kind::SortedSet, entry, &args[2..], meter)
@@ -209,7 +212,7 @@ pub fn zrandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (sample, meter) = (Sample::parse(&args[2..], "withscores")?, db.meter);
     let empty = SortedSet::default();
     let set = read(db, &args[1])?.unwrap_or(&empty);
-    let nth = |rank| meter.charge(cost::LOOKUP).then(|| set.nth(rank)).flatten();
+    let nth = |rank| meter.charge(meter.prices().lookup()).then(|| set.nth(rank)).flatten();
     let Some(sample) = sample else {
         return Ok(nth(db.draw(set.len())).map_or(Reply::Nil, |(name, _)| name_reply(name, meter)));
     };

@@ -6,7 +6,6 @@ use super::{blob_or_nil, count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
-use crate::limits::STRING_BYTES_MAX;
 use crate::value::{Blob, Entry};
 use bytes::Bytes;
 use resp::Reply;
@@ -200,7 +199,7 @@ pub fn setrange(db: &mut Writer, args: &[Bytes]) -> Outcome {
 /// Writes `part` at `offset` of a key that is a string or absent, padding with zeros.
 fn overwrite(db: &mut Writer, place: Place, offset: usize, part: &[u8]) -> Outcome {
     let end = offset.saturating_add(part.len());
-    if end > STRING_BYTES_MAX {
+    if end > db.limits().string_bytes() {
         return Err(error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"));
     }
     let old_length = current(db, place)?.map_or(0, |value| value.as_slice().len());

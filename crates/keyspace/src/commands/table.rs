@@ -17,7 +17,7 @@ use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Scope::AllShards;
 use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
 use crate::command::{ReadFn, TimeoutFn, WriteFn};
-use crate::level::Level;
+use level::Level;
 
 #[rustfmt::skip]
 pub static TABLE: &[Command] = &[

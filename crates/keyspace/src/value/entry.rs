@@ -4,6 +4,7 @@ use super::{Blob, Hash, Kind, SHARED_BYTES_MIN, Set, SortedSet, Stream, Table};
 use crate::collections::{List, Named, framing};
 use crate::errors::WRONG_TYPE;
 use bytes::{Bytes, BytesMut};
+use level::fixed::size;
 use resp::Reply;
 use smallvec::SmallVec;
 use std::hint::black_box;
@@ -290,13 +291,9 @@ impl Entry {
     /// replica gets the same number.
     #[inline]
     pub fn weight(&self) -> usize {
-        const PACKED_OVERHEAD: usize = 48;
-        const BOXED_OVERHEAD: usize = 200;
-        const SORTED_SET_OVERHEAD: usize = 80;
-        const EXPIRY_OVERHEAD: usize = 48;
         let Label { key, expiry, .. } = self.label();
         let own = match &self.0 {
-            Form::Packed(bytes) => PACKED_OVERHEAD + bytes.len(),
+            Form::Packed(bytes) => size::PACKED_KEY + bytes.len(),
             Form::Boxed(object) => {
                 let body = match &object.body {
                     Body::String(bytes) => bytes.len(),
@@ -304,12 +301,12 @@ impl Entry {
                     Body::Stream(stream) => 96 + stream.items().size(),
                     Body::Hash(table) => table.weight(),
                     Body::Set(set) => set.weight(),
-                    Body::SortedSet(set) => SORTED_SET_OVERHEAD + set.weight(),
+                    Body::SortedSet(set) => size::SORTED_SET + set.weight(),
                 };
-                BOXED_OVERHEAD + key.len() + body
+                size::BOXED_KEY + key.len() + body
             }
         };
-        own + expiry.map_or(0, |_| EXPIRY_OVERHEAD + key.len())
+        own + expiry.map_or(0, |_| size::EXPIRY + key.len())
     }
 }
 

@@ -3,15 +3,11 @@
 
 use super::{Blob, SHARED_BYTES_MIN};
 use crate::collections::{Named, Tree, framing, position_of};
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use bytes::Bytes;
+use level::fixed::format::{PACKED_BYTES_MAX, PACKED_FIELDS_MAX};
 use smallvec::SmallVec;
 use triomphe::Arc;
-
-/// Every write copies a packed hash and every read scans it, so it must stay small.
-const PACKED_FIELDS_MAX: usize = 128;
-const PACKED_BYTES_MAX: usize = 8 << 10;
 
 /// A stored hash.
 #[derive(Clone, Copy)]
@@ -60,7 +56,7 @@ impl<'a> Hash<'a> {
                 fields.find(|field| field.0 == name)?.1
             }
             Hash::Table(table) => {
-                let fields = meter.charge(cost::LOOKUP).then_some(&table.fields)?;
+                let fields = meter.charge(meter.prices().lookup()).then_some(&table.fields)?;
                 fields.get(position_of(name), name)?.parts().1
             }
         };
@@ -73,16 +69,19 @@ impl<'a> Hash<'a> {
         rank: usize,
         meter: &Meter,
     ) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
-        let seeking = if rank == 0 { 0 } else { cost::LOOKUP };
+        let seeking = if rank == 0 { 0 } else { meter.prices().lookup() };
         let fields = meter.charge(seeking).then(|| self.unmetered_from(rank));
         fields.into_iter().flatten().take_while(|&field| charge_field(field, meter))
     }
 
     /// Every field, for a reply.
     pub fn fields(self, meter: &Meter) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
+        let prices = meter.prices();
         if let Hash::Table(table) = self {
-            meter
-                .expect(Excess::Reply, table.fields.len() * (cost::NEXT_ENTRY + 2 * cost::copy(0)));
+            meter.expect(
+                Excess::Reply,
+                table.fields.len() * (prices.next_entry() + 2 * prices.copy(0)),
+            );
         }
         self.fields_from(0, meter)
     }
@@ -102,7 +101,8 @@ impl<'a> Hash<'a> {
 }
 
 fn charge_field((name, value): (&[u8], Blob), meter: &Meter) -> bool {
-    meter.charge_as(Excess::Reply, cost::NEXT_ENTRY + cost::copy(name.len()))
+    let prices = meter.prices();
+    meter.charge_as(Excess::Reply, prices.next_entry() + prices.copy(name.len()))
         && meter.charge_copy(value.copied_bytes())
 }
 

@@ -3,9 +3,9 @@
 //! Every replica must get the same bits. Adding, multiplying and converting to and from text are
 //! all exactly rounded, so they do, whatever the processor. Nothing else is done to a score.
 
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use bytes::Bytes;
+use level::Prices;
 use resp::Reply;
 
 const SIGN: u64 = 1 << 63;
@@ -83,10 +83,10 @@ impl Score {
     }
 
     /// The work of [`Score::text`], which grows with the exponent.
-    pub fn text_cost(self) -> usize {
+    pub fn text_cost(self, prices: Prices) -> usize {
         let exponent = ((self.0.to_bits() & !SIGN) >> 52).abs_diff(1023) as usize;
         match self.whole() {
-            Some(_) => cost::copy(0),
+            Some(_) => prices.copy(0),
             None if self.0.is_normal() || self.0.is_subnormal() => 700 + 4 * exponent,
             None => 300,
         }
@@ -94,7 +94,7 @@ impl Score {
 
     /// The score for a reply. Once the meter is exhausted, nobody will see that reply.
     pub(crate) fn to_reply(self, meter: &Meter) -> Reply {
-        let is_allowed = meter.charge_as(Excess::Reply, self.text_cost());
+        let is_allowed = meter.charge_as(Excess::Reply, self.text_cost(meter.prices()));
         if is_allowed { Reply::Double(self.text()) } else { Reply::Nil }
     }
 

@@ -1,19 +1,17 @@
 //! Sets. One of any size is a tree, in the order of its members' hashes.
 
 use crate::collections::{Named, Tree, position_of};
-use crate::limits::cost;
 use crate::meter::Meter;
+use level::Prices;
+use level::fixed::size;
 use triomphe::Arc;
 
 /// The name of a member of a set or sorted set. Those that are computed from others share it.
 pub type Member = Arc<[u8]>;
 
-/// The memory that a member takes, beside its name.
-const MEMBER_OVERHEAD: usize = 48;
-
 /// Hashing a member's name, finding it, and comparing it with a few others.
-pub fn lookup_cost(name: &[u8]) -> usize {
-    cost::LOOKUP + 2 * cost::compare(name.len())
+pub fn lookup_cost(name: &[u8], prices: Prices) -> usize {
+    prices.lookup() + 2 * prices.compare(name.len())
 }
 
 #[derive(Clone, Default)]
@@ -32,19 +30,20 @@ impl Set {
     }
 
     /// The work of adding or removing a member of a set that a snapshot may share.
-    pub fn change_cost(name: &[u8]) -> usize {
-        2 * cost::LOOKUP + lookup_cost(name)
+    pub fn change_cost(name: &[u8], prices: Prices) -> usize {
+        2 * prices.lookup() + lookup_cost(name, prices)
     }
 
     /// False once the meter is exhausted.
     pub fn contains(&self, name: &[u8], meter: &Meter) -> bool {
-        meter.charge(lookup_cost(name)) && self.members.get(position_of(name), name).is_some()
+        meter.charge(lookup_cost(name, meter.prices()))
+            && self.members.get(position_of(name), name).is_some()
     }
 
     /// The members whose hashes are `position` or above, with those hashes.
     pub fn scan(&self, position: u64, meter: &Meter) -> impl Iterator<Item = (u64, &Member)> {
         let members = self.members.iter_from(self.members.rank(position)).reading_ahead();
-        members.take_while(|_| meter.charge(cost::NEXT_ENTRY))
+        members.take_while(|_| meter.charge(meter.prices().next_entry()))
     }
 
     /// The member of this rank. The caller pays for finding it.
@@ -67,13 +66,13 @@ impl Set {
     /// Returns whether the member is new.
     pub fn insert(&mut self, member: Member) -> bool {
         let is_new = self.members.insert(position_of(&member), &member, member.clone()).is_none();
-        self.weight += if is_new { MEMBER_OVERHEAD + member.len() } else { 0 };
+        self.weight += if is_new { size::SET_MEMBER + member.len() } else { 0 };
         is_new
     }
 
     pub fn remove(&mut self, name: &[u8]) -> bool {
         let removed = self.members.remove(position_of(name), name);
-        removed.inspect(|_| self.weight -= MEMBER_OVERHEAD + name.len()).is_some()
+        removed.inspect(|_| self.weight -= size::SET_MEMBER + name.len()).is_some()
     }
 }
 

@@ -5,12 +5,10 @@
 use super::Score;
 use super::set::{Member, lookup_cost};
 use crate::collections::{Named, Tree, position_of};
-use crate::limits::cost;
 use crate::meter::Meter;
+use level::Prices;
+use level::fixed::size;
 use std::ops::Range;
-
-/// The memory that a member takes, beside its name.
-const MEMBER_OVERHEAD: usize = 88;
 
 #[derive(Clone, Default)]
 pub struct SortedSet {
@@ -37,19 +35,19 @@ impl SortedSet {
 
     /// The work of adding, moving or removing a member of a sorted set that a snapshot may share.
     /// Among members with equal scores, its name is compared once for each halving.
-    pub fn change_cost(name: &[u8]) -> usize {
-        4 * cost::LOOKUP + 8 * cost::compare(name.len())
+    pub fn change_cost(name: &[u8], prices: Prices) -> usize {
+        4 * prices.lookup() + 8 * prices.compare(name.len())
     }
 
     /// The cost of changing a member that is given by name, and so may lie apart from all others that
     /// change, in both trees.
-    pub fn scattered_change_cost(name: &[u8]) -> usize {
-        2 * cost::LOOKUP + SortedSet::change_cost(name)
+    pub fn scattered_change_cost(name: &[u8], prices: Prices) -> usize {
+        2 * prices.lookup() + SortedSet::change_cost(name, prices)
     }
 
     /// Finds nothing once the meter is exhausted.
     pub fn score(&self, name: &[u8], meter: &Meter) -> Option<Score> {
-        meter.charge(lookup_cost(name)).then(|| self.unmetered_score(name))?
+        meter.charge(lookup_cost(name, meter.prices())).then(|| self.unmetered_score(name))?
     }
 
     /// For a caller that has paid for changing the member.
@@ -58,21 +56,24 @@ impl SortedSet {
     }
 
     pub fn rank(&self, name: &[u8], meter: &Meter) -> Option<usize> {
-        let score = self.score(name, meter).filter(|_| meter.charge(2 * lookup_cost(name)))?;
+        let score = self
+            .score(name, meter)
+            .filter(|_| meter.charge(2 * lookup_cost(name, meter.prices())))?;
         Some(self.by_score.rank_of(score.position(), name))
     }
 
     /// Counts the members whose scores are below `score`, or with `or_equal`, not above it.
     pub fn count_below_score(&self, score: Score, or_equal: bool, meter: &Meter) -> usize {
-        meter.charge(cost::LOOKUP);
+        meter.charge(meter.prices().lookup());
         self.by_score.rank(score.position() + u64::from(or_equal))
     }
 
     /// Counts by name, provided that the names are in order, as they are if all scores are equal.
     /// Otherwise the count means little, but it still depends on the contents alone.
     pub fn count_below_name(&self, name: &[u8], or_equal: bool, meter: &Meter) -> usize {
+        let prices = meter.prices();
         let (mut low, mut high) = (0, self.len());
-        while low < high && meter.charge(cost::NEXT_ENTRY + cost::compare(name.len())) {
+        while low < high && meter.charge(prices.next_entry() + prices.compare(name.len())) {
             let middle = low.midpoint(high);
             let order = self.nth(middle).expect("it is below the length").0[..].cmp(name);
             if order.is_lt() || or_equal && order.is_eq() {
@@ -95,8 +96,9 @@ impl SortedSet {
         ranks: Range<usize>,
         meter: &Meter,
     ) -> impl Iterator<Item = (&Member, Score)> {
-        meter.charge(cost::LOOKUP);
-        self.unmetered_range(ranks).take_while(|_| meter.charge(cost::NEXT_ENTRY))
+        let prices = meter.prices();
+        meter.charge(prices.lookup());
+        self.unmetered_range(ranks).take_while(move |_| meter.charge(prices.next_entry()))
     }
 
     /// For checkpoints and digests, and for a caller that pays to change each member.
@@ -112,7 +114,7 @@ impl SortedSet {
     ) -> impl Iterator<Item = (u64, (&Member, Score))> {
         let members = self.by_name.iter_from(self.by_name.rank(position)).reading_ahead();
         let members = members.map(|(position, Scored(member, score))| (position, (member, *score)));
-        members.take_while(|_| meter.charge(cost::NEXT_ENTRY))
+        members.take_while(|_| meter.charge(meter.prices().next_entry()))
     }
 
     /// Calls `visit` with each member in which the two differ, and its score in this one.
@@ -134,7 +136,7 @@ impl SortedSet {
         let score = Score::at(score.position()).expect("it is a score's position");
         match self.by_name.insert(position_of(&member), &member, Scored(member.clone(), score)) {
             Some(Scored(_, old)) => _ = self.by_score.remove(old.position(), &member),
-            None => self.weight += MEMBER_OVERHEAD + member.len(),
+            None => self.weight += size::SORTED_SET_MEMBER + member.len(),
         }
         self.by_score.insert(score.position(), &member, Ranked(member.clone()));
     }
@@ -144,7 +146,7 @@ impl SortedSet {
             return false;
         };
         self.by_score.remove(score.position(), name).expect("both trees have every member");
-        self.weight -= MEMBER_OVERHEAD + name.len();
+        self.weight -= size::SORTED_SET_MEMBER + name.len();
         true
     }
 }

@@ -2,9 +2,9 @@
 //! into chunks as a list is. Each item is an entry's id, and then its framed fields and values.
 
 use crate::collections::{End, List, framing};
-use crate::limits::cost;
 use crate::meter::{Excess, Meter};
 use bytes::Bytes;
+use level::Prices;
 use smallvec::SmallVec;
 use std::fmt;
 
@@ -61,8 +61,8 @@ impl<'a> Record<'a> {
     }
 
     /// The work of copying an entry of these strings into a reply.
-    pub fn copying_cost<'s>(strings: impl Iterator<Item = &'s [u8]>) -> usize {
-        3 * cost::copy(0) + strings.map(|string| cost::copy(string.len())).sum::<usize>()
+    pub fn copying_cost<'s>(strings: impl Iterator<Item = &'s [u8]>, prices: Prices) -> usize {
+        3 * prices.copy(0) + strings.map(|string| prices.copy(string.len())).sum::<usize>()
     }
 }
 
@@ -126,7 +126,9 @@ impl Stream {
         meter: &Meter,
     ) -> impl Iterator<Item = Record<'_>> {
         let is_before = move |item: &[u8]| Record(item).id() < first;
-        let found = meter.charge(self.items.search_cost()).then(|| self.items.ascending(is_before));
+        let found = meter
+            .charge(self.items.search_cost(meter.prices()))
+            .then(|| self.items.ascending(is_before));
         let records = found.into_iter().flatten().map(Record);
         records.take_while(move |record| record.id() <= last && charge(*record, meter))
     }
@@ -139,8 +141,9 @@ impl Stream {
         meter: &Meter,
     ) -> impl Iterator<Item = Record<'_>> {
         let is_before = move |item: &[u8]| Record(item).id() <= last;
-        let found =
-            meter.charge(self.items.search_cost()).then(|| self.items.descending(is_before));
+        let found = meter
+            .charge(self.items.search_cost(meter.prices()))
+            .then(|| self.items.descending(is_before));
         let records = found.into_iter().flatten().map(Record);
         records.take_while(move |record| record.id() >= first && charge(*record, meter))
     }
@@ -203,5 +206,5 @@ impl Stream {
 }
 
 fn charge(record: Record, meter: &Meter) -> bool {
-    meter.charge_as(Excess::Reply, Record::copying_cost(record.strings()))
+    meter.charge_as(Excess::Reply, Record::copying_cost(record.strings(), meter.prices()))
 }

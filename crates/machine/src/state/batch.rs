@@ -65,7 +65,7 @@ impl BatchRun<'_> {
             if verdict.is_err() {
                 self.outcomes.push_silent(Outcome::Void);
             }
-            if self.outcomes.is_large() {
+            if self.outcomes.is_large(self.state.limits()) {
                 self.post();
             }
         }
@@ -140,8 +140,9 @@ impl BatchRun<'_> {
     }
 
     fn keep_fragment(&mut self, fragment: &Fragment) {
-        let (is_full, tables) = (self.state.is_full(), &mut self.state.tables);
-        let held = tables.uploads.add(self.batch.session, fragment, tables.stamp, is_full);
+        let (is_full, limits) = (self.state.is_full(), self.state.limits());
+        let tables = &mut self.state.tables;
+        let held = tables.uploads.add(self.batch.session, fragment, tables.stamp, is_full, limits);
         let mark = self.outcomes.mark();
         if (held as u64).checked_sub(fragment.offset) != Some(fragment.bytes.len() as u64) {
             Reply::Integer(held as i64).encode(Protocol::Resp2, &mut self.outcomes.replies);

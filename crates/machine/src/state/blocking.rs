@@ -49,7 +49,7 @@ impl State {
         }
         let keys = effects.blocked_on.len();
         if keys > 0 {
-            effects.meter.charge_request(waiters::cost(keys, op_bytes));
+            effects.meter.charge_request(self.prices().waiter(keys, op_bytes));
             effects.meter.resize(0, waiters::bytes(keys, op_bytes));
         }
         reply
@@ -110,7 +110,7 @@ impl State {
         while self.budget.has_time_to_spare()
             && let Some(key) = self.tables.wake_backlog.pop_front()
         {
-            self.budget.charge(waiters::cost(1, key.len()));
+            self.budget.charge(self.prices().waiter(1, key.len()));
             let (database, plain) = Database::of_qualified(&key);
             effects.database = database;
             effects.ready.push(key.slice_ref(plain));
@@ -185,7 +185,7 @@ impl State {
     }
 
     pub(super) fn remove_waiter(&mut self, waiter: &Waiter) {
-        self.budget.charge(waiters::cost(waiter.keys.len(), waiter.op.len()));
+        self.budget.charge(self.prices().waiter(waiter.keys.len(), waiter.op.len()));
         self.tables.waiters.remove(waiter.session, waiter.id);
     }
 

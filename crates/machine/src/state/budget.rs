@@ -3,38 +3,12 @@
 //! A [`keyspace::Meter`] bounds one request. This bounds their sum: every replica applies an
 //! envelope at about the same moment, and does nothing else meanwhile.
 
-use keyspace::limits::WORK_MAX;
+use level::{Level, Lifetimes, Prices};
 
 use crate::payload::{Payload, max_memory_behind};
 
-/// Past this much work the rest of an envelope's ops are void, and their gateways send them again.
-/// It is above the limit for one request, so that one request alone cannot delay others that way.
-const ENVELOPE_WORK_MAX: usize = WORK_MAX + WORK_MAX / 8;
-
-/// Past this much work, waking blocked pops and keeping the ledger wait for the next chores.
-const DEFERRABLE_WORK_MAX: usize = WORK_MAX / 2;
-
-/// Waking may always take this much, which is enough for a few hundred pops. Otherwise another
-/// client's costly request would let a new pop pass those that wait.
-const WAKING_RESERVE: usize = WORK_MAX / 32;
-
-/// The work that an op may do without charge to the envelope: a fixed amount, and more for each of
-/// its bytes. The size of an envelope already bounds that work, and a long series of ordinary
-/// commands is thus never cut short.
-const FREE_WORK: usize = 1500;
-const FREE_WORK_PER_BYTE: usize = 4;
-
-/// What an op may add to a shard that is over its memory limit. Moving an item to a new list,
-/// setting an expiry or blocking takes a little, and workers must be able to drain the shard.
-const ROOM_WHEN_FULL: usize = 4 << 10;
-
-/// How far one op may take the state past the memory limit, beside what the op itself carries.
-const OVERSHOOT: usize = 32 << 20;
-
-/// The uncollected replies that a session may always have, however many other sessions have.
-const OUTBOX_SHARE: usize = 16 << 20;
-
 pub struct Budget {
+    level: Level,
     memory_limit: usize,
     outbox_limit: usize,
     work: usize,
@@ -50,13 +24,22 @@ pub enum Shortage {
 }
 
 impl Budget {
-    pub fn new(payload: &Payload) -> Budget {
+    pub fn new(level: Level, payload: &Payload) -> Budget {
         Budget {
+            level,
             memory_limit: payload.memory_limit.map_or(usize::MAX, |limit| limit as usize),
             outbox_limit: payload.outbox_limit.map_or(usize::MAX, |limit| limit as usize),
             work: 0,
             waking: 0,
         }
+    }
+
+    pub fn prices(&self) -> Prices {
+        self.level.prices()
+    }
+
+    pub fn lifetimes(&self) -> Lifetimes {
+        self.level.lifetimes()
     }
 
     pub fn work(&self) -> usize {
@@ -74,21 +57,23 @@ impl Budget {
 
     #[inline]
     pub fn charge_op(&mut self, work: usize, op_bytes: usize) {
-        self.work += work.saturating_sub(FREE_WORK + FREE_WORK_PER_BYTE * op_bytes);
+        let limits = self.level.limits();
+        self.work +=
+            work.saturating_sub(limits.free_work() + limits.free_work_per_byte() * op_bytes);
     }
 
     #[inline]
     pub fn is_spent(&self) -> bool {
-        self.work > ENVELOPE_WORK_MAX
+        self.work > self.level.limits().envelope_work()
     }
 
     /// Whether to go on with work that could as well be done later.
     pub fn has_time_to_spare(&self) -> bool {
-        self.work < DEFERRABLE_WORK_MAX
+        self.work < self.level.limits().deferrable_work()
     }
 
     pub fn may_wake(&self) -> bool {
-        self.has_time_to_spare() || self.waking < WAKING_RESERVE
+        self.has_time_to_spare() || self.waking < self.level.limits().waking_reserve()
     }
 
     /// The charges since [`Budget::work`] was this were for waking.
@@ -109,9 +94,10 @@ impl Budget {
     /// The bytes that an op may add to the state.
     #[inline]
     pub fn room(&self, used_bytes: usize, op_bytes: usize) -> usize {
+        let limits = self.level.limits();
         match self.memory_limit.checked_sub(used_bytes) {
-            Some(free) => free.saturating_add(OVERSHOOT + op_bytes),
-            None => ROOM_WHEN_FULL,
+            Some(free) => free.saturating_add(limits.overshoot() + op_bytes),
+            None => limits.room_when_full(),
         }
     }
 
@@ -132,6 +118,7 @@ impl Budget {
     /// Whether a session with `own` bytes of uncollected replies must collect some before it gets
     /// more. `total` counts those of all sessions.
     pub fn is_outbox_full(&self, own: usize, total: impl FnOnce() -> usize) -> bool {
-        own > self.outbox_limit || own > OUTBOX_SHARE && total() > self.outbox_limit
+        own > self.outbox_limit
+            || own > self.level.limits().outbox_share() && total() > self.outbox_limit
     }
 }

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use cluster::Database;
 use keyspace::{Access, Command, Effects, Excess, Group, Level, Meter, Origin, Reading};
+use level::{Lifetimes, Limits, Prices};
 use resp::{Protocol, Reply};
 use smallvec::SmallVec;
 use timestamp::Time;
@@ -12,7 +13,7 @@ use wire::{LedgerCommand, Malformed, MoveCommand, Op, fingerprint};
 use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
 use super::placement::Placement;
-use super::{State, ledger, qualified};
+use super::{State, qualified};
 
 /// A gateway sends only the commands that it knows, so one that a shard lacks is of a later release.
 const NOT_EVERYWHERE: Reply = keyspace::errors::error(
@@ -38,7 +39,8 @@ pub struct Elsewhere;
 
 /// Whether the op may add data.
 pub fn grows(level: Level, op: &Decoded) -> bool {
-    let command_grows = |args: &[Bytes]| level.lookup(&args[0]).is_some_and(|it| it.grows);
+    let command_grows =
+        |args: &[Bytes]| keyspace::lookup_at(level, &args[0]).is_some_and(|it| it.grows);
     match op {
         Ok((Op::Command(args) | Op::Once(_, args), _)) => command_grows(args),
         Ok((Op::Transaction { commands, .. }, _)) => commands.iter().any(|it| command_grows(it)),
@@ -82,7 +84,7 @@ impl State {
         };
         match self.resolve(database, args) {
             Ok(Target::Keyspace(command)) if command.group == keyspace::Group::PubSub => {
-                let meter = Meter::default();
+                let meter = Meter::at(self.level());
                 let reply = self.tables.audience.read(command, args, &meter);
                 let reply = reply.unwrap_or(Reply::error("ERR not a read"));
                 Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
@@ -90,11 +92,12 @@ impl State {
             Ok(Target::Keyspace(command)) if command.group == Group::Scripting => {
                 self.read_script_command(args, (database, time.max(self.tables.stamp)), salt)
             }
-            Ok(Target::Keyspace(command)) if command.access == Access::Read => self
-                .keyspace
-                .read_salted(database, command, args, time.max(self.tables.stamp), salt),
+            Ok(Target::Keyspace(command)) if command.access == Access::Read => {
+                let (time, meter) = (time.max(self.tables.stamp), Meter::at(self.level()));
+                self.keyspace.read_metered(database, command, args, time, salt, &meter)
+            }
             Ok(Target::Ledger(command)) if !command.is_write() => {
-                let meter = Meter::default();
+                let meter = Meter::at(self.level());
                 let reply = self.read_ledger(database, command, &meter);
                 Reading { work: meter.work(), ..plain(reply, self.tables.stamp) }
             }
@@ -161,8 +164,8 @@ impl State {
         let used_bytes = self.used_bytes();
         let room = self.budget.room(used_bytes, encoded.len());
         effects.meter = match op {
-            Op::Transaction { .. } => Meter::for_transaction(room, encoded.len()),
-            _ => Meter::new(room),
+            Op::Transaction { .. } => Meter::for_transaction(self.level(), room, encoded.len()),
+            _ => Meter::new(self.level(), room),
         };
         let mut once_id = None;
         let mut placement = if self.must_place_first(database, op) {
@@ -250,14 +253,18 @@ impl State {
     }
 
     fn read_ledger(&self, database: Database, command: LedgerCommand, meter: &Meter) -> Reply {
+        let limits = meter.limits();
         let reply = match command {
             LedgerCommand::List { key, count, after } => self.tables.ledger.list(
                 &qualified(database, key),
                 count,
                 after,
                 self.tables.calendar(),
+                meter.level(),
             ),
-            LedgerCommand::Keys => self.tables.ledger.list_keys(database, self.keyspace.owned()),
+            LedgerCommand::Keys => {
+                self.tables.ledger.list_keys(database, self.keyspace.owned(), limits)
+            }
             _ => unreachable!("the caller runs the writes"),
         };
         meter.charge_reply(&reply);
@@ -276,7 +283,7 @@ impl State {
         let Some(entry) = self.tables.ledger.get(listed, id).cloned() else {
             return Reply::Integer(0);
         };
-        effects.meter.charge_request(2 * ledger::ENTRY_COST + key.len());
+        effects.meter.charge_request(2 * self.prices().ledger_entry() + key.len());
         if let Some(left) = requeue_left {
             effects.meter.resize(entry.bytes(), 0);
             let origin = Origin::from_code(entry.origin);
@@ -299,7 +306,7 @@ impl State {
     /// would stop every replica at once, and again at each restart.
     #[inline(always)]
     fn resolve<'a>(&self, database: Database, args: &'a [Bytes]) -> Result<Target<'a>, Reply> {
-        if let Some(command) = self.level().lookup(&args[0]) {
+        if let Some(command) = keyspace::lookup_at(self.level(), &args[0]) {
             return Ok(Target::Keyspace(command));
         }
         self.resolve_ledger(database, args)
@@ -319,8 +326,22 @@ impl State {
     }
 
     #[inline]
-    pub(super) fn level(&self) -> Level {
+    pub fn level(&self) -> Level {
         self.tables.levels.in_force()
+    }
+
+    #[inline]
+    pub(super) fn prices(&self) -> Prices {
+        self.level().prices()
+    }
+
+    #[inline]
+    pub(super) fn limits(&self) -> Limits {
+        self.level().limits()
+    }
+
+    pub fn lifetimes(&self) -> Lifetimes {
+        self.level().lifetimes()
     }
 
     pub(super) fn owns(&self, database: Database, key: &[u8]) -> bool {

@@ -6,6 +6,8 @@ use cluster::{Database, SlotSet, slot_of_qualified};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use keyspace::{Kind, Origin};
+use level::fixed::size;
+use level::{Level, Limits, Prices};
 use prost::Message;
 use resp::Reply;
 use timestamp::{Calendar, Time};
@@ -13,20 +15,9 @@ use timestamp::{Calendar, Time};
 use super::once::OnceId;
 use super::receipts::Receipt;
 
-/// Roughly the memory that an entry takes, apart from its strings.
-const ENTRY_BYTES: usize = 256;
-
-/// A longer listing is cut off here. A client can ask for the entries after the last one.
-const LISTING_BYTES: usize = 8 << 20;
-const LISTING_ENTRIES: usize = 25_000;
-const LISTING_KEYS: usize = 1000;
-
-/// The work of adding or removing an entry, in estimated nanoseconds.
-pub const ENTRY_COST: usize = 1200;
-
 /// The work of making an entry from a receipt, which includes copying its strings.
-pub fn entry_cost(receipt: &Receipt) -> usize {
-    ENTRY_COST + receipt.key.len() + receipt.item.len() / 2
+pub fn entry_cost(receipt: &Receipt, prices: Prices) -> usize {
+    prices.ledger_entry() + receipt.key.len() + receipt.item.len() / 2
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -82,7 +73,7 @@ impl Unclaimed {
     }
 
     pub fn bytes(&self) -> usize {
-        ENTRY_BYTES + self.key.len() + self.item.len()
+        size::LEDGER_ENTRY + self.key.len() + self.item.len()
     }
 
     fn describe(&self, calendar: Calendar) -> Reply {
@@ -197,15 +188,23 @@ impl Ledger {
     }
 
     /// The reply to `WB.UNCLAIMED`: the entries with ids above `after`, oldest first.
-    pub fn list(&self, key: &Bytes, count: usize, after: u64, calendar: Calendar) -> Reply {
+    pub fn list(
+        &self,
+        key: &Bytes,
+        count: usize,
+        after: u64,
+        calendar: Calendar,
+        level: Level,
+    ) -> Reply {
+        let (limits, prices) = (level.limits(), level.prices());
         let mut bytes = 0;
         let entries = self.entries.range((key.clone(), after + 1)..=(key.clone(), u64::MAX));
-        let fitting = entries.take(count.min(LISTING_ENTRIES)).take_while(|(_, entry)| {
-            let fits = bytes < LISTING_BYTES;
+        let fitting = entries.take(count.min(limits.listing_entries())).take_while(|(_, entry)| {
+            let fits = bytes < limits.listing_bytes();
             bytes += entry.item.len() + entry.node.len();
             if let Origin::SortedSet(score) = Origin::from_code(entry.origin) {
                 // Writing a score can take as long as copying some kilobytes.
-                bytes += score.text_cost();
+                bytes += score.text_cost(prices);
             }
             fits
         });
@@ -213,14 +212,14 @@ impl Ledger {
     }
 
     /// The reply to `WB.UNCLAIMED` with no key: pairs of a key and its number of entries.
-    pub fn list_keys(&self, database: Database, owned: &SlotSet) -> Reply {
+    pub fn list_keys(&self, database: Database, owned: &SlotSet, limits: Limits) -> Reply {
         let mut bytes = 0;
         // A database's qualified keys are neighbours, and database 0's come first.
         let from_first = self.counts.range(super::qualified(database, b"")..);
         let own = from_first.take_while(|(key, _)| Database::of_qualified(key).0 == database);
         let own = own.filter(|(key, _)| owned.contains(slot_of_qualified(key)));
-        let fitting = own.take(LISTING_KEYS).take_while(|(key, _)| {
-            let fits = bytes < LISTING_BYTES;
+        let fitting = own.take(limits.listing_keys()).take_while(|(key, _)| {
+            let fits = bytes < limits.listing_bytes();
             bytes += key.len();
             fits
         });

@@ -5,10 +5,9 @@
 //! unknown, exactly as an older one does. The level in force never falls, since the log and the
 //! data may depend on it.
 
-use keyspace::Level;
+use level::Level;
+use level::fixed::format::LANES_MAX;
 use prost::Message;
-
-use crate::LANES_MAX;
 
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Announcement {

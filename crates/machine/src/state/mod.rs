@@ -31,14 +31,14 @@ mod uploads;
 mod waiters;
 
 use std::collections::btree_map::Entry;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, ShardId, SlotSet};
 use keyspace::{Effects, Keyspace};
+use level::Level;
 use prost::Message;
 use timestamp::Time;
-use wire::{Batch, Response, SESSION_LIFE, WAITER_LEASE};
+use wire::{Batch, Response};
 
 use budget::Budget;
 pub use calendar::CalendarStep;
@@ -56,12 +56,6 @@ pub use trail::{Step, StepKind};
 
 use crate::payload::Payload;
 use crate::{Rule, Rules};
-
-/// How often, in order time, the chores check leases, receipts and silent sessions.
-pub const CHORE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The most expired keys that one envelope frees.
-const SWEEP_BUDGET: usize = 512;
 
 /// The key as the tables hold it. It is a copy, so that it keeps no envelope in memory.
 fn qualified(database: Database, key: &[u8]) -> Bytes {
@@ -123,7 +117,7 @@ impl State {
             tables,
             shard: ShardId(0),
             spare_outcomes: OutcomesBuilder::default(),
-            budget: Budget::new(&Payload::default()),
+            budget: Budget::new(Level::FIRST, &Payload::default()),
             oversight: Oversight::default(),
             last_script: None,
             notified: Vec::new(),
@@ -154,7 +148,10 @@ impl State {
         self.last_script = None;
         let effects = &mut Effects {
             audience: self.tables.audience.clone(),
-            counting_debt: self.tables.counting_debt.after(time.since(self.tables.stamp)),
+            counting_debt: self
+                .tables
+                .counting_debt
+                .after(time.since(self.tables.stamp), self.limits()),
             ..Effects::default()
         };
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
@@ -169,7 +166,7 @@ impl State {
             self.tables.calendar = self.tables.calendar.after(step, self.tables.stamp);
             self.tables.calendar.show_to(&mut self.keyspace);
         }
-        self.budget = Budget::new(&payload);
+        self.budget = Budget::new(self.level(), &payload);
         self.publications.clear();
         self.do_chores(effects);
         payload.owners.inspect(|heard| self.learn_owners(heard));
@@ -222,17 +219,22 @@ impl State {
 
     /// The first order time at which an empty envelope would change something.
     pub fn next_chore(&self) -> Time {
+        let lifetimes = self.lifetimes();
         let sessions = self.tables.sessions.iter().map(|(&id, session)| {
-            let life = if self.tables.waiters.has_any(id) { WAITER_LEASE } else { SESSION_LIFE };
-            session.next_overdue().min(session.last_heard + life)
+            let life = if self.tables.waiters.has_any(id) {
+                lifetimes.waiter_lease()
+            } else {
+                lifetimes.session()
+            };
+            session.next_overdue(lifetimes).min(session.last_heard + life)
         });
         let has_backlog =
             self.has_wake_backlog() || self.tables.sessions.values().any(Session::is_settling);
         let backlog = has_backlog.then_some(self.tables.next_chores);
         let others = [self.keyspace.next_expiry(), self.tables.once.next_expiry(), backlog];
         let lapse = self.tables.audience.next_lapse().map(|(time, _)| time);
-        let lapse = lapse.into_iter().chain(self.tables.moves.next_chore());
-        let lapse = lapse.chain(self.tables.uploads.next_expiry());
+        let lapse = lapse.into_iter().chain(self.tables.moves.next_chore(lifetimes));
+        let lapse = lapse.chain(self.tables.uploads.next_expiry(lifetimes));
         sessions.chain(others.into_iter().flatten()).chain(lapse).min().unwrap_or(Time::MAX)
     }
 
@@ -272,7 +274,7 @@ impl State {
             return rejected;
         }
         if let Entry::Vacant(unknown) = self.tables.sessions.entry(batch.session) {
-            if time.since(batch.born) >= SESSION_LIFE {
+            if time.since(batch.born) >= self.budget.lifetimes().session() {
                 return rejected;
             }
             unknown.insert(Session::new(&batch));
@@ -328,26 +330,28 @@ impl State {
     }
 
     fn do_chores(&mut self, effects: &mut Effects) {
+        let lifetimes = self.lifetimes();
+        let limits = self.limits();
         let time = self.tables.stamp;
         self.review_departure();
-        self.keyspace.sweep(time, SWEEP_BUDGET);
-        self.tables.once.forget_expired(time, SWEEP_BUDGET);
+        self.keyspace.sweep(time, limits.swept(), limits);
+        self.tables.once.forget_expired(time, limits.swept());
         if time < self.tables.next_chores {
             return;
         }
-        self.tables.next_chores = time + CHORE_INTERVAL;
-        self.tables.uploads.forget_expired(time);
+        self.tables.next_chores = time + lifetimes.chore_interval();
+        self.tables.uploads.forget_expired(time, lifetimes);
         self.doubt_moved_receipts();
         let mut silent = Vec::new();
         self.tables.sessions.retain(|&id, session| {
             session.resume_settling(&mut self.tables.ledger, &mut self.budget);
             session.move_overdue(time, &mut self.tables.ledger, &mut self.budget);
             let silence = time.since(session.last_heard);
-            if silence >= WAITER_LEASE && self.tables.waiters.has_any(id) {
+            if silence >= lifetimes.waiter_lease() && self.tables.waiters.has_any(id) {
                 silent.push(id);
                 return true;
             }
-            silence < SESSION_LIFE || session.has_receipts() || session.allow_grace(time)
+            silence < lifetimes.session() || session.has_receipts() || session.allow_grace(time)
         });
         silent.into_iter().for_each(|session| self.dismiss_waiters(session));
         self.forget_lapsed_listener(effects);

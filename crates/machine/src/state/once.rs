@@ -13,6 +13,8 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use cluster::SlotSet;
 use imbl::{OrdMap, OrdSet, Vector};
+use level::Lifetimes;
+use level::fixed::size;
 use prost::Message;
 use sha2::{Digest, Sha256};
 use timestamp::Time;
@@ -22,10 +24,6 @@ use wire::{Malformed, ONCE_WINDOW, Once};
 pub const SMALL_REPLY_BYTES: usize = u8::MAX as usize;
 
 const CHUNK_BYTES: usize = 16 << 10;
-
-/// Roughly the memory that one entry takes in the index, and in the map of large replies.
-const INDEX_ENTRY_BYTES: usize = 16;
-const LARGE_ENTRY_BYTES: usize = 112;
 
 /// Expiries are rounded up to a multiple of 2^24 ns (17 ms), which makes any time fit five bytes.
 const TICK_BITS: u32 = 24;
@@ -133,9 +131,9 @@ impl OnceTable {
         Some(packed.record(|| self.large_replies[id].clone()))
     }
 
-    /// Remembers `record` for [`ONCE_WINDOW`] from `time`, in place of any other with this id.
-    pub fn put(&mut self, id: &OnceId, record: OnceRecord, time: Time) {
-        self.put_until(id, record, time, time + ONCE_WINDOW);
+    /// Remembers `record` for its lifetime from `time`, in place of any other with this id.
+    pub fn put(&mut self, id: &OnceId, record: OnceRecord, time: Time, lifetimes: Lifetimes) {
+        self.put_until(id, record, time, time + lifetimes.once());
     }
 
     /// Takes a record from [`OnceExport::next`]. It keeps its expiry, though it may be freed later.
@@ -192,7 +190,7 @@ impl OnceTable {
     /// An estimate of the memory in use, which is the same on every replica.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.log_bytes + self.index.len() * INDEX_ENTRY_BYTES + self.large_bytes
+        self.log_bytes + self.index.len() * size::ONCE_RECORD + self.large_bytes
     }
 
     /// The part of [`OnceTable::bytes`] that large replies take.
@@ -266,13 +264,13 @@ impl OnceTable {
     }
 
     fn keep_large_reply(&mut self, id: OnceId, reply: Bytes) {
-        self.large_bytes += LARGE_ENTRY_BYTES + reply.len();
+        self.large_bytes += size::ONCE_LARGE_REPLY + reply.len();
         self.large_replies.insert(id, reply);
     }
 
     fn forget_large_reply(&mut self, id: &OnceId) {
         if let Some(reply) = self.large_replies.remove(id) {
-            self.large_bytes -= LARGE_ENTRY_BYTES + reply.len();
+            self.large_bytes -= size::ONCE_LARGE_REPLY + reply.len();
         }
     }
 }
@@ -310,7 +308,7 @@ pub struct OnceExport {
 }
 
 impl OnceExport {
-    /// Leaves out the records that were made before `time`.
+    /// Leaves out the records that were made before `time`, going by the shortest life of any level.
     pub fn since(time: Time) -> OnceExport {
         OnceExport { table: OnceTable::default(), next: None, least_expiry: time + ONCE_WINDOW }
     }
@@ -426,7 +424,7 @@ mod tests {
             let reply = vec![rng.random(); [0, 4, 255, 256][rng.random_range(0..4)]].into();
             let custody = rng.random_bool(0.3).then_some(Custody { session: 1, number: 2, time });
             let record = OnceRecord { digest: rng.random(), slots: rng.random(), reply, custody };
-            table.put(&id, record.clone(), time);
+            table.put(&id, record.clone(), time, level::Level::FIRST.lifetimes());
             model.insert(id, (time, record));
             table.check_invariants();
             if step % 7000 == 0 {

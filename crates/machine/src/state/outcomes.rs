@@ -3,18 +3,14 @@
 use std::mem::take;
 
 use bytes::Bytes;
+use level::Limits;
 use timestamp::Time;
 use wire::{OpId, Outcome, Outcomes};
 
 use super::receipts::{self, Receipts};
 
-/// A new `Outcomes` is begun after this many bytes of replies, so that a frame exceeds this by at
-/// most one reply.
-const OUTCOMES_BYTES: usize = 1 << 20;
-
-/// A new one is also begun after this many bytes of receipts, since the receipts of one `Outcomes`
-/// go to the ledger in a single step.
-const RECEIPTS_BYTES: usize = 128 << 10;
+/// A buffer that has grown beyond this is not kept for the next batch.
+const KEPT_CAPACITY: usize = 1 << 20;
 
 /// Outcomes that are still being written.
 #[derive(Default)]
@@ -89,8 +85,9 @@ impl OutcomesBuilder {
         self.codes.push(outcome.code(0));
     }
 
-    pub fn is_large(&self) -> bool {
-        self.replies.len() >= OUTCOMES_BYTES || self.receipts.len() >= RECEIPTS_BYTES
+    pub fn is_large(&self, limits: Limits) -> bool {
+        self.replies.len() >= limits.outcomes_bytes()
+            || self.receipts.len() >= limits.receipts_bytes()
     }
 
     /// Takes the outcomes so far, if there are any, and goes on with the next op.
@@ -124,7 +121,7 @@ impl OutcomesBuilder {
 /// Empties `buffer` into a vector of exactly the right size. The buffer keeps its capacity for the
 /// next batch, unless it is huge, since growing a new one each time costs more than the copy.
 fn drain<T: Copy>(buffer: &mut Vec<T>) -> Vec<T> {
-    if buffer.capacity() > OUTCOMES_BYTES {
+    if buffer.capacity() > KEPT_CAPACITY {
         return take(buffer);
     }
     let exact = buffer.to_vec();

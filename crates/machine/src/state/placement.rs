@@ -56,7 +56,8 @@ impl Reach {
         let mut reach = Reach::default();
         reach.add_command(level, database, args);
         if reach.slots.is_empty() {
-            let is_publish = level.lookup(&args[0]).is_some_and(|it| it.group == Group::PubSub);
+            let is_publish =
+                keyspace::lookup_at(level, &args[0]).is_some_and(|it| it.group == Group::PubSub);
             match args.get(1).filter(|_| is_publish) {
                 Some(channel) => reach.add_key(database, channel),
                 None => reach.add_slot(database.slots().start),
@@ -74,7 +75,7 @@ impl Reach {
     }
 
     fn add_command(&mut self, level: Level, database: Database, args: &[Bytes]) {
-        let Some(command) = level.lookup(&args[0]) else {
+        let Some(command) = keyspace::lookup_at(level, &args[0]) else {
             return match LedgerCommand::parse(args).and_then(Result::ok).map(|it| it.key()) {
                 Some(Some(key)) => self.add_key(database, key),
                 Some(None) => self.add_keyless(database),

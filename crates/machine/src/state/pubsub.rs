@@ -1,12 +1,11 @@
 //! The replicated side of publish and subscribe: the gateways' reports of their subscribers, and
 //! the messages that an envelope publishes.
 
-use keyspace::limits::cost;
 use keyspace::{Audience, Effects, Listener, Topic, TopicKind};
 use prost::Message;
 use resp::Reply;
 use timestamp::Time;
-use wire::{Batch, CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Publication, TopicCount};
+use wire::{Batch, Census, Publication, TopicCount};
 
 use super::State;
 
@@ -78,17 +77,23 @@ impl State {
         census: &Census,
         effects: &mut Effects,
     ) -> Reply {
-        if census.topics.len() > CENSUS_TOPICS_MAX {
+        let limits = self.limits();
+        if census.topics.len() > limits.census_topics() {
             return Reply::error("ERR a census with too many topics");
         }
-        effects.meter.charge_request(2 * cost::LOOKUP * census.topics.len());
+        effects.meter.charge_request(2 * self.prices().lookup() * census.topics.len());
         let audience = &mut self.tables.audience;
         if census.starts_over {
             audience.forget(session);
-        } else if audience.wants_all_of(session) {
+        } else if audience.wants_all_of(session, limits) {
             return Reply::Integer(0);
         }
-        audience.update(session, self.tables.stamp + CENSUS_LIFE, counts(&census.topics));
+        audience.update(
+            session,
+            self.tables.stamp + self.budget.lifetimes().census(),
+            counts(&census.topics),
+            limits,
+        );
         effects.audience = self.tables.audience.clone();
         Reply::Integer(1)
     }

@@ -46,7 +46,7 @@ impl Tables {
             if source.levels.in_force() > tables.levels.in_force() {
                 tables.levels = source.levels.clone();
             }
-            tables.scripts.absorb(&source.scripts);
+            tables.scripts.absorb(&source.scripts, tables.levels.in_force().lifetimes());
             let mut records = OnceExport::since(Time::ZERO);
             records.extend(source);
             for record in std::iter::from_fn(|| records.next(slots)).flatten() {

@@ -1,6 +1,5 @@
 //! Runs a `WB.ONCE`: the first use of an id runs its command, and a repeat gets the same reply.
 
-use keyspace::limits::cost;
 use keyspace::{Effects, Excess, Meter};
 use resp::{Args, Reply};
 use wire::{Once, Outcome};
@@ -19,9 +18,6 @@ const REVOKED: &str = "ERR the item that this WB.ONCE id popped was not claimed,
 const NO_ROOM: &str = "OOM WB.ONCE has no room to remember the reply, so this attempt did nothing; \
     room returns as ids expire, within five minutes";
 
-/// The work of finding an id's record and writing a new one.
-const RECORD_COST: usize = 1500;
-
 impl State {
     /// Returns the reply, and the id under which to keep the receipts for any items that it pops.
     pub(super) fn run_once(
@@ -35,7 +31,7 @@ impl State {
     ) -> (Reply, OnceId) {
         let key_slot = Reach::of_once(self.level(), effects.database, args).first_slot();
         let identity @ Identity { id, digest, .. } = identify(once, key_slot);
-        effects.meter.charge_request(RECORD_COST);
+        effects.meter.charge_request(self.prices().once_record());
         let reply = match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => Reply::error(MISMATCH),
             Some(record) if !record.reply.is_empty() => self.repeat(session, &id, record, out),
@@ -53,7 +49,7 @@ impl State {
     /// Binds an id to its command, in a shard that will not run the command.
     pub(super) fn bind(&mut self, once: &Once, meter: &Meter) -> Reply {
         let identity @ Identity { id, digest, .. } = identify(once, None);
-        meter.charge_request(RECORD_COST);
+        meter.charge_request(meter.prices().once_record());
         match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => return Reply::error(MISMATCH),
             Some(record) if !record.reply.is_empty() => {}
@@ -79,7 +75,7 @@ impl State {
         encoded.shrink_to_fit();
         self.budget.charge(encoded.len() / 2);
         let record = OnceRecord { digest, slots, reply: encoded.into(), custody };
-        self.tables.once.put(&id, record, self.tables.stamp);
+        self.tables.once.put(&id, record, self.tables.stamp, self.lifetimes());
     }
 
     /// Stops a repeat from handing out an item that has been requeued or dropped, since someone
@@ -138,6 +134,7 @@ impl State {
         mut record: OnceRecord,
         out: &mut OutcomesBuilder,
     ) -> Reply {
+        let prices = self.prices();
         // A repeat renews its record, and that takes room too.
         if self.once_shortage() == Some(Shortage::AllReplies) {
             return Reply::error(NO_ROOM);
@@ -150,13 +147,13 @@ impl State {
                 receipts.extend(session.withdraw(id, earlier));
             }
             receipts.iter().for_each(|it| out.add_receipt(&it.key, &it.item, it.origin, &it.once));
-            self.budget.charge(receipts.iter().map(ledger::entry_cost).sum());
+            self.budget.charge(receipts.iter().map(|it| ledger::entry_cost(it, prices)).sum());
             record.custody = Some(self.custody_of(session));
         }
         let stored = Reply::decode(&record.reply).ok().flatten();
         let (reply, length) = stored.expect("a stored reply is whole");
-        self.budget.charge(cost::copy(length) + cost::reply(&reply));
-        self.tables.once.put(id, record, self.tables.stamp);
+        self.budget.charge(prices.copy(length) + prices.reply(&reply));
+        self.tables.once.put(id, record, self.tables.stamp, self.lifetimes());
         reply
     }
 

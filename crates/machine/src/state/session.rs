@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of_qualified};
+use level::Lifetimes;
 use prost::Message;
 use timestamp::Time;
 use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement};
@@ -17,9 +17,6 @@ use super::once::{Custody, OnceId};
 use super::outcomes::OutcomesBuilder;
 use super::receipts::{Receipt, Receipts};
 use super::waiters::Waiter;
-
-/// A pop that is not confirmed by then goes to the ledger.
-const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// A restarted session numbers its outcomes this far above the last that its gateway had. So none
 /// can be mistaken for one from before the restart that was still on its way.
@@ -250,7 +247,7 @@ impl Session {
                 None if is_open(&overdue.receipt) => return true,
                 None => drop(ledger.remove(&overdue.key, overdue.entry)),
             }
-            budget.charge(ledger::ENTRY_COST);
+            budget.charge(budget.prices().ledger_entry());
             false
         });
         self.receipts.retain_mut(|receipts| {
@@ -267,7 +264,7 @@ impl Session {
             receipts.retain(|receipt| {
                 let id = ReceiptId { number, position: receipt.position };
                 let Some(&undelivered) = doubts.get(&id) else { return is_open(&id) };
-                budget.charge(ledger::entry_cost(receipt));
+                budget.charge(ledger::entry_cost(receipt, budget.prices()));
                 ledger.add(Unclaimed::new(receipt, time, &self.node, undelivered));
                 false
             });
@@ -304,7 +301,7 @@ impl Session {
             }
             let moved = Vec::from_iter(receipts.iter().filter(is_moved));
             for receipt in &moved {
-                budget.charge(ledger::entry_cost(receipt));
+                budget.charge(ledger::entry_cost(receipt, budget.prices()));
                 ledger.add(Unclaimed::new(receipt, popped_at, &self.node, false));
             }
             if !moved.is_empty() {
@@ -328,25 +325,26 @@ impl Session {
         self.overdue.len() + self.receipts.len()
     }
 
-    pub fn next_overdue(&self) -> Time {
-        self.first_due().map_or(Time::MAX, |(due, _)| due)
+    pub fn next_overdue(&self, lifetimes: Lifetimes) -> Time {
+        self.first_due(lifetimes).map_or(Time::MAX, |(due, _)| due)
     }
 
     /// When the next receipts become overdue, and their place. None behind the oldest that were never
     /// renewed can be due before those.
-    fn first_due(&self) -> Option<(Time, usize)> {
+    fn first_due(&self, lifetimes: Lifetimes) -> Option<(Time, usize)> {
         let renewed = self.receipts.iter().take_while(|it| it.renewed.is_some()).count();
-        let due = |it: &Receipts| it.renewed.unwrap_or(it.time) + CONFIRM_WITHIN;
+        let due = |it: &Receipts| it.renewed.unwrap_or(it.time) + lifetimes.receipt();
         self.receipts.iter().take(renewed + 1).map(due).zip(0..).min()
     }
 
     pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger, budget: &mut Budget) {
         while budget.has_time_to_spare()
-            && let Some((_, place)) = self.first_due().filter(|&(due, _)| due <= time)
+            && let Some((_, place)) =
+                self.first_due(budget.lifetimes()).filter(|&(due, _)| due <= time)
         {
             let receipts = self.receipts.remove(place).expect("it was just found");
             for receipt in receipts.iter() {
-                budget.charge(ledger::entry_cost(&receipt));
+                budget.charge(ledger::entry_cost(&receipt, budget.prices()));
                 let unclaimed = Unclaimed::new(&receipt, receipts.time, &self.node, false);
                 let id = ReceiptId { number: receipts.number, position: receipt.position };
                 let key = unclaimed.key.clone();

@@ -163,7 +163,7 @@ impl Tables {
         tables.scripts = ScriptCache::load(saved.scripts)?;
         tables.calendar = saved.calendar;
         tables.levels = saved.levels;
-        tables.uploads = Uploads::load(saved.uploads);
+        tables.uploads = Uploads::load(saved.uploads, tables.levels.in_force().limits());
         tables.once = OnceTable::load(saved.once)?;
         tables.wake_backlog = saved.wake_backlog.into();
         tables.moves = Moves::load(saved.moves)?;

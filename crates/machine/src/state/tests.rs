@@ -1,9 +1,9 @@
 //! Whole requests against one state: what they may cost, and what happens when they cost more.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keyspace::errors::{NO_ROOM, REPLY_TOO_LARGE, TOO_COSTLY, TOO_MANY_ARGUMENTS};
-use keyspace::limits::{ARGUMENTS_MAX, KEYS_MAX, WORK_MAX};
 use resp::{Args, Protocol, Reply};
 use wire::{Cancel, Doubt, ONCE_WINDOW, Once, Op, OpId, Outcome, ReceiptId, Settlement, push_op};
 
@@ -14,6 +14,10 @@ mod removing;
 mod restoring;
 mod scripts;
 
+const WORK_MAX: usize = Level::FIRST.limits().work();
+const ARGUMENTS_MAX: usize = Level::FIRST.limits().arguments();
+const KEYS_MAX: usize = Level::FIRST.limits().keys();
+const CHORE_INTERVAL: Duration = Level::FIRST.lifetimes().chore_interval();
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 

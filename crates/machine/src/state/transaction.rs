@@ -1,6 +1,5 @@
 //! Runs a request all or nothing: if its meter stops it, whatever it has changed is rolled back.
 
-use keyspace::limits::cost;
 use keyspace::{Effects, Excess, UndoLog};
 use resp::{Args, Reply};
 use wire::{LedgerCommand, Watch};
@@ -104,7 +103,7 @@ impl State {
     fn run_commands(&mut self, commands: &[Args], effects: &mut Effects) -> Reply {
         let mut replies = Vec::with_capacity(commands.len());
         for args in commands {
-            if !effects.meter.charge(2 * cost::ARGUMENT) {
+            if !effects.meter.charge(2 * self.prices().argument()) {
                 break;
             }
             replies.push(self.run_command(args, effects));
@@ -120,7 +119,7 @@ impl State {
     /// A stamp can also fall, if the shard has been restored from a backup since the `WATCH`.
     fn has_changed(&self, watch: &Watch, effects: &Effects) -> bool {
         let database = effects.database;
-        !effects.meter.charge(cost::LOOKUP + 2 * watch.key.len())
+        !effects.meter.charge(self.prices().lookup() + 2 * watch.key.len())
             || !self.owns(database, &watch.key)
             || self.keyspace.stamp(&database.qualify(&watch.key), self.tables.stamp) != watch.stamp
     }

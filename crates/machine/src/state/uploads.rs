@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use level::{Lifetimes, Limits};
 use prost::Message;
 use timestamp::Time;
-use wire::{Fragment, UPLOAD_LIFE, UploadId};
-
-/// Twice the largest request that an operator may allow.
-const TOTAL_BYTES_MAX: u64 = 512 << 20;
+use wire::{Fragment, UploadId};
 
 #[derive(Clone, Default)]
 pub struct Uploads {
@@ -49,14 +47,21 @@ impl Uploads {
     /// Keeps a fragment if it is the next of its op. Returns how many bytes of that op are here.
     ///
     /// A shard that `is_full` takes only one upload at a time, which may be a large delete.
-    pub fn add(&mut self, session: u64, fragment: &Fragment, time: Time, is_full: bool) -> usize {
+    pub fn add(
+        &mut self,
+        session: u64,
+        fragment: &Fragment,
+        time: Time,
+        is_full: bool,
+        limits: Limits,
+    ) -> usize {
         let key = (session, fragment.id);
         let has_room = !is_full || self.all.keys().next().is_none_or(|&first| first == key);
         let held = self.all.get(&key).map_or(0, |upload| upload.bytes.len());
         let total = self.all.get(&key).map_or(fragment.total, |upload| upload.total);
         let is_next = fragment.offset == held as u64
             && (held + fragment.bytes.len()) as u64 <= total
-            && total <= TOTAL_BYTES_MAX;
+            && total <= limits.upload_bytes();
         if !(has_room && is_next) || fragment.bytes.is_empty() {
             return held;
         }
@@ -80,12 +85,12 @@ impl Uploads {
         Some(Bytes::from_owner(upload))
     }
 
-    pub fn next_expiry(&self) -> Option<Time> {
-        self.all.values().map(|upload| upload.last_heard + UPLOAD_LIFE).min()
+    pub fn next_expiry(&self, lifetimes: Lifetimes) -> Option<Time> {
+        self.all.values().map(|upload| upload.last_heard + lifetimes.upload()).min()
     }
 
-    pub fn forget_expired(&mut self, time: Time) {
-        let is_over = |_: &_, upload: &mut Upload| time >= upload.last_heard + UPLOAD_LIFE;
+    pub fn forget_expired(&mut self, time: Time, lifetimes: Lifetimes) {
+        let is_over = |_: &_, upload: &mut Upload| time >= upload.last_heard + lifetimes.upload();
         for (_, upload) in self.all.extract_if(.., is_over) {
             self.bytes -= upload.bytes.len();
         }
@@ -100,10 +105,10 @@ impl Uploads {
         saved.collect()
     }
 
-    pub fn load(saved: Vec<SavedUpload>) -> Uploads {
+    pub fn load(saved: Vec<SavedUpload>, limits: Limits) -> Uploads {
         let mut uploads = Uploads::default();
         for SavedUpload { session, start, last_heard } in saved {
-            uploads.add(session, &start, last_heard, false);
+            uploads.add(session, &start, last_heard, false, limits);
         }
         uploads
     }
@@ -137,6 +142,7 @@ mod tests {
     use super::*;
 
     const OP: &[u8] = b"abcdef";
+    const LEVEL: level::Level = level::Level::FIRST;
     const NOW: Time = Time::from_nanos(10);
 
     fn id(command: u64) -> UploadId {
@@ -152,11 +158,12 @@ mod tests {
     fn an_op_runs_once_and_only_when_it_is_whole() {
         let mut uploads = Uploads::default();
         for (offset, held) in [(2, 0), (0, 2), (0, 2), (4, 2), (2, 4)] {
-            assert_eq!(uploads.add(7, &fragment(1, offset), NOW, false), held);
+            assert_eq!(uploads.add(7, &fragment(1, offset), NOW, false, LEVEL.limits()), held);
             assert_eq!(uploads.take(7, id(1)), None);
         }
-        let (snapshot, mut uploads) = (uploads.clone(), Uploads::load(uploads.save()));
-        assert_eq!(uploads.add(7, &fragment(1, 4), NOW, false), 6);
+        let (snapshot, mut uploads) =
+            (uploads.clone(), Uploads::load(uploads.save(), LEVEL.limits()));
+        assert_eq!(uploads.add(7, &fragment(1, 4), NOW, false, LEVEL.limits()), 6);
         assert_eq!(uploads.take(8, id(1)), None);
         assert_eq!(uploads.take(7, id(1)).unwrap(), OP);
         assert_eq!((uploads.take(7, id(1)), uploads.bytes()), (None, 0));
@@ -166,13 +173,13 @@ mod tests {
     #[test]
     fn a_full_shard_takes_one_upload_and_forgets_one_that_has_stopped() {
         let mut uploads = Uploads::default();
-        assert_eq!(uploads.add(7, &fragment(1, 0), NOW, true), 2);
-        assert_eq!(uploads.add(7, &fragment(2, 0), NOW, true), 0);
-        assert_eq!(uploads.add(7, &fragment(1, 2), NOW, true), 4);
-        let expiry = uploads.next_expiry().unwrap();
-        uploads.forget_expired(expiry.previous());
+        assert_eq!(uploads.add(7, &fragment(1, 0), NOW, true, LEVEL.limits()), 2);
+        assert_eq!(uploads.add(7, &fragment(2, 0), NOW, true, LEVEL.limits()), 0);
+        assert_eq!(uploads.add(7, &fragment(1, 2), NOW, true, LEVEL.limits()), 4);
+        let expiry = uploads.next_expiry(LEVEL.lifetimes()).unwrap();
+        uploads.forget_expired(expiry.previous(), LEVEL.lifetimes());
         assert_eq!(uploads.bytes(), 4);
-        uploads.forget_expired(expiry);
-        assert_eq!((uploads.bytes(), uploads.next_expiry()), (0, None));
+        uploads.forget_expired(expiry, LEVEL.lifetimes());
+        assert_eq!((uploads.bytes(), uploads.next_expiry(LEVEL.lifetimes())), (0, None));
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use imbl::OrdMap;
 use keyspace::Kind;
+use level::fixed::size;
 use prost::Message;
 use timestamp::Time;
 use wire::OpId;
@@ -74,14 +75,9 @@ pub struct Waiters {
     bytes: usize,
 }
 
-/// The work of parking or removing a waiter with this many keys, in estimated nanoseconds.
-pub fn cost(keys: usize, op_bytes: usize) -> usize {
-    1500 + 1000 * keys + 2 * op_bytes
-}
-
-/// The memory that such a waiter takes, roughly.
+/// The memory that a waiter with this many keys takes, roughly.
 pub fn bytes(keys: usize, op_bytes: usize) -> usize {
-    256 + 128 * keys + 2 * op_bytes
+    size::WAITER + size::WAITER_KEY * keys + 2 * op_bytes
 }
 
 impl Waiters {

@@ -12,7 +12,7 @@ use super::View;
 use super::errands::{Errands, Pending};
 use super::stream::Stream;
 use crate::Rules;
-use crate::state::moves::{Action, Drive, GIVE_WINDOW, Phase, Stage, Standing};
+use crate::state::moves::{Action, Drive, Phase, Stage, Standing};
 
 /// How often a driver that hears from the taker renews its lease.
 const REPORT_EVERY: Duration = Duration::from_millis(400);
@@ -152,8 +152,9 @@ impl Driver {
         match &mut self.attempt {
             Attempt::Running(stream) => {
                 // A pass that is under way at *give* would delay the last one.
-                let is_giving =
-                    departure.give_at.is_some_and(|it| (it..=it + GIVE_WINDOW).contains(&clock));
+                let is_giving = departure.give_at.is_some_and(|it| {
+                    (it..=it + view.state.lifetimes().give_window()).contains(&clock)
+                });
                 stream.send_parcel(view, errands, !is_giving)
             }
             // A copy that began now would come too late. The slots return to the giver first.

@@ -118,7 +118,7 @@ impl Mover {
             has_more = driver.advance(view, &mut self.errands);
         } else {
             self.driver = None;
-            if departure.needs_driver(view.applied) {
+            if departure.needs_driver(view.applied, view.state.lifetimes()) {
                 let bid = || Action::Drive(Drive { lane, ..Drive::default() });
                 self.bid.send(view, &mut self.errands, bid);
             }

@@ -1,11 +1,11 @@
 //! The global functions. Those that reach files, environments or the collector are left out.
 
+use level::fixed::compiling::{SOURCE_BYTES_MAX, compiling_price};
 use std::ffi::CString;
 
 use super::Member::{Constant, Guarded, Ours, Stock};
 use super::{Library, read_only, tables};
 use crate::number::LUA_DIGITS;
-use crate::price::{self, SOURCE_BYTES_MAX, compiling_price};
 use crate::vm::{Error, Lua, Value};
 
 /// The most values that Lua passes to or from a C function.
@@ -32,7 +32,7 @@ pub const LIBRARY: Library = &[
     ("tostring", Ours(tostring)),
     ("type", Stock),
     ("unpack", Guarded(check_unpack)),
-    ("xpcall", Guarded(|lua| lua.charge(4 * price::FUNCTION))),
+    ("xpcall", Guarded(|lua| lua.charge(4 * lua.prices().function()))),
 ];
 
 pub const COROUTINES: Library = &[
@@ -47,8 +47,8 @@ pub const COROUTINES: Library = &[
 /// The guard of a function that may go through each byte of its arguments.
 pub fn charge_for_strings(lua: &Lua) -> Result<(), Error> {
     (1..=lua.top()).try_for_each(|at| match lua.get(at) {
-        Value::String(text) => lua.charge(price::VALUE + price::scan(text.len())),
-        _ => lua.charge(price::VALUE),
+        Value::String(text) => lua.charge(lua.prices().value() + lua.prices().scan(text.len())),
+        _ => lua.charge(lua.prices().value()),
     })
 }
 
@@ -99,7 +99,7 @@ fn tostring(lua: &Lua) -> Result<usize, Error> {
         Value::Boolean(truth) => text.extend(truth.to_string().bytes()),
         Value::Null => text.extend(b"userdata: (nil)"),
         _ => {
-            lua.charge(price::DIGITS)?;
+            lua.charge(lua.prices().digits())?;
             text.extend(format!("{}: {:#010x}", value.type_name(), lua.address(1)).bytes())
         }
     }

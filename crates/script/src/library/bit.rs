@@ -2,7 +2,6 @@
 
 use super::Library;
 use super::Member::Ours;
-use crate::price;
 use crate::vm::{Error, Lua, Value};
 
 pub const LIBRARY: Library = &[
@@ -34,7 +33,7 @@ fn shift(lua: &Lua, operation: fn(u32, u32) -> u32) -> Result<usize, Error> {
 }
 
 fn fold(lua: &Lua, operation: fn(u32, u32) -> u32) -> Result<usize, Error> {
-    lua.charge(lua.top() as usize * price::VALUE)?;
+    lua.charge(lua.top() as usize * lua.prices().value())?;
     let mut all = bits(lua, 1)?;
     for at in 2..=lua.top() {
         all = operation(all, bits(lua, at)?);
@@ -46,7 +45,7 @@ fn fold(lua: &Lua, operation: fn(u32, u32) -> u32) -> Result<usize, Error> {
 fn tohex(lua: &Lua) -> Result<usize, Error> {
     let value = bits(lua, 1)?;
     let count = if lua.top() < 2 { 8 } else { bits(lua, 2)? as i32 };
-    lua.charge(4 * price::VALUE)?;
+    lua.charge(4 * lua.prices().value())?;
     let digits = if count < 0 { format!("{value:08X}") } else { format!("{value:08x}") };
     lua.answer(Value::String(&digits.as_bytes()[8 - count.unsigned_abs().min(8) as usize..]))
 }

@@ -2,8 +2,8 @@
 
 use super::Library;
 use super::Member::Ours;
+use crate::number;
 use crate::vm::{Error, Lua, Table, Value};
-use crate::{number, price};
 
 pub const LIBRARY: Library = &[
     ("pack", Ours(pack)),
@@ -154,7 +154,7 @@ impl<'a> Unpacker<'a, '_> {
         if depth > UNPACK_DEPTH_MAX {
             return Err("MessagePack input is nested too deeply.".into());
         }
-        self.lua.charge(price::STEP)?;
+        self.lua.charge(self.lua.prices().step())?;
         let marker = self.take(1)?[0];
         let value = match marker {
             ..SHORT_MAP | 0xe0.. => Value::Number((marker as i8).into()),

@@ -3,8 +3,8 @@
 use super::Library;
 use super::Member::{Constant, Guarded, Ours, Stock};
 use super::base::charge_for_strings;
+use crate::number;
 use crate::vm::{Error, Lua, Value};
-use crate::{number, price};
 
 pub const LIBRARY: Library = &[
     ("abs", Stock),
@@ -21,7 +21,7 @@ pub const LIBRARY: Library = &[
     ("fmod", Ours(fmod)),
     ("frexp", Stock),
     ("huge", Constant(Value::Number(f64::INFINITY))),
-    ("ldexp", Guarded(|lua| lua.charge(2 * price::VALUE))),
+    ("ldexp", Guarded(|lua| lua.charge(2 * lua.prices().value()))),
     ("log", Ours(|lua| unary(lua, libm::log))),
     ("log10", Ours(|lua| unary(lua, libm::log10))),
     ("max", Guarded(charge_for_strings)),
@@ -56,7 +56,7 @@ fn fmod(lua: &Lua) -> Result<usize, Error> {
 }
 
 fn answer(lua: &Lua, result: f64) -> Result<usize, Error> {
-    lua.charge(3 * price::VALUE)?;
+    lua.charge(3 * lua.prices().value())?;
     lua.answer(Value::Number(result))
 }
 

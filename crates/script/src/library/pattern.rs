@@ -4,7 +4,6 @@
 
 use std::ops::Range;
 
-use crate::price::MATCH;
 use crate::vm::{Error, Lua};
 
 const CAPTURES_MAX: usize = 32;
@@ -51,7 +50,7 @@ impl<'a, 'lua> Matcher<'a, 'lua> {
 
     fn advance(&mut self, mut at: usize, mut pattern: &[u8]) -> Matched {
         loop {
-            self.lua.charge(2 * MATCH)?;
+            self.lua.charge(2 * self.lua.prices().matching())?;
             let (next, rest) = match pattern {
                 [] => return Ok(Some(at)),
                 [b'$'] => return Ok((at == self.text.len()).then_some(at)),
@@ -80,7 +79,7 @@ impl<'a, 'lua> Matcher<'a, 'lua> {
     }
 
     fn fits(&self, at: usize, class: &[u8]) -> Result<bool, Error> {
-        self.lua.charge(MATCH + class.len())?;
+        self.lua.charge(self.lua.prices().matching() + class.len())?;
         Ok(self.text.get(at).is_some_and(|&byte| is_in_class(byte, class)))
     }
 
@@ -141,7 +140,7 @@ impl<'a, 'lua> Matcher<'a, 'lua> {
         }
         let mut depth = 1;
         for (offset, &byte) in self.text.iter().enumerate().skip(at + 1) {
-            self.lua.charge(MATCH)?;
+            self.lua.charge(self.lua.prices().matching())?;
             depth += if byte == close { -1 } else { i32::from(byte == open) };
             if depth == 0 {
                 return Ok(Some(offset + 1));

@@ -7,7 +7,7 @@ use super::Library;
 use super::Member::{Constant, Ours};
 use crate::number::ALL_DIGITS;
 use crate::vm::{Error, Lua, Value};
-use crate::{Sha, convert, price};
+use crate::{Sha, convert};
 
 pub const LIBRARY: Library = &[
     ("LOG_DEBUG", Constant(Value::Number(0.0))),
@@ -55,7 +55,7 @@ fn command(lua: &Lua) -> Result<Result<Vec<Bytes>, &'static str>, Error> {
     }
     let mut args = Vec::with_capacity(lua.top() as usize);
     for at in 1..=lua.top() {
-        lua.charge(2 * price::VALUE)?;
+        lua.charge(2 * lua.prices().value())?;
         let mut arg = Vec::new();
         match lua.get(at) {
             Value::String(text) => {
@@ -148,6 +148,6 @@ fn sha1hex(lua: &Lua) -> Result<usize, Error> {
         return raise(lua, "ERR wrong number of arguments");
     }
     let text = lua.string(1).unwrap_or_default();
-    lua.charge(2 * price::DIGITS + price::scan(text.len()))?;
+    lua.charge(2 * lua.prices().digits() + lua.prices().scan(text.len()))?;
     lua.answer(Value::String(Sha::of(text).to_string().as_bytes()))
 }

@@ -5,7 +5,6 @@ use std::ops::Range;
 use super::pattern::{Capture, Matcher};
 use super::strings::from_start;
 use crate::number::LUA_DIGITS;
-use crate::price;
 use crate::vm::{Error, Lua, Value};
 
 /// A match, with the captures that it has left in its matcher.
@@ -46,7 +45,7 @@ pub fn find(lua: &Lua) -> Result<usize, Error> {
     }
     // This search takes linear time.
     let found = memchr::memmem::find(&text[start..], needle);
-    lua.charge(price::scan(needle.len()) + found.unwrap_or(text.len() - start) / 2)?;
+    lua.charge(lua.prices().scan(needle.len()) + found.unwrap_or(text.len() - start) / 2)?;
     match found {
         Some(offset) => push_ends(&(start + offset..start + offset + needle.len())),
         None => lua.answer(Value::Nil),
@@ -140,7 +139,7 @@ fn replace(lua: &Lua, found: &Found, replacement: Value, out: &mut Vec<u8>) -> R
         return Ok(());
     };
     while let Some(percent) = memchr::memchr(b'%', template) {
-        lua.charge(price::VALUE)?;
+        lua.charge(lua.prices().value())?;
         append(Value::String(&template[..percent]))?;
         append(match template.get(percent + 1) {
             Some(b'0') => Value::String(whole),
@@ -174,7 +173,7 @@ fn start(lua: &Lua) -> Result<usize, Error> {
 /// In Lua 5.1 a pattern ends at its first zero.
 fn pattern<'a>(lua: &Lua<'a>, at: i32) -> Result<&'a [u8], Error> {
     let pattern = lua.string(at)?;
-    lua.charge(price::scan(pattern.len()))?;
+    lua.charge(lua.prices().scan(pattern.len()))?;
     Ok(&pattern[..memchr::memchr(0, pattern).unwrap_or(pattern.len())])
 }
 

@@ -3,13 +3,13 @@
 use super::Member::{Guarded, Ours, Stock};
 use super::base::{VALUES_MAX, charge_for_strings};
 use super::{Library, searching};
-use crate::price;
 use crate::vm::{Error, Lua, Value};
+use level::fixed::compiling::compiling_price;
 
 pub const LIBRARY: Library = &[
     ("byte", Guarded(charge_for_bytes)),
     ("char", Guarded(charge_for_strings)),
-    ("dump", Guarded(|lua| lua.charge(price::compiling_price(10_000)))),
+    ("dump", Guarded(|lua| lua.charge(compiling_price(10_000)))),
     ("find", Ours(searching::find)),
     ("format", Guarded(charge_for_strings)),
     ("gfind", Ours(searching::gmatch)),
@@ -43,7 +43,7 @@ fn sub(lua: &Lua) -> Result<usize, Error> {
 fn charge_for_bytes(lua: &Lua) -> Result<(), Error> {
     let (text, first) = (lua.string(1)?, lua.integer_or(2, 1)?);
     let count = between(text, first, lua.integer_or(3, first)?).len();
-    lua.charge(count.min(VALUES_MAX as usize) * price::STEP)
+    lua.charge(count.min(VALUES_MAX as usize) * lua.prices().step())
 }
 
 fn change(lua: &Lua, edit: fn(&mut [u8])) -> Result<usize, Error> {
@@ -58,6 +58,6 @@ fn rep(lua: &Lua) -> Result<usize, Error> {
     let (text, count) = (lua.string(1)?, lua.integer(2)?.max(0) as usize);
     let length = text.len().saturating_mul(count);
     lua.expect_memory(length)?;
-    lua.charge(price::memory(length))?;
+    lua.charge(lua.prices().memory(length))?;
     lua.answer(Value::String(&text.repeat(count.min(length))))
 }

@@ -2,8 +2,8 @@
 
 use super::Library;
 use super::Member::Ours;
+use crate::number;
 use crate::vm::{Error, Lua, Value};
-use crate::{number, price};
 
 pub const LIBRARY: Library =
     &[("pack", Ours(pack)), ("size", Ours(size)), ("unpack", Ours(unpack))];
@@ -44,7 +44,7 @@ fn for_each_field(
     let mut format = lua.string(1)?;
     let (mut is_big_endian, mut alignment_max) = (false, 1);
     while let Some(&letter) = format.split_off_first() {
-        lua.charge(3 * price::VALUE)?;
+        lua.charge(3 * lua.prices().value())?;
         let integer = if letter.is_ascii_lowercase() { Kind::Signed } else { Kind::Unsigned };
         let (kind, size) = match letter {
             b'b' | b'B' => (integer, 1),
@@ -84,7 +84,7 @@ fn for_each_field(
 
 fn take_number(lua: &Lua, format: &mut &[u8]) -> Result<Option<usize>, Error> {
     let length = format.iter().take_while(|byte| byte.is_ascii_digit()).count();
-    lua.charge(price::scan(length))?;
+    lua.charge(lua.prices().scan(length))?;
     let digits = format.split_off(..length).expect("they were counted");
     let number = str::from_utf8(digits).expect("they are ASCII").parse::<i32>();
     match number {
@@ -152,7 +152,7 @@ fn unpack(lua: &Lua) -> Result<usize, Error> {
         let rest = data.get(at..).ok_or_else(too_short)?;
         let size = match (field.kind, lua.last()) {
             (Kind::ZeroTerminated, _) => {
-                lua.charge(price::bulk(rest.len()))?;
+                lua.charge(lua.prices().bulk(rest.len()))?;
                 memchr::memchr(0, rest).ok_or("unfinished string in data")? + 1
             }
             _ if field.size > 0 => field.size,

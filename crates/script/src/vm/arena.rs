@@ -3,11 +3,11 @@
 //! Lua hashes a table or a function by the low 32 bits of its address. The region begins at a
 //! multiple of 4 GiB, so those bits depend only on what the script has allocated before.
 
+use level::LuaPrices;
+use level::fixed::compiling::MEMORY_MAX;
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::ptr;
-
-use crate::price::{self, MEMORY_MAX};
 
 const REGION_ALIGNMENT: usize = 1 << 32;
 const BLOCK_ALIGNMENT: usize = 8;
@@ -99,8 +99,8 @@ impl Arena {
 
 impl Image {
     /// The price of taking or restoring it.
-    pub fn price(&self) -> usize {
-        price::bulk(self.0.len()) / 2 + price::memory(self.0.len().saturating_sub(KEPT_BYTES))
+    pub fn price(&self, prices: LuaPrices) -> usize {
+        prices.bulk(self.0.len()) / 2 + prices.memory(self.0.len().saturating_sub(KEPT_BYTES))
     }
 }
 

@@ -23,6 +23,7 @@ impl<'a> Budget<'a> {
     pub fn new(host: &'a mut dyn Host) -> Budget<'a> {
         let allowed = host.charge(0);
         let meter = Meter::of_this_thread();
+        meter.level.set(host.level().0);
         let budget = Budget { host: RefCell::new(host), meter, settled: Cell::new(0) };
         budget.allow(allowed);
         budget

@@ -2,7 +2,7 @@
 #![deny(unsafe_code)]
 
 use super::{Error, Lua, Table, Value};
-use crate::{number, price};
+use crate::number;
 
 impl<'a> Lua<'a> {
     pub fn table(&self, at: i32) -> Result<Table, Error> {
@@ -68,14 +68,14 @@ impl<'a> Lua<'a> {
     #[inline]
     pub fn append(&self, text: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
         self.expect_memory(out.len() + text.len())?;
-        self.charge(price::memory(text.len()) + 1)?;
+        self.charge(self.prices().memory(text.len()) + 1)?;
         out.extend_from_slice(text);
         Ok(())
     }
 
     /// As [`Lua::append`], for a number with at most so many digits.
     pub fn append_number(&self, value: f64, digits: usize, out: &mut Vec<u8>) -> Result<(), Error> {
-        self.charge(number::price(value, digits))?;
+        self.charge(number::price(value, digits, self.prices()))?;
         number::write(value, digits, out);
         Ok(())
     }

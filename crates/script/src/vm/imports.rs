@@ -2,6 +2,7 @@
 
 use std::{ptr, slice};
 
+use super::meter::Meter;
 use crate::number::{self, LUA_DIGITS};
 
 /// `LUAI_MAXNUMBER2STR`.
@@ -34,5 +35,5 @@ unsafe extern "C" fn wb_write_number(out: *mut u8, value: f64) -> i64 {
     assert!(text.len() <= NUMBER_BYTES_MAX);
     // SAFETY: as the caller promises.
     unsafe { ptr::copy_nonoverlapping(text.as_ptr(), out, text.len()) };
-    number::price(value, LUA_DIGITS) as i64
+    number::price(value, LUA_DIGITS, Meter::of_this_thread().prices()) as i64
 }

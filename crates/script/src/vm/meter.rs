@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
+use level::LuaPrices;
+
 use crate::Stopped;
 
 /// `struct wb_meter` of `lua/waybill.h`. Each thread has one.
@@ -12,6 +14,8 @@ pub struct Meter {
     /// The work that may still be done. It is negative once the script must stop.
     pub left: Cell<i64>,
     exit: Cell<*mut c_void>,
+    /// The number of the level whose prices the call pays.
+    pub level: Cell<u32>,
 }
 
 unsafe extern "C-unwind" {
@@ -27,6 +31,11 @@ impl Meter {
     pub fn of_this_thread() -> &'static Meter {
         // SAFETY: it lasts as long as the thread, which a reference to its cells cannot leave.
         unsafe { &*wb_this_meter() }
+    }
+
+    #[inline]
+    pub fn prices(&self) -> LuaPrices {
+        level::Level(self.level.get()).lua_prices()
     }
 
     /// Whether the innermost frame is Lua's, so that the script can be stopped at once.

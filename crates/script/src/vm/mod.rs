@@ -23,12 +23,12 @@ use std::ptr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use level::fixed::compiling::{MEMORY_MAX, bytecode_limit, compiling_limit};
 use mlua_sys as ffi;
 use resp::Reply;
 
 use crate::library::{self, Settings};
-use crate::price::{self, MEMORY_MAX};
-use crate::{Host, Stopped};
+use crate::{Host, Level, Stopped};
 use arena::{Arena, Image};
 use budget::Budget;
 pub use native::{Guard, Native};
@@ -70,6 +70,11 @@ thread_local! {
 struct Allowance(usize);
 
 impl Host for Allowance {
+    /// What is compiled or loaded is kept, so it must be priced alike under every level.
+    fn level(&self) -> Level {
+        Level::FIRST
+    }
+
     fn call(&mut self, _: &[Bytes]) -> Reply {
         unreachable!("no script is running")
     }
@@ -151,11 +156,12 @@ pub fn with_script<R>(
                 enter(arena, *state, &mut allowance, |lua| lua.load_bytecode(bytecode))
                     .inspect_err(|_| arena.clear())?;
                 let image = arena.image();
-                let work = usize::MAX - allowance.0 + image.price();
+                let work = usize::MAX - allowance.0 + image.price(allowance.level().lua_prices());
                 Loaded { bytecode: bytecode.clone(), image, work }
             }
         };
-        let price = if is_repeat { loaded.image.price() } else { loaded.work };
+        let price =
+            if is_repeat { loaded.image.price(host.level().lua_prices()) } else { loaded.work };
         *last_loaded = Some(loaded);
         let result = enter(arena, *state, host, |lua| lua.charge(price).and_then(|()| work(lua)));
         arena.clear();
@@ -196,11 +202,11 @@ fn enter<R>(
 /// Compiles a text, which is never taken for bytecode. The error is the compiler's message. Also
 /// returns the work that the compiler metered.
 pub fn compile(code: &[u8]) -> (Result<Bytecode, String>, usize) {
-    let limit = price::compiling_limit(code.len());
+    let limit = compiling_limit(code.len());
     let mut allowance = Allowance(limit);
     let compiled = with_fresh_state(&mut allowance, |lua| {
         Ok(match lua.load_text(code, c"@user_script")? {
-            true => match lua.dump(price::bytecode_limit(code.len())) {
+            true => match lua.dump(bytecode_limit(code.len())) {
                 Some(bytecode) => Ok(Bytecode(bytecode.into())),
                 None => Err("its compiled form would be too large".into()),
             },
@@ -226,7 +232,9 @@ unsafe extern "C" fn allocate(
     if context.arena.used().saturating_add(size) > MEMORY_MAX {
         context.budget.stop();
     }
-    if context.budget.charge(price::memory(size)).is_err() && context.budget.meter.is_in_lua() {
+    if context.budget.charge(context.budget.meter.prices().memory(size)).is_err()
+        && context.budget.meter.is_in_lua()
+    {
         return ptr::null_mut();
     }
     // SAFETY: Lua passes a block from this allocator with its size, or null and zero.

@@ -5,7 +5,6 @@ use std::ffi::{c_char, c_int, c_void};
 use mlua_sys as ffi;
 
 use super::{Context, Error, Lua};
-use crate::price;
 
 /// A function for scripts. It returns how many of the values on top of the stack are its results.
 pub type Native = fn(&Lua) -> Result<usize, Error>;
@@ -96,7 +95,7 @@ unsafe fn enter(
     unsafe {
         let context = Context::of(state);
         let lua = Lua::new(state, context);
-        let run = || match lua.charge(price::FUNCTION).and_then(|()| work(&lua)) {
+        let run = || match lua.charge(lua.prices().function()).and_then(|()| work(&lua)) {
             Ok(results) => {
                 assert!(results <= lua.top() as usize);
                 Exit::Return(results as c_int)

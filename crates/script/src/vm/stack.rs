@@ -4,11 +4,13 @@
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 
+use level::LuaPrices;
+use level::fixed::compiling::MEMORY_MAX;
 use mlua_sys as ffi;
 
 use super::{Bytecode, Context};
 use crate::library::Settings;
-use crate::{Host, Stopped, price};
+use crate::{Host, Stopped};
 
 /// The most that one method pushes.
 const PUSHES_MAX: c_int = 3;
@@ -103,6 +105,11 @@ impl<'a> Lua<'a> {
         Ok(self.context.budget.charge(work)?)
     }
 
+    #[inline]
+    pub fn prices(&self) -> LuaPrices {
+        self.context.budget.meter.prices()
+    }
+
     pub fn with_host<R>(&self, ask: impl FnOnce(&mut dyn Host) -> R) -> Result<R, Error> {
         Ok(self.context.budget.with_host(ask)?)
     }
@@ -113,7 +120,7 @@ impl<'a> Lua<'a> {
 
     /// Stops the script if a string of this length could never be made.
     pub fn expect_memory(&self, bytes: usize) -> Result<(), Error> {
-        if self.context.arena.used().saturating_add(bytes) > price::MEMORY_MAX {
+        if self.context.arena.used().saturating_add(bytes) > MEMORY_MAX {
             self.context.budget.stop();
         }
         self.charge(0)
@@ -152,7 +159,7 @@ impl<'a> Lua<'a> {
     pub fn string(&self, at: i32) -> Result<&'a [u8], Error> {
         match self.get(at) {
             Value::String(text) => Ok(text),
-            Value::Number(_) => self.charge(price::VALUE).map(|()| self.bytes(at)),
+            Value::Number(_) => self.charge(self.prices().value()).map(|()| self.bytes(at)),
             _ => Err(self.wrong_type(at, "string")),
         }
     }
@@ -161,7 +168,7 @@ impl<'a> Lua<'a> {
     pub fn number(&self, at: i32) -> Result<f64, Error> {
         match self.get(at) {
             Value::Number(number) => return Ok(number),
-            Value::String(_) => self.charge(price::VALUE)?,
+            Value::String(_) => self.charge(self.prices().value())?,
             _ => return Err(self.wrong_type(at, "number")),
         }
         if unsafe { ffi::lua_isnumber(self.state, at) } == 0 {
@@ -193,7 +200,7 @@ impl<'a> Lua<'a> {
             Value::Null => unsafe { ffi::lua_pushlightuserdata(self.state, std::ptr::null_mut()) },
             Value::String(text) => {
                 self.expect_memory(text.len())?;
-                self.charge(price::STEP)?;
+                self.charge(self.prices().step())?;
                 unsafe { ffi::lua_pushlstring_(self.state, text.as_ptr().cast(), text.len()) }
             }
             Value::Table(Table(at)) | Value::Function(at) | Value::Thread(at) => {
@@ -256,7 +263,7 @@ impl<'a> Lua<'a> {
 
     /// Pushes an item, and returns it.
     pub fn item(&self, table: Table, index: i32) -> Result<Value<'a>, Error> {
-        self.charge(price::VALUE)?;
+        self.charge(self.prices().value())?;
         self.reserve()?;
         unsafe { ffi::lua_rawgeti_(self.state, self.check(table), index) };
         Ok(self.last())
@@ -271,14 +278,14 @@ impl<'a> Lua<'a> {
 
     /// Pops a value into the table.
     pub fn set_item(&self, table: Table, index: i32) -> Result<(), Error> {
-        self.charge(price::VALUE)?;
+        self.charge(self.prices().value())?;
         unsafe { ffi::lua_rawseti_(self.state, self.check(table), index) };
         Ok(())
     }
 
     /// Pops a value, and the key below it, into the table.
     pub fn set_pair(&self, table: Table) -> Result<(), Error> {
-        self.charge(price::VALUE)?;
+        self.charge(self.prices().value())?;
         let complaint = match self.get(self.top() - 1) {
             Value::Nil => b"table index is nil",
             Value::Number(key) if key.is_nan() => b"table index is NaN",
@@ -301,7 +308,7 @@ impl<'a> Lua<'a> {
         self.push(Value::Nil)?;
         let key = self.top();
         while unsafe { ffi::lua_next(self.state, self.check(table)) } != 0 {
-            self.charge(price::VALUE)?;
+            self.charge(self.prices().value())?;
             if !visit(self.get(key), self.get(key + 1))? {
                 break;
             }
@@ -336,7 +343,7 @@ impl<'a> Lua<'a> {
     ) -> Result<bool, Error> {
         assert!(self.holds(self.top() - arguments) && handler.is_none_or(|at| self.holds(at)));
         assert!(results.is_none_or(|results| c_int::from(results) <= PUSHES_MAX));
-        self.charge(2 * price::FUNCTION)?;
+        self.charge(2 * self.prices().function())?;
         self.reserve()?;
         let (results, handler) = (results.map_or(-1, c_int::from), handler.unwrap_or(0));
         let status =
@@ -353,7 +360,7 @@ impl<'a> Lua<'a> {
 
     /// As [`Lua::load_text`]. Lua checks the code again, and its checker has refused valid code before.
     pub(super) fn load_bytecode(&self, Bytecode(bytecode): &Bytecode) -> Result<bool, Error> {
-        self.charge(price::bulk(bytecode.len()))?;
+        self.charge(self.prices().bulk(bytecode.len()))?;
         self.load(bytecode, c"bytecode")
     }
 

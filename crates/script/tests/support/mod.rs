@@ -13,6 +13,10 @@ pub struct Meter {
 }
 
 impl Host for Meter {
+    fn level(&self) -> level::Level {
+        level::Level::FIRST
+    }
+
     fn call(&mut self, args: &[Bytes]) -> Reply {
         self.charge(100);
         Reply::Bulk(args[0].clone())

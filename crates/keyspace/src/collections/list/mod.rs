@@ -8,11 +8,11 @@ mod sorted;
 
 use super::End;
 use super::block::{BLOCK_BYTES, Block, framed_size};
-use crate::limits::cost;
 use crate::meter::Meter;
 use crate::reaper;
 use bytes::Bytes;
 use ecow::EcoVec;
+use level::Prices;
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -52,7 +52,10 @@ impl List {
 
     /// The items from `index` on, each charged as if it were copied into a reply.
     pub fn items_from(&self, index: usize, meter: &Meter) -> impl Iterator<Item = &[u8]> {
-        let start = meter.charge(self.seek_cost(index)).then(|| self.locate(index)).flatten();
+        let start = meter
+            .charge(self.seek_cost(index, meter.prices()))
+            .then(|| self.locate(index))
+            .flatten();
         let items = start.into_iter().flat_map(|(at, skip)| {
             let later = self.groups[at.group + 1..].iter().flatten();
             let rest = self.groups[at.group][at.block + 1..].iter().chain(later);
@@ -63,23 +66,25 @@ impl List {
 
     /// The items as seen from `end`, each charged as if it were only compared with another.
     pub fn scan(&self, end: End, meter: &Meter) -> impl Iterator<Item = &[u8]> {
-        meter.charge(scan_cost(0, self.size.min(8192)));
+        let prices = meter.prices();
+        meter.charge(scan_cost(0, self.size.min(8192), prices));
         let mut items = self.groups.iter().flatten().flat_map(Block::warmed_items);
         let next = move || if end == End::Left { items.next() } else { items.next_back() };
-        std::iter::from_fn(next).take_while(|item| meter.charge(scan_cost(1, item.len())))
+        std::iter::from_fn(next)
+            .take_while(move |item| meter.charge(scan_cost(1, item.len(), prices)))
     }
 
     /// The work of finding `index`: passing blocks from the nearer end, and then items in a block.
-    pub fn seek_cost(&self, index: usize) -> usize {
+    pub fn seek_cost(&self, index: usize, prices: Prices) -> usize {
         let distance = index.min(self.len.saturating_sub(index));
         let item_bytes = self.size / self.len.max(1);
         let blocks = (distance / 64).max(distance * item_bytes / 4096).min(distance);
-        4 * blocks + index.min(self.items_in_a_block()) * cost::NEXT_ITEM
+        4 * blocks + index.min(self.items_in_a_block()) * prices.next_item()
     }
 
     /// The work of rebuilding one block, to change an item that is not at an end.
-    pub fn rewrite_cost(&self) -> usize {
-        self.items_in_a_block() * cost::NEXT_ITEM + cost::copy(self.size.min(8192))
+    pub fn rewrite_cost(&self, prices: Prices) -> usize {
+        self.items_in_a_block() * prices.next_item() + prices.copy(self.size.min(8192))
     }
 
     /// An estimate from the contents alone, since replicas do not agree on where blocks end.
@@ -290,8 +295,8 @@ impl List {
 
 /// The work of comparing `items` items, of `bytes` in all, with another.
 #[inline]
-pub fn scan_cost(items: usize, bytes: usize) -> usize {
-    items * cost::NEXT_ITEM + bytes / 8
+pub fn scan_cost(items: usize, bytes: usize, prices: Prices) -> usize {
+    items * prices.next_item() + bytes / 8
 }
 
 /// With no spare room, since most lists never need a second block.

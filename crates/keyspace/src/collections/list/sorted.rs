@@ -3,7 +3,7 @@
 //! Each method finds the *divide*: the first item for which `is_before` is false.
 
 use super::{Address, Block, List};
-use crate::limits::cost;
+use level::Prices;
 
 /// Narrows a search to the last of `runs` that begins before the divide, or else the first.
 fn last_begun<T>(runs: &[T], begins_before: impl Fn(&T) -> bool) -> usize {
@@ -12,9 +12,9 @@ fn last_begun<T>(runs: &[T], begins_before: impl Fn(&T) -> bool) -> usize {
 
 impl List {
     /// The work of any one search.
-    pub fn search_cost(&self) -> usize {
+    pub fn search_cost(&self, prices: Prices) -> usize {
         let steps = (self.size >> 13).checked_ilog2().unwrap_or(0) as usize + 1;
-        steps * cost::NEXT_ENTRY + self.items_in_a_block() * 2 * cost::NEXT_ITEM
+        steps * prices.next_entry() + self.items_in_a_block() * 2 * prices.next_item()
     }
 
     /// The divide and the items after it.

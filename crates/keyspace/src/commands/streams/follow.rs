@@ -9,7 +9,6 @@ use crate::collections::position_of;
 use crate::command::Outcome;
 use crate::commands::args::{self, integer, is};
 use crate::errors::{SYNTAX, WRONG_TYPE, error};
-use crate::limits::BLOCK_MILLIS_MAX;
 use crate::value::{Stream, StreamId};
 use bytes::Bytes;
 use resp::Reply;
@@ -93,7 +92,9 @@ pub fn first_key_at(args: &[Bytes]) -> Option<usize> {
 pub fn timeout(args: &[Bytes]) -> Result<Option<Duration>, Reply> {
     Ok(match Request::parse(args)?.block_millis {
         Some(0) => None,
-        millis => Some(Duration::from_millis(millis.unwrap_or(0).min(BLOCK_MILLIS_MAX))),
+        millis => {
+            Some(Duration::from_millis(millis.unwrap_or(0).min(crate::command::BLOCK_MILLIS_MAX)))
+        }
     })
 }
 

@@ -4,7 +4,6 @@ use super::ids;
 use crate::access::Writer;
 use crate::commands::args::{integer, is};
 use crate::errors::error;
-use crate::limits::cost;
 use crate::value::{Stream, StreamId};
 use bytes::Bytes;
 use resp::Reply;
@@ -78,13 +77,16 @@ impl Trimming {
     /// How many entries to drop, once the one with id `new`, if any, has been added. The request is
     /// charged for dropping them, which takes time for each block and not for each entry.
     pub fn count(&self, stream: &Stream, new: Option<StreamId>, db: &Writer) -> usize {
+        let prices = db.prices();
         let length = stream.len() + usize::from(new.is_some());
         let surplus = match self.threshold {
             None => return 0,
             Some(Threshold::Length(wanted)) => length.saturating_sub(wanted),
             Some(Threshold::Id(least)) => {
                 let rank = stream.rank(least);
-                db.charge_request(stream.items().search_cost() + stream.items().seek_cost(rank));
+                db.charge_request(
+                    stream.items().search_cost(prices) + stream.items().seek_cost(rank, prices),
+                );
                 rank + usize::from(new.is_some_and(|id| id < least))
             }
         };
@@ -93,7 +95,7 @@ impl Trimming {
         // The entries of the last block that it reaches are dropped one at a time.
         let item_bytes = stream.items().size() / stream.len().max(1);
         db.charge_request(
-            count.min(8192 / item_bytes.max(16)) * cost::copy(item_bytes) + count / 16,
+            count.min(8192 / item_bytes.max(16)) * prices.copy(item_bytes) + count / 16,
         );
         count
     }

@@ -8,7 +8,7 @@ use crate::command::Outcome;
 use crate::commands::args::{self, integer, is};
 use crate::commands::count;
 use crate::errors::{self, NO_SUCH_KEY, SYNTAX, error};
-use crate::limits::{WORK_MAX, cost};
+use crate::meter::Meter;
 use crate::value::{Entry, Record, Stream, StreamId};
 use bytes::Bytes;
 use resp::Reply;
@@ -18,10 +18,11 @@ fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<&'a Stream>, Reply
 }
 
 /// Whether one reply could hold an entry of these strings. Nobody could read past one that it could not.
-fn is_readable(strings: &[Bytes]) -> bool {
-    let copying = Record::copying_cost(strings.iter().map(|string| &string[..]));
-    let sending = strings.iter().map(|string| cost::bulk(string.len()));
-    copying + sending.sum::<usize>() < WORK_MAX / 4 * 3
+fn is_readable(strings: &[Bytes], meter: &Meter) -> bool {
+    let prices = meter.prices();
+    let copying = Record::copying_cost(strings.iter().map(|string| &string[..]), prices);
+    let sending = strings.iter().map(|string| prices.bulk(string.len()));
+    copying + sending.sum::<usize>() < meter.limits().work() / 4 * 3
 }
 
 pub fn xadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -39,7 +40,7 @@ pub fn xadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
         return Err(errors::arity("xadd"));
     } else if wanted == NewId::Exact(StreamId::MIN) {
         return Err(error("ERR The ID specified in XADD must be greater than 0-0"));
-    } else if !is_readable(words) {
+    } else if !is_readable(words, db.meter()) {
         return Err(error("ERR Elements are too large to be stored"));
     }
     let (place, mut fresh) = (db.place(&args[1])?, Stream::default());
@@ -77,10 +78,11 @@ pub fn xtrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn xdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
+    let prices = db.prices();
     let place = db.place(&args[1])?;
     let items = current(db, place)?.ok_or(count(0))?.items();
     let ids: Vec<_> = args[2..].iter().map(|id| ids::exact(id)).collect::<Result<_, _>>()?;
-    db.meter().charge(ids.len() * (items.search_cost() + items.rewrite_cost() / 2));
+    db.meter().charge(ids.len() * (items.search_cost(prices) + items.rewrite_cost(prices) / 2));
     let deleted = db.edit(place, |entry| {
         let stream = entry.stream_mut()?;
         match ids.iter().filter(|id| stream.delete(**id)).count() {

@@ -3,28 +3,17 @@
 use std::time::Duration;
 
 use cluster::{Database, SlotSet, slot_of_qualified};
+use level::Lifetimes;
 use prost::{Enumeration, Message};
 use resp::Reply;
 use timestamp::Time;
-use wire::{Brake, Cancel, ERRAND_LIFE, Op, StartMove};
+use wire::{Brake, Cancel, Op, StartMove};
 
 use super::steps::{Action, Drive, Stage};
 use crate::Rule;
 use crate::state::State;
 use crate::state::ledger::{Ledger, Unclaimed};
 use crate::state::placement::reach;
-
-/// *Give* must be ordered this soon after the time that the gateways were warned of. Otherwise the
-/// warning lapses, so a driver that fails before *give* holds up no write for long.
-pub const GIVE_WINDOW: Duration = Duration::from_millis(200);
-
-/// Another replica may take over from a driver that has not heard from the taker for this long. A
-/// new driver sends every changed key again, and no hand-over waits for one, so there is no hurry.
-const DRIVER_LEASE: Duration = ERRAND_LIFE.saturating_add(Duration::from_millis(500));
-
-/// The longest that a giver waits for the receipts of the slots that it gave. A pop's is settled within
-/// seconds, but that of a script which removed many items can be renewed for hours.
-const DRAIN_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
 pub enum Phase {
@@ -90,21 +79,21 @@ impl Departure {
         self.driver.as_ref()?.brake.as_ref()
     }
 
-    pub fn needs_driver(&self, time: Time) -> bool {
-        self.driver.is_none() || time > self.heard + DRIVER_LEASE
+    pub fn needs_driver(&self, time: Time, lifetimes: Lifetimes) -> bool {
+        self.driver.is_none() || time > self.heard + lifetimes.driver_lease()
     }
 
     /// When time alone changes something next.
-    pub(super) fn next_chore(&self) -> Option<Time> {
-        self.warning_ends().into_iter().chain(self.brake_ends()).min()
+    pub(super) fn next_chore(&self, lifetimes: Lifetimes) -> Option<Time> {
+        self.warning_ends(lifetimes).into_iter().chain(self.brake_ends(lifetimes)).min()
     }
 
-    fn warning_ends(&self) -> Option<Time> {
-        self.give_at.map(|time| time + GIVE_WINDOW)
+    fn warning_ends(&self, lifetimes: Lifetimes) -> Option<Time> {
+        self.give_at.map(|time| time + lifetimes.give_window())
     }
 
-    fn brake_ends(&self) -> Option<Time> {
-        self.brake().map(|_| self.heard + DRIVER_LEASE)
+    fn brake_ends(&self, lifetimes: Lifetimes) -> Option<Time> {
+        self.brake().map(|_| self.heard + lifetimes.driver_lease())
     }
 
     fn lift_brake(&mut self) {
@@ -235,7 +224,8 @@ impl State {
         let before = departure.announced();
         match (action, departure.phase()) {
             (Action::Drive(drive), _)
-                if departure.is_driven_by(drive.lane) || departure.needs_driver(time) =>
+                if departure.is_driven_by(drive.lane)
+                    || departure.needs_driver(time, self.lifetimes()) =>
             {
                 let known = departure.driver.as_ref().map_or(0, |driver| driver.copied_below);
                 departure.driver =
@@ -326,22 +316,25 @@ impl State {
 
     /// Lets a warning lapse whose *give* has not come, and a brake whose driver has fallen silent.
     pub(in crate::state) fn review_departure(&mut self) {
+        let lifetimes = self.lifetimes();
         let (moves, time) = (&mut self.tables.moves, self.tables.stamp);
         let Some(departure) = &mut moves.departure else { return };
-        if departure.warning_ends().is_some_and(|end| time > end) {
+        if departure.warning_ends(lifetimes).is_some_and(|end| time > end) {
             (departure.give_at, moves.changed) = (None, time);
         }
-        if departure.brake_ends().is_some_and(|end| time > end) {
+        if departure.brake_ends(lifetimes).is_some_and(|end| time > end) {
             departure.lift_brake();
             moves.changed = time;
         }
     }
 
-    /// Puts in doubt the items whose receipts have held up the move for [`DRAIN_MAX`].
+    /// Puts in doubt the items whose receipts have held up the move for too long.
     pub(in crate::state) fn doubt_moved_receipts(&mut self) {
         let tables = &mut self.tables;
         let Some(departure) = &tables.moves.departure else { return };
-        if departure.phase() == Phase::Draining && tables.stamp >= departure.given_at + DRAIN_MAX {
+        if departure.phase() == Phase::Draining
+            && tables.stamp >= departure.given_at + self.budget.lifetimes().drain()
+        {
             let moved = (&departure.slots, departure.given_at);
             for session in tables.sessions.values_mut() {
                 session.doubt_receipts_of(moved, &mut tables.ledger, &mut self.budget);

@@ -19,6 +19,7 @@ mod taker;
 
 use bytes::Bytes;
 use cluster::{ShardId, SlotSet};
+use level::Lifetimes;
 use prost::Message;
 use resp::Reply;
 use timestamp::Time;
@@ -27,7 +28,7 @@ use wire::{Holdings, Malformed, MoveCommand, ShardState};
 use super::State;
 use crate::Rule;
 pub use claims::Claims;
-pub use giver::{Departure, GIVE_WINDOW, Phase};
+pub use giver::{Departure, Phase};
 use owners::Owners;
 pub use steps::*;
 pub(super) use taker::Builders;
@@ -123,8 +124,8 @@ impl Moves {
         }
     }
 
-    pub(super) fn next_chore(&self) -> Option<Time> {
-        self.departure.as_ref()?.next_chore()
+    pub(super) fn next_chore(&self, lifetimes: Lifetimes) -> Option<Time> {
+        self.departure.as_ref()?.next_chore(lifetimes)
     }
 
     pub(super) fn save(&self) -> SavedMoves {

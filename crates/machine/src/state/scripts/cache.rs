@@ -4,21 +4,16 @@
 //! `EVAL` may have to make room for another, the least recently used first.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use imbl::{OrdMap, OrdSet};
+use level::Lifetimes;
+use level::fixed::format::SCRIPT_CACHE_BYTES;
+use level::fixed::size;
 use prost::Message;
 use script::{Script, Sha};
 use timestamp::Time;
 use wire::{Malformed, ScriptsStatus};
-
-/// Every checkpoint holds all the scripts, which is why this is not larger.
-pub const CACHE_BYTES: usize = 16 << 20;
-const ENTRY_BYTES: usize = 256;
-
-/// A script's last use is noted only this precisely, so that most calls change nothing here.
-const USE_PRECISION: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct Entry {
@@ -62,7 +57,7 @@ struct SavedScript {
 }
 
 fn weight(script: &Script) -> usize {
-    ENTRY_BYTES + script.source().len()
+    size::SCRIPT + script.source().len()
 }
 
 impl ScriptCache {
@@ -71,15 +66,23 @@ impl ScriptCache {
     }
 
     /// Adds a script, or notes that it has been used. A pinned one stays pinned.
-    pub fn keep(&mut self, script: &Arc<Script>, pins: bool, time: Time) -> Result<(), CacheFull> {
+    pub fn keep(
+        &mut self,
+        script: &Arc<Script>,
+        pins: bool,
+        time: Time,
+        lifetimes: Lifetimes,
+    ) -> Result<(), CacheFull> {
         match self.entries.get(&script.sha()).map(|entry| entry.last_used) {
             Some(None) => return Ok(()),
-            Some(Some(used)) if !pins && time < used + USE_PRECISION => return Ok(()),
+            Some(Some(used)) if !pins && time < used + lifetimes.script_use() => return Ok(()),
             Some(Some(used)) => self.remove_unpinned(used, script.sha()),
-            None if self.pinned_bytes + weight(script) > CACHE_BYTES => return Err(CacheFull),
+            None if self.pinned_bytes + weight(script) > SCRIPT_CACHE_BYTES => {
+                return Err(CacheFull);
+            }
             None => {}
         }
-        while self.bytes + weight(script) > CACHE_BYTES {
+        while self.bytes + weight(script) > SCRIPT_CACHE_BYTES {
             let &(used, sha) = self.unpinned.get_min().expect("the pinned ones leave room");
             self.remove_unpinned(used, sha);
             self.removals += 1;
@@ -107,9 +110,9 @@ impl ScriptCache {
     }
 
     /// Adds another shard's scripts, as far as there is room.
-    pub fn absorb(&mut self, other: &ScriptCache) {
+    pub fn absorb(&mut self, other: &ScriptCache, lifetimes: Lifetimes) {
         for Entry { script, last_used } in other.entries.values() {
-            _ = self.keep(script, last_used.is_none(), last_used.unwrap_or_default());
+            _ = self.keep(script, last_used.is_none(), last_used.unwrap_or_default(), lifetimes);
         }
     }
 
@@ -143,7 +146,9 @@ impl ScriptCache {
         let mut cache = ScriptCache { removals, calls, flushed_at, ..ScriptCache::default() };
         for SavedScript { source, last_used } in scripts {
             let script = Arc::new(Script::compiled_before(&source).or(Err(DAMAGED))?);
-            if cache.get(script.sha()).is_some() || cache.bytes + weight(&script) > CACHE_BYTES {
+            if cache.get(script.sha()).is_some()
+                || cache.bytes + weight(&script) > SCRIPT_CACHE_BYTES
+            {
                 return Err(DAMAGED);
             }
             cache.insert(Entry { script, last_used });

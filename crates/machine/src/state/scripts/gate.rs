@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use cluster::{Database, slot_of};
 use keyspace::errors::NOT_INTEGER;
-use keyspace::limits::cost;
 use keyspace::{Access, Command, Group, Guard, Level, Listing, Meter};
 use resp::Reply;
 use script::{Flags, Host};
@@ -34,7 +33,6 @@ const REFUSED: &[&str] = &[
 pub trait Data {
     fn run(&mut self, command: &'static Command, args: &[Bytes]) -> Reply;
     fn meter(&self) -> &Meter;
-    fn level(&self) -> Level;
     fn calendar(&self) -> Calendar;
 }
 
@@ -152,9 +150,15 @@ impl<'a> Gate<'a> {
 }
 
 impl Host for Gate<'_> {
+    fn level(&self) -> Level {
+        self.data.meter().level()
+    }
+
     fn call(&mut self, args: &[Bytes]) -> Reply {
-        self.data.meter().charge(cost::ARGUMENT);
-        let Some(command) = self.data.level().lookup(&args[0]) else { return self.emulate(args) };
+        self.data.meter().charge(self.level().prices().argument());
+        let Some(command) = keyspace::lookup_at(self.level(), &args[0]) else {
+            return self.emulate(args);
+        };
         if let Err(refusal) = self.check(command, args) {
             return Reply::error(refusal);
         }
@@ -169,7 +173,7 @@ impl Host for Gate<'_> {
     }
 
     fn permits(&self, args: &[Bytes]) -> Option<bool> {
-        match self.data.level().lookup(&args[0]) {
+        match keyspace::lookup_at(self.level(), &args[0]) {
             Some(command) => Some(self.is_permitted(command, args)),
             None if is_refused(&args[0]) => Some(false),
             None => EMULATED.iter().any(|name| is(&args[0], name)).then_some(true),

@@ -13,8 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cluster::{Database, ScriptCall};
 use keyspace::errors::error;
-use keyspace::limits::cost;
-use keyspace::{Command, Effects, Excess, Level, Meter, Reading, UndoLog};
+use keyspace::{Command, Effects, Excess, Meter, Reading, UndoLog};
 use resp::Reply;
 use script::{Input, Script, Sha};
 use timestamp::Time;
@@ -99,10 +98,6 @@ impl Data for Reader<'_> {
     fn calendar(&self) -> timestamp::Calendar {
         self.state.keyspace.calendar()
     }
-
-    fn level(&self) -> Level {
-        self.state.level()
-    }
 }
 
 /// The keys as a logged script sees them.
@@ -127,10 +122,6 @@ impl Data for Writer<'_> {
     fn calendar(&self) -> timestamp::Calendar {
         self.state.keyspace.calendar()
     }
-
-    fn level(&self) -> Level {
-        self.state.level()
-    }
 }
 
 impl State {
@@ -150,7 +141,7 @@ impl State {
                 self.oversee(found.sha(), |state, call| {
                     let (script, time) = (found.compile(&effects.meter)?, state.tables.stamp);
                     // A script that the cache has no room for can still run.
-                    _ = state.tables.scripts.keep(&script, false, time);
+                    _ = state.tables.scripts.keep(&script, false, time, state.lifetimes());
                     if effects.undo.is_none() {
                         effects.undo = Some(UndoLog::default());
                         effects.unshared_string = None;
@@ -171,7 +162,10 @@ impl State {
             }
             ScriptCommand::Load(source) => {
                 let script = self.compile_script(source, &effects.meter)?;
-                self.tables.scripts.keep(&script, true, self.tables.stamp).or(Err(CACHE_FULL))?;
+                self.tables
+                    .scripts
+                    .keep(&script, true, self.tables.stamp, self.lifetimes())
+                    .or(Err(CACHE_FULL))?;
                 Ok(Reply::bulk(script.sha().to_string()))
             }
             ScriptCommand::Flush => {
@@ -190,7 +184,7 @@ impl State {
         at: (Database, Time),
         salt: u64,
     ) -> Reading {
-        let mut meter = Meter::default();
+        let mut meter = Meter::at(self.level());
         meter.admit_script();
         let stamp = self.tables.stamp;
         let mut reader = Reader { state: self, meter: &meter, at, salt, stamp, expires: Time::MAX };
@@ -215,7 +209,9 @@ impl State {
     pub(super) fn keep_script(&mut self, source: &Bytes, pins: bool, meter: &mut Meter) -> Reply {
         meter.admit_script();
         let script = self.compile_script(source, meter);
-        match script.map(|script| self.tables.scripts.keep(&script, pins, self.tables.stamp)) {
+        match script.map(|script| {
+            self.tables.scripts.keep(&script, pins, self.tables.stamp, self.lifetimes())
+        }) {
             Ok(Err(_)) if pins => CACHE_FULL,
             _ => Reply::OK,
         }
@@ -228,7 +224,7 @@ impl State {
         }
         for moved in scripts {
             // Its parcel's size bounds the work, and no script may be left out for lack of budget.
-            self.keep_script(&moved.source, moved.is_pinned, &mut Meter::default());
+            self.keep_script(&moved.source, moved.is_pinned, &mut Meter::at(self.level()));
         }
     }
 
@@ -251,7 +247,11 @@ impl State {
         let number = self.tables.scripts.count_call();
         let call = ScriptCall { number, nanos: self.tables.stamp.nanos() };
         self.oversight.note_beginning(script, Some(call));
-        let result = if self.oversight.has_stopped(call) { Err(STOPPED) } else { work(self, call) };
+        let result = if self.oversight.has_stopped(call, self.lifetimes()) {
+            Err(STOPPED)
+        } else {
+            work(self, call)
+        };
         self.oversight.note_end();
         result
     }
@@ -279,7 +279,7 @@ impl State {
     fn describe_scripts(&self, command: ScriptCommand, meter: &Meter) -> Result<Reply, Reply> {
         match command {
             ScriptCommand::Exists(names) => {
-                meter.charge(names.len() * cost::NEXT_ENTRY);
+                meter.charge(names.len() * meter.prices().next_entry());
                 let exists = |name| Sha::parse(name).and_then(|sha| self.tables.scripts.get(sha));
                 let flags = names.iter().map(|name| Reply::Integer(exists(name).is_some().into()));
                 Ok(Reply::Array(flags.collect()))

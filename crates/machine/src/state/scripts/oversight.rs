@@ -12,12 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::ScriptCall;
+use level::Lifetimes;
 use script::Sha;
 use timestamp::Time;
-
-/// A stop also covers the calls that follow within this much order time. They were logged before the
-/// shard stood still, and may be more of the same.
-const STOP_SPAN: Duration = Duration::from_secs(10);
 
 /// Remembers what the interpreter is doing, in a place that outlasts the process.
 pub trait Witness: Debug + Send + Sync {
@@ -37,10 +34,11 @@ pub struct Oversight {
 }
 
 impl Oversight {
-    pub(super) fn has_stopped(&self, call: ScriptCall) -> bool {
+    pub(super) fn has_stopped(&self, call: ScriptCall, lifetimes: Lifetimes) -> bool {
         self.stops.iter().any(|stop| {
             let since = call.nanos.checked_sub(stop.nanos).map(Duration::from_nanos);
-            call.number >= stop.number && since.is_some_and(|since| since <= STOP_SPAN)
+            call.number >= stop.number
+                && since.is_some_and(|since| since <= lifetimes.script_stop())
         })
     }
 

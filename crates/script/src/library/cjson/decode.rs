@@ -4,8 +4,8 @@
 use std::borrow::Cow;
 
 use super::{Options, only_argument};
+use crate::number;
 use crate::vm::{Error, Lua, Value};
-use crate::{number, price};
 
 enum Token<'a> {
     /// One of `{}[]:,`.
@@ -119,7 +119,7 @@ impl<'a> Decoder<'a, '_> {
     }
 
     fn next(&mut self) -> Result<Token<'a>, Error> {
-        self.lua.charge(price::VALUE)?;
+        self.lua.charge(self.lua.prices().value())?;
         self.at += self.count(|byte| b" \t\r\n".contains(&byte));
         self.token_at = self.at;
         let (token, length) = match self.text[self.at..] {
@@ -142,7 +142,7 @@ impl<'a> Decoder<'a, '_> {
 
     fn number(&mut self) -> Result<Token<'a>, Error> {
         let length = self.count(|byte| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte));
-        self.lua.charge(price::VALUE + price::scan(length))?;
+        self.lua.charge(self.lua.prices().value() + self.lua.prices().scan(length))?;
         let word = str::from_utf8(&self.text[self.at..self.at + length]).expect("it is ASCII");
         let unsigned = word.trim_start_matches(['-', '+']);
         let number = match unsigned.strip_prefix("0x").or(unsigned.strip_prefix("0X")) {
@@ -180,7 +180,7 @@ impl<'a> Decoder<'a, '_> {
                 self.at += 1;
                 return Ok(Token::String(plain.into()));
             }
-            self.lua.charge(price::VALUE)?;
+            self.lua.charge(self.lua.prices().value())?;
             unescaped.extend_from_slice(plain);
             let (character, length) = match self.text[self.at..] {
                 [b'"', ..] => {

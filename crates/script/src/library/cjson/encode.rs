@@ -1,8 +1,8 @@
 //! `cjson.encode`. An object's keys come in the table's order, which is the same on every replica.
 
 use super::{Options, only_argument};
+use crate::number;
 use crate::vm::{Error, Lua, Table, Value};
-use crate::{number, price};
 
 struct Encoder<'a, 'lua> {
     lua: &'a Lua<'lua>,
@@ -100,12 +100,12 @@ impl Encoder<'_, '_> {
     }
 
     fn string(&mut self, mut text: &[u8]) -> Result<(), Error> {
-        self.lua.charge(price::VALUE + text.len())?;
+        self.lua.charge(self.lua.prices().value() + text.len())?;
         self.append(b"\"")?;
         while let Some(at) =
             text.iter().position(|it| matches!(it, ..b' ' | b'"' | b'/' | b'\\' | 0x7f))
         {
-            self.lua.charge(price::VALUE)?;
+            self.lua.charge(self.lua.prices().value())?;
             self.append(&text[..at])?;
             let hex = |digit: u8| b"0123456789abcdef"[usize::from(digit)];
             match text[at] {

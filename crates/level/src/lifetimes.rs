@@ -1,0 +1,37 @@
+use std::time::Duration;
+
+table! {
+    /// How long a shard keeps things, in order time. Gateways do not know the level in force, and go
+    /// by the first, so a later level may only lengthen a lifetime that they rely on.
+    Lifetimes, lifetimes:
+
+    /// How often the chores check leases, receipts and silent sessions.
+    chore_interval: Duration = Duration::from_millis(100);
+    /// How long a session's parked pops can be served after their last renewal.
+    waiter_lease: Duration = Duration::from_millis(1300);
+    /// How long a shard remembers a silent session, and so how long a batch may be sent again.
+    session: Duration = Duration::from_secs(3600);
+    /// A pop that is not confirmed within this time goes to the ledger.
+    receipt: Duration = Duration::from_secs(5);
+    /// How long a shard remembers the reply to a `WB.ONCE`.
+    once: Duration = Duration::from_secs(300);
+    /// How long a shard keeps an upload after its last fragment.
+    upload: Duration = Duration::from_secs(5);
+    /// How long a shard counts a gateway's subscribers after its last census.
+    census: Duration = Duration::from_secs(15);
+    /// A script's last use is noted only this precisely, so that most calls change nothing in the cache.
+    script_use: Duration = Duration::from_secs(1);
+    /// A stop of scripts also covers the calls that follow within this time. They were logged before
+    /// the shard stood still, and may be more of the same.
+    script_stop: Duration = Duration::from_secs(10);
+    /// *Give* must be ordered this soon after the time that the gateways were warned of. Otherwise the
+    /// warning lapses, so a driver that fails before *give* holds up no write for long.
+    give_window: Duration = Duration::from_millis(200);
+    /// Another replica may take over from a driver that has not heard from the taker for this long,
+    /// which exceeds the life of an errand. A new driver sends every changed key again, and no
+    /// hand-over waits for one, so there is no hurry.
+    driver_lease: Duration = Duration::from_millis(2500);
+    /// The longest that a giver waits for the receipts of the slots that it gave. A pop's is settled
+    /// within seconds, but that of a script which removed many items can be renewed for hours.
+    drain: Duration = Duration::from_secs(60);
+}

@@ -1,0 +1,92 @@
+const WORK: usize = 32_000_000;
+
+table! {
+    /// What a request, an envelope or a shard may use. Work is in estimated nanoseconds.
+    Limits, limits:
+
+    // One request.
+
+    /// The work that one command or transaction may cause.
+    work: usize = WORK;
+    /// The work that a request may cause if it runs a script, whose own steps count too.
+    script_work: usize = 48_000_000;
+    /// The arguments of one command. This bounds the work of commands that are never refused for it.
+    arguments: usize = 1 << 17;
+    /// The keys that one command may name.
+    keys: usize = 25_000;
+    /// A pop may name fewer, since it may have to wait on each.
+    pop_keys: usize = 1024;
+    /// The bytes in all the keys that one command names.
+    key_bytes: usize = 8 << 20;
+    /// The items that one request may pop. Each may later need an entry in the unclaimed ledger.
+    popped_items: usize = 25_000;
+    /// A job's record is a hash with at most so many fields, of which its taker may read only one.
+    record_fields: usize = 128;
+    /// How far `APPEND` and `SETRANGE` may grow a string.
+    string_bytes: usize = 16 << 20;
+    /// The largest table that `LCS` fills: what Redis allows itself when strings have the same limit.
+    lcs_cells: usize = 4 << 20;
+    /// The `COUNT` of a scan is only a hint, and a page ends once its reply is this large.
+    page_bytes: usize = 2 << 20;
+    /// A set or sorted set of up to this many members comes in one page, as a small one does in Redis.
+    one_page_members: usize = 128;
+    /// A listing of the ledger is cut off at this size. A client can ask for the entries after it.
+    listing_bytes: usize = 8 << 20;
+    listing_entries: usize = 25_000;
+    listing_keys: usize = 1000;
+    /// What an op may add to a shard that is over its memory limit. Moving an item to a new list,
+    /// setting an expiry or blocking takes a little, and workers must be able to drain the shard.
+    room_when_full: usize = 4 << 10;
+    /// How far one op may take the state past the memory limit, beside what the op itself carries.
+    overshoot: usize = 32 << 20;
+    /// The size of an uploaded op: twice the largest request that an operator may allow.
+    upload_bytes: u64 = 512 << 20;
+
+    // One envelope.
+
+    /// Past this much work the rest of an envelope's ops are void, and their gateways send them again.
+    /// It is above the limit for one request, so that one request alone cannot delay others that way.
+    envelope_work: usize = WORK + WORK / 8;
+    /// Past this much work, waking blocked pops and keeping the ledger wait for the next chores.
+    deferrable_work: usize = WORK / 2;
+    /// Waking may always take this much, which is enough for a few hundred pops. Otherwise another
+    /// client's costly request would let a new pop pass those that wait.
+    waking_reserve: usize = WORK / 32;
+    /// The work that an op may do without charge to the envelope: a fixed amount, and more for each of
+    /// its bytes. The size of an envelope already bounds that work, and a long series of ordinary
+    /// commands is thus never cut short.
+    free_work: usize = 1500;
+    free_work_per_byte: usize = 4;
+    /// The most expired keys, and the most expired `WB.ONCE` ids, that one envelope frees.
+    swept: usize = 512;
+    /// A new `Outcomes` is begun after this many bytes of replies, so that a frame exceeds this by at
+    /// most one reply.
+    outcomes_bytes: usize = 1 << 20;
+    /// A new one is also begun after this many bytes of receipts, since the receipts of one `Outcomes`
+    /// go to the ledger in a single step.
+    receipts_bytes: usize = 128 << 10;
+
+    // One shard.
+
+    /// The uncollected replies that a session may always have, however many other sessions have.
+    outbox_share: usize = 16 << 20;
+
+    // Publish and subscribe.
+
+    /// The name of a channel, or a pattern for one. This bounds the work of matching the two.
+    channel_bytes: usize = 4096;
+    /// The topics in one census.
+    census_topics: usize = 512;
+    /// Once all nodes' topics take this much, only a node that has less than its share gets more.
+    audience_bytes: usize = 32 << 20;
+    audience_share: usize = 256 << 10;
+    /// Counting the receivers of messages may take one part in this many of a shard's time.
+    counting_share: u128 = 8;
+    /// The debt at which patterns are no longer counted.
+    patterns_debt: usize = WORK / 4;
+    /// The debt at which channels are not counted either. The gap keeps costly patterns from spoiling
+    /// the counts of channels.
+    channels_debt: usize = WORK / 4 + WORK / 8;
+    /// The most work that one message spends on patterns.
+    patterns_work: usize = WORK / 64;
+}
