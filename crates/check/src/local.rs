@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use lab::local::{Cluster, Options, REGIONS, RoundTrips, Server, free_ports};
+use lab::local::{Cluster, Options, REGIONS, RoundTrips, Server, Wan, free_ports};
 use lab::system::Interrupt;
 
 use crate::clients::{Endpoints, Load, Route};
@@ -40,6 +40,7 @@ pub struct Local {
     pub shards: usize,
     pub port: Option<u16>,
     pub rtt: RoundTrips,
+    pub wan: Wan,
     /// More lines for the cluster file.
     pub settings: Vec<String>,
     pub clients: usize,
@@ -154,7 +155,7 @@ impl Local {
         let mut options = Options::new(self.dir.join("cluster"), &self.program);
         options.shards = Some(shards);
         options.port = Some(self.port.map_or_else(|| free_ports(shards), Ok)?);
-        options.rtt = self.rtt;
+        (options.rtt, options.wan) = (self.rtt, self.wan);
         options.interrupt = self.interrupt.clone();
         options.node_program = shim.map(Shim::launcher);
         let mut settings = self.settings.clone();

@@ -1,7 +1,7 @@
 //! The delay proxy between real sockets. Only lower bounds on time are asserted: it is never early.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,8 @@ impl Rig {
         let port = free_ports(1).unwrap();
         let [target, listen, control] = [0, 1, 2].map(|i| ([127, 0, 0, 1], port + i).into());
         let routes = vec![Route { listen, target, dialer: 0 }];
-        let relay = Relay::bind(&Link { control, routes, conditions: [conditions; 2] }).unwrap();
+        let link = Link { control, routes, tunnel: None, conditions: [conditions; 2] };
+        let relay = Relay::bind(&link).unwrap();
         thread::spawn(|| relay.run());
         Rig { server: TcpListener::bind(target).unwrap(), entry: listen, control, conditions }
     }
@@ -132,4 +133,32 @@ fn a_receiver_that_does_not_read_pushes_back() {
         assert!(sent < 128 << 20, "the proxy buffers without bound");
     }
     expect(&mut server, &vec![7; sent]);
+}
+
+#[test]
+fn each_dialler_gets_its_own_datagrams_back_and_a_cut_loses_them() {
+    let rig = Rig::delayed();
+    let server = UdpSocket::bind(rig.server.local_addr().unwrap()).unwrap();
+    let clients = [0, 1].map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let receive = |socket: &UdpSocket| {
+        let mut byte = [0];
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let sender = socket.recv_from(&mut byte).unwrap().1;
+        (byte[0], sender)
+    };
+    let began = Instant::now();
+    for (number, client) in (0..).zip(&clients) {
+        client.send_to(&[9; 1473], rig.entry).unwrap();
+        client.send_to(&[number], rig.entry).unwrap();
+    }
+    for (byte, sender) in [receive(&server), receive(&server)] {
+        server.send_to(&[byte], sender).unwrap();
+    }
+    assert_eq!(clients.each_ref().map(receive), [(0, rig.entry), (1, rig.entry)]);
+    assert!(began.elapsed() >= 2 * DELAY);
+
+    rig.cut([true, false]);
+    clients[0].send_to(&[2], rig.entry).unwrap();
+    server.set_read_timeout(Some(10 * DELAY)).unwrap();
+    assert_eq!(server.recv(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -69,6 +69,8 @@ struct Whole {
     route: Route,
     #[command(flatten)]
     rtt: RoundTripArgs,
+    #[command(flatten)]
+    wan: lab::local::Wan,
     /// The cluster's first port [default: any free ones]
     #[arg(long)]
     port: Option<u16>,
@@ -166,6 +168,7 @@ impl Whole {
             shards: self.shards,
             port: self.port,
             rtt: self.rtt.local()?,
+            wan: self.wan,
             settings: self.set,
             clients: self.clients,
             route: self.route,

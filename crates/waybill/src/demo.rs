@@ -9,7 +9,7 @@ use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use lab::bench::{self, Class, Plan, Report, TimedFault};
-use lab::local::{Cluster, Fault, Options, REGIONS, free_ports};
+use lab::local::{Cluster, Fault, Options, REGIONS, Wan, free_ports};
 use lab::system::{Interrupt, cores, raise_file_limit};
 
 const WORKERS_MAX: u64 = 5000;
@@ -29,6 +29,8 @@ pub struct Command {
     /// The first of the 34 ports to use [default: any that are free]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
+    #[command(flatten)]
+    wan: Wan,
 }
 
 impl Command {
@@ -37,7 +39,7 @@ impl Command {
         let folder = tempfile::Builder::new().prefix("waybill-demo-").tempdir()?;
         let mut options = Options::new(folder.path(), env::current_exe()?);
         options.port = Some(self.port.map_or_else(|| free_ports(1), Ok)?);
-        options.interrupt = interrupt.clone();
+        (options.wan, options.interrupt) = (self.wan, interrupt.clone());
         println!("Starting four nodes, one for each region, with 60 to 150 ms between them.");
         let outcome = Cluster::up(&options).and_then(|cluster| self.show(&cluster, &interrupt));
         folder.close()?;

@@ -8,7 +8,7 @@ use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use lab::Login;
-use lab::local::{self, Cluster, Fault, Options, REGIONS, Server, Size};
+use lab::local::{self, Cluster, Fault, Options, REGIONS, Server, Size, Wan};
 use lab::system::Interrupt;
 use monitor::words::counted;
 use monitor::{Kind, Overview};
@@ -71,9 +71,8 @@ pub struct Up {
     port: Option<u16>,
     #[command(flatten)]
     rtt: RoundTripArgs,
-    /// A random extra on each round trip, of up to this much
-    #[arg(long, value_name = "MS", default_value_t = 0)]
-    jitter: u32,
+    #[command(flatten)]
+    wan: Wan,
     /// Return once every node takes writes and every lane is open, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -180,7 +179,7 @@ impl Up {
             regions: self.regions,
             port: self.port,
             rtt: self.rtt.local()?,
-            jitter_ms: self.jitter,
+            wan: self.wan,
             settings,
             tls: self.tls,
             login: self.login,

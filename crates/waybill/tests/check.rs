@@ -22,6 +22,7 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
         shards: 2,
         port: None,
         rtt: RoundTrips::uniform(30),
+        wan: Default::default(),
         settings: Vec::new(),
         clients: 92,
         route: Route::Gateway,

@@ -86,7 +86,7 @@ impl Act<'_> {
             delay_ms: self.random.random_range(0..400),
             jitter_ms: self.random.random_range(0..150),
             loss_percent: self.random.random_range(0..3).into(),
-            bytes_per_second: None,
+            ..Impairment::default()
         };
         self.window.remark = format!(
             "+{} ms, jitter {} ms, {}% loss",

@@ -122,7 +122,8 @@ impl Act<'_> {
         let mut text = text.replace(&format!("data/{}\"", self.node), &format!("data/{name}\""));
         let addresses = [&old.client, &old.peer, old.http.as_ref().context("no HTTP address")?];
         for (address, port) in addresses.into_iter().chain(&old.cluster).zip(free_ports(1)?..) {
-            text = text.replace(&format!("\"{address}\""), &format!("\"127.0.0.1:{port}\""));
+            let host = address.resolve()?.ip();
+            text = text.replace(&format!("\"{address}\""), &format!("\"{host}:{port}\""));
         }
         Ok(text)
     }

@@ -41,7 +41,7 @@ pub enum Fault {
         #[arg(long)]
         one_way: bool,
     },
-    /// Make a region's links, or one link, slow or lossy
+    /// Make a region's links, one link or `all` slow or lossy
     Slow {
         region: String,
         other: Option<String>,

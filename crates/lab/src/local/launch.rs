@@ -29,6 +29,9 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         regions: options.regions.unwrap_or(last.regions),
     };
     check_size(size)?;
+    if options.wan.packets {
+        proxy::tunnel::prepare_namespace()?;
+    }
     let (shards, placement) = match old.as_ref().filter(|old| old.formed) {
         Some(old) => (old.layout.founding_shards, old.layout.placement.clone()),
         None => (size.shards, Placement::new(size)),
@@ -49,7 +52,7 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         placement,
         port,
         rtt: options.rtt,
-        jitter_ms: options.jitter_ms,
+        wan: options.wan,
         settings: options.settings.clone(),
         tls: options.tls,
     };
@@ -281,7 +284,7 @@ impl Cluster {
 
 impl State {
     fn conditions(&self, link: usize) -> [proxy::Conditions; 2] {
-        self.faults.conditions(link, self.layout.rtt, self.layout.jitter_ms)
+        self.faults.conditions(link, self.layout.rtt, self.layout.wan)
     }
 
     pub(super) fn send_conditions(&self, link: usize) -> Result<()> {
@@ -295,7 +298,8 @@ pub fn run_proxy(dir: &Path, link: usize) -> Result<()> {
     raise_file_limit();
     let state = State::require(dir)?;
     let (control, routes) = (state.layout.control_addr(link), state.layout.routes(link));
-    let mut relay = Relay::bind(&Link { control, routes, conditions: state.conditions(link) })?;
+    let (tunnel, conditions) = (state.layout.wan.packets.then_some(link), state.conditions(link));
+    let mut relay = Relay::bind(&Link { control, routes, tunnel, conditions })?;
     if state.layout.is_crowded() {
         relay.round = Duration::from_millis(1);
     }

@@ -13,9 +13,9 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
-use super::network::{LINKS, REGIONS, RoundTrips};
+use super::network::{LINKS, REGIONS, RoundTrips, Wan, link_between};
 use super::placement::Placement;
-use crate::proxy::Route;
+use crate::proxy::{Route, tunnel};
 
 /// Which program the nodes run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,7 +34,8 @@ pub(super) struct Layout {
     pub placement: Placement,
     pub port: u16,
     pub rtt: RoundTrips,
-    pub jitter_ms: u32,
+    #[serde(default)]
+    pub wan: Wan,
     pub settings: String,
     #[serde(default)]
     pub tls: bool,
@@ -49,15 +50,16 @@ pub fn port_count(shards: usize) -> usize {
 ///
 /// No other call, in any process, picks them while this process lives: tests start clusters side by
 /// side, and a port that is free now may be one that a neighbour is about to use. The lock is a UDP
-/// socket on every `LOCK_STEP`th port, which does not stand in the way of TCP.
+/// socket for every `LOCK_STEP`th port, `LOCK_OFFSET` above it, where it is in no node's way.
 pub fn free_ports(shards: usize) -> Result<u16> {
     const LOCK_STEP: usize = 32;
+    const LOCK_OFFSET: usize = 32_768;
     static LOCKS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
     let count = port_count(shards);
     ensure!(count < 10_000, "{shards} shards take too many ports to pick them at random");
     for _ in 0..500 {
         let first = rand::random_range(20_000..32_768 - count) / LOCK_STEP * LOCK_STEP;
-        let lock = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port as u16));
+        let lock = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, (port + LOCK_OFFSET) as u16));
         let locks: Result<Vec<_>, _> =
             (first..first + count).step_by(LOCK_STEP).map(lock).collect();
         if let Ok(locks) = locks
@@ -147,13 +149,17 @@ impl Layout {
     }
 
     pub fn client_addr(&self, node: usize) -> SocketAddr {
+        if self.wan.packets && self.server == Server::Redis {
+            return self.dial_addr(self.region(node), 0);
+        }
         self.addr(0, node)
     }
 
     /// Where the node's process takes connections from other nodes.
     pub fn peer_addr(&self, node: usize) -> SocketAddr {
         let is_primary = self.server == Server::Redis && node == 0;
-        self.addr(usize::from(!is_primary), node)
+        let addr = self.addr(usize::from(!is_primary), node);
+        if self.wan.packets { (tunnel::HOST, addr.port()).into() } else { addr }
     }
 
     pub fn http_addr(&self, node: usize) -> SocketAddr {
@@ -164,6 +170,10 @@ impl Layout {
     pub fn dial_addr(&self, region: usize, node: usize) -> SocketAddr {
         match (region + REGIONS.len() - self.region(node)) % REGIONS.len() {
             0 => self.peer_addr(node),
+            _ if self.wan.packets => {
+                let (link, end) = link_between(self.region(node), region).expect("they differ");
+                (tunnel::address(link, end), self.peer_addr(node).port()).into()
+            }
             offset => self.addr(2 + offset, node),
         }
     }
@@ -178,6 +188,9 @@ impl Layout {
 
     pub fn routes(&self, link: usize) -> Vec<Route> {
         let mut routes = Vec::new();
+        if self.wan.packets {
+            return routes;
+        }
         for dialer in 0..2 {
             let (from, to) = (LINKS[link][dialer], LINKS[link][1 - dialer]);
             for node in self.nodes().filter(|&node| self.region(node) == to) {
@@ -199,6 +212,8 @@ impl Layout {
         writeln!(file, "removed_shards = {:?}", self.placement.removed())?;
         if self.tls {
             writeln!(file, "security.certificates = \"certs\"\nsecurity.client_tls = true")?;
+        } else if self.wan.packets {
+            writeln!(file, "security.trust_everyone_on_the_network = true")?;
         }
         writeln!(file, "{}", self.settings)?;
         for node in 0..self.node_count() {
@@ -226,12 +241,14 @@ impl Layout {
 
     /// Redis at its fastest: nothing on disk, and buffers that no burst overflows.
     pub fn redis_file(&self, node: usize) -> String {
-        let mut file = format!("bind 127.0.0.1\nport {}\n", self.peer_addr(node).port());
+        let addr = self.peer_addr(node);
+        let mut file = format!("bind {}\nport {}\nprotected-mode no\n", addr.ip(), addr.port());
         file += "save \"\"\nappendonly no\nmaxclients 15000\ntcp-backlog 4096\n";
         file += "repl-diskless-sync-delay 0\nrepl-backlog-size 256mb\n";
         file += "client-output-buffer-limit replica 0 0 0\n";
         if node > 0 {
-            file += &format!("replicaof 127.0.0.1 {}\n", self.dial_addr(node, 0).port());
+            let primary = self.dial_addr(node, 0);
+            file += &format!("replicaof {} {}\n", primary.ip(), primary.port());
         }
         file + &self.settings
     }
@@ -254,7 +271,7 @@ mod tests {
             placement: Placement::new(Size { shards, regions: REGIONS.len() }),
             port: 7000,
             rtt,
-            jitter_ms: 0,
+            wan: Wan::default(),
             tls: false,
             settings,
         }

@@ -35,7 +35,7 @@ use anyhow::{Context, Result, ensure};
 pub use fault::Fault;
 pub use launch::{run_keeper, run_proxy};
 pub use layout::{Server, free_ports, port_count};
-pub use network::{Impairment, REGIONS, RoundTrips};
+pub use network::{Impairment, REGIONS, RoundTrips, Wan};
 pub use placement::Size;
 pub use ready::key_in_shard;
 
@@ -65,8 +65,7 @@ pub struct Options {
     /// The first port. `None`: as in the folder's last run, or 7000. Zero: any [`free_ports`].
     pub port: Option<u16>,
     pub rtt: RoundTrips,
-    /// A random extra on each round trip, of up to this much.
-    pub jitter_ms: u32,
+    pub wan: Wan,
     /// More lines for the cluster file, such as `limits.max_memory = "1 GiB"`, or for `redis.conf`.
     pub settings: String,
     /// Mutual TLS between nodes, and TLS for clients, under a new authority.
@@ -90,7 +89,7 @@ impl Options {
             regions: None,
             port: None,
             rtt: RoundTrips::default(),
-            jitter_ms: 0,
+            wan: Wan::default(),
             settings: String::new(),
             tls: false,
             login: Login::default(),

@@ -38,10 +38,32 @@ impl Default for RoundTrips {
 }
 
 /// The link's index, and the end of it at which `from` sits.
-fn link_between(from: &str, to: &str) -> Result<(usize, usize)> {
-    let (from, to) = (region_index(from)?, region_index(to)?);
+pub(super) fn link_between(from: usize, to: usize) -> Result<(usize, usize)> {
     let link = LINKS.iter().position(|&link| link == [from.min(to), from.max(to)]);
     Ok((link.context("a link joins two different regions")?, usize::from(from > to)))
+}
+
+/// What all links are like for a cluster's whole life, apart from their round trips.
+#[derive(clap::Args, Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wan {
+    /// A random extra on each round trip, of up to this much
+    #[arg(long = "jitter", value_name = "MS", default_value_t = 0)]
+    pub jitter_ms: u32,
+    /// Packets that every link loses, each way
+    #[arg(long = "loss", value_name = "PERCENT", default_value_t = 0.0, value_parser = percentage)]
+    pub loss_percent: f64,
+    /// Make every link drop all packets for this long, about every 2 s
+    #[arg(long = "burst", value_name = "MS", default_value_t = 0)]
+    pub burst_ms: u32,
+    /// Carry TCP too as real packets of 1,500 bytes. Needs Linux and `unshare -rn`
+    #[arg(long)]
+    pub packets: bool,
+}
+
+fn percentage(text: &str) -> Result<f64> {
+    let number = text.parse()?;
+    ensure!((0.0..=100.0).contains(&number), "loss is a percentage, from 0 to 100");
+    Ok(number)
 }
 
 /// A link that works, but badly. The default is a healthy one.
@@ -53,12 +75,21 @@ pub struct Impairment {
     /// A random extra on the round trip, of up to this much
     #[arg(long = "jitter", value_name = "MS", default_value_t = 0)]
     pub jitter_ms: u32,
-    /// Packets lost each way; a loss stalls its connection for a round trip
-    #[arg(long = "loss", value_name = "PERCENT", default_value_t = 0.0)]
+    /// Packets lost each way
+    #[arg(long = "loss", value_name = "PERCENT", default_value_t = 0.0, value_parser = percentage)]
     pub loss_percent: f64,
-    /// A cap on each connection, each way
+    /// A bottleneck with a queue of 50 ms, each way
     #[arg(long = "rate", value_name = "BYTES-PER-SECOND")]
     pub bytes_per_second: Option<u64>,
+    /// Drop all packets for this long, about every 2 s
+    #[arg(long = "burst", value_name = "MS", default_value_t = 0)]
+    pub burst_ms: u32,
+    /// Drop all UDP, as a firewall would
+    #[arg(long)]
+    pub block_udp: bool,
+    /// Silently drop packets that are larger
+    #[arg(long, value_name = "BYTES")]
+    pub largest_packet: Option<usize>,
 }
 
 /// The faults in force on each link. The default is none.
@@ -79,32 +110,37 @@ impl Faults {
     }
 
     pub fn impair(&mut self, region: &str, other: Option<&str>, how: Impairment) -> Result<()> {
-        ensure!((0.0..=100.0).contains(&how.loss_percent), "loss is a percentage, from 0 to 100");
         for (link, _) in links_of(region, other)? {
             self.impaired[link] = how;
         }
         Ok(())
     }
 
-    pub fn conditions(&self, link: usize, rtt: RoundTrips, jitter_ms: u32) -> [Conditions; 2] {
+    pub fn conditions(&self, link: usize, rtt: RoundTrips, wan: Wan) -> [Conditions; 2] {
         let impaired = self.impaired[link];
         let half = |a: u32, b: u32| Duration::from_millis(u64::from(a) + u64::from(b)) / 2;
         self.cut[link].map(|cut| Conditions {
             cut,
             delay: half(rtt.0[link], impaired.delay_ms),
-            jitter: half(jitter_ms, impaired.jitter_ms),
-            loss: impaired.loss_percent / 100.0,
+            jitter: half(wan.jitter_ms, impaired.jitter_ms),
+            loss: impaired.loss_percent.max(wan.loss_percent) / 100.0,
             bytes_per_second: impaired.bytes_per_second,
+            burst: Duration::from_millis(impaired.burst_ms.max(wan.burst_ms).into()),
+            blocks_udp: impaired.block_udp,
+            largest_packet: impaired.largest_packet,
         })
     }
 }
 
 fn links_of(region: &str, other: Option<&str>) -> Result<Vec<(usize, usize)>> {
+    if (region, other) == ("all", None) {
+        return Ok(Vec::from_iter((0..LINKS.len()).flat_map(|link| [(link, 0), (link, 1)])));
+    }
+    let from = region_index(region)?;
     match other {
-        Some(other) => Ok(vec![link_between(region, other)?]),
+        Some(other) => Ok(vec![link_between(from, region_index(other)?)?]),
         None => {
-            let others = REGIONS.into_iter().filter(|&other| other != region);
-            others.map(|other| link_between(region, other)).collect()
+            (0..REGIONS.len()).filter(|&to| to != from).map(|to| link_between(from, to)).collect()
         }
     }
 }

@@ -17,10 +17,16 @@ pub struct Conditions {
     pub delay: Duration,
     /// A random extra delay of up to this much.
     pub jitter: Duration,
-    /// The share of packets that are lost. A loss stalls its connection until it is repaired.
+    /// The share of packets that are lost. A relayed connection stalls instead, for as long as the
+    /// repair would take.
     pub loss: f64,
-    /// A cap on each connection, as a fairly queued bottleneck would impose.
+    /// A bottleneck that all packets share. Each relayed connection has this much to itself.
     pub bytes_per_second: Option<u64>,
+    /// For this long, about every two seconds, all packets are lost.
+    pub burst: Duration,
+    pub blocks_udp: bool,
+    /// Larger packets are dropped, and their sender is not told.
+    pub largest_packet: Option<usize>,
 }
 
 impl Conditions {

@@ -1,4 +1,4 @@
-//! The wide-area link between two regions of a local cluster: a TCP proxy that delays everything.
+//! The wide-area link between two regions of a local cluster: a proxy that delays everything.
 //!
 //! One process serves one link. It listens on a port for each node at either end, and forwards to
 //! that node. Each direction of each connection is a queue of segments (the opening, data, a close
@@ -9,12 +9,19 @@
 //! Two things differ from a real network. `connect` returns at once, though no byte arrives before
 //! a handshake's worth of delay. And a cut of one direction leaves the other flowing, where real
 //! TCP would soon stall for want of acknowledgements; that is the harsher test of a protocol.
+//!
+//! UDP passes the same ports packet by packet, and is really dropped. With a [`tunnel`], which needs a
+//! network namespace, so is TCP: the link then carries IP packets, and the proxy relays no connection.
 
 mod conditions;
 mod connection;
 mod control;
+mod datagrams;
+mod packets;
+mod path;
 mod pipe;
 mod relay;
+pub mod tunnel;
 
 use std::net::SocketAddr;
 
@@ -30,6 +37,8 @@ pub struct Link {
     /// Where it takes new conditions and routes.
     pub control: SocketAddr,
     pub routes: Vec<Route>,
+    /// The link's number, if it is a [`tunnel`].
+    pub tunnel: Option<usize>,
     /// For what each end sends.
     pub conditions: [Conditions; 2],
 }

@@ -19,7 +19,10 @@ use socket2::SockRef;
 
 use super::connection::{Connection, DIALER, Side, TARGET, Turn, watch};
 use super::control::{self, Change, Setting};
+use super::datagrams::Datagrams;
+use super::packets::{self, Carrier};
 use super::pipe::Segment;
+use super::tunnel::Tunnel;
 use super::{Conditions, Link, Route};
 use crate::system::poll_precisely;
 
@@ -42,6 +45,7 @@ pub struct Relay {
     /// By port.
     listeners: FxHashMap<usize, (TcpListener, Route)>,
     changes: Receiver<Change>,
+    packets: Box<dyn Carrier>,
     conditions: [Conditions; 2],
     /// Ids are never reused. A side's token is twice the id, plus `DIALER` or `TARGET`.
     connections: FxHashMap<usize, Connection>,
@@ -62,12 +66,17 @@ impl Relay {
         let control = std::net::TcpListener::bind(link.control)
             .with_context(|| format!("cannot listen on {}", link.control))?;
         let changes = control::serve(control, Arc::new(Waker::new(poll.registry(), CONTROL)?));
+        let packets = match link.tunnel {
+            Some(number) => packets::start(link.conditions, |it| Tunnel::open(number, &it))?,
+            None => packets::start(link.conditions, |it| Ok(Datagrams::new(it)))?,
+        };
         let mut relay = Relay {
             round: ROUND,
             poll,
             next_id: 0,
             listeners: FxHashMap::default(),
             changes,
+            packets,
             conditions: link.conditions,
             connections: FxHashMap::default(),
             timers: BinaryHeap::new(),
@@ -82,6 +91,7 @@ impl Relay {
     }
 
     fn set_routes(&mut self, routes: &[Route]) -> Result<()> {
+        self.packets.set_routes(routes)?;
         self.listeners.retain(|_, (_, route)| routes.contains(route));
         for &route in routes {
             let port = usize::from(route.listen.port());
@@ -168,6 +178,7 @@ impl Relay {
     }
 
     fn change_conditions(&mut self, conditions: [Conditions; 2]) {
+        self.packets.set_conditions(conditions);
         let before = std::mem::replace(&mut self.conditions, conditions);
         let now = Instant::now();
         let mut healed = Vec::new();
