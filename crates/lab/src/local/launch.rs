@@ -301,7 +301,7 @@ pub fn run_proxy(dir: &Path, link: usize) -> Result<()> {
     let (tunnel, conditions) = (state.layout.wan.packets.then_some(link), state.conditions(link));
     let mut relay = Relay::bind(&Link { control, routes, tunnel, conditions })?;
     if state.layout.is_crowded() {
-        relay.round = Duration::from_millis(1);
+        relay.turn_interval = Duration::from_millis(1);
     }
     relay.run()
 }

@@ -70,7 +70,7 @@ pub struct Options {
     pub settings: String,
     /// Mutual TLS between nodes, and TLS for clients, under a new authority.
     pub tls: bool,
-    /// For the readiness probe, if the settings define users.
+    /// The readiness probe's login, if the settings define users.
     pub login: Login,
     /// Whether the cluster outlives this process. If not, it ends when the [`Cluster`] is dropped
     /// or this process dies, however it dies.
@@ -104,7 +104,7 @@ impl Options {
 /// A `target` is a node's name, a region's name, or `all`.
 pub struct Cluster {
     dir: PathBuf,
-    /// As it was when this handle was made.
+    /// The layout as it was when this handle was made.
     first_layout: Layout,
     login: Login,
     interrupt: Interrupt,

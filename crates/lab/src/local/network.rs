@@ -95,7 +95,7 @@ pub struct Impairment {
 /// The faults in force on each link. The default is none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Faults {
-    /// By link, then by the end that sends.
+    /// Whether traffic is cut, by link and then by the end that sends.
     cut: [[bool; 2]; 6],
     impaired: [Impairment; 6],
 }

@@ -25,7 +25,7 @@ struct Place {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Placement {
     pub revision: u32,
-    /// By shard. A removed shard has none.
+    /// Each shard's place. A removed shard has none.
     places: Vec<Option<Place>>,
     /// The first port of each column that was added, or brought back, after the founding.
     pub added_ports: BTreeMap<usize, u16>,

@@ -23,10 +23,10 @@ pub(super) struct State {
     pub formed: bool,
     /// The nodes that a resize has added, and has not yet marked.
     pub joining: Vec<usize>,
-    /// Of the password with which a resize is logged in, if the cluster has users.
+    /// The hash of the password with which a resize is logged in, if the cluster has users.
     #[serde(default)]
     pub resizer_hash: Option<String>,
-    /// By name.
+    /// The nodes' processes, by name.
     pub nodes: BTreeMap<String, Process>,
     /// The proxies and the keeper, by name.
     pub helpers: BTreeMap<String, Process>,

@@ -12,8 +12,8 @@ use socket2::SockRef;
 use super::Conditions;
 use super::pipe::{Pipe, Segment};
 
-/// Reads of one socket in one round, so that a bulk transfer cannot hold up other connections.
-const READS_PER_ROUND: usize = 4;
+/// Reads of one socket in one turn, so that a bulk transfer cannot hold up other connections.
+const READS_PER_TURN: usize = 4;
 
 pub(super) const DIALER: usize = 0;
 pub(super) const TARGET: usize = 1;
@@ -84,7 +84,7 @@ impl Side {
         if self.finished && self.socket.as_ref().is_some_and(has_error) {
             self.fail(turn);
         }
-        for _ in 0..READS_PER_ROUND {
+        for _ in 0..READS_PER_TURN {
             let wanted = self.readable && !self.finished && self.sent.held_bytes() < window;
             let (true, Some(socket)) = (wanted, &mut self.socket) else { return false };
             let outcome = socket.read(buffer);

@@ -39,7 +39,7 @@ pub struct Link {
     pub routes: Vec<Route>,
     /// The link's number, if it is a [`tunnel`].
     pub tunnel: Option<usize>,
-    /// For what each end sends.
+    /// The conditions for what each end sends.
     pub conditions: [Conditions; 2],
 }
 

@@ -11,8 +11,8 @@ use super::path::{Header, Path};
 use super::{Conditions, Route};
 use crate::system::poll_precisely;
 
-/// While packets flow, the thread sleeps this long between its rounds instead of waking for each.
-const ROUND: Duration = Duration::from_micros(200);
+/// While packets flow, the thread sleeps this long between its turns instead of waking for each.
+const TURN_INTERVAL: Duration = Duration::from_micros(200);
 const IDLE: Duration = Duration::from_secs(1);
 
 /// Where packets enter and leave the link.
@@ -65,7 +65,7 @@ impl<P: Ports> Shared<P> {
         loop {
             let began = Instant::now();
             let next_arrival = self.lock().turn(&events);
-            thread::sleep(ROUND.saturating_sub(began.elapsed()));
+            thread::sleep(TURN_INTERVAL.saturating_sub(began.elapsed()));
             let timeout = next_arrival.map_or(IDLE, |due| due - Instant::now());
             poll_precisely(&mut poll, &mut events, timeout).expect("the event queue is open");
         }

@@ -26,7 +26,7 @@ use super::tunnel::Tunnel;
 use super::{Conditions, Link, Route};
 use crate::system::poll_precisely;
 
-const ROUND: Duration = Duration::from_micros(200);
+const TURN_INTERVAL: Duration = Duration::from_micros(200);
 /// The most that one direction of a connection holds in flight: 100 MB/s for a third of a second.
 const WINDOW_BYTES: usize = 32 << 20;
 /// Once the whole relay holds `TOTAL_BYTES`, windows shrink to `WINDOW_BYTES_SCARCE`.
@@ -38,11 +38,11 @@ const CONTROL: Token = Token(usize::MAX);
 const LISTENERS: usize = usize::MAX / 2;
 
 pub struct Relay {
-    /// The least time between two rounds of the loop. Waking a process costs several times as much
+    /// The least time between two turns of the loop. Waking a process costs several times as much
     /// as relaying a message, so a busy relay sleeps this long and then serves all that has gathered.
-    pub round: Duration,
+    pub turn_interval: Duration,
     poll: Poll,
-    /// By port.
+    /// The listeners and their routes, by port.
     listeners: FxHashMap<usize, (TcpListener, Route)>,
     changes: Receiver<Change>,
     packets: Box<dyn Carrier>,
@@ -71,7 +71,7 @@ impl Relay {
             None => packets::start(link.conditions, |it| Ok(Datagrams::new(it)))?,
         };
         let mut relay = Relay {
-            round: ROUND,
+            turn_interval: TURN_INTERVAL,
             poll,
             next_id: 0,
             listeners: FxHashMap::default(),
@@ -109,17 +109,17 @@ impl Relay {
     /// Relays until the process ends.
     pub fn run(mut self) -> Result<()> {
         let mut events = Events::with_capacity(4096);
-        let mut round_began = Instant::now();
+        let mut turn_began = Instant::now();
         loop {
             let now = Instant::now();
             let idle = self.timers.peek().map_or(Duration::from_secs(1), |next| next.0.0 - now);
             let mut timeout = if self.unfinished.is_empty() { idle } else { Duration::ZERO };
-            if self.unfinished.is_empty() && idle < self.round {
-                thread::sleep(idle.max(round_began + self.round - now));
+            if self.unfinished.is_empty() && idle < self.turn_interval {
+                thread::sleep(idle.max(turn_began + self.turn_interval - now));
                 timeout = Duration::ZERO;
             }
             poll_precisely(&mut self.poll, &mut events, timeout)?;
-            round_began = Instant::now();
+            turn_began = Instant::now();
             for token in std::mem::take(&mut self.unfinished) {
                 self.serve(token);
             }
