@@ -63,6 +63,10 @@ Default seed 4000119 lost 28 jobs. A scheduler died in the middle of its first p
 The gateway judged a parting only when the socket was gone, and by then the host had been quiet for long enough to seem done. It now judges
 the parting as soon as the connection has run its last command.
 
+Seeds 5003172 and 5006414 lost jobs in another way. The dying scheduler had sent its push behind a `SELECT` on a new connection of its pool. The unread reply made
+that connection end in a reset, which swallowed the push, and the connection that took the jobs closed in good order. A reset now puts in doubt the unfinished
+follow-ups of connections that close at about the same time. We did not let it touch the host's other follow-ups, since some pools close every idle connection with a reset.
+
 ## Numbers
 
 `scripts/queues restarts sidekiq huey` queues 484 delayed jobs for each library through six clean restarts, and 480 more through six kills. These runs had two shards,

@@ -143,7 +143,9 @@ impl Client {
     }
 
     pub fn parting(&self) -> Parting {
-        self.parting
+        // Balancers' health checks connect and reset all day.
+        let is_unused = self.output.written() == 0 && self.parting == Parting::Broken;
+        if is_unused { Parting::Orderly } else { self.parting }
     }
 
     pub fn counted_usage(&self) -> Usage {
@@ -935,7 +937,7 @@ impl Client {
         let has_ended = self.life == Life::InputEnded && self.unconfirmed(&shared.pubsub) == 0;
         if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
             self.life = Life::Closing;
-            shared.follow_ups.note_parting(self.peer(), self.parting, &mut shared.shards);
+            shared.follow_ups.note_parting(self.peer(), self.parting(), &mut shared.shards);
             shared.events.push_back(Event::Close(self.profile.id));
         }
     }

@@ -116,6 +116,8 @@ struct Host {
     beat_began: Duration,
     /// The last beat in which it removed or wrote something.
     last_active: u64,
+    /// The last beat in which one of its connections broke.
+    last_broken: Option<u64>,
     /// For each connection with unanswered writes, when its oldest unanswered command arrived.
     waiting: BTreeMap<ClientId, Duration>,
     takers: BTreeMap<ClientId, Taker>,
@@ -130,6 +132,7 @@ struct Taker {
     running: VecDeque<FollowUp>,
     /// Those that are in their [`LAST_BEATS`].
     ending: Vec<FollowUp>,
+    has_parted: bool,
 }
 
 struct FollowUp {
@@ -276,13 +279,21 @@ impl FollowUps {
         if parting == Parting::MidWrite {
             host.follow_ups().for_each(|it| it.settle(true, shards));
         }
-        let Some(taker) = host.takers.get_mut(&peer.client) else { return };
-        for follow_up in &mut taker.running {
+        if let Some(taker) = host.takers.get_mut(&peer.client) {
+            taker.has_parted = true;
             // A client that closes without having pushed anything has used the items itself.
-            let has_begun = parting != Parting::Orderly || taker.pushed > follow_up.pushed_before;
-            if has_begun && taker.pushed < follow_up.pushed_after {
-                follow_up.settle(true, shards);
-            }
+            let pushed = taker.pushed;
+            let begun = taker.running.iter_mut().filter(|it| pushed > it.pushed_before);
+            begun.filter(|it| pushed < it.pushed_after).for_each(|it| it.settle(true, shards));
+        }
+        if parting == Parting::Broken {
+            host.last_broken = Some(host.beat);
+        }
+        // A process that dies leaves all its connections at once, in any order. One with a reply
+        // unread is reset, which can swallow the write that it had just sent.
+        if host.last_broken.is_some_and(|beat| host.beat <= beat + 1) {
+            let parted = host.takers.values_mut().filter(|it| it.has_parted);
+            parted.for_each(|taker| taker.doubt_unfinished(shards));
         }
     }
 
@@ -392,7 +403,7 @@ impl Host {
             self.last_active = self.beat;
         }
         let (beat, is_quiet) = (self.beat, self.beat > self.last_active + QUIET_BEATS);
-        self.takers.retain(|_, Taker { pushed, running, ending }| {
+        self.takers.retain(|_, Taker { pushed, running, ending, .. }| {
             let mut goes_on = |it: &mut FollowUp| {
                 let has_ended = is_quiet || beat >= it.last_beat;
                 if has_ended {
@@ -411,6 +422,12 @@ impl Host {
 impl Taker {
     fn follow_ups(&mut self) -> impl Iterator<Item = &mut FollowUp> {
         self.running.iter_mut().chain(&mut self.ending)
+    }
+
+    fn doubt_unfinished(&mut self, shards: &mut Shards) {
+        let pushed = self.pushed;
+        let unfinished = self.follow_ups().filter(|it| pushed < it.pushed_after);
+        unfinished.for_each(|it| it.settle(true, shards));
     }
 
     fn end_soon(&mut self, follow_up: FollowUp, beat: u64) {

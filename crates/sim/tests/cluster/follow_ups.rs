@@ -232,6 +232,31 @@ fn jobs_are_listed_if_their_client_dies_and_its_last_reply_cannot_be_written() -
     Ok(())
 }
 
+/// Default seeds 5003172 and 5006414: a reset swallowed the push, so the node saw no write fail.
+#[test]
+fn a_reset_of_another_connection_lists_the_jobs_only_if_their_own_closes_too() -> Verdict {
+    for (closes_before, closes_after) in [(true, false), (false, true), (false, false)] {
+        let mut scene = Scene::midway(plan(), 3, 0)?;
+        scene.world.history.has_faults = true;
+        let other = scene.world.connect_beside(scene.own);
+        scene.push(other)?;
+        if closes_before {
+            scene.world.hang_up(scene.own, false);
+            scene.world.run_for(SECOND / 10)?;
+        }
+        scene.world.hang_up(other, true);
+        scene.world.run_for(SECOND / 10)?;
+        let dies = closes_before || closes_after;
+        match dies {
+            true => scene.world.hang_up(scene.own, false),
+            false => (0..2).try_for_each(|_| scene.push(scene.own))?,
+        }
+        scene.world.run_for(4 * SECOND)?;
+        scene.end(if dies { 3 } else { 0 })?;
+    }
+    Ok(())
+}
+
 #[test]
 fn jobs_are_not_listed_while_they_are_being_pushed() {
     assert_eq!(pushes_outlast_an_ordinary_receipt(plan()), Ok(()));
