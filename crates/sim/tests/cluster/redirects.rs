@@ -193,3 +193,30 @@ fn a_redirect_lasts_longer_only_behind_input_that_was_left_unread() {
         script.end();
     }
 }
+
+/// Default seed 5005033: the judge took this for a redirect to the wrong node.
+#[test]
+fn a_redirect_names_this_node_if_the_slot_has_since_left_the_region() {
+    let mut plan = Plan { distance: 0.1, ..Plan::new(2, 4) };
+    plan.add_resizing();
+    let mut script = Script::new(plan);
+    let added = script.add_shard(vec![4, 5, 6]);
+    (0..8).for_each(|node| assert!(script.reload(node)));
+    let (client, operator) = (script.connect_to_cluster(3, millis(20_000)), script.client(4));
+    let slot = script.plan().slot_of("{0}a");
+    let start_move = |slot| Ask::Setting(format!("WB.MOVE START 1 {added} {slot}"));
+    script.wait(3000);
+    assert_eq!(script.ask(operator, start_move(slot + 1)), "OK");
+    script.wait(3000);
+
+    // The redirect waits behind a write that shard 0 cannot commit yet.
+    (0..4).for_each(|node| script.stall_disk(node, millis(5000)));
+    let calls = script.send(client, vec![write("APPEND {2}a 1,"), write("APPEND {0}a 2,")]);
+    assert_eq!(script.ask(operator, start_move(slot)), "OK");
+    script.finish(calls.clone());
+    let answer = script.answer(calls.end - 1).unwrap().to_string();
+    assert_eq!(answer, format!("MOVED {slot} n3:6380"));
+    script.wait(1000);
+    assert_eq!(script.ask(client, write("APPEND {0}a 2,")), "2");
+    script.end();
+}

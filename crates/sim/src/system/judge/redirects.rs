@@ -152,7 +152,8 @@ fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: 
     let (slot, region) = (slot_of(key.as_bytes()), plan.region(connection.node));
     let owners = believed_owners(history, model, call, key, call.answered());
     let is_named = |&shard: &usize| {
-        let Some(home) = plan.host_in(shard, region) else { return false };
+        // Any node of a region is the home of a shard that has no replica there.
+        let home = plan.host_in(shard, region).unwrap_or(connection.node);
         // The reply names the home as of when it leaves, and the slot may have come here by then.
         (home != connection.node || owners.len() > 1)
             && model.ownership.has_owned(shard, slot)
@@ -170,8 +171,8 @@ fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: 
     let was_watching = connection.opened <= since
         && !history.pauses.iter().any(|it| it.0 == connection.node && it.1 < until && since < it.2);
     let was_out = |&shard: &usize| {
-        let mut closures =
-            history.closures.get(&(shard, plan.host(shard, region))).into_iter().flatten();
+        let closures = plan.host_in(shard, region).and_then(|it| history.closures.get(&(shard, it)));
+        let mut closures = closures.into_iter().flatten();
         closures.any(|&(from, to)| from <= since && until <= to)
     };
     let is_wrong = was_watching && shards.iter().all(was_out);
