@@ -132,7 +132,6 @@ struct Taker {
     running: VecDeque<FollowUp>,
     /// Those that are in their [`LAST_BEATS`].
     ending: Vec<FollowUp>,
-    has_parted: bool,
 }
 
 struct FollowUp {
@@ -143,6 +142,8 @@ struct FollowUp {
     awaited: Awaited,
     /// The node is stopping, and may have closed other connections of the host already.
     is_exposed: bool,
+    /// Its connection ended while it was running.
+    is_orphan: bool,
     /// [`Taker::pushed`] when it began, and once as many items have been pushed as were removed.
     pushed_before: u64,
     pushed_after: u64,
@@ -280,11 +281,13 @@ impl FollowUps {
             host.follow_ups().for_each(|it| it.settle(true, shards));
         }
         if let Some(taker) = host.takers.get_mut(&peer.client) {
-            taker.has_parted = true;
-            // A client that closes without having pushed anything has used the items itself.
-            let pushed = taker.pushed;
-            let begun = taker.running.iter_mut().filter(|it| pushed > it.pushed_before);
-            begun.filter(|it| pushed < it.pushed_after).for_each(|it| it.settle(true, shards));
+            for follow_up in &mut taker.running {
+                follow_up.is_orphan = true;
+                // A client that closes without having pushed anything has used the items itself.
+                if (follow_up.pushed_before + 1..follow_up.pushed_after).contains(&taker.pushed) {
+                    follow_up.settle(true, shards);
+                }
+            }
         }
         if parting == Parting::Broken {
             host.last_broken = Some(host.beat);
@@ -292,8 +295,7 @@ impl FollowUps {
         // A process that dies leaves all its connections at once, in any order. One with a reply
         // unread is reset, which can swallow the write that it had just sent.
         if host.last_broken.is_some_and(|beat| host.beat <= beat + 1) {
-            let parted = host.takers.values_mut().filter(|it| it.has_parted);
-            parted.for_each(|taker| taker.doubt_unfinished(shards));
+            host.takers.values_mut().for_each(|taker| taker.doubt_orphans(shards));
         }
     }
 
@@ -347,6 +349,7 @@ impl FollowUps {
             request: None,
             awaited,
             is_exposed: self.grace.as_ref().is_some_and(Grace::has_begun_closing),
+            is_orphan: false,
             pushed_before: taker.pushed,
             pushed_after: taker.pushed + items,
             last_beat: host.beat + beats_for(items),
@@ -424,9 +427,9 @@ impl Taker {
         self.running.iter_mut().chain(&mut self.ending)
     }
 
-    fn doubt_unfinished(&mut self, shards: &mut Shards) {
+    fn doubt_orphans(&mut self, shards: &mut Shards) {
         let pushed = self.pushed;
-        let unfinished = self.follow_ups().filter(|it| pushed < it.pushed_after);
+        let unfinished = self.follow_ups().filter(|it| it.is_orphan && pushed < it.pushed_after);
         unfinished.for_each(|it| it.settle(true, shards));
     }
 
