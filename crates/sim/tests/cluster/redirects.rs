@@ -210,9 +210,13 @@ fn a_redirect_names_this_node_if_the_slot_has_since_left_the_region() {
     script.wait(3000);
 
     // The redirect waits behind a write that shard 0 cannot commit yet.
-    (0..4).for_each(|node| script.stall_disk(node, millis(5000)));
+    (0..3).for_each(|node| script.cut(3, node));
     let calls = script.send(client, vec![write("APPEND {2}a 1,"), write("APPEND {0}a 2,")]);
     assert_eq!(script.ask(operator, start_move(slot)), "OK");
+    script.wait(3000);
+    let neighbour = script.client(3);
+    assert_eq!(script.ask(neighbour, read("GET {0}a")), "nil");
+    script.heal();
     script.finish(calls.clone());
     let answer = script.answer(calls.end - 1).unwrap().to_string();
     assert_eq!(answer, format!("MOVED {slot} n3:6380"));

@@ -171,7 +171,8 @@ fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: 
     let was_watching = connection.opened <= since
         && !history.pauses.iter().any(|it| it.0 == connection.node && it.1 < until && since < it.2);
     let was_out = |&shard: &usize| {
-        let closures = plan.host_in(shard, region).and_then(|it| history.closures.get(&(shard, it)));
+        let closures =
+            plan.host_in(shard, region).and_then(|it| history.closures.get(&(shard, it)));
         let mut closures = closures.into_iter().flatten();
         closures.any(|&(from, to)| from <= since && until <= to)
     };
