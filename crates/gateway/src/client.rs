@@ -583,7 +583,7 @@ impl Client {
                 let question =
                     Question { op: &op, database, floor: shards.floor(), arrived: arrival.now };
                 if self.pipeline.is_empty()
-                    && !self.pipeline.is_behind_redirect(slot, arrival)
+                    && !self.pipeline.is_behind_redirect(slot, arrival, shards)
                     && let Some(found) = local(shards.map().owner(slot), question)
                     && found.valid_until >= found.stamp
                 {

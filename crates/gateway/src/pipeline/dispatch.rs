@@ -204,7 +204,7 @@ impl Pipeline {
         }
         let is_behind =
             |scope| self.redirects.has_one_ahead(scope, number, command.waiting_since());
-        let slots = work.pieces().iter().map(|piece| Scope::Slot(piece.slot));
+        let slots = work.pieces().iter().map(|piece| Scope::of_slot(piece.slot, shards.map()));
         let must_stop = work.shards(shards.map()).map(Scope::Shard).chain(slots).any(is_behind)
             && self.rules.keeps(Rule::RedirectsStick);
         must_stop.then_some(Failure::BehindRedirect)

@@ -445,8 +445,9 @@ impl Pipeline {
     /// Whether a command that has just arrived would pass one for its slot that got `MOVED`. The
     /// slot may have moved to this node's own shard since.
     #[inline]
-    pub fn is_behind_redirect(&self, slot: u16, arrival: Arrival) -> bool {
-        self.redirects.has_one_ahead(Scope::Slot(slot), self.queue.tail(), arrival.waiting_since)
+    pub fn is_behind_redirect(&self, slot: u16, arrival: Arrival, shards: &Shards) -> bool {
+        let scope = Scope::of_slot(slot, shards.map());
+        self.redirects.has_one_ahead(scope, self.queue.tail(), arrival.waiting_since)
             && self.rules.keeps(Rule::RedirectsStopLocalReads)
     }
 

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cluster::ShardId;
+use cluster::{ShardId, SlotMap};
 use rustc_hash::FxHashMap;
 
 use super::report::{Report, Traffic};
@@ -20,6 +20,16 @@ const PIPELINE_LASTS: Duration = Duration::from_millis(500);
 pub enum Scope {
     Shard(ShardId),
     Slot(u16),
+    /// Once the cluster has shrunk to one shard, a command may use slots that its plan does not name.
+    All,
+}
+
+impl Scope {
+    /// The scope of a command that is planned for this slot.
+    #[inline]
+    pub fn of_slot(slot: u16, map: &SlotMap) -> Scope {
+        if map.listed().len() == 1 { Scope::All } else { Scope::Slot(slot) }
+    }
 }
 
 #[derive(Default)]
@@ -45,7 +55,7 @@ impl Redirects {
         if waiting_since >= self.last_told + PIPELINE_LASTS && self.untold.is_empty() {
             self.told.clear();
         }
-        for scope in [Scope::Shard(shard), Scope::Slot(slot)] {
+        for scope in [Scope::Shard(shard), Scope::Slot(slot), Scope::All] {
             let known = self.untold.get(&scope);
             let first = known.map_or(number, |known| known.first.min(number));
             let last = known.map_or(number, |known| known.last.max(number));

@@ -302,7 +302,7 @@ impl Shards {
         let is_gone = self.owners.is_closed(id) || !self.map().has(id);
         let (shard, outbox) = self.change(id);
         if is_gone {
-            shard.bounce_reads(done);
+            shard.bounce(done);
         }
         shard.tick(now, lost, outbox, done);
     }

@@ -13,7 +13,7 @@ use wire::{
 };
 
 use super::deliveries::Deliveries;
-use super::ticket::{Answer, Completion, ShardResult, Ticket};
+use super::ticket::{Answer, Completion, Purpose, ShardResult, Ticket};
 use super::time_limits::{COPY_LIFE, TimeLimits};
 use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
@@ -230,6 +230,20 @@ impl Session {
         let Some(position) = op.seq.checked_sub(self.base()) else { return };
         let batch = self.open.get_mut(position as usize).unwrap_or(&mut self.next);
         batch.ops[op.index as usize].1 = false;
+    }
+
+    /// Hands back the ops of setups, which a shard that is gone may never answer. They change no key, so
+    /// they can be sent again elsewhere.
+    pub fn bounce_setups(&mut self, done: &mut Vec<Completion>) {
+        let ops = self.open.iter_mut().chain([&mut self.next]).flat_map(|batch| &mut batch.ops);
+        for (ticket, is_awaited) in ops {
+            if matches!(ticket, Ticket::Command { purpose: Purpose::Setup(_), .. })
+                && std::mem::take(is_awaited)
+            {
+                let result = ShardResult::Void { age: Duration::ZERO };
+                done.push(Completion { ticket: *ticket, result });
+            }
+        }
     }
 
     /// Ends the wait of a blocking pop, which need not be known to be parked yet.

@@ -97,9 +97,10 @@ impl Shard {
         }
     }
 
-    /// See [`Reads::bounce`].
-    pub fn bounce_reads(&mut self, completions: &mut Vec<Completion>) {
+    /// The shard is gone. See [`Reads::bounce`] and [`Session::bounce_setups`].
+    pub fn bounce(&mut self, completions: &mut Vec<Completion>) {
         self.reads.bounce(completions);
+        self.session.bounce_setups(completions);
     }
 
     pub fn set_home(&mut self, lane: Option<Lane>, is_hosted_here: bool) {

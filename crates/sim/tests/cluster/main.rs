@@ -24,6 +24,7 @@ mod resized_feeds;
 mod script;
 mod script_behind_oom;
 mod seeds;
+mod shrinking;
 mod streams;
 mod subscribers;
 mod timekeeping;

@@ -1,0 +1,74 @@
+//! The second of two shards is removed while commands are under way at node 0.
+//!
+//! `{0}` is in the shard that goes, and `{2}` in the one that stays.
+
+use std::time::Duration;
+
+use cluster::ShardId;
+use resp::Reply;
+use waybill_sim::system::Plan;
+use waybill_sim::system::history::Ask;
+
+use crate::script::{Script, millis, read, write};
+
+fn start() -> Script {
+    let mut plan = Plan { distance: 0.1, ..Plan::new(2, 3) };
+    plan.add_resizing();
+    Script::new(plan)
+}
+
+fn operate(script: &mut Script, command: String) {
+    let operator = script.client(1);
+    assert_eq!(script.ask(operator, Ask::Setting(command)), "OK");
+}
+
+fn drain(script: &mut Script) {
+    let slots = script.freshest(1).unwrap().owned_slots().clone();
+    operate(script, format!("WB.MOVE START 1 0 {slots}"));
+    let has_ended = |it: &replica::Replica| it.departure().is_some_and(|it| it.has_ended());
+    assert!(script.run_until(millis(8000), |it| it.freshest(1).is_some_and(has_ended)).unwrap());
+}
+
+fn remove(script: &mut Script) {
+    operate(script, "WB.MOVE CLOSE 1".into());
+    let is_known = script.run_until(millis(8000), |world| {
+        world.replicas().all(|(_, replica)| replica.can_spare(ShardId(1)))
+    });
+    assert!(is_known.unwrap());
+    script.remove_shard(1);
+    (0..6).for_each(|node| assert!(script.reload(node)));
+}
+
+/// Default seed 5011664: with one shard left, an `MGET` is no longer split by slot.
+#[test]
+fn a_read_does_not_pass_a_write_that_was_redirected_to_a_shard_that_has_since_gone() {
+    let mut script = start();
+    let client = script.connect_to_cluster(0, Duration::ZERO);
+    script.wait(4000);
+    let asks = vec![write("APPEND {0}a 1,"), write("BLPOP {2}q {2}1 9"), read("MGET {2}a {0}a")];
+    let calls = script.send(client, asks);
+    drain(&mut script);
+    remove(&mut script);
+    assert!(script.answer(calls.end - 1).is_none());
+    script.finish(calls.clone());
+    let codes = Vec::from_iter(calls.map(|it| script.history.calls[it].error_code()));
+    assert_eq!(codes, [Some("MOVED"), None, Some("TRYAGAIN")]);
+}
+
+/// Default seed 5015139: the script waited until its deadline for the shard to answer.
+#[test]
+fn a_script_does_not_wait_to_be_loaded_by_a_shard_that_is_gone() {
+    let mut script = start();
+    drain(&mut script);
+    let client = script.connect_raw(0);
+    script.send_raw(client, &["WB.HOLD 60000".into()]);
+    script.wait(1000);
+    (3..6).for_each(|node| script.cut(0, node));
+    script.send_raw(client, &["EVAL return(redis.call('incr',KEYS[1])) 1 {2}n".into()]);
+    script.wait(100);
+    assert_eq!(script.unanswered(client), 1);
+    remove(&mut script);
+    script.wait(1000);
+    let replies = Vec::from_iter(script.take_raw(client).into_iter().map(|(_, reply)| reply));
+    assert_eq!(replies, [Reply::OK, Reply::Integer(1)]);
+}
