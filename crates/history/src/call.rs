@@ -33,6 +33,8 @@ pub enum Ask {
     Once(String, String),
     Watch(String),
     Unclaimed(String),
+    /// The rest of a listing that was cut off at the entry with this id.
+    UnclaimedAfter(String, String),
     /// Concerns only the connection.
     Setting(String),
 }
@@ -78,6 +80,7 @@ impl Ask {
             Ask::Once(id, command) => vec![format!("WB.ONCE {id} {command}")],
             Ask::Watch(key) => vec![format!("WATCH {key}")],
             Ask::Unclaimed(key) => vec![format!("WB.UNCLAIMED {key}")],
+            Ask::UnclaimedAfter(key, id) => vec![format!("WB.UNCLAIMED {key} 25000 {id}")],
         }
     }
 
@@ -102,7 +105,7 @@ impl Ask {
         match self {
             Ask::Read(command) if command.starts_with("XREAD") => command.split(' ').nth_back(1),
             Ask::Read(command) => command.split(' ').nth(1),
-            Ask::Watch(key) | Ask::Unclaimed(key) => Some(key),
+            Ask::Watch(key) | Ask::Unclaimed(key) | Ask::UnclaimedAfter(key, _) => Some(key),
             _ => self.key(),
         }
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use replica::{Departure, Replica};
 
-use super::history::{Ask, ConnectionId, Reads};
+use super::history::{Ask, CallId, ConnectionId, Reads};
 use super::node::Process;
 use super::storage::Hosted;
-use super::workload::{LISTS, STRINGS, members, streams};
+use super::workload::{LISTS, STRINGS, large, members, streams};
 use super::{Feature, Verdict, World, directory, promise};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -195,12 +195,28 @@ impl World {
             self.send(connection, asks);
         }
         self.run_until(10 * SECOND, |it| connections.iter().all(|&c| it.unanswered(c) == 0))?;
-        for id in self.history.audit..self.history.calls.len() {
-            let is_served = self.history.calls[id].success().is_some();
+        let mut id = self.history.audit;
+        while let Some(call) = self.history.calls.get(id) {
+            let is_served = call.success().is_some();
             promise!("progress", is_served, "after the heal, {}", self.history.describe(id));
+            self.continue_listing(id)?;
+            id += 1;
         }
         connections.into_iter().for_each(|connection| self.hang_up(connection, false));
         Ok(())
+    }
+
+    /// Asks for what follows the call's entries, if it lists a ledger and large items may have cut it off.
+    fn continue_listing(&mut self, id: CallId) -> Verdict {
+        let call = &self.history.calls[id];
+        let (Ask::Unclaimed(key) | Ask::UnclaimedAfter(key, _)) = &call.ask else { return Ok(()) };
+        let listing = call.success().map(|(_, it)| it).filter(|it| large::bytes_in_answer(it) > 0);
+        let Some(last) = listing.and_then(|it| it.items().last()) else { return Ok(()) };
+        let select = Ask::Setting(format!("SELECT {}", self.plan().database_of(key)));
+        let rest = Ask::UnclaimedAfter(key.clone(), last.items()[0].to_string());
+        let connection = call.connection;
+        self.send(connection, vec![select, rest]);
+        self.run_until(10 * SECOND, |it| it.unanswered(connection) == 0).map(drop)
     }
 
     /// Cluster clients can return to the direct route, whichever node they ask.

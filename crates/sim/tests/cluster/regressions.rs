@@ -275,3 +275,17 @@ fn two_moves_end_at_the_first_try_although_each_reply_fills_the_outbox() {
         assert_eq!(script.end().gives, 2);
     }
 }
+
+/// Default seed 5014922: the audit read only the first 8 MB of the ledger, and missed the jobs behind.
+#[test]
+fn the_audit_reads_all_of_a_ledger_that_holds_large_items() {
+    let mut script = Script::new(Plan { retained_bytes: 16 << 20, ..Plan::new(1, 3) });
+    let client = script.client(0);
+    for item in ["i1*4500000*", "i2*4500000*", "i3"] {
+        script.ask(client, write(format!("RPUSH {{0}}q {item}")));
+    }
+    script.send(client, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 3")]);
+    script.wait(10);
+    script.hang_up(client, true);
+    assert_eq!(script.end().unclaimed, 3);
+}

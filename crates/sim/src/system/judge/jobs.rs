@@ -115,7 +115,11 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
             usize::from(was_prompt(history, follow_up));
     }
     for (id, call) in history.calls.iter().enumerate() {
-        let (Ask::Unclaimed(_), Some((_, listing))) = (&call.ask, call.success()) else { continue };
+        let (Ask::Unclaimed(_) | Ask::UnclaimedAfter(..), Some((_, listing))) =
+            (&call.ask, call.success())
+        else {
+            continue;
+        };
         for entry in listing.items() {
             let [entry, name, _, _, mark, origin @ ..] = entry.items() else {
                 panic!("{entry} is no entry")
