@@ -289,3 +289,21 @@ fn the_audit_reads_all_of_a_ledger_that_holds_large_items() {
     script.hang_up(client, true);
     assert_eq!(script.end().unclaimed, 3);
 }
+
+/// Default seed 5011907: the judge counted only from the second large write.
+#[test]
+fn a_pop_may_be_doubted_if_one_large_write_after_another_has_kept_its_socket_unread() {
+    let mut script = Script::new(Plan { distance: 0.1, ..Plan::new(1, 3) });
+    let client = script.client(0);
+    script.ask(client, write("RPUSH {0}q i1"));
+    let wait = |number, seconds| write(format!("BLPOP {{0}}r {{0}}{number} {seconds}"));
+    let large = |number| write(format!("SET {{0}}e{number} {number}*1100000* PX 50"));
+    script.send(client, vec![wait(2, "2.500"), large(3), wait(4, "0.800")]);
+    script.wait(2400);
+    script.send(client, vec![large(5)]);
+    script.wait(600);
+    let pop = script.send(client, vec![write("LMPOP 2 {0}q {0}6 LEFT COUNT 1")]);
+    assert!(script.finish(pop) < millis(600));
+    script.wait(1000);
+    assert_eq!(script.end().unclaimed, 1);
+}

@@ -156,10 +156,14 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
 }
 
 /// A large write that must wait stops its node from reading. What comes behind it may then, for all
-/// that the node knows, have been in the socket since that write came.
+/// that the node knows, have been in the socket since that write came. That write may itself have come
+/// behind another.
 fn unread_for(call: &Call, large_calls: &[&Call]) -> Duration {
-    let is_ahead = |it: &&&Call| it.connection == call.connection && it.answered() > call.sent;
-    large_calls.iter().find(is_ahead).map_or(Duration::ZERO, |it| call.sent.saturating_sub(it.sent))
+    let large_calls = large_calls.iter().filter(|it| it.connection == call.connection);
+    let extend = |since: Duration, it: &&Call| {
+        if it.answered() > since { since.min(it.sent) } else { since }
+    };
+    call.sent - large_calls.rfold(call.sent, extend)
 }
 
 fn longest_follow_up(history: &History, removal: &Call, items: usize) -> Duration {
