@@ -383,11 +383,11 @@ impl World {
         let Some(process) = &mut self.nodes[node].process else { return };
         process.jump_monotonic(by);
         self.clock_jumps += 1;
-        self.history.false_timers.push((
-            node,
-            self.net.now,
-            self.net.now.max(process.paused_until),
-        ));
+        // Input that comes before the node's next turn may, for all that it knows, have come before the jump.
+        let next_turn =
+            Some(process.next_turn).filter(|&it| it < Duration::MAX).unwrap_or_default();
+        let until = self.net.now.max(process.paused_until).max(next_turn);
+        self.history.false_timers.push((node, self.net.now, until));
         if by < NOTICED_JUMP {
             self.disturb(node);
             self.timekeeping.note_small_jump(node, by);
