@@ -105,6 +105,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [ordering-simulator.md](ordering-simulator.md): a simulator that can fail
 - [cluster-simulator.md](cluster-simulator.md): simulating a whole cluster, and what that found
+- [simulating-the-host.md](simulating-the-host.md): putting storage policy, the delivery check and settings under the simulator
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [drawing-features.md](drawing-features.md): every seed draws its features, and the judge keeps its rules while slots move
 - [check.md](check.md): judging millions of operations from outside

@@ -1,5 +1,7 @@
 # Bugs in the code between the order and the disk
 
+> **Partly replaced.** The cluster simulator [now runs](simulating-the-host.md) the decisions in this code.
+
 **Decision.** Two mistakes that the tests missed are now prevented by types, and each also has a test on
 real processes. The simulators replace this code with stand-ins, so only such tests can reach it.
 

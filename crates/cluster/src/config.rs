@@ -45,7 +45,7 @@ use serde::Deserialize;
 
 use crate::{Address, Lane, Limits, NodeId, Security, ShardId, Storage, Tuning, User, validate};
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The cluster's id.
@@ -145,6 +145,21 @@ impl Config {
 
     pub fn parse(text: &str) -> Result<Config, Error> {
         Config::parse_named(text, "cluster file")
+    }
+
+    /// For the simulator, a file with default settings that is not validated. `hosts` gives each
+    /// shard's nodes by lane, and so each node's shards.
+    pub fn placed(mut nodes: Vec<Node>, hosts: Vec<Vec<NodeId>>, founding_shards: usize) -> Config {
+        for shard in ShardId::all(hosts.len()) {
+            hosts[shard].iter().for_each(|node| nodes[node.0].shards.push(shard));
+        }
+        Config { nodes, hosts, founding_shards: Some(founding_shards), ..Config::default() }
+    }
+
+    /// Adds the RTT between the regions of two nodes, rounded up as in a file.
+    pub fn state_round_trip(&mut self, a: NodeId, b: NodeId, round_trip: Duration) {
+        let from = self.round_trips.entry(self.nodes[a].region.clone()).or_default();
+        from.insert(self.nodes[b].region.clone(), round_trip.as_micros().div_ceil(1000) as u32);
     }
 
     fn parse_named(text: &str, file: &str) -> Result<Config, Error> {

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cluster::{Lane, NodeId};
+use cluster::NodeId;
 use gateway::{Attempt, Event, Gateway, ReadLocal, ReplicaId};
 use rustc_hash::FxHashMap;
 
-use crate::{LEAVE_TIMEOUT, Link, ToGateway, ToReplica};
+use crate::{LEAVE_TIMEOUT, Link, Settings, ToGateway, ToReplica};
 
 /// What the gateway side needs its caller to do.
 #[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
@@ -70,10 +70,12 @@ impl GatewaySide {
         }
     }
 
-    /// Takes up the shards of a later cluster file. See [`Gateway::set_shards`].
-    pub fn revise(&mut self, now: Duration, nearest_lanes: Vec<Vec<Lane>>, local: Vec<ReplicaId>) {
+    /// Takes up the shards and addresses of a later cluster file. See [`Gateway::set_shards`].
+    pub fn revise(&mut self, now: Duration, settings: Settings) {
+        let gateway::Config { nearest_lanes, directory, .. } = settings.gateway();
         self.gateway.set_shards(now, nearest_lanes);
-        self.local = local;
+        directory.into_iter().for_each(|directory| self.gateway.set_directory(directory));
+        self.local = settings.replicas();
         self.must_advance = true;
     }
 

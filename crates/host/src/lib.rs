@@ -1,5 +1,5 @@
-//! What joins a node's gateway and its replicas, as two pure state machines. The real node and the
-//! cluster simulator both run them, and differ only in how they move bytes.
+//! All that a node decides around its gateway and its replicas, as pure state machines. The real node
+//! and the cluster simulator both run them, and differ only in how they move bytes.
 //!
 //! ```text
 //!   clients ──┐                    local links                    ┌── peers
@@ -7,6 +7,9 @@
 //!   other  ───┘        └╌╌╌╌╌╌╌╌╌ a local read ╌╌╌╌╌╌╌╌┘          └── disks
 //!   nodes' replicas
 //! ```
+//!
+//! [`Clients`] drives the clients' sockets, [`storage`] each replica's disk, and [`Settings`] sets
+//! everything up from the cluster file.
 //!
 //! A gateway talks to a replica over a [`Link`]. It sends [`ToReplica`] and receives [`ToGateway`],
 //! whether the replica is on this node or on another.
@@ -22,6 +25,8 @@
 mod clients;
 mod gateway_side;
 mod replica_side;
+mod settings;
+pub mod storage;
 
 use std::time::Duration;
 
@@ -32,6 +37,7 @@ use wire::{Request, Response};
 pub use clients::{ClientSocket, Clients};
 pub use gateway_side::{GatewayOutput, GatewaySide};
 pub use replica_side::{Exit, HostedReplica, ReplicaInput, ReplicaOutput, ReplicaSide};
+pub use settings::Settings;
 
 /// How long the gateway, and then the replicas, may take to leave. The gateway's time begins when its
 /// clients' follow-ups and pipelines have ended, which takes up to [`gateway::GRACE_PERIOD`].

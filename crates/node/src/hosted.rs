@@ -7,8 +7,8 @@ use order::Now;
 use replica::Replica;
 
 use crate::event_log::EventLog;
+use crate::script_witness;
 use crate::storage::{DataFolder, Hooks, Storage, excuses};
-use crate::{script_witness, settings};
 
 pub struct Hosted {
     pub shard: ShardId,
@@ -23,8 +23,8 @@ impl Hosted {
     pub fn open(folder: &DataFolder, shard: ShardId, hooks: Hooks) -> Result<Hosted> {
         let (config, lane) = (folder.config(), folder.lane(shard)?);
         let (storage, order, saved) =
-            Storage::open(folder, shard, settings::order(config, shard, lane), hooks)?;
-        let mut settings = settings::replica(config, shard, lane);
+            Storage::open(folder, shard, folder.settings().order(shard, rand::random()), hooks)?;
+        let mut settings = folder.settings().replica(shard);
         script_witness::attach(folder, shard, &mut settings)?;
         settings.excused_shards = excuses::take(folder, shard)?;
         let replica = Replica::new(settings, order, saved);

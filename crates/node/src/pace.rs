@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use host::Settings;
+
 /// A turn that has this many ready sockets is *full*: it does enough to justify the cost of waking
 /// the thread.
 const FULL_TURN: u32 = 16;
@@ -16,6 +18,22 @@ pub enum Pace {
     Spin(Duration),
     /// It lets input gather, because waking for a message costs more than handling it.
     Rest(Rest),
+}
+
+impl Pace {
+    pub fn of_replicas(settings: Settings) -> Pace {
+        match settings.turn_interval() {
+            Duration::ZERO => Pace::Sleep,
+            interval => Pace::Rest(Rest::up_to(interval)),
+        }
+    }
+
+    pub fn of_gateway(settings: Settings) -> Pace {
+        match Pace::of_replicas(settings) {
+            Pace::Sleep if !settings.spin().is_zero() => Pace::Spin(settings.spin()),
+            pace => pace,
+        }
+    }
 }
 
 /// The least time between the starts of two turns. A busy thread fills a turn sooner and so rests

@@ -21,6 +21,7 @@ use crate::http;
 use crate::links::{Links, STRANGERS_MAX, Table};
 use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
+use crate::pace::Pace;
 use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
 use crate::reload::Reloader;
@@ -40,9 +41,9 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let client_limit = fit_clients_to_files(config, *me)?;
     let folder = ManuallyDrop::new(DataFolder::open(config, name)?);
 
-    let clock = Clock::start();
-    let (replica_poller, wake_replicas) = Poller::new(clock, settings::replica_pace(config))?;
-    let (gateway_poller, wake_gateway) = Poller::new(clock, settings::gateway_pace(config))?;
+    let (clock, settings) = (Clock::start(), settings::of(config, *me));
+    let (replica_poller, wake_replicas) = Poller::new(clock, Pace::of_replicas(settings))?;
+    let (gateway_poller, wake_gateway) = Poller::new(clock, Pace::of_gateway(settings))?;
     let (to_replicas, from_gateway) = mailbox(wake_replicas.clone());
     let (to_gateway, from_replicas) = mailbox(wake_gateway.clone());
     let passwords = Passwords::new(&config.users, wake_gateway.clone())?;
@@ -50,7 +51,7 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     // HTTP starts before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
     let hooks = storage_hooks(clock, wake_replicas, shared_identity.clone());
-    let replicas = recover_all(&identity, &folder, clock, &hooks)?;
+    let replicas = recover_all(&folder, clock, &hooks)?;
 
     // The ports open only now. During a long recovery, a refused connection sends everyone
     // elsewhere.
@@ -78,7 +79,8 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let (cluster, shards, tls) =
         (&config.cluster, &config.nodes[*me].shards, identity.tls.is_some());
     info!(name, cluster, ?shards, %client_address, %peer_address, tls, "listening");
-    let side = gateway_side(&identity, &folder)?;
+    let gateway = gateway::Config { start: folder.count_start()?, ..settings.gateway() };
+    let side = GatewaySide::new(Gateway::new(gateway, rand::random()), *me, settings.replicas());
     let (path, running) = (path.into(), identity.clone());
     let reloader = Reloader { path, running, folder, hooks, replicas: replicas.clone() };
     let gateway_thread = GatewayThread {
@@ -103,13 +105,6 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let serve_clients = move || gateway_loop.run().expect("only the replicas' loop can fail");
     thread::Builder::new().name("gateway".into()).spawn(serve_clients)?;
     replica_loop.run().inspect(|()| info!("left"))
-}
-
-fn gateway_side(identity: &Identity, folder: &DataFolder) -> Result<GatewaySide> {
-    let &Identity { ref config, me, .. } = identity;
-    let settings =
-        gateway::Config { start: folder.count_start()?, ..settings::gateway(config, me) };
-    Ok(GatewaySide::new(Gateway::new(settings, rand::random()), me, identity.replicas()))
 }
 
 const OR_TRUST: &str = "or set trust_everyone_on_the_network = true under [security]";
@@ -182,15 +177,9 @@ fn storage_hooks(clock: Clock, wake: Wake, identity: Arc<RwLock<Arc<Identity>>>)
     }
 }
 
-fn recover_all(
-    identity: &Identity,
-    folder: &DataFolder,
-    clock: Clock,
-    hooks: &Hooks,
-) -> Result<Arc<SharedReplicas>> {
+fn recover_all(folder: &DataFolder, clock: Clock, hooks: &Hooks) -> Result<Arc<SharedReplicas>> {
     let recover = |&shard: &ShardId| Hosted::open(folder, shard, hooks.clone());
     let hosted = folder.shards().iter().map(recover).collect::<Result<_>>()?;
-    let side =
-        ReplicaSide::new(hosted, settings::clock(&identity.config, identity.me), clock.now());
+    let side = ReplicaSide::new(hosted, folder.settings().clock(rand::random()), clock.now());
     Ok(Arc::new(SharedReplicas::new(side)))
 }

@@ -13,8 +13,8 @@ use order::Time;
 use replica::{Replica, Salvaged};
 
 use super::folder::{Header, write_folder, write_shard};
+use crate::script_witness;
 use crate::storage::{DataFolder, restart};
-use crate::{script_witness, settings};
 
 pub struct Recovery {
     pub keys: usize,
@@ -31,7 +31,7 @@ pub fn recover(config: &Config, name: &str, shard: ShardId, to: &Path) -> Result
     let now = || host::time_unknown(Duration::ZERO);
     let restarted =
         restart::read(&folder, shard, order::Config::new(lane.0, hosts.len(), 0), &now)?;
-    let mut settings = settings::replica(config, shard, lane);
+    let mut settings = folder.settings().replica(shard);
     script_witness::attach(&folder, shard, &mut settings)?;
     let replica = Replica::new(settings, restarted.order, restarted.state);
     let time = replica.order().clock(now());

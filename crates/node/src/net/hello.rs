@@ -149,12 +149,6 @@ impl Identity {
         ReplicaId { shard, lane: self.config.lane_of(shard, node).expect("the node hosts it") }
     }
 
-    /// The replicas on this node.
-    pub fn replicas(&self) -> Vec<ReplicaId> {
-        let shards = self.config.nodes[self.me].shards.iter();
-        shards.map(|&shard| self.replica_on(self.me, shard)).collect()
-    }
-
     pub fn hello(&self, channel: Channel) -> Hello {
         Hello {
             version: VERSION,

@@ -23,6 +23,7 @@ use crate::net::{Listener, Socket};
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, Source};
 use crate::reload::Reload;
+use crate::settings;
 
 /// What signals ask for.
 pub enum Command {
@@ -231,14 +232,11 @@ impl GatewayThread {
         self.passwords.set_users(&config.users).expect("their hashes have been checked");
         let mut unchanged = config.users.clone();
         unchanged.retain(|user| self.identity.config.users.contains(user));
-        self.side.revise(now, config.nearest_lanes(identity.me), identity.replicas());
+        self.side.revise(now, settings::of(config, identity.me));
         let gateway = self.side.gateway_mut();
         gateway.review_users(now, &unchanged);
         gateway.set_users(config.users.clone());
         gateway.set_holds(config.holds());
-        if let Some(directory) = config.directory(identity.me) {
-            gateway.set_directory(directory);
-        }
         self.identity = identity.clone();
         *self.shared_identity.write().expect("no holder panics") = identity.clone();
         self.links.set_identity(identity.clone());

@@ -141,7 +141,7 @@ impl ReplicaThread {
         let mut side = self.replicas.lock();
         // The input so far may be for replicas that are about to go.
         side.handle_inputs(&mut self.inputs, || self.clock.now());
-        let clock = settings::clock(&identity.config, identity.me);
+        let clock = settings::of(&identity.config, identity.me).clock(rand::random());
         for Hosted { shard, .. } in side.revise(founded, &clock, self.clock.now()) {
             info!("shard {shard} has been removed, and its folder `shard-{shard}` may be deleted");
         }

@@ -1,26 +1,25 @@
-//! The thread that owns the checkpoint: it saves the replica's own state, or a peer's.
+//! The thread that fetches peers' states and writes checkpoints, as the policy asks.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use cluster::Lane;
-use replica::Snapshot;
+use anyhow::Result;
+use host::storage::{AfterFetch, Fetch, Origin};
 use replica::checkpoint::{Capture, Checkpointer};
 use tracing::{debug, error, info, warn};
 
-use super::{Host, Pacer, data_bytes};
-use crate::transfer::Fetcher;
+use super::{Host, Pacer, Stream, Turn};
+use crate::transfer;
 
 /// A checkpoint that takes less time is logged only at debug level, since there can be several each
 /// second.
 const WORTH_A_LINE: Duration = Duration::from_secs(1);
 
 pub(super) enum Job {
-    Checkpoint,
-    CatchUp { lane: Lane },
+    Fetch(Box<Fetch>),
+    Save(Box<Capture>),
 }
 
 #[derive(Default)]
@@ -33,7 +32,6 @@ struct Signals {
 /// The loop's handle on the thread.
 pub(super) struct CheckpointThread {
     jobs: mpsc::Sender<Job>,
-    busy: bool,
     signals: Arc<Signals>,
 }
 
@@ -41,19 +39,13 @@ impl CheckpointThread {
     pub fn spawn(checkpointer: Checkpointer, host: &Host) -> io::Result<CheckpointThread> {
         let (jobs, queue) = mpsc::channel();
         let signals = Arc::<Signals>::default();
-        let fetcher = Fetcher::new(host.clone());
-        let worker = Worker { host: host.clone(), checkpointer, fetcher, signals: signals.clone() };
+        let worker =
+            Worker { host: host.clone(), checkpointer, signals: signals.clone(), catch_up: None };
         host.spawn_background("checkpoint", move || worker.run(queue))?;
-        Ok(CheckpointThread { jobs, busy: false, signals })
+        Ok(CheckpointThread { jobs, signals })
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.busy
-    }
-
-    pub fn start(&mut self, job: Job) {
-        self.busy = true;
-        self.hurry(matches!(job, Job::CatchUp { .. }));
+    pub fn start(&self, job: Job) {
         // If the thread is gone, its error is already on the way to the loop.
         let _ = self.jobs.send(job);
     }
@@ -67,119 +59,106 @@ impl CheckpointThread {
     }
 }
 
+/// The fetches that lead up to one installed state.
+struct CatchUp {
+    began: Instant,
+    from: String,
+    bytes: u64,
+    /// While this is open, the peer keeps the envelopes that follow its state.
+    link: Option<Box<dyn Stream>>,
+}
+
 struct Worker {
     host: Host,
     checkpointer: Checkpointer,
-    fetcher: Fetcher,
     signals: Arc<Signals>,
+    catch_up: Option<CatchUp>,
 }
 
 impl Worker {
+    /// Ends when the node stops, or the disk has failed.
     fn run(mut self, jobs: mpsc::Receiver<Job>) {
-        for job in jobs {
-            let outcome = match job {
-                Job::Checkpoint => self.checkpoint(),
-                Job::CatchUp { lane } => self.catch_up(lane),
-            };
-            match outcome.map_err(anyhow::Error::downcast::<store::Error>) {
-                Ok(()) => {}
-                Err(Ok(full)) if full.is_disk_full() => {
-                    error!("no room for a checkpoint, so the log keeps growing: {full}");
-                    self.host.remote.post(|turn| {
-                        turn.storage.status.is_full = true;
-                        turn.storage.schedule.note_checkpoint(turn.now.mono, None);
-                        turn.storage.schedule.note_failed_fetch(turn.now.mono);
-                    });
-                }
-                Err(Ok(failure)) => return self.host.remote.fail(failure),
-                Err(Err(problem)) => {
-                    warn!("will try again: {problem:#}");
-                    self.host
-                        .remote
-                        .post(|turn| turn.storage.schedule.note_failed_fetch(turn.now.mono));
-                }
+        let outcome = jobs.into_iter().try_for_each(|job| match job {
+            Job::Fetch(fetch) => self.fetch(*fetch),
+            Job::Save(capture) => self.save(*capture),
+        });
+        if let Err(Ok(failure)) = outcome.map_err(anyhow::Error::downcast) {
+            self.host.remote.fail(failure);
+        }
+    }
+
+    fn fetch(&mut self, mut fetch: Fetch) -> Result<()> {
+        let mut catch_up = self.catch_up.take().unwrap_or_else(|| {
+            let (from, resumed) = (self.host.names[fetch.lane()].clone(), fetch.is_resumed());
+            info!(from, resumed, "too far behind for the log: copying a peer's state");
+            CatchUp { began: Instant::now(), from, bytes: 0, link: None }
+        });
+        let fetched = transfer::fetch(&self.host, &mut fetch, &mut catch_up.bytes);
+        let (state, link) =
+            fetched.inspect_err(|why| warn!("will try again: {why:#}")).ok().unzip();
+        let next = self
+            .report(move |it| it.storage.policy.handle_fetched(it.now, it.replica, fetch, state))?;
+        match next {
+            AfterFetch::Save => self.catch_up = Some(CatchUp { link, ..catch_up }),
+            AfterFetch::Repeat => {
+                let (from, bytes) = (&catch_up.from, catch_up.bytes);
+                info!(from, bytes, "the log moved on during the copy: copying what has changed");
+                self.catch_up = Some(catch_up);
             }
-            self.host.remote.post(|turn| {
-                turn.storage.checkpoint_thread.busy = false;
-                turn.storage.budget.abandon_checkpoint();
-                turn.storage.status.transfer = None;
-            });
+            AfterFetch::Overtaken => info!("dropped the copied state: the log got here first"),
+            AfterFetch::Retry => {}
         }
-    }
-
-    fn checkpoint(&mut self) -> anyhow::Result<()> {
-        if self.host.remote.call(|turn| turn.replica.order().is_caught_up())? {
-            self.fetcher.forget_partial();
-        }
-        let (capture, _) = self.capture(None)?;
-        self.save(capture)
-    }
-
-    /// Copies a peer's state, makes it this replica's checkpoint, and only then puts it to use.
-    fn catch_up(&mut self, lane: Lane) -> anyhow::Result<()> {
-        let began = Instant::now();
-        let fetched = self.fetcher.fetch(lane)?;
-        let (capture, is_ahead) = self.capture(Some(fetched.snapshot.clone()))?;
-        if !is_ahead {
-            info!("dropped the copied state: the log got here first");
-            return Ok(());
-        }
-        self.save(capture)?;
-        // The replaced state comes back here, so that the loop does not spend seconds freeing it.
-        let snapshot = fetched.snapshot.clone();
-        let _replaced = self.host.remote.call(move |turn| {
-            turn.storage.status.transfers += 1;
-            turn.replica.install(turn.now, snapshot)
-        })?;
-        let (from, bytes) = (&fetched.progress.from, fetched.progress.bytes);
-        info!(from, bytes, took = ?began.elapsed(), "installed a peer's state");
         Ok(())
     }
 
-    /// Captures the replica's own snapshot, or `fetched` in its place. Also says whether the
-    /// snapshot is ahead of the replica: an older one lacks envelopes that the order has dropped.
-    fn capture(&self, fetched: Option<Snapshot>) -> anyhow::Result<(Capture, bool)> {
-        let (snapshot, is_ahead, restated, position) = self.host.remote.call(|turn| {
-            let snapshot = fetched.unwrap_or_else(|| turn.replica.snapshot());
-            let order = turn.replica.order();
-            let is_ahead = order.is_behind(&snapshot.cut);
-            let restated = order.restate(&snapshot.cut);
-            (snapshot, is_ahead, restated, turn.storage.log.position())
-        })?;
-        let log_position = position.recv().context("the log has stopped")?;
-        Ok((Capture { snapshot, restated, log_position }, is_ahead))
-    }
-
-    fn save(&mut self, capture: Capture) -> anyhow::Result<()> {
-        let began = Instant::now();
-        let log_freed = capture.log_position - self.checkpointer.log_position();
-        let data = data_bytes(&capture.snapshot.keyspace, &capture.snapshot.tables);
-        self.signals.progress.store(0, Ordering::Relaxed);
-        let restated = capture.restated.iter().map(|record| record.len() as u64).sum();
-        self.host
-            .remote
-            .post(move |turn| turn.storage.budget.begin_checkpoint(data, restated, log_freed));
+    fn save(&mut self, capture: Capture) -> Result<()> {
+        let (began, catch_up) = (Instant::now(), self.catch_up.take());
         let mut pacer = Pacer::new(self.host.settings.checkpoint_rate);
-        let written = self.checkpointer.save(capture, |chunk| {
+        let saved = self.checkpointer.save(capture, |chunk| {
             self.signals.progress.store(chunk.progress.to_bits(), Ordering::Relaxed);
             if !self.signals.hurry.load(Ordering::Relaxed) {
                 pacer.spend(chunk.bytes);
             }
-        })?;
+        });
+        let written = match saved {
+            Err(full) if full.is_disk_full() => {
+                error!("no room for a checkpoint, so the log keeps growing: {full}");
+                return self.report(|turn| turn.storage.policy.handle_disk_full(turn.now));
+            }
+            saved => saved?,
+        };
         let bytes = self.checkpointer.bytes();
         match began.elapsed() {
             took if took >= WORTH_A_LINE => info!(written, bytes, ?took, "wrote a checkpoint"),
             took => debug!(written, bytes, ?took, "wrote a checkpoint"),
         }
-        self.host.remote.post(move |turn| {
-            let status = &mut turn.storage.status;
-            status.log_bytes -= log_freed;
-            status.checkpoint_bytes = bytes;
-            status.checkpoints += 1;
-            status.is_full = false;
-            turn.storage.budget.finish_checkpoint();
-            turn.storage.schedule.note_checkpoint(turn.now.mono, Some(written));
-        });
+        self.report(move |Turn { now, replica, storage }| {
+            let origin = storage.policy.handle_saved(now, replica, written);
+            storage.status.checkpoint_bytes = bytes;
+            storage.status.checkpoints += 1;
+            storage.status.transfers += u64::from(origin == Origin::Peer);
+        })?;
+        if let Some(CatchUp { began, from, bytes, link }) = catch_up {
+            drop(link);
+            info!(from, bytes, took = ?began.elapsed(), "installed a peer's state");
+        }
         Ok(())
+    }
+
+    /// Tells the policy how a job has ended. What it no longer needs comes back here, so that the
+    /// loop does not spend seconds freeing it.
+    fn report<T: Send + 'static>(
+        &self,
+        tell: impl FnOnce(Turn) -> T + Send + 'static,
+    ) -> Result<T> {
+        let signals = self.signals.clone();
+        let (answer, _leftovers) =
+            self.host.remote.call(move |Turn { now, replica, storage }| {
+                signals.progress.store(0, Ordering::Relaxed);
+                let answer = tell(Turn { now, replica, storage });
+                storage.status.transfer.take_if(|_| storage.policy.is_idle());
+                (answer, storage.policy.take_leftovers())
+            })?;
+        Ok(answer)
     }
 }

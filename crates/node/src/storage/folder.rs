@@ -76,6 +76,10 @@ impl DataFolder {
         &self.config
     }
 
+    pub(crate) fn settings(&self) -> host::Settings<'_> {
+        settings::of(&self.config, self.node)
+    }
+
     pub(crate) fn shards(&self) -> &[ShardId] {
         &self.config.nodes[self.node].shards
     }
@@ -146,10 +150,10 @@ pub fn trust_disk(
     let shards = only.map_or(folder.shards().to_vec(), |shard| vec![shard]);
     let mut pending = Vec::new();
     for &shard in &shards {
-        let lane = folder.lane(shard)?;
+        folder.lane(shard)?;
         let Recovered { log, cut, records, .. } =
             folder.read(shard, folder.files.shard(shard.0)?)?;
-        let config = order::Config { shard: shard.0, ..settings::order(config, shard, lane) };
+        let config = folder.settings().order(shard, rand::random());
         let order = Order::recover(
             config,
             cut,

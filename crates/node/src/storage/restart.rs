@@ -6,37 +6,30 @@ use std::time::Instant;
 
 use anyhow::bail;
 use cluster::ShardId;
+use host::storage::Restarted;
 use keyspace::Keyspace;
-use order::{Now, Order};
+use order::Now;
 use replica::Tables;
-use replica::checkpoint::{Checkpointer, Recovered};
-use store::{Error, Log};
+use replica::checkpoint::Checkpointer;
+use store::Error;
 use tracing::{error, info, warn};
 
 use super::DataFolder;
 
 const MOST_LOADING_THREADS: usize = 8;
 
-pub(crate) struct Restarted {
-    pub log: Log,
-    pub checkpointer: Checkpointer,
-    pub order: Order,
-    pub state: Option<(Keyspace, Tables)>,
-    pub repaired: bool,
-}
-
 /// Loads a replica. If any of its files is damaged, all are set aside. Using the undamaged part
 /// would be like starting from an old disk, which is no safer than an empty one, and would rely on
-/// a guess of where the damage ends.
+/// a guess of where the damage ends. Also returns whether that was done.
 pub(super) fn restart(
     folder: &DataFolder,
     shard: ShardId,
     config: order::Config,
     now: &dyn Fn() -> Now,
-) -> anyhow::Result<Restarted> {
+) -> anyhow::Result<(Restarted, bool)> {
     let damage = match read(folder, shard, config.clone(), now) {
         Err(damage @ Error::Damaged { .. }) => damage,
-        outcome => return Ok(outcome?),
+        outcome => return Ok((outcome?, false)),
     };
     if config.replicas == 1 {
         bail!(
@@ -52,7 +45,7 @@ pub(super) fn restart(
          peers. Check this machine's disk",
         aside.display()
     );
-    Ok(Restarted { repaired: true, ..read(folder, shard, config, now)? })
+    Ok((read(folder, shard, config, now)?, true))
 }
 
 pub(crate) fn read(
@@ -63,27 +56,24 @@ pub(crate) fn read(
 ) -> store::Result<Restarted> {
     let began = Instant::now();
     let disk = folder.files.shard(shard.0).map_err(Error::io("open", "the shard's folder"))?;
-    let Recovered { log, checkpointer, cut, records, torn_tail } = folder.read(shard, disk)?;
-    if torn_tail {
+    let found = folder.read(shard, disk)?;
+    if found.torn_tail {
         warn!(%shard, "dropped the end of the log, which a crash had cut short before its sync");
     }
-    let state = cut.is_some().then(|| load(&checkpointer)).transpose()?;
-    if cut.is_none() && records.is_empty() {
+    let is_empty = found.cut.is_none() && found.records.is_empty();
+    let restarted = Restarted::new(found, order::Config { shard: shard.0, ..config }, load, now)?;
+    if is_empty {
         info!(
             %shard,
             "no data here: waiting to copy it from peers (a new cluster needs `waybill form`)"
         );
     } else {
+        let Restarted { log, checkpointer, .. } = &restarted;
         let log_bytes = log.end() - checkpointer.log_position();
         let checkpoint_bytes = checkpointer.bytes();
         info!(%shard, checkpoint_bytes, log_bytes, took = ?began.elapsed(), "read the disk");
     }
-    let config = order::Config { shard: shard.0, ..config };
-    let order = Order::recover(config, cut, records, now()).map_err(|problem| match problem {
-        order::Error::OtherShard(shard) => Error::OtherShard { shard },
-        problem => Error::unintelligible("the log", problem),
-    })?;
-    Ok(Restarted { log, checkpointer, order, state, repaired: false })
+    Ok(restarted)
 }
 
 /// Builds the slots on several threads, which is most of the time that a large restart takes.

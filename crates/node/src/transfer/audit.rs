@@ -67,7 +67,7 @@ fn await_audit(host: &Host) -> anyhow::Result<Option<(Time, Snapshot)>> {
         let clock = turn.replica.order().clock(turn.now).nanos();
         let time = (clock / interval + 1) * interval + phase;
         let time = Time::from_nanos(if time - interval > clock { time - interval } else { time });
-        (time, turn.storage.loans.snapshot_at(turn.replica, time))
+        (time, turn.storage.snapshots.at(turn.replica, time))
     })?;
     // The wait is limited, because a node that started with a wrong wall clock can have picked a
     // time that is a day away.

@@ -6,7 +6,8 @@ use std::io::{Read, Write};
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, Bytes};
-use order::{Cut, Time};
+use host::storage::Changes;
+use order::Time;
 use prost::{Message, Oneof};
 use replica::transfer::{Piece, Stripe};
 
@@ -40,25 +41,6 @@ pub enum Ask {
     /// As `StateAt`, without the pieces.
     #[prost(message, tag = "7")]
     ClaimsAt(Time),
-}
-
-#[derive(Clone, PartialEq, Message)]
-pub struct Changes {
-    /// How far the asker has applied.
-    #[prost(message, optional, tag = "4")]
-    pub cut: Option<Cut>,
-    #[prost(message, repeated, tag = "2")]
-    pub since: Vec<Time>,
-    /// The asker has just copied a state, and the envelopes after it were gone by the end.
-    #[prost(bool, tag = "3")]
-    pub is_repeat: bool,
-}
-
-impl Changes {
-    /// Whether a state at `cut` is of any use to the asker.
-    pub fn would_gain_from(&self, cut: &Cut) -> bool {
-        self.cut.as_ref().is_none_or(|own| cut.is_past(own))
-    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -154,21 +136,5 @@ mod tests {
             assert!(read_piece(&mut &flipped[..]).is_err());
             assert!(read_piece(&mut &frame[..bit / 8]).is_err());
         }
-    }
-
-    /// The shard may be unable to move its applied time until the asker is back.
-    #[test]
-    fn a_state_with_more_envelopes_is_of_use_even_at_the_same_applied_time() {
-        const TIME: Time = Time::from_nanos(5_000_000);
-        let [own, mut further] = [TIME, Time::from_nanos(2 * TIME.nanos())]
-            .map(|it| order::founding_at(it, 0, 2, 1).unwrap().0);
-        let mut same_time = Vec::new();
-        prost::encoding::message::encode(2, &TIME, &mut same_time);
-        further.merge(&same_time[..]).unwrap();
-        assert_eq!(further.time(), own.time());
-
-        let changes = Changes { cut: Some(own.clone()), ..Changes::default() };
-        assert!(changes.would_gain_from(&further));
-        assert!(!changes.would_gain_from(&own));
     }
 }

@@ -6,13 +6,13 @@
 
 mod audit;
 mod fetch;
-mod loans;
 pub(crate) mod message;
 mod outlet;
 mod serve;
 mod stripes;
+mod timed;
 
 pub(crate) use audit::spawn_auditor;
-pub(crate) use fetch::Fetcher;
-pub(crate) use loans::Loans;
+pub(crate) use fetch::fetch;
 pub use serve::Acceptor;
+pub(crate) use timed::TimedSnapshots;

@@ -6,22 +6,21 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail};
+use host::storage::Changes;
 use order::Time;
 use replica::Snapshot;
 use replica::transfer::Stripe;
 use tracing::{info, warn};
 
 use super::audit::RecentDigests;
-use super::message::{self, Answer, Ask, Changes, Request};
+use super::message::{self, Answer, Ask, Request};
 use super::outlet::{Paced, is_timeout, with_heartbeats};
 use crate::storage::{Host, Pacer, Stream};
 
 const MOST_LINKS: usize = 16;
-/// How long a peer may take to save the state that it was sent. It then has [`LINGER`] to begin
-/// fetching the envelopes that follow.
+/// How long a peer may take to save the state that it was sent.
 const MOST_SAVING_TIME: Duration = Duration::from_secs(300);
-const LINGER: Duration = Duration::from_secs(10);
 const MOST_WAIT_FOR_A_TIME: Duration = Duration::from_secs(30);
 const NOTE_EVERY_BYTES: usize = 128 << 10;
 
@@ -111,39 +110,26 @@ impl Acceptor {
         }
     }
 
-    /// Sends the present state, and keeps the envelopes after it until the peer can ask for them.
-    ///
-    /// During a repeated copy, one more byte of envelopes is kept for each byte sent. So no third
-    /// copy is needed as long as the link is faster than the writes, and a peer that stalls takes
-    /// no more memory.
+    /// Sends the present state, and holds the link until the peer has saved it.
     fn lend(&self, link: &mut Link, changes: Changes) -> anyhow::Result<()> {
-        let remote = &self.host.remote;
-        let (loan, snapshot) = remote.call(|turn| turn.storage.loans.begin(turn.replica))?;
-        let extend =
-            |bytes| remote.post(move |turn| turn.storage.loans.extend(turn.replica, loan, bytes));
-        let outcome = (|| {
-            ensure!(changes.would_gain_from(&snapshot.cut), "this replica is no further along");
-            self.send_state(link, snapshot, &changes.since, |sent| {
-                if changes.is_repeat {
-                    extend(sent);
-                }
-            })?;
-            // The peer now writes a checkpoint. The log may grow by this much during one, so that
-            // much more is kept.
-            extend(self.host.settings.log_size / 2);
+        let (remote, asked) = (&self.host.remote, changes.clone());
+        let lent = remote.call(move |turn| turn.storage.loans.begin(turn.replica, &asked))?;
+        let (loan, snapshot) = lent.context("this replica is no further along")?;
+        let outcome = self.send_state(link, snapshot, &changes.since, |bytes| {
+            remote.post(move |turn| turn.storage.loans.handle_sent(turn.replica, loan, bytes));
+        });
+        if outcome.is_ok() {
+            remote.post(move |turn| turn.storage.loans.handle_sent_all(turn.replica, loan));
             await_hang_up(link);
-            std::thread::sleep(LINGER);
-            Ok(())
-        })();
-        remote.post(move |turn| turn.storage.loans.end(turn.replica, loan));
+        }
+        remote.post(move |it| it.storage.loans.handle_closed(it.now.mono, it.replica, loan));
         outcome
     }
 
     /// Waits for the state at `time`, sends its claims, and returns it.
     fn send_claims_at(&self, link: &mut Link, time: Time) -> anyhow::Result<Snapshot> {
         let remote = &self.host.remote;
-        let awaited =
-            remote.call(move |turn| turn.storage.loans.snapshot_at(turn.replica, time))?;
+        let awaited = remote.call(move |turn| turn.storage.snapshots.at(turn.replica, time))?;
         let began = Instant::now();
         while began.elapsed() < MOST_WAIT_FOR_A_TIME {
             match awaited.recv_timeout(Duration::from_secs(1)) {

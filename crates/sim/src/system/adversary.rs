@@ -167,6 +167,10 @@ pub fn play_altered(
         }
     }
     plan.reads_need_quorum = Dice::new(seed.rotate_left(32)).chance(0.1);
+    if weather == Stormy {
+        let sizes = [16 << 10, 64 << 10, 256 << 10, plan.log_size];
+        plan.log_size = Dice::new(seed.rotate_left(48)).pick(&sizes);
+    }
     plan.routers = Dice::new(seed.rotate_left(16) ^ 1 << 63).pick(&[0, 0, 2, 4]);
     alter(&mut plan);
     let mut world = World::new(plan, dice.bits());

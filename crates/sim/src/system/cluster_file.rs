@@ -1,10 +1,13 @@
 //! A node's copy of the cluster file, and what the operator does with a new revision.
 
-use cluster::{Lane, ShardId};
-use gateway::ReplicaId;
+use cluster::{Config, NodeId, ReadProof, ShardId};
+use host::Settings;
 
 use super::storage::formed_disk;
-use super::{Plan, World};
+use super::{Plan, World, directory};
+
+/// A simulated node has cores to spare, so only the plan's `batch_interval` slows it.
+const CORES: f64 = 8.0;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterFile {
@@ -39,24 +42,36 @@ impl ClusterFile {
         self.shards_on(node).next().is_some()
     }
 
-    pub(super) fn replicas_on(&self, node: usize, plan: &Plan) -> Vec<ReplicaId> {
-        let lane = Lane(plan.region(node));
-        self.shards_on(node).map(|shard| ReplicaId { shard: ShardId(shard), lane }).collect()
-    }
-
-    /// By shard, its lanes, with the nearest to `node` first.
-    pub(super) fn routes(&self, node: usize, plan: &Plan) -> Vec<Vec<Lane>> {
-        let lanes = |hosts: &Vec<usize>| {
-            let mut lanes = Vec::from_iter(0..hosts.len());
-            lanes.sort_by_key(|&lane| plan.round_trip(plan.region(node), lane));
-            lanes.into_iter().map(Lane).collect()
+    /// The file as the machine of `generation` in the place of node `me` reads it.
+    pub(super) fn config(&self, me: usize, generation: u32, plan: &Plan) -> Config {
+        let node = |node| cluster::Node {
+            name: format!("n{node}"),
+            region: plan.region(node).to_string(),
+            client: directory::address(node, 6379),
+            cluster: Some(directory::address(node, directory::PORT)),
+            cluster_announce: None,
+            peer: directory::address(node, 7379),
+            http: None,
+            data: Default::default(),
+            shards: Vec::new(),
+            generation: if node == me { generation } else { 0 },
         };
-        self.hosts.iter().map(lanes).collect()
-    }
-
-    pub(super) fn clock(&self, node: usize, boot: u64, plan: &Plan) -> clock::Config {
-        let is_founder = self.shards_on(node).any(|shard| shard < plan.shards);
-        clock::Config { shards: self.hosts.clone(), is_founder, ..plan.clock(node, boot) }
+        let hosts = self.hosts.iter().map(|hosts| hosts.iter().copied().map(NodeId).collect());
+        let nodes = (0..plan.nodes()).map(node).collect();
+        let mut config = Config::placed(nodes, hosts.collect(), plan.shards);
+        let one_in_each_region =
+            (0..plan.regions).chain(plan.founding_nodes() + plan.regions..plan.nodes());
+        for other in one_in_each_region.filter(|_| plan.states_round_trips) {
+            config.state_round_trip(NodeId(me), NodeId(other), 2 * plan.delay(me, other));
+        }
+        config.limits.max_memory = plan.max_memory;
+        config.storage.log_size = plan.log_size;
+        config.tuning.batch_interval = Some(plan.batch_interval);
+        config.tuning.retain_for_peers = Some(plan.retained_bytes);
+        if plan.reads_need_quorum {
+            config.tuning.reads = ReadProof::Quorum;
+        }
+        config
     }
 
     /// Whether `node` would accept a connection for clock messages from `other`.
@@ -65,6 +80,10 @@ impl ClusterFile {
             plan.region(node) == plan.region(other) || self.hosts[shard].contains(&node)
         })
     }
+}
+
+pub(super) fn settings(config: &Config, node: usize) -> Settings<'_> {
+    Settings::new(config, NodeId(node), CORES)
 }
 
 impl World {
@@ -159,7 +178,7 @@ impl World {
         let machine = &mut self.nodes[node];
         for shard in self.file.shards_on(node).filter(|&it| !machine.file.hosts(it).contains(&node))
         {
-            machine.disks.insert(shard, formed_disk(self.net.dice.bits()));
+            machine.disks.insert(shard, formed_disk(shard, &self.net.plan, self.net.dice.bits()));
         }
         machine.file = self.file.clone();
     }

@@ -2,33 +2,16 @@
 
 use std::ops::Range;
 
-use cluster::{Directory, Home, Lane, Listing, ShardId};
+use cluster::Address;
 
-use super::Plan;
-use super::cluster_file::ClusterFile;
 use super::history::{Answer, Ask, Call};
 
 pub const CLUSTER_SLOTS: &str = "CLUSTER SLOTS";
 
-const PORT: u16 = 6380;
+pub const PORT: u16 = 6380;
 
-pub fn of_node(plan: &Plan, file: &ClusterFile, me: usize) -> Directory {
-    let lane = plan.region(me);
-    let is_listed = |&node: &usize| plan.region(node) == lane && file.has_node(node);
-    let listed = Vec::from_iter((0..plan.nodes()).filter(is_listed));
-    let position = |node| listed.binary_search(&node).expect("it is in the region");
-    let listing = |node: &usize| Listing {
-        name: format!("n{node}"),
-        address: format!("n{node}:{PORT}").try_into().expect("it has a host and a port"),
-    };
-    let home =
-        |shard| Some(Home { node: position(*file.hosts(shard).get(lane)?), lane: Lane(lane) });
-    Directory {
-        nodes: listed.iter().map(listing).collect(),
-        me: position(me),
-        homes: (0..file.numbered()).map(home).collect(),
-        hosted: file.shards_on(me).map(ShardId).collect(),
-    }
+pub fn address(node: usize, port: u16) -> Address {
+    format!("n{node}:{port}").try_into().expect("it has a host and a port")
 }
 
 /// The slot and the node that the call's `MOVED` names, if it got one.

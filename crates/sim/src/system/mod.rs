@@ -6,8 +6,8 @@
 //! founds a shard anew, and by the scripts in `tests/cluster`. The adversary has
 //! operators of its own, in `rebalancer`, `resizer` and `restorer`.
 //!
-//! Only sockets, threads and disks are stand-ins, in `node`, `sockets` and `storage`. Everything
-//! that they drive, from the `host` crate down, is the code that ships.
+//! Only sockets, threads and disks are modelled, in `node`, `sockets` and `storage`. Everything
+//! that decides, from the `host` crate down, is the code that ships.
 
 pub mod adversary;
 mod clients;

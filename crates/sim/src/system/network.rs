@@ -103,6 +103,8 @@ pub struct Network {
     pub boots: Vec<u64>,
     /// By node, the shards that its next start need not hear from.
     pub excuses: BTreeMap<usize, Vec<cluster::ShardId>>,
+    /// How many checkpoints have been written.
+    pub checkpoints: u64,
     pub is_traced: bool,
     last_arrivals: Vec<Vec<Duration>>,
     /// The connections by sending node, receiving node and shard.
@@ -126,6 +128,7 @@ impl Network {
             connection_stalls: BTreeMap::new(),
             boots: vec![0; nodes],
             excuses: BTreeMap::new(),
+            checkpoints: 0,
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],
             connections: BTreeMap::new(),

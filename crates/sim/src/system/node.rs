@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{Lane, NodeId, ShardId};
 use gateway::{Gateway, ReplicaId};
+use host::storage::Fetch;
 use host::{
     GatewayOutput, GatewaySide, Link, MachineTime, ReplicaInput, ReplicaOutput, ReplicaSide,
     ToGateway, ToReplica,
@@ -14,11 +15,12 @@ use order::Time;
 use store::SimulatedDisk;
 use wire::{Question, Request, Response};
 
+use super::Plan;
 use super::clients::Down;
-use super::cluster_file::ClusterFile;
+use super::cluster_file::{ClusterFile, settings};
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::sockets::{self, Sockets, Up};
-use super::storage::{Done, Hosted, founding_disk};
+use super::storage::{Done, Hosted, formed_disk};
 
 /// The true wall clock when a run begins.
 const EPOCH: Time = Time::from_nanos(1_800_000_000_000_000_000);
@@ -73,7 +75,8 @@ impl Input {
 }
 
 pub struct Node {
-    pub address: u64,
+    /// How many machines have had its place before.
+    pub generation: u32,
     pub file: ClusterFile,
     /// Once it is replaced, it hears from its replicas' peers only after this.
     pub forgotten_until: Duration,
@@ -104,8 +107,8 @@ pub struct Process {
     last_ran: [MachineTime; 2],
     /// What the gateway's thread takes for the time after it read its input.
     gateway_read_at: Duration,
-    /// States to fetch: the shard, and the lane that has it.
-    pub fetches: Vec<(usize, usize)>,
+    /// States to fetch, each with its shard.
+    pub fetches: Vec<(usize, Fetch)>,
     launched: Duration,
     /// How far its monotonic clock has jumped, less the time that it has stood still, in nanoseconds.
     mono_shift: i128,
@@ -121,11 +124,12 @@ pub struct Process {
 }
 
 impl Node {
-    pub fn new(node: usize, file: ClusterFile) -> Node {
-        let disks = file.shards_on(node).map(|shard| (shard, founding_disk())).collect();
+    pub fn new(node: usize, file: ClusterFile, plan: &Plan) -> Node {
+        let disks =
+            file.shards_on(node).map(|shard| (shard, formed_disk(shard, plan, 1))).collect();
         Node {
             file,
-            address: 0,
+            generation: 0,
             forgotten_until: Duration::ZERO,
             disks,
             rebuilding: BTreeSet::new(),
@@ -141,35 +145,36 @@ impl Node {
             mono: Duration::ZERO,
             wall: wall(net.now + net.plan.drift(node), self.skew),
         };
+        let config = self.file.config(node, self.generation, &net.plan);
+        let settings = settings(&config, node);
         let open = |shard| {
             let disk = self.disks.entry(shard).or_default();
-            Hosted::open(shard, node, self.address, disk, host::time_unknown(now.mono), net)
+            Hosted::open(shard, settings, disk, host::time_unknown(now.mono), net)
         };
         let hosted = self.file.shards_on(node).map(open).collect();
         net.excuses.remove(&node);
-        let (file, plan) = (&self.file, &net.plan);
-        let (local, routes) = (file.replicas_on(node, plan), file.routes(node, plan));
         let config = gateway::Config {
-            generation: self.address as u32,
             start: net.boots[node] as u8,
             #[cfg(feature = "mutations")]
             rules: gateway::Rules::without(net.plan.gateway_without),
-            founding_shards: plan.shards,
-            directory: Some(super::directory::of_node(plan, file, node)),
             max_queued_bytes: net.plan.max_queued_bytes,
             max_backlog_bytes: net.plan.max_backlog_bytes,
             upload_sizes: net.plan.upload_sizes,
-            ..gateway::Config::new(NodeId(node), format!("n{node}"), routes)
+            ..settings.gateway()
         };
         let process = self.process.insert(Process {
             id: ProcessId { node, boot: net.boots[node] },
-            file: file.clone(),
+            file: self.file.clone(),
             gateway_side: GatewaySide::new(
                 Gateway::new(config, net.dice.bits()),
                 NodeId(node),
-                local,
+                settings.replicas(),
             ),
-            replica_side: ReplicaSide::new(hosted, file.clock(node, net.boots[node], plan), now),
+            replica_side: ReplicaSide::new(
+                hosted,
+                settings.clock(life(node, net.boots[node])),
+                now,
+            ),
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
             paused_until: Duration::ZERO,
@@ -198,19 +203,16 @@ impl Node {
         process.follow_gateway(now, net);
         process.follow_replicas(now, net);
         let time = process.replica_side.now(now.mono);
+        let config = file.config(node, self.generation, &net.plan);
+        let settings = settings(&config, node);
         let new = file.shards_on(node).filter(|&shard| !process.hosts(shard));
-        let open = |shard| Hosted::open(shard, node, self.address, &self.disks[&shard], time, net);
-        let (founded, plan) = (new.map(open).collect(), &net.plan);
-        process.replica_side.revise(founded, &file.clock(node, boot, plan), now);
-        process.gateway_side.revise(
-            now.mono,
-            file.routes(node, plan),
-            file.replicas_on(node, plan),
+        let open = |shard| Hosted::open(shard, settings, &self.disks[&shard], time, net);
+        process.replica_side.revise(
+            new.map(open).collect(),
+            &settings.clock(life(node, boot)),
+            now,
         );
-        process
-            .gateway_side
-            .gateway_mut()
-            .set_directory(super::directory::of_node(plan, file, node));
+        process.gateway_side.revise(now.mono, settings);
         process.file = file.clone();
         process.wake_at(net.now, net);
     }
@@ -232,7 +234,7 @@ impl Node {
         connections.for_each(|connection| sockets::send(connection, Down::Closed, net));
         for hosted in process.replica_side.into_hosted() {
             let disk = &self.disks[&hosted.shard];
-            hosted.interrupt(disk, &mut net.dice);
+            hosted.interrupt(disk, net);
             if crash == Crash::PowerLoss {
                 disk.cut_power(net.dice.bits());
             }
@@ -243,6 +245,11 @@ impl Node {
         self.skew = skew;
         self.process.iter_mut().for_each(|process| process.skew = skew);
     }
+}
+
+/// Tells one start of a node from another.
+fn life(node: usize, boot: u64) -> u64 {
+    boot * 1000 + node as u64 * 271
 }
 
 /// How far a node's monotonic clock runs in a million true seconds.
@@ -314,7 +321,7 @@ impl Process {
             (None, Process::take_input),
             (Some(Side::Gateway), Process::advance_gateway),
             (Some(Side::Gateway), Process::follow_gateway),
-            (Some(Side::Replicas), |process, now, _| process.replica_side.advance(now.mono)),
+            (Some(Side::Replicas), Process::advance_replicas),
             (Some(Side::Replicas), Process::follow_replicas),
             (None, Process::finish_turn),
         ];
@@ -392,7 +399,7 @@ impl Process {
                 Input::GatewayLeft => ReplicaInput::Leave,
                 Input::Disk(shard, done) => {
                     let now = self.replica_side.now(now.mono);
-                    self.replica_side.shard_mut(ShardId(shard)).collect(now, done, self.id, net);
+                    self.replica_side.shard_mut(ShardId(shard)).collect(now, done, net);
                     continue;
                 }
                 Input::DialTimeout(_) | Input::Socket(..) => unreachable!("it is the gateway's"),
@@ -523,11 +530,16 @@ impl Process {
         }
     }
 
+    fn advance_replicas(&mut self, now: MachineTime, net: &mut Network) {
+        self.replica_side.hosted_mut().iter_mut().for_each(|hosted| hosted.limit_log(net));
+        self.replica_side.advance(now.mono);
+    }
+
     fn follow_replicas(&mut self, now: MachineTime, net: &mut Network) {
         let (node, now) = (self.id.node, self.replica_side.now(now.mono));
         for hosted in self.replica_side.hosted_mut() {
             let shard = hosted.shard;
-            self.fetches.extend(hosted.submit(now, self.id, net).map(|lane| (shard, lane)));
+            self.fetches.extend(hosted.submit(now, self.id, net).map(|fetch| (shard, fetch)));
             while let Some(event) = hosted.replica.order_mut().poll_event() {
                 net.trace(|| format!("  s{shard}.{} {event}", net.plan.region(node)));
             }

@@ -196,7 +196,9 @@ impl Operator {
     fn recover(&mut self, node: usize) -> Backup {
         let now = host::time_unknown(Duration::ZERO);
         let disk = self.world.nodes[node].disks[&SHARD].copy();
-        let replica = Hosted::open(SHARD, node, 0, &disk, now, &mut self.world.net).replica;
+        let config = self.world.file.config(node, 0, self.world.plan());
+        let settings = super::cluster_file::settings(&config, node);
+        let replica = Hosted::open(SHARD, settings, &disk, now, &mut self.world.net).replica;
         let time = replica.order().clock(now);
         let snapshot = through_a_file(&replica.salvage(self.lanes().len()).snapshot);
         Backup { shard: SHARD, time, snapshot }
@@ -214,7 +216,7 @@ impl Operator {
     fn marked_disk(&mut self, backup: Option<&Backup>) -> SimulatedDisk {
         let token = self.dice.bits();
         let restored = |it| restored_disk(it, self.lanes().len(), self.world.plan(), token);
-        backup.map_or_else(|| formed_disk(token), restored)
+        backup.map_or_else(|| formed_disk(SHARD, self.world.plan(), token), restored)
     }
 
     /// One node may have been out of reach, and come back with its old disk.

@@ -77,7 +77,10 @@ pub struct Plan {
     pub upload_sizes: UploadSizes,
     /// Applied envelopes kept for absent peers. When this is small they need state transfers.
     pub retained_bytes: usize,
-    pub checkpoint_every: Duration,
+    /// The disk space of each replica beyond twice its data. When this is small, writes are slowed.
+    pub log_size: usize,
+    /// The least time between checkpoints that the log's size does not force.
+    pub checkpoint_gap: Duration,
     /// A rule of the order to break.
     #[cfg(feature = "mutations")]
     pub without: Option<order::Rule>,
@@ -128,7 +131,8 @@ impl Plan {
             max_backlog_bytes: 4 << 20,
             upload_sizes: UploadSizes { whole_bytes_max: usize::MAX, ..UploadSizes::default() },
             retained_bytes: 1 << 20,
-            checkpoint_every: Duration::from_secs(5),
+            log_size: cluster::Storage::default().log_size,
+            checkpoint_gap: Duration::from_secs(5),
             #[cfg(feature = "mutations")]
             without: None,
             #[cfg(feature = "mutations")]
@@ -150,7 +154,7 @@ impl Plan {
             jitter: dice.millis(&[0, 0, 1, 10]),
             sync_time: dice.millis(&[0, 1, 1, 8]),
             retained_bytes: dice.pick(&[2 << 10, 16 << 10, 1 << 20]),
-            checkpoint_every: dice.millis(&[1000, 3000, 20_000]),
+            checkpoint_gap: dice.millis(&[1000, 3000, 20_000]),
             ..Plan::new(dice.pick(&[1, 2, 2, 2, 3, 4]), dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 5]))
         }
     }
@@ -256,26 +260,6 @@ impl Plan {
 
     pub fn lanes(&self, shard: usize) -> usize {
         shard.checked_sub(self.shards).map_or(self.regions, |position| self.added[position].len())
-    }
-
-    /// Between two regions, in milliseconds, before it is scaled.
-    pub fn round_trip(&self, from: usize, to: usize) -> u64 {
-        ROUND_TRIPS[from][to]
-    }
-
-    pub fn clock(&self, me: usize, boot: u64) -> clock::Config {
-        let hosts = |shard| (0..self.regions).map(|lane| self.host(shard, lane)).collect();
-        clock::Config {
-            me,
-            regions: (0..self.nodes()).map(|node| self.region(node)).collect(),
-            shards: (0..self.shards).map(hosts).collect(),
-            round_trips: (0..self.regions)
-                .chain((self.regions..self.spare_nodes).map(|it| self.founding_nodes() + it))
-                .map(|it| self.states_round_trips.then(|| 2 * self.delay(me, it)))
-                .collect(),
-            is_founder: self.shards_on(me).iter().any(|&shard| shard < self.shards),
-            life: boot * 1000 + me as u64 * 271,
-        }
     }
 
     /// Also those that have since been removed.

@@ -101,7 +101,12 @@ impl World {
     /// What `waybill form` leaves on each of the shard's nodes.
     pub fn formed(&mut self, shard: usize) -> Disks {
         let lanes = 0..self.file.hosts(shard).len();
-        Disks { shard, by_lane: lanes.map(|_| formed_disk(self.net.dice.bits())).collect() }
+        Disks {
+            shard,
+            by_lane: lanes
+                .map(|_| formed_disk(shard, &self.net.plan, self.net.dice.bits()))
+                .collect(),
+        }
     }
 
     /// What `waybill restore` leaves. With the state of the `running` shards, that is `--shard`.
@@ -116,8 +121,6 @@ impl World {
         let read =
             |source, _: &SlotSet| Ok::<_, std::convert::Infallible>(backup.shards[&source].clone());
         let Ok(assembled) = replica::Backup::of_share(&share, backup.time, read);
-        // To its order, every simulated shard is number 0.
-        let assembled = replica::Backup { shard: 0, ..assembled };
         let lanes = self.file.hosts(shard).len();
         let disk = |_| restored_disk(&assembled, lanes, &self.net.plan, self.net.dice.bits());
         Disks { shard, by_lane: (0..lanes).map(disk).collect() }

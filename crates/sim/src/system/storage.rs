@@ -1,43 +1,40 @@
-//! One replica with its disk, and a stand-in for the threads that write to it.
+//! One replica with its disk. `host::storage` decides what is done, and this says how long it takes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::ShardId;
-use host::HostedReplica;
-use order::{Now, Order, Write};
+use host::storage::{AfterFetch, Fetch, LoanId, Loans, Restarted, StoragePolicy, Task};
+use host::{HostedReplica, Settings};
+use order::{LogRoom, Now, Write};
 use replica::checkpoint::{self, Capture, Checkpointer};
-use replica::transfer::{self, Receiver};
-use replica::{Backup, Replica, Snapshot};
+use replica::{Backup, Replica, Snapshot, transfer};
 use store::{Log, Options, SimulatedDisk};
 
-use super::Plan;
 use super::network::{Event, Network, ProcessId};
 use super::node::Input;
+use super::{Plan, World};
 use crate::dice::Dice;
 
 const DISK: &str = "a simulated disk fails only with its node";
 
-fn options() -> Options {
-    Options { zero_ahead_bytes: 0, ..Options::new(1 << 20, 7) }
-}
-
-pub fn founding_disk() -> SimulatedDisk {
-    formed_disk(1)
+/// Files are small, so that a run fills some. Zeroes ahead of the log would only slow each sync.
+fn options(plan: &Plan) -> Options {
+    Options { zero_ahead_bytes: 0, ..Options::new(plan.log_size.min(1 << 20) as u64, 7) }
 }
 
 /// What `waybill form` leaves.
-pub fn formed_disk(token: u64) -> SimulatedDisk {
+pub fn formed_disk(shard: usize, plan: &Plan, token: u64) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
-    let mut opened = store::open(Arc::new(disk.clone()), options()).expect(DISK);
-    opened.log.append(&[order::founding_record(0, token)]).expect(DISK);
+    let mut opened = store::open(Arc::new(disk.clone()), options(plan)).expect(DISK);
+    opened.log.append(&[order::founding_record(shard, token)]).expect(DISK);
     disk
 }
 
 /// What `waybill restore` leaves.
 pub fn restored_disk(backup: &Backup, lanes: usize, plan: &Plan, token: u64) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
-    let mut opened = checkpoint::open(Arc::new(disk.clone()), options()).expect(DISK);
+    let mut opened = checkpoint::open(Arc::new(disk.clone()), options(plan)).expect(DISK);
     let founding = backup.clone().into_founding(lanes, token, opened.log.end());
     let mut capture = founding.expect("a backup's time is valid");
     if plan.without_session_restarts {
@@ -51,28 +48,30 @@ pub fn restored_disk(backup: &Backup, lanes: usize, plan: &Plan, token: u64) -> 
 pub enum Done {
     Synced,
     Saved,
-    /// With the peer's state, if it could be reached.
-    Fetched(Option<Box<Snapshot>>),
+    /// With the peer's state, unless the fetch failed.
+    Fetched(Box<(Fetch, Option<Snapshot>)>),
+    /// The link of a peer to which this replica lent its state has ended.
+    Lent(LoanId),
 }
 
 struct Saving {
     capture: Capture,
-    /// The log position waits for the write that was under way.
-    awaits_sync: bool,
-    is_peers: bool,
+    span: std::ops::Range<Duration>,
 }
 
 pub struct Hosted {
     pub shard: usize,
     pub replica: Replica,
+    /// A limit on the log beside the policy's own, as when its checkpoints fall behind.
+    pub log_cap: LogRoom,
+    policy: StoragePolicy,
+    loans: Loans,
     log: Log,
     checkpointer: Checkpointer,
     writing: Option<Write>,
     saving: Option<Saving>,
-    is_fetching: bool,
-    /// What a broken transfer left.
-    partial: Option<Receiver>,
-    next_checkpoint: Duration,
+    /// The peer from which it fetches, while the link is open.
+    lender: Option<(ProcessId, LoanId)>,
 }
 
 impl HostedReplica for Hosted {
@@ -92,154 +91,171 @@ impl HostedReplica for Hosted {
 impl Hosted {
     pub fn open(
         shard: usize,
-        node: usize,
-        address: u64,
+        settings: Settings,
         disk: &SimulatedDisk,
         now: Now,
         net: &mut Network,
     ) -> Self {
-        let (lane, slots) =
-            (net.plan.region(node), cluster::founding_slots(ShardId(shard), net.plan.shards));
-        let found = checkpoint::open(Arc::new(disk.clone()), options())
+        let found = checkpoint::open(Arc::new(disk.clone()), options(&net.plan))
             .expect("a crash leaves a disk readable");
-        let saved = found.cut.is_some().then(|| found.checkpointer.load().expect(DISK));
-        let Plan { max_memory, max_outbox_bytes, batch_interval, .. } = net.plan;
-        let usual = order::Config::new(lane, net.plan.lanes(shard), net.dice.bits());
         let config = order::Config {
-            address,
-            retained_bytes: net.plan.retained_bytes,
-            sync_gap: batch_interval.max(Duration::from_millis(4)),
-            heartbeat_gap: batch_interval.max(usual.heartbeat_gap),
-            active_heartbeat: usual.active_heartbeat.max(batch_interval * 2),
-            idle_heartbeat: usual.idle_heartbeat.max(batch_interval * 3),
             #[cfg(feature = "mutations")]
             without: net.plan.without,
-            ..usual
+            ..settings.order(ShardId(shard), net.dice.bits())
         };
-        let order = Order::recover(config, found.cut, found.records, now).expect(DISK);
+        let restarted = Restarted::new(found, config, Checkpointer::load, || now).expect(DISK);
+        let least_gap = net.plan.checkpoint_gap;
+        let config = host::storage::Config { least_log_bytes: 0, least_gap, ..settings.storage() };
+        let policy = StoragePolicy::new(config, &restarted);
         let config = replica::Config {
-            shard: ShardId(shard),
-            founding_shards: net.plan.shards,
-            excused_shards: net.excuses.get(&node).cloned().unwrap_or_default(),
-            max_memory,
-            max_outbox_bytes,
-            reads_need_quorum: net.plan.reads_need_quorum,
-            batch_interval,
+            excused_shards: net.excuses.get(&settings.node().0).cloned().unwrap_or_default(),
+            max_outbox_bytes: net.plan.max_outbox_bytes,
             #[cfg(feature = "mutations")]
             without: match net.plan.without_session_restarts {
                 true => Some(replica::Rule::SessionsRestart),
                 false => net.plan.replica_without,
             },
-            ..replica::Config::new(lane, slots)
+            ..settings.replica(ShardId(shard))
         };
-        let mut replica = Replica::new(config, order, saved);
+        let mut replica = Replica::new(config, restarted.order, restarted.state);
         replica.take_trail();
         Hosted {
             shard,
             replica,
-            log: found.log,
-            checkpointer: found.checkpointer,
+            log_cap: LogRoom::default(),
+            policy,
+            loans: Loans::new(net.plan.log_size),
+            log: restarted.log,
+            checkpointer: restarted.checkpointer,
             writing: None,
             saving: None,
-            is_fetching: false,
-            partial: None,
-            next_checkpoint: net.dice.up_to(net.plan.checkpoint_every),
+            lender: None,
         }
     }
 
-    /// Starts whatever the replica needs. Returns the lane to fetch a state from, if any.
-    pub fn submit(&mut self, now: Now, me: ProcessId, net: &mut Network) -> Option<usize> {
-        if self.writing.is_none()
-            && let Some(write) = self.replica.order_mut().poll_write()
-        {
-            self.writing = Some(write);
-            let time = net.plan.sync_time + net.dice.up_to(net.plan.sync_time);
-            self.finish_in(time + Duration::from_micros(50), Done::Synced, me, net);
-        }
-        if self.saving.is_some() || self.is_fetching {
-            return None;
-        }
-        let source = self.replica.order().wants_checkpoint();
-        self.is_fetching = source.is_some();
-        if source.is_none() && now.mono >= self.next_checkpoint {
-            self.next_checkpoint = now.mono + net.plan.checkpoint_every;
-            self.begin_saving(self.replica.snapshot(), false, me, net);
-        }
-        source
+    /// A checkpoint is written at an even pace.
+    pub fn limit_log(&mut self, net: &Network) {
+        let progress = |Saving { span, .. }: &Saving| {
+            net.now.saturating_sub(span.start).div_duration_f64(span.end - span.start).min(1.0)
+        };
+        self.policy.limit_log(&mut self.replica, self.saving.as_ref().map_or(0.0, progress));
+        let (room, cap) = (self.policy.log_room(), self.log_cap);
+        let room = LogRoom { paced: room.paced.min(cap.paced), most: room.most.min(cap.most) };
+        self.replica.order_mut().limit_log(room);
     }
 
-    pub fn collect(&mut self, now: Now, done: Done, me: ProcessId, net: &mut Network) {
+    /// Starts whatever the replica needs. Returns a fetch for [`World::fetch`], if there is one.
+    pub fn submit(&mut self, now: Now, me: ProcessId, net: &mut Network) -> Option<Fetch> {
+        self.loans.advance(now.mono, &mut self.replica);
+        let start = net.now.max(net.disk_stalls[me.node]);
+        loop {
+            let (end, done) = match self.policy.poll_task(now, &mut self.replica)? {
+                Task::Append(write) => {
+                    self.writing = Some(write);
+                    let time = net.plan.sync_time + net.dice.up_to(net.plan.sync_time);
+                    (start + time + Duration::from_micros(50), Done::Synced)
+                }
+                Task::Save(capture) => {
+                    let end = start + net.dice.millis(&[1, 30, 300]);
+                    self.saving = Some(Saving { capture: *capture, span: start..end });
+                    (end, Done::Saved)
+                }
+                Task::Fetch(fetch) => return Some(*fetch),
+            };
+            net.schedule(end, Event::Input(me, Input::Disk(self.shard, done)));
+        }
+    }
+
+    pub fn collect(&mut self, now: Now, done: Done, net: &mut Network) {
         match done {
             Done::Synced => {
                 let write = self.writing.take().expect("one write at a time");
                 let synced = write.persist(|records| self.log.append(records)).expect(DISK);
-                self.replica.order_mut().handle_synced(now, synced);
-                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.awaits_sync) {
-                    (saving.capture.log_position, saving.awaits_sync) = (self.log.end(), false);
-                    self.finish_in(net.dice.millis(&[1, 30, 300]), Done::Saved, me, net);
-                }
+                self.policy.handle_synced(now, &mut self.replica, synced, self.log.end());
             }
             Done::Saved => {
-                let Saving { capture, is_peers, .. } = self.saving.take().expect("it was begun");
-                let snapshot = capture.snapshot.clone();
-                self.checkpointer.save(capture, |_| {}).expect(DISK);
-                if is_peers {
-                    self.replica.install(now, snapshot);
+                let Saving { capture, .. } = self.saving.take().expect("it was begun");
+                let written = self.checkpointer.save(capture, |_| {}).expect(DISK);
+                self.policy.handle_saved(now, &mut self.replica, written);
+                net.checkpoints += 1;
+                self.hang_up(net);
+            }
+            Done::Fetched(fetched) => {
+                let (fetch, state) = *fetched;
+                if self.policy.handle_fetched(now, &self.replica, fetch, state) != AfterFetch::Save
+                {
+                    self.hang_up(net);
                 }
             }
-            Done::Fetched(source) => {
-                self.is_fetching = false;
-                let fetched = source.and_then(|source| self.receive(&source, &mut net.dice));
-                let order = self.replica.order();
-                if let Some(snapshot) = fetched.filter(|it| order.is_behind(&it.cut)) {
-                    self.begin_saving(snapshot, true, me, net);
-                }
-            }
+            Done::Lent(loan) => self.loans.handle_closed(now.mono, &mut self.replica, loan),
         }
+        self.policy.take_leftovers();
     }
 
     /// The power goes while the threads are part of the way through their work.
-    pub fn interrupt(mut self, disk: &SimulatedDisk, dice: &mut Dice) {
-        disk.fail_after(Some(dice.below(8) as u64));
+    pub fn interrupt(mut self, disk: &SimulatedDisk, net: &mut Network) {
+        self.hang_up(net);
+        disk.fail_after(Some(net.dice.below(8) as u64));
         if let Some(write) = self.writing {
             let _ = self.log.append(&write.records);
         }
-        if let Some(saving) = self.saving.filter(|saving| !saving.awaits_sync) {
+        if let Some(saving) = self.saving {
             let _ = self.checkpointer.save(saving.capture, |_| {});
         }
         disk.fail_after(None);
     }
 
-    /// `None` if the stream breaks on the way.
-    fn receive(&mut self, source: &Snapshot, dice: &mut Dice) -> Option<Snapshot> {
-        let own = || Receiver::on_top_of(self.replica.snapshot());
-        let mut receiver = self.partial.take().unwrap_or_else(own);
-        let length = if dice.chance(0.2) { dice.below(200) } else { usize::MAX };
-        let pieces = transfer::pieces(source, receiver.since()).take(length);
-        let mut results = pieces.map(|piece| receiver.add(piece).expect("replicas' states agree"));
-        let snapshot = results.find_map(|result| result);
-        drop(results);
-        self.partial = snapshot.is_none().then_some(receiver);
-        snapshot
-    }
-
-    fn begin_saving(
-        &mut self,
-        snapshot: Snapshot,
-        is_peers: bool,
-        me: ProcessId,
-        net: &mut Network,
-    ) {
-        let restated = self.replica.order().restate(&snapshot.cut);
-        let capture = Capture { snapshot, restated, log_position: self.log.end() };
-        self.saving = Some(Saving { capture, awaits_sync: self.writing.is_some(), is_peers });
-        if self.writing.is_none() {
-            self.finish_in(net.dice.millis(&[1, 30, 300]), Done::Saved, me, net);
+    fn hang_up(&mut self, net: &mut Network) {
+        if let Some((lender, loan)) = self.lender.take() {
+            net.schedule(net.now, Event::Input(lender, Input::Disk(self.shard, Done::Lent(loan))));
         }
     }
 
-    fn finish_in(&self, time: Duration, done: Done, me: ProcessId, net: &mut Network) {
-        let time = net.now.max(net.disk_stalls[me.node]) + time;
-        net.schedule(time, Event::Input(me, Input::Disk(self.shard, done)));
+    /// Answers a peer's fetch, unless this replica is no further along. The stream may break.
+    fn lend(&mut self, fetch: &mut Fetch, dice: &mut Dice) -> Option<Lent> {
+        let asked = fetch.request();
+        let (loan, snapshot) = self.loans.begin(&mut self.replica, &asked)?;
+        let length = if dice.chance(0.2) { dice.below(200) } else { usize::MAX };
+        let mut bytes = 0;
+        let state = transfer::pieces(&snapshot, &asked.since).take(length).find_map(|piece| {
+            bytes += piece.encoded_len();
+            fetch.add(piece).expect("replicas' states agree")
+        });
+        self.loans.handle_sent(&mut self.replica, loan, bytes);
+        if state.is_some() {
+            self.loans.handle_sent_all(&mut self.replica, loan);
+        }
+        Some(Lent { loan, bytes, state })
+    }
+}
+
+struct Lent {
+    loan: LoanId,
+    bytes: usize,
+    state: Option<Snapshot>,
+}
+
+impl World {
+    /// The peer answers at once, and the fetch ends when those bytes would have arrived.
+    pub(super) fn fetch(&mut self, machine: usize, shard: usize, mut fetch: Fetch) {
+        let Some(id) = self.nodes[machine].process.as_ref().map(|it| it.id) else { return };
+        let (source, now) = (self.plan().host(shard, fetch.lane().0), self.net.now);
+        let is_cut = self.net.is_cut(id.node, source) || self.net.is_cut(source, id.node);
+        let peer = self.nodes[source].process.as_mut();
+        let peer = peer.filter(|it| !is_cut && it.paused_until <= now && it.hosts(shard));
+        let lent = peer.and_then(|peer| {
+            let hosted = peer.replica_side.shard_mut(ShardId(shard));
+            Some((peer.id, hosted.lend(&mut fetch, &mut self.net.dice)?))
+        });
+        let mut time = 2 * self.plan().delay(source, id.node) + self.net.dice.millis(&[5, 50, 200]);
+        let state = lent.and_then(|(lender, Lent { loan, bytes, state })| {
+            self.transfers += 1;
+            time += self.plan().time_on_wire(source, id.node, bytes);
+            let process = self.nodes[machine].process.as_mut()?;
+            process.replica_side.shard_mut(ShardId(shard)).lender = Some((lender, loan));
+            state
+        });
+        let done = Done::Fetched(Box::new((fetch, state)));
+        self.net.schedule(now + time, Event::Input(id, Input::Disk(shard, done)));
     }
 }

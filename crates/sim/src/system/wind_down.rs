@@ -101,7 +101,7 @@ impl World {
                 .for_each(|(_, length)| *length = PAUSE_MAX.min(*length));
             process.stall.iter_mut().for_each(|(_, until)| *until = last.min(*until));
             for hosted in process.replica_side.hosted_mut() {
-                hosted.replica.order_mut().limit_log(order::LogRoom::default());
+                hosted.log_cap = order::LogRoom::default();
             }
             process.wake_at(now, &mut self.net);
         }

@@ -17,7 +17,6 @@ use super::maps::Maps;
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::rollback::Services;
-use super::storage::Done;
 use super::timekeeping::Timekeeping;
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
@@ -81,7 +80,7 @@ impl World {
                 maps: Maps::watching(plan.used_tags().map(|tag| plan.slot_of(&tag))),
                 ..History::default()
             },
-            nodes: (0..plan.nodes()).map(|node| Node::new(node, file.clone())).collect(),
+            nodes: (0..plan.nodes()).map(|node| Node::new(node, file.clone(), &plan)).collect(),
             file,
             unbalanced: (plan.founding_nodes()..plan.nodes()).collect(),
             takers: (0..plan.shards).collect(),
@@ -324,7 +323,7 @@ impl World {
         self.fault(|| format!("n{node}'s logs have {room:?}"));
         if let Some(process) = &mut self.nodes[node].process {
             for hosted in process.replica_side.hosted_mut() {
-                hosted.replica.order_mut().limit_log(room);
+                hosted.log_cap = room;
             }
             process.wake_at(self.net.now, &mut self.net);
         }
@@ -444,10 +443,10 @@ impl World {
         }
         self.fault(|| format!("n{node} is replaced, and unaware for {unaware_for:?}"));
         let new = Node {
-            address: self.nodes[node].address + 1,
+            generation: self.nodes[node].generation + 1,
             disks: empty_disks(&shards),
             rebuilding: shards.into_iter().collect(),
-            ..Node::new(node, self.nodes[node].file.clone())
+            ..Node::new(node, self.nodes[node].file.clone(), self.plan())
         };
         let old = std::mem::replace(&mut self.nodes[node], new);
         let old = Node { forgotten_until: self.net.now + unaware_for, ..old };
@@ -605,7 +604,9 @@ impl World {
             }
         }
         let fetches = std::mem::take(&mut process.fetches);
-        if process.replica_side.exit().is_some() {
+        if process.replica_side.exit().is_none() {
+            fetches.into_iter().for_each(|(shard, fetch)| self.fetch(machine, shard, fetch));
+        } else {
             self.net.trace(|| format!("n{} has left", id.node));
             node.crash(Crash::Kill, &mut self.net);
             if machine != id.node {
@@ -614,30 +615,7 @@ impl World {
             }
             self.note_outcasts(id.node);
         }
-        fetches.into_iter().for_each(|(shard, lane)| self.fetch(id, shard, lane));
         self.judge_timekeeping(self.machine_of(id))
-    }
-
-    fn fetch(&mut self, id: ProcessId, shard: usize, lane: usize) {
-        let (source, now) = (self.plan().host(shard, lane), self.net.now);
-        let is_cut = self.net.is_cut(id.node, source) || self.net.is_cut(source, id.node);
-        let process = self.nodes[source].process.as_mut();
-        let snapshot = process
-            .filter(|it| !is_cut && it.paused_until <= now && it.hosts(shard))
-            .map(|process| {
-                let replica = &mut process.replica_side.shard_mut(ShardId(shard)).replica;
-                let snapshot = replica.snapshot();
-                replica.order_mut().retain_from(&snapshot.cut, 0);
-                replica.order_mut().end_retention();
-                Box::new(snapshot)
-            });
-        self.transfers += u64::from(snapshot.is_some());
-        let bytes = snapshot.as_ref().map_or(0, |snapshot| snapshot.keyspace.used_bytes());
-        let time = 2 * self.plan().delay(source, id.node)
-            + self.plan().time_on_wire(source, id.node, bytes)
-            + self.net.dice.millis(&[5, 50, 200]);
-        self.net
-            .schedule(now + time, Event::Input(id, Input::Disk(shard, Done::Fetched(snapshot))));
     }
 }
 

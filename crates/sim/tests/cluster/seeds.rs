@@ -36,13 +36,14 @@ fn shared_times_keep_one_order() {
 fn storms_break_no_promise() {
     let tally = run(0..60, Weather::Stormy);
     let Tally { refused, unknown, woken, repeats, unclaimed, transfers, .. } = tally;
-    let Tally { retirements, deleted, flushed, rescheduled, .. } = tally;
+    let Tally { checkpoints, retirements, deleted, flushed, rescheduled, .. } = tally;
     let reached = [
         refused,
         unknown,
         woken,
         repeats,
         unclaimed,
+        checkpoints,
         transfers,
         retirements,
         deleted,

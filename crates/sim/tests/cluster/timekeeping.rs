@@ -69,8 +69,8 @@ fn dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_revives_a_key() {
 #[test]
 fn a_cold_start_counts_the_stop_and_not_the_error_that_the_calendar_has_taken_up() {
     // The step is only in the log, and then also in a checkpoint.
-    for checkpoint_every in [millis(3_600_000), millis(500)] {
-        let mut script = Script::new(Plan { checkpoint_every, ..Plan::new(1, 3) });
+    for checkpoint_gap in [millis(3_600_000), millis(500)] {
+        let mut script = Script::new(Plan { checkpoint_gap, ..Plan::new(1, 3) });
         let client = script.client(0);
         ask(&mut script, client, "SET key 1 EX 3600");
         script.step_all_walls(DAY as i64);

@@ -39,6 +39,7 @@ pub struct Tally {
     pub woken: u64,
     pub repeats: u64,
     pub unclaimed: u64,
+    pub checkpoints: u64,
     pub transfers: u64,
     pub retirements: u64,
     /// Keys that were deleted or flushed, and expiries that were changed.
@@ -64,6 +65,7 @@ impl AddAssign for Tally {
         self.woken += other.woken;
         self.repeats += other.repeats;
         self.unclaimed += other.unclaimed;
+        self.checkpoints += other.checkpoints;
         self.transfers += other.transfers;
         self.retirements += other.retirements;
         self.deleted += other.deleted;
@@ -77,7 +79,13 @@ impl AddAssign for Tally {
 
 pub fn judge(world: &World) -> Verdict<Tally> {
     let World { transfers, retirements, .. } = *world;
-    Ok(Tally { transfers, retirements, ..judge_history(&world.history, world.plan())? })
+    let checkpoints = world.net.checkpoints;
+    Ok(Tally {
+        checkpoints,
+        transfers,
+        retirements,
+        ..judge_history(&world.history, world.plan())?
+    })
 }
 
 pub fn judge_history(history: &History, plan: &Plan) -> Verdict<Tally> {

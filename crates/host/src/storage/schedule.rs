@@ -11,9 +11,9 @@
 
 use std::time::Duration;
 
-const LEAST_LOG_BYTES: u64 = 16 << 20;
+use super::Config;
+
 const UNAPPLIED_BYTES_MAX: u64 = 64 << 20;
-const LEAST_GAP: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 /// What a checkpoint taken now would free, and the unapplied envelopes that it would have to copy.
@@ -29,7 +29,7 @@ pub(super) struct Usage {
 }
 
 pub(super) struct Schedule {
-    log_limit: u64,
+    config: Config,
     last_written_bytes: u64,
     last_attempt: Duration,
     failed: bool,
@@ -37,9 +37,9 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(log_limit: u64, checkpoint_bytes: u64) -> Schedule {
+    pub fn new(config: Config, checkpoint_bytes: u64) -> Schedule {
         Schedule {
-            log_limit,
+            config,
             last_written_bytes: checkpoint_bytes,
             last_attempt: Duration::ZERO,
             failed: false,
@@ -52,9 +52,9 @@ impl Schedule {
         if unapplied_bytes > UNAPPLIED_BYTES_MAX.max(log_bytes / 32) && !is_log_full {
             return false;
         }
-        let rested = now >= self.last_attempt + LEAST_GAP;
-        let worthwhile = log_bytes >= LEAST_LOG_BYTES.max(8 * self.last_written_bytes);
-        let forced = log_bytes + shrinkage >= self.log_limit / 2;
+        let rested = now >= self.last_attempt + self.config.least_gap;
+        let worthwhile = log_bytes >= self.config.least_log_bytes.max(8 * self.last_written_bytes);
+        let forced = log_bytes + shrinkage >= self.config.log_limit / 2;
         (rested && (worthwhile || forced)) || (forced && !self.failed)
     }
 
@@ -79,6 +79,11 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+    const LEAST_GAP: Duration = Duration::from_secs(5);
+
+    fn config() -> Config {
+        Config { log_limit: 1024 * MIB, ..Config::new(0) }
+    }
 
     fn log(mebibytes: u64) -> Usage {
         Usage { log_bytes: mebibytes * MIB, ..Usage::default() }
@@ -86,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_log_is_replayed_before_it_is_checkpointed_unless_it_is_full() {
-        let schedule = Schedule::new(1024 * MIB, 0);
+        let schedule = Schedule::new(config(), 0);
         let replaying = Usage { unapplied_bytes: 1000 * MIB, ..log(4000) };
         assert!(!schedule.is_due(LEAST_GAP, replaying));
         assert!(schedule.is_due(LEAST_GAP, Usage { is_log_full: true, ..replaying }));
@@ -95,13 +100,13 @@ mod tests {
 
     #[test]
     fn deleted_data_gives_its_room_back_without_more_writes() {
-        let schedule = Schedule::new(1024 * MIB, 5000 * MIB);
+        let schedule = Schedule::new(config(), 5000 * MIB);
         assert!(schedule.is_due(LEAST_GAP, Usage { shrinkage: 5000 * MIB, ..log(0) }));
     }
 
     #[test]
     fn a_checkpoint_waits_until_it_is_worth_its_cost_or_the_log_is_half_full() {
-        let mut schedule = Schedule::new(1024 * MIB, 0);
+        let mut schedule = Schedule::new(config(), 0);
         assert!(!schedule.is_due(LEAST_GAP, log(15)));
         assert!(schedule.is_due(LEAST_GAP, log(16)));
         schedule.note_checkpoint(LEAST_GAP, Some(5000 * MIB));
@@ -111,7 +116,7 @@ mod tests {
 
     #[test]
     fn a_full_disk_is_not_hammered() {
-        let mut schedule = Schedule::new(1024 * MIB, 0);
+        let mut schedule = Schedule::new(config(), 0);
         schedule.note_checkpoint(LEAST_GAP, None);
         assert!(!schedule.is_due(LEAST_GAP, log(2000)));
         assert!(schedule.is_due(2 * LEAST_GAP, log(2000)));

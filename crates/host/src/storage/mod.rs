@@ -1,0 +1,319 @@
+//! Decides what one replica's disk does: what to log, how much more the log may take, when to write
+//! a checkpoint, and when to copy a peer's state.
+//!
+//! [`StoragePolicy`] gives out [`Task`]s and is told how each has ended. Appends go on all the time.
+//! Beside them runs at most one fetch or save, so that no two can race for the checkpoint:
+//!
+//! ```text
+//!          ┌────────────── a checkpoint is due ─────────────┐
+//!          │                                                ▼
+//!        Idle ── the peers' logs ──► Fetching ── ahead ──► Captured ── the log ──► Saving ──► Idle
+//!                 lack what we need    ▲  │      of us                 is synced   then install
+//!                                      └──┘                                       a peer's state
+//!                          once more, if the log has moved on
+//! ```
+//!
+//! [`Loans`] is the other end of a fetch.
+
+mod budget;
+mod fetch;
+mod loans;
+mod restart;
+mod schedule;
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::Lane;
+use keyspace::Keyspace;
+use order::{LogRoom, Now, Synced, Write};
+use replica::checkpoint::Capture;
+use replica::transfer::Receiver;
+use replica::{Replica, Snapshot, Tables};
+use store::Position;
+
+use self::budget::Budget;
+pub use self::fetch::{Changes, Fetch};
+pub use self::loans::{LoanId, Loans};
+pub use self::restart::Restarted;
+use self::schedule::{Schedule, Usage};
+
+#[derive(Clone, Copy)]
+pub struct Config {
+    /// The most that the log may hold since the last checkpoint, beyond the growth of the data.
+    pub log_limit: u64,
+    /// Unless the log is half full, a checkpoint waits for this much log, and this long after the last.
+    pub least_log_bytes: u64,
+    pub least_gap: Duration,
+}
+
+impl Config {
+    /// The settings for a replica that may use `log_size` bytes of disk beyond twice its data.
+    pub fn new(log_size: usize) -> Config {
+        let log_limit = store::log_limit(log_size as u64);
+        Config { log_limit, least_log_bytes: 16 << 20, least_gap: Duration::from_secs(5) }
+    }
+}
+
+/// What storage needs its caller to do, away from the event loop.
+pub enum Task {
+    /// Append this to the log, and call [`StoragePolicy::handle_synced`].
+    Append(Write),
+    /// Copy a peer's state into this, and call [`StoragePolicy::handle_fetched`].
+    Fetch(Box<Fetch>),
+    /// Write this checkpoint, and call [`StoragePolicy::handle_saved`] or
+    /// [`StoragePolicy::handle_disk_full`].
+    Save(Box<Capture>),
+}
+
+/// What follows a fetch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum AfterFetch {
+    /// The state will be saved and installed. Keep the link open until then, so that the peer keeps
+    /// the envelopes that follow it.
+    Save,
+    /// Those envelopes were gone by the end of the copy, so another fetch brings what has changed.
+    Repeat,
+    /// The state is of no use, because the log got there first.
+    Overtaken,
+    /// The fetch failed, and another follows after a pause if it is still needed.
+    Retry,
+}
+
+/// Whose state a checkpoint holds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    Own,
+    Peer,
+}
+
+/// States that are no longer needed. Freeing one can take seconds, so drop this on another thread.
+#[derive(Default)]
+pub struct Leftovers {
+    states: Vec<(Keyspace, Tables)>,
+    receivers: Vec<Receiver>,
+}
+
+enum Stage {
+    Idle,
+    Fetching,
+    /// The checkpoint replaces the log up to the end of the append that is under way.
+    Captured {
+        snapshot: Snapshot,
+        restated: Vec<Bytes>,
+        origin: Origin,
+    },
+    /// A peer's state is put to use only once it is on disk.
+    Saving {
+        log_position: Position,
+        to_install: Option<Snapshot>,
+    },
+}
+
+pub struct StoragePolicy {
+    schedule: Schedule,
+    budget: Budget,
+    stage: Stage,
+    /// The part of the log that is synced, and that no checkpoint has replaced.
+    log: std::ops::Range<Position>,
+    is_appending: bool,
+    /// The last checkpoint found no room.
+    is_disk_full: bool,
+    /// The slots that an interrupted fetch had already received.
+    partial: Option<Receiver>,
+    tasks: VecDeque<Task>,
+    leftovers: Leftovers,
+}
+
+impl StoragePolicy {
+    pub fn new(config: Config, found: &Restarted) -> StoragePolicy {
+        let log = found.checkpointer.log_position()..found.log.end();
+        let saved = found.state.as_ref().map_or(0, |(keys, tables)| data_bytes(keys, tables));
+        StoragePolicy {
+            schedule: Schedule::new(config, found.checkpointer.bytes()),
+            budget: Budget::new(config.log_limit, saved, log.end - log.start),
+            stage: Stage::Idle,
+            log,
+            is_appending: false,
+            is_disk_full: false,
+            partial: None,
+            tasks: VecDeque::new(),
+            leftovers: Leftovers::default(),
+        }
+    }
+
+    /// An append is durable, and the log now ends at `end`.
+    pub fn handle_synced(&mut self, now: Now, replica: &mut Replica, write: Synced, end: Position) {
+        replica.order_mut().handle_synced(now, write);
+        (self.log.end, self.is_appending) = (end, false);
+        self.save_if_synced();
+    }
+
+    /// A fetch has ended, with the peer's state unless it failed.
+    pub fn handle_fetched(
+        &mut self,
+        now: Now,
+        replica: &Replica,
+        fetch: Fetch,
+        fetched: Option<Snapshot>,
+    ) -> AfterFetch {
+        assert!(matches!(self.stage, Stage::Fetching), "a fetch was begun");
+        self.stage = Stage::Idle;
+        let Some(snapshot) = fetched else {
+            self.partial = fetch.into_received();
+            self.schedule.note_failed_fetch(now.mono);
+            return AfterFetch::Retry;
+        };
+        if !fetch.is_repeat() && !replica.order().can_follow(&snapshot.cut) {
+            self.discard(snapshot);
+            self.begin_fetch(fetch.repeated(replica.snapshot().cut));
+            return AfterFetch::Repeat;
+        }
+        self.leftovers.receivers.extend(fetch.into_received());
+        // A state that is not ahead lacks envelopes that the order has dropped.
+        if !replica.order().is_behind(&snapshot.cut) {
+            self.discard(snapshot);
+            return AfterFetch::Overtaken;
+        }
+        self.capture(replica, snapshot, Origin::Peer);
+        AfterFetch::Save
+    }
+
+    /// The checkpoint is durable, after writing this much.
+    pub fn handle_saved(&mut self, now: Now, replica: &mut Replica, written_bytes: u64) -> Origin {
+        let (log_position, to_install) = self.end_saving(now, Some(written_bytes));
+        self.log.start = log_position;
+        self.budget.finish_checkpoint();
+        let Some(snapshot) = to_install else { return Origin::Own };
+        self.leftovers.states.extend(replica.install(now, snapshot));
+        Origin::Peer
+    }
+
+    /// The checkpoint found no room, so the one before it stands.
+    pub fn handle_disk_full(&mut self, now: Now) {
+        let (_, to_install) = self.end_saving(now, None);
+        to_install.into_iter().for_each(|snapshot| self.discard(snapshot));
+        self.budget.abandon_checkpoint();
+        self.schedule.note_failed_fetch(now.mono);
+    }
+
+    /// Tells the replica how much more it may log. Call it before the replica advances, with the
+    /// fraction that has been written of any checkpoint that is under way.
+    pub fn limit_log(&mut self, replica: &mut Replica, progress: f64) {
+        let unapplied_bytes = replica.order().unapplied_bytes() as u64;
+        self.budget.note_state(replica.used_bytes() as u64, unapplied_bytes);
+        self.budget.note_progress(progress);
+        replica.order_mut().limit_log(self.log_room());
+    }
+
+    /// The next thing that the replica needs done. Call it after the replica has advanced.
+    pub fn poll_task(&mut self, now: Now, replica: &mut Replica) -> Option<Task> {
+        if let Some(write) = replica.order_mut().poll_write() {
+            self.is_appending = true;
+            return Some(Task::Append(write));
+        }
+        if self.is_idle() {
+            self.begin_what_is_due(now, replica);
+        }
+        self.tasks.pop_front()
+    }
+
+    pub fn take_leftovers(&mut self) -> Leftovers {
+        mem::take(&mut self.leftovers)
+    }
+
+    /// Whether a checkpoint that is under way must ignore its rate limit.
+    pub fn must_hurry(&self, replica: &Replica) -> bool {
+        replica.order().wants_checkpoint().is_some() || self.budget.is_urgent(self.log_bytes())
+    }
+
+    /// The size of the log since the last checkpoint.
+    pub fn log_bytes(&self) -> u64 {
+        self.log.end - self.log.start
+    }
+
+    /// Whether no fetch or save is under way.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.stage, Stage::Idle)
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
+    /// How much more the log may take. It is unlimited while the disk has no room for a checkpoint,
+    /// since waiting for one would block the deletes that could make room.
+    pub fn log_room(&self) -> LogRoom {
+        match self.is_disk_full {
+            true => LogRoom::default(),
+            false => self.budget.room(self.log_bytes()),
+        }
+    }
+
+    fn begin_what_is_due(&mut self, now: Now, replica: &Replica) {
+        let usage = Usage {
+            log_bytes: self.log_bytes(),
+            shrinkage: self.budget.shrinkage(replica.used_bytes() as u64),
+            unapplied_bytes: replica.order().unapplied_bytes() as u64,
+            is_log_full: self.log_room().most == 0,
+        };
+        let source = replica.order().wants_checkpoint();
+        if let Some(lane) = source.filter(|_| self.schedule.may_fetch(now.mono)) {
+            let fetch = Fetch::new(Lane(lane), replica.snapshot(), self.partial.take());
+            self.begin_fetch(fetch);
+        } else if self.schedule.is_due(now.mono, usage) {
+            // Once the log has brought the replica up to date, this only keeps old data in memory.
+            let outdated = self.partial.take_if(|_| replica.order().is_caught_up());
+            self.leftovers.receivers.extend(outdated);
+            self.capture(replica, replica.snapshot(), Origin::Own);
+        }
+    }
+
+    fn begin_fetch(&mut self, fetch: Fetch) {
+        self.stage = Stage::Fetching;
+        self.tasks.push_back(Task::Fetch(Box::new(fetch)));
+    }
+
+    fn capture(&mut self, replica: &Replica, snapshot: Snapshot, origin: Origin) {
+        let restated = replica.order().restate(&snapshot.cut);
+        self.stage = Stage::Captured { snapshot, restated, origin };
+        self.save_if_synced();
+    }
+
+    fn save_if_synced(&mut self) {
+        if self.is_appending || !matches!(self.stage, Stage::Captured { .. }) {
+            return;
+        }
+        let Stage::Captured { snapshot, restated, origin } =
+            mem::replace(&mut self.stage, Stage::Idle)
+        else {
+            unreachable!("it was just matched")
+        };
+        let data = data_bytes(&snapshot.keyspace, &snapshot.tables);
+        let restated_bytes = restated.iter().map(|record| record.len() as u64).sum();
+        self.budget.begin_checkpoint(data, restated_bytes, self.log_bytes());
+        let (log_position, to_install) =
+            (self.log.end, (origin == Origin::Peer).then(|| snapshot.clone()));
+        self.stage = Stage::Saving { log_position, to_install };
+        self.tasks.push_back(Task::Save(Box::new(Capture { snapshot, restated, log_position })));
+    }
+
+    fn end_saving(&mut self, now: Now, written_bytes: Option<u64>) -> (Position, Option<Snapshot>) {
+        self.schedule.note_checkpoint(now.mono, written_bytes);
+        self.is_disk_full = written_bytes.is_none();
+        match mem::replace(&mut self.stage, Stage::Idle) {
+            Stage::Saving { log_position, to_install } => (log_position, to_install),
+            _ => unreachable!("a checkpoint was begun"),
+        }
+    }
+
+    fn discard(&mut self, snapshot: Snapshot) {
+        self.leftovers.states.push((snapshot.keyspace, snapshot.tables));
+    }
+}
+
+fn data_bytes(keyspace: &Keyspace, tables: &Tables) -> u64 {
+    (keyspace.used_bytes() + tables.bytes()) as u64
+}
