@@ -398,6 +398,7 @@ impl Replica {
         self.moving.forget_mover();
         self.publish_holdings();
         self.links.send_all_outcomes(&self.state.tables);
+        self.links.broadcast(Response::Skipped(()));
         Some(replaced)
     }
 

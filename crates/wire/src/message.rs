@@ -51,6 +51,9 @@ pub enum Response {
     /// The batch with this serial was not applied. Another copy may have been.
     #[prost(uint64, tag = "4")]
     Rejected(u64),
+    /// The replica has skipped part of the log, and cannot tell whether that rejected any batch.
+    #[prost(message, tag = "41")]
+    Skipped(()),
     /// The settlement in the batch with this serial was applied. Sent only if it had doubts or
     /// travelled without ops.
     #[prost(uint64, tag = "5")]
@@ -232,7 +235,7 @@ struct RequestFrame {
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 30")]
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 30, 41")]
     response: Option<Response>,
 }
 

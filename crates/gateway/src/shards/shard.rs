@@ -368,6 +368,7 @@ impl Shard {
             }
             Response::Outcomes(_) => self.hang_up(now, link, outbox),
             Response::Rejected(serial) => self.must_resend |= self.session.is_current(serial),
+            Response::Skipped(()) => self.must_resend |= self.write_link == Some(link),
             Response::Settled(serial) => self.session.deliveries().settled(serial),
             Response::TimeBound(bound) => self.time_bounds.note(bound),
             // The link has taken what these say.

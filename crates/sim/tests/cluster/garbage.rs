@@ -287,7 +287,7 @@ impl Message for Response {
             Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
             Response::TimeBound(it) => vec![&mut it.below, it.time.as_mut()],
             Response::Reserved(it) => vec![&mut it.round, it.time.as_mut()],
-            Response::Progress(()) => Vec::new(),
+            Response::Progress(()) | Response::Skipped(()) => Vec::new(),
             Response::Status(it) | Response::Pong(it) => {
                 vec![
                     it.clock.as_mut(),

@@ -326,3 +326,28 @@ fn a_once_that_a_node_first_sees_after_its_clock_has_jumped_by_a_day_may_be_refu
     assert!(refused > 0);
     script.end();
 }
+
+/// Default seed 5006012: the rejection was in the part of the log that the replica skipped.
+#[test]
+fn a_late_batch_is_sent_again_if_its_replica_installs_a_checkpoint_in_place_of_rejecting_it() {
+    let mut script = Script::new(Plan { retained_bytes: 2048, distance: 0.02, ..Plan::new(2, 3) });
+    let tag = script.tag(0);
+    let (client, busy) = (script.connect(3, Reads::Linearizable, millis(60_000)), script.client(2));
+    script.ask(client, write(format!("APPEND {tag}a 1,")));
+    (0..3).for_each(|node| script.cut(3, node));
+    let late = script.send(client, vec![write(format!("APPEND {tag}a 2,"))]);
+    script.wait(750);
+
+    // Node 0 misses a write that its peers do not keep, and its lane stays open.
+    (1..3).for_each(|node| script.cut(node, 0));
+    script.send(busy, vec![write(format!("APPEND {tag}b {},", "3".repeat(20_000)))]);
+    script.wait(20);
+    script.mend(1, 0);
+    script.wait(50);
+    script.mend(3, 0);
+    script.wait(2000);
+    script.heal();
+    script.wait(3000);
+    assert!(script.transfers > 0 && script.all_succeeded(late));
+    script.end();
+}
