@@ -7,13 +7,10 @@
 //! Nodes are child processes, reached only through their sockets.
 
 pub mod bench;
-mod client;
 pub mod local;
 mod nodes;
 pub mod proxy;
 pub mod system;
-mod tls;
 
-pub use client::{Client, Login};
+pub use client::{Authority, Client, Login};
 pub use nodes::{Node, read_nodes};
-pub use tls::Authority;

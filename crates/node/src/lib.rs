@@ -18,7 +18,7 @@
 //! storage      a replica's log and checkpoints
 //! transfer     checkpoints between replicas
 //! backup       backups, restores, and recovery from one disk
-//! redis_client for subcommands that speak to a node as its clients do
+//! redis_client dials a node for the subcommands that speak to it as its clients do
 //! passwords    hashing them, off the loop
 //! event_log    a replica's seals and rejoins, as log lines; `script_witness` names a hostile script
 //! http         reports, metrics, health and the live page

@@ -12,7 +12,7 @@ use cluster::{Config, NodeId};
 use monitor::load::Hot;
 use monitor::{Overview, Severity, StopVerdict};
 use node::http::{SURVEY_TIMEOUT, survey};
-use node::redis_client::{Credentials, RedisClient};
+use node::redis_client::{self, Credentials};
 use resp::Reply;
 
 use crate::login::LoginArgs;
@@ -118,8 +118,8 @@ impl Args {
 
 /// Reports have no password, so they leave a key's name out. Its node tells it to an admin.
 fn name_of(key: &Hot, config: &Config, credentials: &Credentials) -> Option<String> {
-    let mut client = RedisClient::connect(config, key.busiest_node, credentials).ok()?;
-    let Reply::Array(rows) = client.call(&["WB.HOTKEYS"]).ok()? else { return None };
+    let mut client = redis_client::connect(config, key.busiest_node, credentials).ok()?;
+    let Reply::Array(rows) = client.call_ok(&["WB.HOTKEYS"]).ok()? else { return None };
     rows.iter().find_map(|row| {
         let Reply::Array(fields) = row else { return None };
         let [Reply::Bulk(name), _, Reply::Integer(slot), ..] = &fields[..] else { return None };

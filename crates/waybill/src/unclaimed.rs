@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, bail};
+use client::Client;
 use cluster::{Config, Database, NodeId};
-use node::redis_client::RedisClient;
+use node::redis_client;
 use resp::Reply;
 
 use crate::login::LoginArgs;
@@ -47,7 +48,7 @@ impl Args {
 
         let mut problems = Vec::new();
         for node in nodes {
-            match RedisClient::connect(&config, node, &credentials).and_then(|it| self.ask(it)) {
+            match redis_client::connect(&config, node, &credentials).and_then(|it| self.ask(it)) {
                 Ok(lines) => {
                     lines.iter().for_each(|line| println!("{line}"));
                     return Ok(());
@@ -58,7 +59,7 @@ impl Args {
         bail!("no node could list the unclaimed jobs\n  {}", problems.join("\n  "))
     }
 
-    fn ask(&self, mut client: RedisClient) -> Result<Vec<String>> {
+    fn ask(&self, mut client: Client) -> Result<Vec<String>> {
         let (heading, mut lines) = match &self.list {
             None => (format!("{:>8}  list", "jobs"), lists(&mut client)?),
             Some(list) => {
@@ -81,18 +82,19 @@ fn nodes_to_try(config: &Config) -> Vec<NodeId> {
     (0..2).flat_map(|nth| regions.iter().filter_map(move |region| nth_of(region, nth))).collect()
 }
 
-fn select(client: &mut RedisClient, database: u8) -> Result<()> {
-    client.call(&["SELECT", &database.to_string()]).map(drop)
+fn select(client: &mut Client, database: u8) -> Result<()> {
+    client.call_ok(&["SELECT", &database.to_string()]).map(drop)
 }
 
-fn lists(client: &mut RedisClient) -> Result<Vec<String>> {
+fn lists(client: &mut Client) -> Result<Vec<String>> {
     let mut lists = Vec::new();
     for database in Database::all() {
-        let listing =
-            match select(client, database.number()).and_then(|()| client.call(&["WB.UNCLAIMED"])) {
-                Err(error) if error.to_string().starts_with("NOPERM") => continue,
-                listing => listing?,
-            };
+        let listing = match select(client, database.number())
+            .and_then(|()| client.call_ok(&["WB.UNCLAIMED"]))
+        {
+            Err(error) if error.to_string().starts_with("NOPERM") => continue,
+            listing => listing?,
+        };
         for entry in elements(&listing)? {
             let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
                 bail!("unexpected entry {entry:?}");
@@ -109,12 +111,12 @@ fn lists(client: &mut RedisClient) -> Result<Vec<String>> {
     Ok(lists.iter().map(line).collect())
 }
 
-fn jobs(client: &mut RedisClient, list: &[u8]) -> Result<Vec<String>> {
+fn jobs(client: &mut Client, list: &[u8]) -> Result<Vec<String>> {
     use Reply::{Bulk, Integer};
     let mut lines = Vec::new();
     let mut last_id = "0".to_owned();
     loop {
-        let page = client.call(&[b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()])?;
+        let page = client.call_ok(&[b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()])?;
         if elements(&page)?.is_empty() {
             return Ok(lines);
         }

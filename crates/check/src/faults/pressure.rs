@@ -30,7 +30,7 @@ impl Act<'_> {
         let attempt = |addr| -> Result<Vec<Answer>> {
             let mut client = Client::connect_within(addr, &load.login, PATIENCE)?;
             commands.iter().for_each(|command| client.queue(command));
-            commands.iter().map(|_| client.receive().map(record::answer)).collect()
+            commands.iter().map(|_| Ok(record::answer(client.receive()?))).collect()
         };
         loop {
             match attempt(load.nodes.choose(&mut self.random).context("no nodes")?.addr) {

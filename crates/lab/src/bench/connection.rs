@@ -5,13 +5,13 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use client::Transport;
 use mio::net::TcpStream;
 use resp::Reply;
 
 use super::route::SlotMap;
 use super::tally::Micros;
 use crate::Login;
-use crate::tls::Transport;
 
 /// Beyond these a connection counts as stuck, and further requests as unsent.
 const OUTPUT_BYTES_MAX: usize = 32 << 20;

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use client::Transport;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -16,7 +17,6 @@ use rustc_hash::FxHashMap;
 use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent};
 use super::jobs::{Account, Job};
 use super::tally::{Class, Latencies, Micros, SECOND, Tally};
-use crate::tls::Transport;
 
 const REDIAL_MS: std::ops::Range<u64> = 250..750;
 const NOTES_MAX: usize = 5;

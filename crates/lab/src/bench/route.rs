@@ -185,7 +185,7 @@ impl Pipeline {
     }
 
     pub fn set_timeout(&mut self, timeout: Duration) -> Result<()> {
-        self.clients.iter_mut().try_for_each(|client| client.set_timeout(timeout))
+        Ok(self.clients.iter_mut().try_for_each(|client| client.set_timeout(timeout))?)
     }
 
     pub fn queue(&mut self, args: &[impl AsRef<[u8]>]) {
@@ -197,7 +197,7 @@ impl Pipeline {
     pub fn receive(&mut self) -> Result<Reply> {
         self.clients.iter_mut().try_for_each(Client::flush)?;
         let client = self.awaited.pop_front().expect("a command awaits its reply");
-        self.clients[client].receive()
+        self.clients[client].receive().context("no reply")
     }
 
     pub fn call(&mut self, args: &[impl AsRef<[u8]>]) -> Result<Reply> {

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use node::redis_client::RedisClient;
+use client::Client;
 use resp::Reply;
 
 /// Longer than Waybill is asked to hold a write.
@@ -23,13 +23,13 @@ pub enum Failure {
 }
 
 pub struct Connection {
-    client: RedisClient,
+    client: Client,
     /// What to call the server in an error.
     server: String,
 }
 
 impl Connection {
-    pub fn new(connected: anyhow::Result<RedisClient>, server: String) -> Result<Connection> {
+    pub fn new(connected: anyhow::Result<Client>, server: String) -> Result<Connection> {
         let mut client = connected.map_err(|error| match error.downcast_ref::<io::Error>() {
             Some(_) => Failure::Passing(format!("cannot reach {server}: {error:#}")),
             None => Failure::Lasting(format!("{server}: {error:#}")),

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use cluster::{Config, Database, NodeId};
-use node::redis_client::{Credentials, RedisClient};
+use node::redis_client::{self, Credentials};
 
 use super::connection::{Connection, Failure, Result};
 use super::source::{Masters, Pair, Source};
@@ -38,7 +38,7 @@ impl Target {
     }
 
     fn connect_to(&self, node: NodeId, database: Database) -> Result<Connection> {
-        let client = RedisClient::connect(&self.config, node, &self.credentials);
+        let client = redis_client::connect(&self.config, node, &self.credentials);
         let mut server = Connection::new(client, self.config.nodes[node].name.clone())?;
         server.call(&[b"SELECT", database.to_string().as_bytes()])?;
         // A node that is cut off from a shard fails this.

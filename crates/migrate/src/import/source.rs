@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cluster::{Address, DATABASES, Database, SLOTS, slot_of};
 use node::net::tls::ForeignTls;
-use node::redis_client::RedisClient;
+use node::redis_client;
 use resp::Reply;
 
 use super::connection::{Connection, Failure, Result, array, text, unexpected};
@@ -20,7 +20,7 @@ pub struct Source {
 
 impl Source {
     pub(super) fn connect(&self, address: &Address, database: u32) -> Result<Connection> {
-        let client = RedisClient::connect_to(address, self.tls.as_ref());
+        let client = redis_client::connect_to(address, self.tls.as_ref());
         let mut server = Connection::new(client, format!("Redis at {address}"))?;
         if let Some(password) = &self.password {
             let user = self.user.iter().map(String::as_bytes);

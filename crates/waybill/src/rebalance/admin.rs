@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use balance::Move;
+use client::Client;
 use cluster::{Config, NodeId, ShardId, SlotSet};
-use node::redis_client::{Credentials, RedisClient};
+use node::redis_client::{self, Credentials};
 use resp::Reply;
 
 /// How long one command is tried, through any outage.
@@ -22,7 +23,7 @@ pub struct Admin<'a> {
     credentials: &'a Credentials,
     /// The nodes to try, in turn.
     nodes: Vec<NodeId>,
-    client: Option<RedisClient>,
+    client: Option<Client>,
 }
 
 /// What a shard owns, and its last move as a giver.
@@ -105,7 +106,7 @@ impl<'a> Admin<'a> {
         let command = Vec::from_iter(["WB.MOVE"].into_iter().chain(words.split(' ')));
         let deadline = Instant::now() + patience;
         loop {
-            let problem = match self.connect().and_then(|client| client.call(&command)) {
+            let problem = match self.connect().and_then(|client| client.call_ok(&command)) {
                 Ok(reply) => return Ok(reply),
                 Err(problem) => problem,
             };
@@ -119,10 +120,10 @@ impl<'a> Admin<'a> {
         }
     }
 
-    fn connect(&mut self) -> Result<&mut RedisClient> {
+    fn connect(&mut self) -> Result<&mut Client> {
         let client = match self.client.take() {
             Some(client) => client,
-            None => RedisClient::connect(self.config, self.nodes[0], self.credentials)?,
+            None => redis_client::connect(self.config, self.nodes[0], self.credentials)?,
         };
         Ok(self.client.insert(client))
     }

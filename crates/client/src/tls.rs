@@ -17,22 +17,24 @@ use crate::Login;
 pub struct Authority(Arc<ClientConfig>);
 
 impl Authority {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
     pub fn load(path: &Path) -> Result<Authority> {
         let mut roots = RootCertStore::empty();
         let unreadable = || format!("cannot read the certificate {}", path.display());
         for certificate in CertificateDer::pem_file_iter(path).with_context(unreadable)? {
             roots.add(certificate.with_context(unreadable)?)?;
         }
-        let config = ClientConfig::builder_with_provider(node::net::tls::provider())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let config =
+            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_no_client_auth();
         Ok(Authority(Arc::new(config)))
     }
 }
 
 /// A socket, blocking or not, that may speak TLS.
-pub(crate) struct Transport<Socket> {
+pub struct Transport<Socket> {
     pub socket: Socket,
     tls: Option<Box<ClientConnection>>,
 }
