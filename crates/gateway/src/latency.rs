@@ -23,9 +23,9 @@ pub enum Kind {
 /// The latencies of the commands that did not fail, since the gateway began.
 #[derive(Default)]
 pub struct Latencies {
-    pub reads: Histogram,
-    pub writes: Histogram,
-    pub pops: Histogram,
+    pub reads: Buckets,
+    pub writes: Buckets,
+    pub pops: Buckets,
     /// How many pops have parked. Their latencies are not kept.
     pub parked_pops: u64,
 }
@@ -41,18 +41,19 @@ impl Latencies {
     }
 }
 
-pub struct Histogram {
+/// Dense counts, which are quick to add to. A report turns them into a histogram.
+pub struct Buckets {
     counts: Box<[u64; BUCKETS]>,
     sum_micros: u64,
 }
 
-impl Default for Histogram {
-    fn default() -> Histogram {
-        Histogram { counts: Box::new([0; BUCKETS]), sum_micros: 0 }
+impl Default for Buckets {
+    fn default() -> Buckets {
+        Buckets { counts: Box::new([0; BUCKETS]), sum_micros: 0 }
     }
 }
 
-impl Histogram {
+impl Buckets {
     fn record(&mut self, took: Duration) {
         let micros = (took.as_micros() as u64).min(LONGEST_MICROS);
         self.counts[bucket_of(micros)] += 1;
@@ -64,7 +65,7 @@ impl Histogram {
     }
 
     /// Each bucket in use: its highest value in microseconds, and its count.
-    pub fn buckets(&self) -> impl Iterator<Item = (u64, u64)> {
+    pub fn in_use(&self) -> impl Iterator<Item = (u64, u64)> {
         let used = self.counts.iter().enumerate().filter(|&(_, &count)| count > 0);
         used.map(|(bucket, &count)| (bound_of(bucket), count))
     }
@@ -98,11 +99,11 @@ mod tests {
 
     #[test]
     fn a_sample_is_never_rounded_down_within_the_range() {
-        let mut histogram = Histogram::default();
+        let mut buckets = Buckets::default();
         for micros in [0, 125_000, 125_001, 130_000, u64::MAX] {
-            histogram.record(Duration::from_micros(micros));
+            buckets.record(Duration::from_micros(micros));
         }
         let expected = [(5, 1), (125_000, 1), (130_000, 2), (LONGEST_MICROS, 1)];
-        assert_eq!(Vec::from_iter(histogram.buckets()), expected);
+        assert_eq!(Vec::from_iter(buckets.in_use()), expected);
     }
 }

@@ -62,7 +62,7 @@ use courier::Courier;
 pub use event::{ClientId, Entrance, Event, ReplicaId};
 use follow_ups::FollowUps;
 pub use grace::GRACE_PERIOD;
-pub use latency::{Histogram, Latencies};
+pub use latency::{Buckets, Latencies};
 use pipeline::{Interruption, Pacer, Wait};
 use pubsub::PubSub;
 use scheduler::Scheduler;

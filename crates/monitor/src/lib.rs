@@ -18,6 +18,7 @@
 
 mod clocks;
 mod findings;
+pub mod histogram;
 pub mod info;
 pub mod load;
 pub mod metrics;

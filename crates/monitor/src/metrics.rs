@@ -4,11 +4,12 @@ use std::fmt;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
-use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
+use crate::histogram::Histogram;
 use crate::report::{Activity, Clock, Need, Peer, Phase, Replica, Report};
-use crate::traffic::{Latencies, ReadWaits};
+use crate::traffic::ReadWaits;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -159,7 +160,8 @@ impl Collector for Report {
         }
 
         let help = "From a command's arrival to its reply, for those that did not fail";
-        let mut family = encoder.encode_descriptor("latency_seconds", help, None, Histogram)?;
+        let mut family =
+            encoder.encode_descriptor("latency_seconds", help, None, MetricType::Histogram)?;
         let total = &self.total;
         for (kind, all) in [("pop", &total.pops), ("write", &total.writes), ("read", &total.reads)]
         {
@@ -209,7 +211,7 @@ fn encode_by_label(
     encode_table(encoder, &[metric], &Vec::from_iter(series))
 }
 
-fn encode_histogram(mut series: MetricEncoder, latencies: &Latencies) -> fmt::Result {
+fn encode_histogram(mut series: MetricEncoder, latencies: &Histogram) -> fmt::Result {
     let bounds = BOUNDS.iter().map(|&bound| bound as f64 / 1e6).chain([f64::INFINITY]);
     let mut buckets: Vec<(f64, u64)> = bounds.map(|bound| (bound, 0)).collect();
     for (fine, count) in &latencies.buckets {

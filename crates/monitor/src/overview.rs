@@ -7,10 +7,11 @@ use serde::Serialize;
 
 use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
+use crate::histogram::Histogram;
 use crate::load::Load;
 use crate::report::{Move, Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
-use crate::traffic::{Latencies, ReadWaits, Traffic};
+use crate::traffic::{ReadWaits, Traffic};
 use crate::words;
 
 /// What came of asking one node: its report, or why there is none.
@@ -144,8 +145,8 @@ fn region(config: &Config, name: &str, answers: &[Answer], shards: &[Shard]) -> 
     let rate = |count: fn(&Traffic) -> u64| {
         reports().fold(0.0, |sum, it| sum + it.recent.per_second(count(&it.recent)))
     };
-    let merged = |pick: fn(&Traffic) -> &Latencies| {
-        let mut all = Latencies::default();
+    let merged = |pick: fn(&Traffic) -> &Histogram| {
+        let mut all = Histogram::default();
         reports().for_each(|report| all.add(pick(&report.recent)));
         all
     };

@@ -1,8 +1,8 @@
 //! Commands and their latencies over a span of time. Spans subtract, and nodes add up.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -15,9 +15,9 @@ pub struct Traffic {
     pub unknown: u64,
     /// Blocking pops that had to wait. Their time is the producer's, so it is not in `pops`.
     pub parked_pops: u64,
-    pub pops: Latencies,
-    pub writes: Latencies,
-    pub reads: Latencies,
+    pub pops: Histogram,
+    pub writes: Histogram,
+    pub reads: Histogram,
     pub read_waits: ReadWaits,
 }
 
@@ -29,16 +29,6 @@ pub struct ReadWaits {
     /// The answered reads that had to wait for a write, for the horizon or for a quorum.
     pub waited: u64,
     pub sum_us: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Latencies {
-    pub count: u64,
-    pub sum_us: u64,
-    /// Counts by the bucket's upper bound in microseconds. Too long to send for a whole lifetime.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub buckets: BTreeMap<u64, u64>,
 }
 
 impl Traffic {
@@ -90,56 +80,5 @@ impl ReadWaits {
     /// The mean wait of the reads that waited. `None` if none did.
     pub fn mean_ms(&self) -> Option<f64> {
         (self.waited > 0).then(|| self.sum_us as f64 / 1000.0 / self.waited as f64)
-    }
-}
-
-impl Latencies {
-    fn since(&self, earlier: &Latencies) -> Latencies {
-        let before = |bound| earlier.buckets.get(bound).unwrap_or(&0);
-        let buckets = self.buckets.iter().map(|(bound, count)| (*bound, count - before(bound)));
-        Latencies {
-            count: self.count - earlier.count,
-            sum_us: self.sum_us - earlier.sum_us,
-            buckets: buckets.filter(|&(_, count)| count > 0).collect(),
-        }
-    }
-
-    pub fn add(&mut self, other: &Latencies) {
-        self.count += other.count;
-        self.sum_us += other.sum_us;
-        for (&bound, count) in &other.buckets {
-            *self.buckets.entry(bound).or_default() += count;
-        }
-    }
-
-    /// Rounded up to a bucket's bound, so it never flatters. `None` without samples.
-    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
-        let rank = (self.count as f64 * quantile).ceil() as u64;
-        let mut below = 0;
-        let bucket = self.buckets.iter().find(|&(_, count)| {
-            below += count;
-            below >= rank
-        });
-        bucket.map(|(&bound, _)| bound as f64 / 1000.0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn latencies(buckets: &[(u64, u64)]) -> Latencies {
-        let count = buckets.iter().map(|(_, count)| count).sum();
-        Latencies { count, sum_us: 0, buckets: buckets.iter().copied().collect() }
-    }
-
-    #[test]
-    fn a_quantile_covers_only_the_span_and_all_nodes() {
-        let earlier = latencies(&[(1000, 5), (900_000, 50)]);
-        let mut recent = latencies(&[(1000, 104), (2000, 1), (900_000, 50)]).since(&earlier);
-        assert_eq!((recent.quantile_ms(0.99), recent.quantile_ms(1.0)), (Some(1.0), Some(2.0)));
-        recent.add(&latencies(&[(5000, 2)]));
-        assert_eq!(recent.quantile_ms(0.99), Some(5.0));
-        assert_eq!(earlier.since(&earlier).quantile_ms(0.5), None);
     }
 }

@@ -11,12 +11,13 @@ use client::Transport;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use monitor::histogram::Histogram;
 use resp::Reply;
 use rustc_hash::FxHashMap;
 
 use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent};
 use super::jobs::{Account, Job};
-use super::tally::{Class, Latencies, Micros, SECOND, Tally};
+use super::tally::{Class, Micros, SECOND, Tally};
 
 const REDIAL_MS: std::ops::Range<u64> = 250..750;
 const NOTES_MAX: usize = 5;
@@ -29,7 +30,7 @@ pub(super) struct Measurements {
     /// The tallies by class, region and second.
     pub tallies: FxHashMap<(Class, usize, usize), Tally>,
     /// How late the generator was, in each second.
-    pub lag: FxHashMap<usize, Latencies>,
+    pub lag: FxHashMap<usize, Histogram>,
     /// Examples of wrong answers.
     pub wrong: BTreeSet<String>,
     /// Examples of why connections failed.

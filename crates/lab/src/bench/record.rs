@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use monitor::histogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{Account, Remains};
 use super::pool::Measurements;
-use super::tally::{Class, Latencies, Tally};
+use super::tally::{Class, Tally};
 
 const EXAMPLES_MAX: usize = 10;
 
@@ -26,7 +27,7 @@ pub struct Record {
     /// The tallies by class, region and second since the warm-up began.
     pub(super) tallies: BTreeMap<Class, BTreeMap<String, Vec<Tally>>>,
     /// How late the generator was, by second since the warm-up began.
-    pub(super) lag: Vec<Latencies>,
+    pub(super) lag: Vec<Histogram>,
     /// The share of its time that the busiest generator thread worked.
     pub(super) busy_share: f64,
     pub(super) connections: usize,

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
+use monitor::histogram::Histogram;
 use serde::Serialize;
 
 use super::jobs::Verdict;
 use super::record::{FaultMark, Record};
-use super::tally::{Class, Latencies, Misses};
+use super::tally::{Class, Misses};
 
 /// The row that sums the regions.
 pub const ALL: &str = "all";
@@ -119,7 +120,8 @@ impl Row {
         seconds: Range<u32>,
     ) -> Row {
         let sum = record.sum(class, region, seconds.clone());
-        let [p50_ms, p99_ms, p999_ms, max_ms] = sum.latencies.quantiles_ms([0.5, 0.99, 0.999, 1.0]);
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|it| sum.latencies.quantile_ms(it));
         let (mut gap, mut longest_gap_ms) = (0, 0);
         for second in seconds.clone() {
             let tally = record.sum(class, region, second..second + 1);
@@ -129,16 +131,17 @@ impl Row {
             }
         }
         let per_second = sum.completed as f64 / seconds.len().max(1) as f64;
-        let (ok, misses) = (sum.latencies.count(), sum.misses);
+        let (ok, misses) = (sum.latencies.count, sum.misses);
         Row { ok, per_second, p50_ms, p99_ms, p999_ms, max_ms, longest_gap_ms, misses }
     }
 }
 
 impl GeneratorHealth {
     fn new(record: &Record, seconds: &Range<u32>) -> GeneratorHealth {
-        let mut lag = Latencies::default();
+        let mut lag = Histogram::default();
         record.during(&record.lag, seconds).for_each(|second| lag.add(second));
-        let [lag_p99_ms, lag_max_ms] = lag.quantiles_ms([0.99, 1.0]).map(Option::unwrap_or_default);
+        let [lag_p99_ms, lag_max_ms] =
+            [0.99, 1.0].map(|it| lag.quantile_ms(it).unwrap_or_default());
         GeneratorHealth {
             lag_p99_ms,
             lag_max_ms,

@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cluster::{Config, Database, Lane, ShardId};
-use gateway::{Gateway, Histogram};
+use gateway::{Buckets, Gateway};
 use host::{GatewaySide, ReplicaSide};
+use monitor::histogram::Histogram;
 use monitor::info::Sections;
 use monitor::load::{Hot, Load, Rate};
 use monitor::report::{self, Activity, Report};
-use monitor::traffic::{Latencies, ReadWaits, Traffic};
+use monitor::traffic::{ReadWaits, Traffic};
 use order::{LaneState, Now};
 use replica::{MovePhase, SlotsReport};
 use tokio::sync::watch;
@@ -276,9 +277,8 @@ fn unclaimed_lists(now: Now, hosted: &Hosted) -> Vec<report::UnclaimedList> {
     hosted.replica.unclaimed_lists().take(UNCLAIMED_LISTS_MAX).map(describe).collect()
 }
 
-fn copy(histogram: &Histogram) -> Latencies {
-    let buckets = std::collections::BTreeMap::from_iter(histogram.buckets());
-    Latencies { count: buckets.values().sum(), sum_us: histogram.sum_micros(), buckets }
+fn copy(buckets: &Buckets) -> Histogram {
+    Histogram::of_buckets(buckets.in_use(), buckets.sum_micros())
 }
 
 fn millis(span: Duration) -> f64 {
