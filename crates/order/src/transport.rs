@@ -35,7 +35,7 @@ const LISTEN_FIRST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Transport {
-    launched: Duration,
+    listens_until: Duration,
     /// My envelopes since the last heartbeat.
     unsent: Vec<Envelope>,
     outbox: VecDeque<Outgoing>,
@@ -45,7 +45,7 @@ pub(crate) struct Transport {
 
 impl Transport {
     pub fn new(now: Duration) -> Transport {
-        Transport { launched: now, ..Transport::default() }
+        Transport { listens_until: now + LISTEN_FIRST, ..Transport::default() }
     }
 
     pub fn poll(&mut self) -> Option<Outgoing> {
@@ -58,9 +58,10 @@ impl Transport {
 
     /// One bit for each peer whose messages the others should relay to me.
     pub fn deaf_to(&self, view: &View) -> u32 {
-        let has_listened = view.now.mono >= self.launched + LISTEN_FIRST;
-        let unheard = view.config.others().filter(|&it| has_listened && !view.hears_directly(it));
-        unheard.map(|peer| 1 << peer).sum()
+        let (now, limit) = (view.now.mono, view.stall_limit());
+        let is_unheard = |&peer: &usize| !view.links[peer].heard_directly_within(now, limit);
+        let unheard = view.config.others().filter(is_unheard).map(|peer| 1 << peer);
+        if now >= self.listens_until { unheard.sum() } else { 0 }
     }
 
     pub fn push_unsent(&mut self, envelope: Envelope) {

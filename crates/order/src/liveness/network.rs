@@ -9,6 +9,9 @@ use crate::message::{Answer, Fetch, Heartbeat, HeldRange, Message};
 use crate::safety::Core;
 use crate::{Config, MAX_REPLICAS, Rule, Time};
 
+/// A peer that has been silent this long, and two heartbeats more, is not worth sending
+/// anything extra to.
+const PRESENCE: Duration = Duration::from_millis(500);
 /// How long after its last envelope a shard still uses the active heartbeat interval.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
@@ -47,11 +50,21 @@ impl Gossip {
 pub(crate) struct Network {
     links: [LinkStats; MAX_REPLICAS],
     gossip: [Gossip; MAX_REPLICAS],
+    /// The silence after which a peer is no longer present.
+    presence: Duration,
     last_envelope: Option<Duration>,
     patience: Patience,
 }
 
 impl Network {
+    pub fn new(config: &Config) -> Network {
+        Network { presence: PRESENCE + config.idle_heartbeat * 2, ..Network::default() }
+    }
+
+    pub fn is_present(&self, peer: usize, now: Duration) -> bool {
+        self.links[peer].heard_within(now, self.presence)
+    }
+
     pub fn links(&self) -> &[LinkStats] {
         &self.links
     }

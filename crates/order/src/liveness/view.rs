@@ -11,8 +11,6 @@ use crate::safety::lane::Lane;
 use crate::safety::peer::Peer;
 use crate::{Config, MAX_REPLICAS, Now, nth_highest};
 
-/// A peer that has been silent this long is not worth sending anything extra to.
-const PRESENCE: Duration = Duration::from_millis(500);
 /// Losing the majority turns clients away, so that takes this much more silence than suspecting a
 /// lane does.
 const SILENCE_SLACK: Duration = Duration::from_millis(100);
@@ -80,16 +78,18 @@ impl<'a> View<'a> {
 
     /// Whether a peer's messages are coming over its own link.
     pub fn hears_directly(&self, peer: usize) -> bool {
-        // On a machine that is short of CPU every link seems to stall, and relaying would only add
-        // to the load. So this grows with the patience.
-        let stalled_after =
-            (self.heartbeat_interval() * 3).max(self.network.last_patience() * 2 / 5);
-        self.links[peer].heard_directly_within(self.now.mono, stalled_after)
+        self.links[peer].heard_directly_within(self.now.mono, self.stall_limit())
+    }
+
+    /// The silence after which a link counts as stalled. On a machine that is short of CPU every
+    /// link seems to, and relaying would only add to the load. So this grows with the patience.
+    pub fn stall_limit(&self) -> Duration {
+        (self.heartbeat_interval() * 3).max(self.network.last_patience() * 2 / 5)
     }
 
     /// Whether a peer has been heard lately, by any path.
     pub fn is_present(&self, peer: usize) -> bool {
-        self.links[peer].heard_within(self.now.mono, PRESENCE + self.config.idle_heartbeat * 2)
+        self.network.is_present(peer, self.now.mono)
     }
 
     /// The RTT that replica `from` measures to `to`, if both are present.

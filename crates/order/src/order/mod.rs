@@ -81,9 +81,9 @@ impl Order {
         now: Now,
     ) -> Result<Order, Error> {
         let mut order = Order {
+            network: Network::new(&config),
             core: Core::recover(config, cut, records, now)?,
             transport: Transport::new(now.mono),
-            network: Network::default(),
             failure_detector: FailureDetector::default(),
             straggler: Straggler::default(),
             head_start: HeadStart::default(),
