@@ -92,6 +92,10 @@ enum Command {
     /// Put load on any Redis-protocol server, and check every answer
     #[cfg(feature = "lab")]
     Bench(Box<bench::Command>),
+    /// Make the measurements that the docs report
+    #[cfg(feature = "lab")]
+    #[command(subcommand)]
+    Measure(Box<lab::measure::Scenario>),
     /// Record what clients send and get while a cluster fails, and judge it against each promise
     #[cfg(feature = "lab")]
     Check(Box<check::Command>),
@@ -129,6 +133,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Completions { shell } => print_completions(shell),
         #[cfg(feature = "lab")]
         Command::Local(command) => command.run()?,
+        #[cfg(feature = "lab")]
+        Command::Measure(scenario) => scenario.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -62,6 +62,14 @@ impl Record {
         self.duration
     }
 
+    /// Joins the parts of one run.
+    pub fn merged(parts: Vec<Record>) -> Result<Record> {
+        let mut parts = parts.into_iter();
+        let mut whole = parts.next().context("no generator finished")?;
+        parts.try_for_each(|part| whole.merge(part))?;
+        Ok(whole)
+    }
+
     /// Adds another part of the same run.
     pub fn merge(&mut self, other: Record) -> Result<()> {
         let identity = |r: &Record| (r.run, r.part_count, r.warmup, r.duration, r.load.clone());

@@ -190,6 +190,11 @@ impl Cluster {
         Ok(State::require(&self.dir)?.node_list())
     }
 
+    /// The processes of the proxies, and of the keeper if there is one.
+    pub fn helper_pids(&self) -> Result<Vec<u32>> {
+        Ok(State::require(&self.dir)?.helpers.values().map(|helper| helper.pid).collect())
+    }
+
     /// The program that runs the nodes.
     pub fn node_program(&self) -> Result<PathBuf> {
         Ok(State::require(&self.dir)?.program)
