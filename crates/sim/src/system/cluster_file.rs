@@ -13,12 +13,14 @@ const CORES: f64 = 8.0;
 pub struct ClusterFile {
     /// By shard, the node of each lane. A shard that has been removed has none.
     hosts: Vec<Vec<usize>>,
+    /// The hosts of the removed shards. They keep their tables, so their gateways may still dial in.
+    former_hosts: Vec<usize>,
 }
 
 impl ClusterFile {
     pub fn first(plan: &Plan) -> ClusterFile {
         let hosts = |shard| (0..plan.regions).map(|lane| plan.host(shard, lane)).collect();
-        ClusterFile { hosts: (0..plan.shards).map(hosts).collect() }
+        ClusterFile { hosts: (0..plan.shards).map(hosts).collect(), former_hosts: Vec::new() }
     }
 
     pub fn shards(&self) -> impl Iterator<Item = usize> {
@@ -40,6 +42,10 @@ impl ClusterFile {
 
     pub fn has_node(&self, node: usize) -> bool {
         self.shards_on(node).next().is_some()
+    }
+
+    pub(super) fn has_had_node(&self, node: usize) -> bool {
+        self.has_node(node) || self.former_hosts.contains(&node)
     }
 
     /// The file as the machine of `generation` in the place of node `me` reads it.
@@ -108,7 +114,7 @@ impl World {
     pub fn remove_shard(&mut self, shard: usize) {
         self.history.removals.push((shard, self.net.now));
         self.net.trace(|| format!("shard {shard} is removed"));
-        self.file.hosts[shard].clear();
+        self.file.former_hosts.append(&mut self.file.hosts[shard]);
         let gone = (0..self.plan().nodes()).filter(|&node| !self.file.has_node(node));
         self.unbalanced.extend(Vec::from_iter(gone));
         self.review_wrong_clocks();
@@ -149,15 +155,6 @@ impl World {
             self.leave(node);
         }
         true
-    }
-
-    /// The nodes that stay accept no new link from a removed one.
-    pub(super) fn note_outcasts(&mut self, left: usize) {
-        let is_outcast = |&node: &usize| self.is_up(node) && !self.file.has_node(node);
-        let outcasts = Vec::from_iter((0..self.plan().nodes()).filter(is_outcast));
-        if self.file.has_node(left) {
-            self.history.outcasts.extend(outcasts.into_iter().map(|node| (node, self.net.now)));
-        }
     }
 
     /// Lets clients come to a node that has been added.

@@ -167,8 +167,6 @@ pub struct History {
     pub suspensions: Vec<(usize, Duration, Duration)>,
     /// Each shard that was taken out of the cluster file, and when.
     pub removals: Vec<(usize, Duration)>,
-    /// Each removed node that still ran when another left, and when. It could not link to that one again.
-    pub outcasts: Vec<(usize, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
     /// By shard and node, from when to when a replica was down, was leaving or had no open lane.
@@ -203,11 +201,6 @@ impl History {
     /// Whether the call was answered before the clocks were mostly wrong, if they ever were.
     pub fn had_sound_clocks(&self, call: &Call) -> bool {
         self.clocks != Clocks::MostlyWrong || call.answered() < self.clocks_failed_at
-    }
-
-    /// When the call's node became one of the `outcasts`, if it did.
-    pub fn cast_out(&self, call: &Call) -> Option<Duration> {
-        self.outcasts.iter().find(|&&(node, _)| node == self.node_of(call)).map(|&(_, at)| at)
     }
 
     pub fn node_of(&self, call: &Call) -> usize {

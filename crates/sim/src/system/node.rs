@@ -410,7 +410,7 @@ impl Process {
 
     fn accepts(&self, link: &super::network::Link) -> bool {
         self.hosts(link.replica.shard.0)
-            && self.file.has_node(link.ends[End::Gateway as usize].node)
+            && self.file.has_had_node(link.ends[End::Gateway as usize].node)
     }
 
     fn follow_clock(&mut self, now: MachineTime, net: &mut Network) {

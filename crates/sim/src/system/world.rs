@@ -613,7 +613,6 @@ impl World {
                 self.nodes.remove(machine);
                 self.retirements += 1;
             }
-            self.note_outcasts(id.node);
         }
         self.judge_timekeeping(self.machine_of(id))
     }

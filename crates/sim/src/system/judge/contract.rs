@@ -68,11 +68,6 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             }
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
-            Some("TRYAGAIN" | "UNKNOWN")
-                if history.cast_out(call).is_some_and(|at| at < call.answered()) =>
-            {
-                true
-            }
             Some("TRYAGAIN") if is_dismissed_pop(history, call) => true,
             Some("TRYAGAIN") => history.has_faults || redirects::may_be_refused(history, model, id),
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),

@@ -82,13 +82,8 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
                     (LATE_AFTER - ARRIVAL_ERROR).saturating_sub(unread_for(it, &large_calls));
                 is_later(history, it, limit)
             });
-            item.doubtful += usize::from(
-                history.has_faults
-                    || is_torn
-                    || calls().any(|it| history.cast_out(it).is_some())
-                    || may_be_late
-                    || may_be_unfinished,
-            );
+            item.doubtful +=
+                usize::from(history.has_faults || is_torn || may_be_late || may_be_unfinished);
             // A repeat of a `WB.ONCE` withdraws its entry, and a blocking pop has its timeout too.
             let is_plain =
                 |call: &Call| !matches!(call.ask, Ask::Once(..)) && call.ask.timeout().is_none();
