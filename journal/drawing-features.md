@@ -95,7 +95,4 @@ ship. What is left has no single large part: the nodes' invariants, which are ch
 - No sweep of 20,000 seeds has passed yet. [known-bugs.md](known-bugs.md#how-often-default-seeds-fail) has the last sweeps.
 - An `OOM` that the gateway cannot foresee does not cut its pipeline: that of a request which would pass the hard limit, of a `WB.ONCE` with no room
   for its reply, or of a script inside `MULTI`, whose other commands have run.
-- A removed node that still runs gets no new links. If a node that stays restarts meanwhile, the removed one's clients can get errors, and
-  jobs that it has delivered can be listed as in doubt. The judge counts that node as cut off. Stopping removed nodes first is no way out, since
-  the others go on counting them as part of the cluster until they reload.
 - The workload sends no read from within a script, and no `XREAD` of several streams.

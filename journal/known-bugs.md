@@ -7,7 +7,6 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 These default seeds fail at `2bb0fac`. Any of them may be the fault of the system or of the simulator.
 
-- **4001044 breaks `progress`.** In a run with restores and clock faults, a move stays in its copy.
 
 ## A job can be lost without a ledger entry
 
@@ -31,8 +30,6 @@ These default seeds fail at `2bb0fac`. Any of them may be the fault of the syste
 - Suspensions with pings in flight gave a node false RTTs. Its clock then stayed about 47 ms behind, and one lane stayed closed (seed 3000203 at `82b572e`).
 - Seed 52134 with `--only --resizing --clocks --weather stormy` never recovers while most wall clocks are wrong.
 - Another client's costly commands can get a pipeline across shards [refused](waiting-writes.md#what-is-left). So can a move's [brake](short-hand-overs.md#what-is-still-weak) on slow links.
-- A removed node that still runs [gets no new links](drawing-features.md#still-open), and a stopping node once stayed [too long](one-owner.md#what-is-still-weak).
-- A node whose cluster file lacks a shard disconnects its subscribers, but `/ready` still answers 200.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 - The disk once passed [its bound](disk-bound.md) by 25 KB, on an overloaded machine.
 

@@ -78,6 +78,11 @@ its holdings twice, and any special care for a copy that a cancelled move leaves
   But a scene showed it to be a bug too. A write that waited for an unreachable former owner slept on until it was refused.
 - **A command on a forgotten slot got a `TRYAGAIN` that blamed a majority.** A gateway cannot tell such a slot from one whose owner it cannot reach, so the new
   text allows for both, and points to `status`.
+- **A stopping node stayed for over 4 s** (seed 2239 of `--resizing --pubsub --weather rolling`). It had once bid for a move's lease, and so waited for a hand-over that another
+  replica announced two seconds after it began to leave. It now stays only for one that was announced by then.
+- **We believed that a removed node got no new links**, wrote that in the guide, and had the judge excuse its errors. Only the simulator refused them. A node keeps its table in the file,
+  and its gateway is admitted as before, which a test on real processes now shows. The excuse is gone.
+- **`/ready` said yes on a node whose cluster file lacked an active shard**, though it could not reach those slots and disconnected its subscribers. It now says no.
 - The simulator's own mistakes were a cut that was never healed, and a judge that demanded a `FLUSHALL` of shards that were joining or closed.
 
 ## Is each rule needed?
@@ -89,8 +94,6 @@ If attempts are only counted, or a *take* does not name its *give*, a move loses
 ## What is still weak
 
 - A forgotten slot can get its keys back only by a restore of its whole shard, which takes that shard's other slots back to the backup too.
-- Seed 2239 of `--resizing --pubsub --weather rolling` failed when last run. A stopping node served clients for 2.8 s and then carried a hand-over for 0.8 s more,
-  so it stayed just beyond the simulator's limit of 4 s.
 - A drained shard whose disks are gone must be formed and started once more, so that it can be closed.
 - In the simulator a restore comes after the ordinary judgement, with a judge that knows only owners and jobs.
 

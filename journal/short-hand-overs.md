@@ -82,6 +82,14 @@ lapse. The next driver began a new attempt, and did the same. A driver now heeds
 Seed 7 was a strict pipeline whose fourth write had waited for two commits and a hand-over. The system was wrong to count the time from that
 write's arrival, and now counts from the last reply ahead of it. `strict_pipeline` plays this.
 
+## A *give* that was always late
+
+In seed 4001044 a move stayed in its copy for ever. After its clock faults, the bounds on the cluster's clock were 500 ms apart. A write is stamped at the upper bound, and the
+order's own clock jumps there only when one comes. The driver timed *give* by the order's clock, so each was stamped after its warning had lapsed. It now goes by the higher of the two.
+
+We first blamed long head starts, and had the driver double the life of its warning after each miss. The seed still failed, and a scene with far regions passed without that.
+With clock messages delayed by 350 ms or more a move still waits, since batches then miss their deadlines, and no write commits in time.
+
 ## Cancelling
 
 A first `CANCEL` waited for the taker, and a second never told it, which left a copy that nothing freed. Before *give* there is nothing to
@@ -91,7 +99,11 @@ giver's last move, so the taker frees its copy when it sees that move ended, or 
 ## What is still weak
 
 - A brake that has fallen to zero refuses writes, with no fault. Two clients that each wrote 200 KB eight times a second over links of 2 MB/s came
-  to that, since one such value alone makes a pass long. Stopping them only for the last moments before *give* would avoid it.
+  to that, since one such value alone makes a pass long. We thought that holding them only for the last moments before *give* would avoid it, and built that
+  ("Try holding braked writes just before give"). It did not. In six runs of that scene, all six had refusals, with no hold and with holds of 300, 450 and 600 ms. That was 57 to 93 writes a run before,
+  and 23 to 95 with the longest hold. The last write must commit, the pass under way must end, and the next must carry it, which takes about 950 ms there. The hand-over
+  comes on top, and a write is refused after a second. Letting the last pass carry the value would break the 500 ms instead, whenever its driver died. So on such links one of the two bounds
+  must give way, and we keep the one that covers all clients. A connection with a hold (`WB.HOLD`) waits, and is not refused.
 - A brake slows every client of a heavy slot once it is tight enough, and a new connection begins with no debt.
 - When a brake is lifted, its writers' backlog reaches the taker at once. With no limit on their pipelines, that overloaded links of 2 MB/s.
 - A hand-over that is taken back pauses the slots for nothing, and the move then takes two seconds longer.

@@ -1,7 +1,7 @@
 //! The gateway's own traffic while slots move: the errands of a replica that drives a move, and
 //! reads that find out whether a move has ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,13 +38,13 @@ pub struct Courier {
     /// The errands, numbered in the order in which they came.
     jobs: BTreeMap<u64, Job>,
     last_number: u64,
-    /// The shard of the last errand's replica.
-    last_giver: Option<ShardId>,
+    /// The shards whose errands it runs. Once its node is leaving, it only finishes with them.
+    givers: BTreeSet<ShardId>,
     next_probe: Option<Duration>,
 }
 
 impl Courier {
-    /// A node that is leaving finishes a hand-over that has begun, but helps with no other.
+    /// A node that is leaving finishes a hand-over that has been announced, but helps with no later one.
     pub fn accept(
         &mut self,
         now: Duration,
@@ -54,22 +54,26 @@ impl Courier {
         shards: &mut Shards,
     ) {
         let job = Job { from, errand, deadline: now + ERRAND_LIFE, sent: None };
-        let is_declined = is_leaving && !shards.owners().is_giving(from.shard);
+        let is_declined = is_leaving
+            && !(self.givers.contains(&from.shard) && shards.owners().is_giving(from.shard));
         if is_declined || !shards.map().has(job.shard()) || self.jobs.len() >= ERRANDS_MAX {
             return report(job, None, shards);
         }
-        self.last_giver = Some(from.shard);
+        self.givers.insert(from.shard);
         self.last_number += 1;
         self.jobs.insert(self.last_number, job);
     }
 
     /// Whether a hand-over would be held up if this node stopped now.
     pub fn is_needed(&self, shards: &Shards) -> bool {
-        !self.jobs.is_empty() || self.last_giver.is_some_and(|it| shards.owners().is_giving(it))
+        !self.jobs.is_empty() || self.givers.iter().any(|&it| shards.owners().is_giving(it))
     }
 
     /// Sends the errands that can go, in order, and fails those that are out of time.
-    pub fn advance(&mut self, now: Duration, shards: &mut Shards) {
+    pub fn advance(&mut self, now: Duration, is_leaving: bool, shards: &mut Shards) {
+        if is_leaving && self.jobs.is_empty() {
+            self.givers.retain(|&giver| shards.owners().is_giving(giver));
+        }
         for (_, job) in self.jobs.extract_if(.., |_, job| now >= job.deadline) {
             job.sent.inspect(|&op| shards.get_mut(job.shard()).abandon(Handle::Op(op)));
             report(job, None, shards);

@@ -268,7 +268,7 @@ impl Gateway {
                 self.serve(now, id, local);
             }
         }
-        self.courier.advance(now, &mut self.shared.shards);
+        self.courier.advance(now, self.is_leaving, &mut self.shared.shards);
         while let Some(id) = self.unfinished.evict() {
             self.with_client(id, |client, _| client.evict(now));
         }
@@ -435,6 +435,7 @@ impl Gateway {
             shards: nearest().count(),
             readable: nearest().filter(|link| link.takes_reads()).count(),
             writable: nearest().filter(|link| link.takes_writes()).count(),
+            lacks_a_shard: !shards.owners().knows_every_owner(),
         }
     }
 

@@ -85,4 +85,6 @@ pub struct Reach {
     pub shards: usize,
     pub readable: usize,
     pub writable: usize,
+    /// Some active shard is not in this node's cluster file.
+    pub lacks_a_shard: bool,
 }

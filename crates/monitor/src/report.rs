@@ -107,6 +107,8 @@ pub struct Gateway {
     pub readable_shards: u64,
     /// Shards whose nearest replica takes writes.
     pub writable_shards: u64,
+    /// Some active shard is not in the node's cluster file.
+    pub lacks_a_shard: bool,
     pub resends: u64,
     pub queued_bytes: u64,
     /// The memory of the commands under `WB.HOLD`.
@@ -337,6 +339,9 @@ impl Report {
             Activity::Recovering => Err("reading its disk".into()),
             Activity::Leaving => Err("leaving".into()),
             Activity::Stalled => Err("stalled".into()),
+            Activity::Serving if self.gateway.lacks_a_shard => {
+                Err("its cluster file lacks a shard".into())
+            }
             Activity::Serving if usable * 2 < shards => {
                 Err(format!("can {verb} {usable} of {shards} shards"))
             }

@@ -91,7 +91,9 @@ impl Replica {
         let Some((departure, link)) = departure.zip(link).filter(|_| is_fit()) else {
             return self.moving.forget_mover();
         };
-        let (clock, applied) = (self.order.clock(now), self.order.applied_time());
+        // A write is stamped above both, and the order's clock catches up only when one comes.
+        let latest = self.clock.at(now.mono).latest.unwrap_or_default();
+        let (clock, applied) = (self.order.clock(now).max(latest), self.order.applied_time());
         let is_announced = self.map_sync.is_announced(departure, &self.state);
         let state = &self.state;
         let map = state.tables.moves.owners().map();

@@ -93,6 +93,8 @@ pub struct Network {
     pub cuts: Vec<Vec<u32>>,
     /// The delay added to all that each node receives from its replicas' peers.
     pub lags: Vec<Duration>,
+    /// Added to every clock message besides.
+    pub clock_lag: Duration,
     /// No write to a node's disk completes before this.
     pub disk_stalls: Vec<Duration>,
     /// A node's sockets to its clients take nothing before this.
@@ -123,6 +125,7 @@ impl Network {
             links: Vec::new(),
             cuts: vec![vec![0; nodes]; nodes],
             lags: vec![Duration::ZERO; nodes],
+            clock_lag: Duration::ZERO,
             disk_stalls: vec![Duration::ZERO; nodes],
             socket_stalls: vec![Duration::ZERO; nodes],
             connection_stalls: BTreeMap::new(),
@@ -175,7 +178,7 @@ impl Network {
 
     /// Clock messages have a connection of their own, so they queue behind nothing.
     pub fn send_to_clock(&mut self, from: usize, to: usize, bytes: Bytes) {
-        let arrival = self.now + self.delay(from, to) + self.lags[to];
+        let arrival = self.now + self.delay(from, to) + self.lags[to] + self.clock_lag;
         self.schedule(arrival, Event::Clock { from, to, bytes });
     }
 

@@ -312,6 +312,14 @@ impl World {
         self.history.longest_lag = self.history.longest_lag.max(lag);
     }
 
+    /// Delays only the clocks' messages, which widens every node's bounds.
+    pub fn lag_clock_messages(&mut self, lag: Duration) {
+        self.fault(|| format!("clock messages lag by {lag:?}"));
+        self.net.clock_lag = lag;
+        // A node that starts meanwhile cannot know the true time.
+        self.note_wrong_clock(0);
+    }
+
     pub fn stall_disk(&mut self, node: usize, length: Duration) {
         self.fault(|| format!("n{node}'s disk stalls for {length:?}"));
         // A shorter stall does not end a longer one: the write that it holds up is already scheduled.

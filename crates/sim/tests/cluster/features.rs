@@ -69,6 +69,7 @@ fn seeds_that_once_failed_pass() {
         (7084, Some(Stormy), mixed),
         (7112, Some(Stormy), mixed),
         (20_810, None, &[Restores, Sets, Streams, Clocks, Uploads]),
+        (4_001_044, None, &Vec::from_iter(Feature::all().filter(|it| ![Moves, Sets].contains(it)))),
         // The judge or the simulated operator was wrong.
         (10_253, None, &[Scripts, Redirects, Resizing, Database, Schedulers, Sets, Clocks]),
         (10_360, None, &[Resizing, Sets, Streams, LargeValues]),

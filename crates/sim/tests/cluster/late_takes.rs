@@ -148,6 +148,44 @@ pub fn writer_outruns_the_copy(plan: Plan) -> Verdict {
     Ok(())
 }
 
+/// Seed 4001044. Writes were stamped at the clock's upper bound, far above the order's own clock, by
+/// which the driver timed *give*. So each was ordered after its warning had lapsed.
+#[test]
+fn a_move_ends_though_the_clock_is_known_only_roughly() -> Verdict {
+    let tag = plan().tags(0).next().unwrap();
+    let mut world = World::new(Plan { distance: 0.3, ..plan() }, 1);
+    world.lag_clock_messages(SECOND / 5);
+    world.wait_until_whole()?;
+    start(&mut world, &tag);
+    reach(&mut world, |it| it.phase() == MovePhase::Done)
+}
+
+/// Seed 2239 of `--pubsub --resizing --weather rolling`. The node had once bid for the lease, and so
+/// stayed for a hand-over that another announced after it had begun to leave.
+#[test]
+fn a_stopping_node_stays_for_no_hand_over_that_is_announced_later() -> Verdict {
+    let (mut world, tag) = found(plan())?;
+    start(&mut world, &tag);
+    reach(&mut world, |it| it.driver.is_some())?;
+    let node = (driver(&world) + 1) % 4;
+    // A client that does not read keeps it up until the warning has come.
+    let client = world.connect_raw(node);
+    world.stall_clients(node, 2 * SECOND);
+    world.send_raw(client, &["PING".into()]);
+    world.run_for(SECOND / 100)?;
+    world.leave(node);
+    reach(&mut world, |it| it.give_at.is_some())?;
+    world.run_for(SECOND / 5)?;
+    assert!(world.is_up(node));
+    world.stall_clients(node, Duration::ZERO);
+    world.hang_up(client, true);
+    let has_given =
+        |it: &World| it.freshest(0).unwrap().departure().unwrap().phase() != MovePhase::Copying;
+    assert!(world.run_until(5 * SECOND, has_given)?);
+    assert!(!world.is_up(node));
+    Ok(())
+}
+
 #[test]
 fn the_slots_return_to_the_giver_in_time_when_the_driver_dies() {
     driver_dies_at_give(plan(), Crash::Kill).unwrap();

@@ -1,6 +1,8 @@
 //! Shards that come back with a state from before a move, and the commands that mend what is left.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Command;
 
 use lab::Client;
@@ -24,6 +26,17 @@ fn await_finding(cluster: &TestCluster, words: &str) {
     eventually(words, || {
         let screen = tool(cluster, "status").output().unwrap().stdout;
         String::from_utf8_lossy(&screen).contains(words).then_some(())
+    });
+}
+
+fn await_readiness(cluster: &TestCluster, node: &str, words: &str) {
+    let config = cluster::Config::load(&cluster.config_path()).unwrap();
+    let address = config.nodes[config.node_id(node).unwrap()].http.as_ref().unwrap().to_string();
+    eventually(words, || {
+        let (mut socket, mut answer) = (TcpStream::connect(&address).ok()?, String::new());
+        socket.write_all(b"GET /ready HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").ok()?;
+        socket.read_to_string(&mut answer).ok()?;
+        answer.contains(words).then_some(())
     });
 }
 
@@ -168,9 +181,22 @@ fn a_shard_is_added_and_removed_before_it_starts_and_one_that_is_not_closed_stay
         start_again(&cluster, "eu-0");
         let mut client = cluster.client("eu-0");
         await_reply(&mut client, "LLEN {b}jobs", 0);
+        await_readiness(&cluster, "eu-0", if is_served { "200" } else { "lacks a shard" });
         match is_served {
             true => await_reply(&mut client, "LLEN {a}jobs", 2),
             false => assert_unavailable(&mut client, "LLEN {a}jobs"),
         }
     }
+}
+
+#[test]
+fn a_removed_node_that_still_runs_serves_on_through_restarts_of_the_others() {
+    let cluster = start(2, "");
+    let mut client = patient(&cluster, "eu-1");
+    call(&mut client, "RPUSH {a}jobs 1 2");
+    succeeds(tool(&cluster, "rebalance --drain 1"));
+    succeeds(tool(&cluster, "remove-shards 1"));
+    kill_shard(&cluster, 0);
+    start_shard(&cluster, 0);
+    await_reply(&mut client, "RPUSH {a}jobs 3", 3);
 }
