@@ -28,11 +28,7 @@ impl Pipeline {
         }
         let (map, work) = (shards.map(), &command.plan().work);
         let heeds = is_logged && self.rules.keeps(Rule::WarningsHoldWrites);
-        let lead = brake_on(command, shards).map_or(Duration::ZERO, |rate| {
-            let most = Duration::from_millis(600);
-            Duration::from_secs_f64(command.plan().bytes() as f64 / rate as f64).min(most)
-        });
-        let floor = heeds.then(|| self.write_floor(shards) + lead);
+        let floor = heeds.then(|| self.write_floor(shards));
         let mut slots = work.pieces().iter().map(|piece| piece.slot);
         let is_everywhere = matches!(work, Work::Everywhere { .. });
         if slots.any(|slot| shards.would_bounce(now, slot, floor))

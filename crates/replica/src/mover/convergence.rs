@@ -85,10 +85,7 @@ impl Convergence {
             }
             return;
         }
-        self.short_pass = self.brake.as_ref().map(|_| pass.quickest);
-        if self.brake.is_some() {
-            self.grace_ends.get_or_insert(now + GIVE_EVERY * 3 / 2);
-        }
+        self.short_pass = None;
         let is_shrinking = self.long_pass.replace(bytes).is_none_or(|last| bytes <= last / 4 * 3);
         if !is_shrinking && self.grace_ends.is_none_or(|end| now >= end) {
             let copy_rate = (bytes as f64 / pass.took.as_secs_f64()) as u64;

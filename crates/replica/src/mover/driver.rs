@@ -132,13 +132,7 @@ impl Driver {
         let View { now, clock, applied, departure, .. } = *view;
         let is_in_touch = view.is_announced && now < self.last_heard + TAKER_HEARD_WITHIN;
         let stream = self.stream().filter(|_| is_in_touch && departure.phase() == Phase::Copying);
-        let hope = stream
-            .and_then(Stream::brake)
-            .filter(|_| departure.give_at.is_none())
-            .map(|_| Duration::ZERO);
-        let Some(allowance) =
-            stream.and_then(|it| it.allowance(now, clock.since(applied))).or(hope)
-        else {
+        let Some(allowance) = stream.and_then(|it| it.allowance(now, clock.since(applied))) else {
             return;
         };
         let next = (clock + WARN_AHEAD).nanos().next_multiple_of(GIVE_EVERY.as_nanos() as u64);

@@ -160,41 +160,6 @@ fn a_move_ends_though_the_clock_is_known_only_roughly() -> Verdict {
     reach(&mut world, |it| it.phase() == MovePhase::Done)
 }
 
-/// Each value alone makes a pass long, so no rate helps.
-#[test]
-fn writers_of_large_values_on_slow_links_are_counted_when_refused() -> Verdict {
-    for lag in [0, 130, 270, 410, 555, 700] {
-        let (mut world, tag) = found(narrow(plan(), 2))?;
-        let mut writers = [0, 2].map(|node| {
-            let set = format!("{tag}{node}");
-            Writer::new(&mut world, node, 120, move |step| {
-                let letters =
-                    (0..200_000).map(|it| char::from(b'a' + ((it * it + step) % 23) as u8));
-                format!("SET {set} {}", String::from_iter(letters))
-            })
-        });
-        world.run_for(Duration::from_millis(lag))?;
-        start(&mut world, &tag);
-        write_during_the_move(&mut world, 40 * SECOND, &mut writers)?;
-        world.run_for(10 * SECOND)?;
-        check_hand_overs(&world)?;
-        println!(
-            "refused, and first at: {:?}",
-            writers
-                .iter()
-                .map(|it| world
-                    .take_raw(it.connection)
-                    .iter()
-                    .filter(|it| it.1.is_error())
-                    .map(|it| format!("{:.1}", it.0.as_secs_f64()))
-                    .collect::<Vec<_>>())
-                .map(|it| (it.len(), it.first().cloned()))
-                .collect::<Vec<_>>()
-        );
-    }
-    Ok(())
-}
-
 /// Seed 2239 of `--pubsub --resizing --weather rolling`. The node had once bid for the lease, and so
 /// stayed for a hand-over that another announced after it had begun to leave.
 #[test]
