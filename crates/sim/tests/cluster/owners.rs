@@ -58,9 +58,13 @@ fn a_shards_new_disks_hear_nothing_from_its_old_ones() -> Verdict {
     let mut scene = Scene::new(plan(2))?;
     let old = scene.world.copy_shard(0);
     (0..3).try_for_each(|node| scene.expect_through(node, "SET LIST:other 1", "OK"))?;
-    scene.world.stop_shard(0);
+    // That is long enough for a checkpoint.
+    scene.world.run_for(6 * SECOND)?;
     let new = scene.world.copy_shard(0);
     scene.restart_with(0, old);
+    scene.world.wait_until_whole()?;
+    // A second boot outranks the next one on the other disks, so its messages would be heeded.
+    scene.world.stop_shard(0);
     scene.world.wait_until_whole()?;
     (0..3).for_each(|node| scene.world.lag(node, SECOND / 2));
     scene.world.run_for(SECOND / 10)?;
