@@ -33,7 +33,8 @@ With all asked, the argument is about two shards at a time. An answer comes only
 That made two things needless. A giver no longer announces each move to most shards, so a move goes on while the others are down. And the taker needs no special wait.
 
 **The price** is that a shard which stays down holds up any other that restarts as a whole. With one region, that is every restart. A shard that was added to the file and never
-started does the same, since the disks that would know it to be active may all have gone back.
+started does the same, since the disks that would know it to be active may all have gone back. Seed 5002113 met that: the simulated operator kept reloading a file
+that removed such a shard, which nodes refuse until they serve. It now restarts them with it, as the guide says.
 
 ## Steps that outlive their disks
 

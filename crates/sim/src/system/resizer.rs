@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::ShardId;
 
 use super::rebalancer::Line;
-use super::{Verdict, World, promise};
+use super::{Crash, Verdict, World, promise};
 use crate::dice::Dice;
 
 /// A run goes on for at most this much longer, so that one shard can be removed in it.
@@ -62,10 +62,14 @@ impl Resizer {
     /// Brings every node to the latest file. A shard that is being drained stays.
     pub fn finish(mut self, world: &mut World) -> Verdict {
         let deadline = world.now() + gateway::GRACE_PERIOD + Duration::from_secs(60);
+        let patience_ends = world.now() + Duration::from_secs(10);
         world.end_holdups();
         while !matches!(self.step, Step::Rest | Step::Drain(..)) {
             promise!("progress", world.now() < deadline, "resizing is stuck at {:?}", self.step);
             retire_stopped(world);
+            if self.step == Step::Remove && world.now() > patience_ends {
+                restart_waiting(world);
+            }
             world.heal();
             self.poll(world);
             world.run_for(Duration::from_millis(20))?;
@@ -203,6 +207,25 @@ fn retire_stopped(world: &mut World) {
     if behind.iter().all(|&node| !world.file().has_node(node)) {
         let stopped = Vec::from_iter(behind.into_iter().filter(|&node| !world.is_up(node)));
         stopped.into_iter().for_each(|node| world.install_file(node));
+    }
+}
+
+/// A shard that was never started holds up those that have restarted since, and until they serve, their
+/// nodes refuse to reload a file that removes it. The guide says to start them with that file.
+fn restart_waiting(world: &mut World) {
+    let file = world.file().clone();
+    let is_never_started = |shard: &ShardId| {
+        file.hosts(shard.0).is_empty()
+            && world.history.trails[shard.0].is_empty()
+            && world.replicas().all(|(hosted, _)| hosted != shard.0)
+    };
+    let awaits_it = |&node: &usize| {
+        let hosted = world.nodes[node].process.iter().flat_map(|it| it.replica_side.hosted());
+        hosted.flat_map(|it| it.replica.slots_report().awaited).any(|it| is_never_started(&it))
+    };
+    for node in Vec::from_iter(behind(world).into_iter().filter(awaits_it)) {
+        world.crash(node, Crash::Kill);
+        world.install_file(node);
     }
 }
 

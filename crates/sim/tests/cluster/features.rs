@@ -71,6 +71,7 @@ fn seeds_that_once_failed_pass() {
         (20_810, None, &[Restores, Sets, Streams, Clocks, Uploads]),
         (4_001_044, None, &Vec::from_iter(Feature::all().filter(|it| ![Moves, Sets].contains(it)))),
         // The judge or the simulated operator was wrong.
+        (5_002_113, None, &[Scripts, Resizing, Uploads]),
         (10_253, None, &[Scripts, Redirects, Resizing, Database, Schedulers, Sets, Clocks]),
         (10_360, None, &[Resizing, Sets, Streams, LargeValues]),
         (20_851, None, &[Redirects, Resizing, Restores, Database, Pubsub, Schedulers, Streams]),

@@ -158,6 +158,24 @@ fn a_shard_that_is_added_and_never_started_holds_up_nothing_and_can_be_removed()
     scene.end("2")
 }
 
+/// Seed 5002113. It looks just like one that has had slots since these disks were copied.
+#[test]
+fn a_shard_that_was_never_started_holds_up_a_cold_start_until_the_file_lacks_it() -> Verdict {
+    let mut plan = plan(1);
+    plan.add_resizing();
+    let mut scene = Scene::new(plan)?;
+    let added = scene.world.add_shard(vec![3, 4, 5]);
+    assert!((0..3).all(|node| scene.world.reload(node)));
+    scene.world.stop_shard(0);
+    scene.world.start_shard(0);
+    assert!(!scene.world.run_until(6 * SECOND, |it| it.freshest(0).unwrap().is_serving())?);
+    scene.world.remove_shard(added);
+    assert!(!scene.world.reload(0));
+    scene.world.stop_shard(0);
+    (0..3).for_each(|node| scene.world.install_file(node));
+    scene.end("2")
+}
+
 /// Seeds 52 and 86 of `--restores`: the driver sent its next parcel for ever.
 #[test]
 fn a_move_ends_though_its_taker_goes_back_to_an_earlier_point_of_the_copy() -> Verdict {
