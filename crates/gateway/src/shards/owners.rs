@@ -75,9 +75,10 @@ impl Owners {
         if known.as_ref().is_some_and(|known| known.owned != holdings.owned) {
             self.settles_at = now + SUMS_LAST;
         }
-        let has_new_states = known.is_none_or(|known| {
+        let names_others = known.is_none_or(|known| {
             (&known.active, &known.closed) != (&holdings.active, &holdings.closed)
-        }) && self.note_states(&holdings);
+        });
+        let has_new_states = names_others && self.note_states(&holdings);
         let others = ShardId::all(if gained.is_empty() { 0 } else { self.reports.len() });
         let losers = Vec::from_iter(others.filter(|&it| !self.map.slots(it).is_disjoint(&gained)));
         // A slot has one owner at a time, so of two claims to it the later one counts.
@@ -92,7 +93,8 @@ impl Owners {
         if has_new_states {
             ShardId::all(self.reports.len()).for_each(|it| self.review(it));
         }
-        if has_new_states || self.map.epoch() != epoch {
+        // That a founding shard is active is no news, but the cluster file may lack it.
+        if names_others || self.map.epoch() != epoch {
             self.review_active();
         }
         self.review_steadiness();
