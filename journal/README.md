@@ -14,6 +14,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [head-starts.md](head-starts.md): stamping ahead of the clock, so that reads need not wait
 - [stragglers.md](stragglers.md): how a replica learns that it is the slow one
 - [safety-and-liveness.md](safety-and-liveness.md): keeping the heuristics from the safety rules' state
+- [core-and-heuristics.md](core-and-heuristics.md): the safety rules as a type that knows no heuristic, their golden scripts, and the model
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
 - [order-time-and-calendar.md](order-time-and-calendar.md): why order time only counts, and dates are an offset from it

@@ -1,3 +1,5 @@
+Replaced by [core-and-heuristics.md](core-and-heuristics.md): the rules are now a type of their own.
+
 # Keeping the heuristics from the safety rules' state
 
 **`order` has two folders. `safety/` holds the rules. `liveness/` holds the heuristics, each a type with private state, and
