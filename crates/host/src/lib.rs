@@ -34,7 +34,7 @@ use cluster::NodeId;
 use gateway::ReplicaId;
 use wire::{Request, Response};
 
-pub use clients::{ClientSocket, Clients};
+pub use clients::{ClientSocket, Clients, Connection};
 pub use gateway_side::{GatewayOutput, GatewaySide};
 pub use replica_side::{Exit, HostedReplica, ReplicaInput, ReplicaOutput, ReplicaSide};
 pub use settings::Settings;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use gateway::{Entrance, Gateway};
-use host::{ClientSocket, Clients};
+use host::{ClientSocket, Clients, Connection};
 use mio::Registry;
 use mio::net::TcpStream;
 
@@ -60,26 +60,6 @@ impl Reception {
 impl ClientSocket for Socket {
     type Reader = Reception;
 
-    fn is_readable(&self) -> bool {
-        Socket::is_readable(self)
-    }
-
-    fn is_writable(&self) -> bool {
-        Socket::is_writable(self)
-    }
-
-    fn is_hung_up(&self) -> bool {
-        Socket::is_hung_up(self)
-    }
-
-    fn has_ended(&self) -> bool {
-        Socket::has_ended(self)
-    }
-
-    fn has_failed(&self) -> bool {
-        Socket::has_failed(self)
-    }
-
     fn read<'a>(
         &mut self,
         reception: &'a mut Reception,
@@ -104,29 +84,5 @@ impl ClientSocket for Socket {
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         Socket::write(self, &[IoSlice::new(bytes)])
-    }
-
-    fn written(&self) -> u64 {
-        Socket::written(self)
-    }
-
-    fn acknowledged(&mut self) -> u64 {
-        Socket::acknowledged(self).unwrap_or(0)
-    }
-
-    fn close(self) {
-        Socket::close(self);
-    }
-
-    fn abort(self) {
-        Socket::abort(self);
-    }
-
-    fn is_handshaking(&self) -> bool {
-        Socket::is_handshaking(self)
-    }
-
-    fn has_unflushed(&self) -> bool {
-        Socket::has_unflushed(self)
     }
 }

@@ -3,8 +3,8 @@
 //!
 //! A socket is behind the [`ClientSocket`] trait, so the simulator runs this code on a model of TCP.
 
+mod connection;
 mod delivery;
-mod socket;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -14,8 +14,8 @@ use std::{io, mem};
 use gateway::{ClientId, Event, Gateway};
 use rustc_hash::FxHashMap;
 
+pub use self::connection::{ClientSocket, Connection};
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
-pub use self::socket::ClientSocket;
 
 /// How long one turn may read from clients. Workers that wait for the same commit are answered
 /// together, and ask again together. If a turn read all of them, they would stay bunched and queue

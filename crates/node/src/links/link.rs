@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use host::Connection;
 use prost::Message;
 
 use super::{End, Event, LinkId};

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use host::Connection;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -103,34 +104,6 @@ impl Socket {
         self.writable |= event.is_writable();
     }
 
-    pub fn is_readable(&self) -> bool {
-        self.readable && !self.ended
-    }
-
-    /// Whether the socket takes output. A dialled socket first does once it has connected.
-    pub fn is_writable(&self) -> bool {
-        self.writable
-    }
-
-    /// The other end has closed its side, whether or not we have read up to there.
-    pub fn is_hung_up(&self) -> bool {
-        self.hung_up
-    }
-
-    /// Everything that the other end will ever send has been read.
-    pub fn has_ended(&self) -> bool {
-        self.ended
-    }
-
-    /// The connection was reset, or timed out.
-    pub fn has_failed(&self) -> bool {
-        self.failed
-    }
-
-    pub fn written(&self) -> u64 {
-        self.written
-    }
-
     pub fn peer_address(&self) -> io::Result<SocketAddr> {
         self.stream.peer_addr()
     }
@@ -139,7 +112,7 @@ impl Socket {
         self.tls.as_ref().map(|session| &session.connection)
     }
 
-    /// Reads once. The result may be empty, and more may follow while [`Self::is_readable`].
+    /// Reads once. The result may be empty, and more may follow while it is readable.
     pub fn read<'a>(&mut self, buffer: &'a mut ReadBuffer) -> io::Result<&'a [u8]> {
         let count = match self.stream.read(&mut buffer.wire) {
             Ok(count) => count,
@@ -191,15 +164,6 @@ impl Socket {
         Ok(count)
     }
 
-    /// TLS holds records that the kernel has not taken.
-    pub fn has_unflushed(&self) -> bool {
-        self.tls().is_some_and(|connection| connection.wants_write())
-    }
-
-    pub fn is_handshaking(&self) -> bool {
-        self.tls().is_some_and(|connection| connection.is_handshaking())
-    }
-
     pub fn flush(&mut self) -> io::Result<()> {
         while self.writable && self.has_unflushed() {
             let session = self.tls.as_mut().expect("only TLS holds output");
@@ -228,11 +192,42 @@ impl Socket {
         Ok(0)
     }
 
-    /// How many of the written bytes the other host's kernel has acknowledged, at least.
-    pub fn acknowledged(&mut self) -> io::Result<u64> {
-        let unacknowledged = unacknowledged_bytes(&self.stream)?;
+    /// Takes the socket off the loop, for a thread of its own.
+    pub fn into_blocking(mut self, registry: &Registry) -> io::Result<Stream> {
+        registry.deregister(&mut self.stream)?;
+        Stream::new(self.stream.into(), self.tls.map(|session| session.connection))
+    }
+}
+
+impl Connection for Socket {
+    fn is_readable(&self) -> bool {
+        self.readable && !self.ended
+    }
+
+    fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    fn is_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
+    fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    fn has_failed(&self) -> bool {
+        self.failed
+    }
+
+    fn written(&self) -> u64 {
+        self.written
+    }
+
+    fn acknowledged(&mut self) -> u64 {
+        let Ok(unacknowledged) = unacknowledged_bytes(&self.stream) else { return 0 };
         let Some(session) = &mut self.tls else {
-            return Ok(self.written.saturating_sub(unacknowledged));
+            return self.written.saturating_sub(unacknowledged);
         };
         // Part of a record is of no use to the client, so only whole flushes count.
         let wire = session.wire_written.saturating_sub(unacknowledged);
@@ -242,26 +237,26 @@ impl Socket {
                 session.awaited = session.flushed;
             }
         }
-        Ok(session.acknowledged)
+        session.acknowledged
     }
 
-    /// Closes after what the kernel holds has been sent.
-    pub fn close(mut self) {
+    fn close(mut self) {
         if let Some(session) = &mut self.tls {
             session.connection.send_close_notify();
             let _ = self.flush();
         }
     }
 
-    /// Closes with a reset, so that the kernel sends none of the stale bytes that it holds.
-    pub fn abort(self) {
+    fn abort(self) {
         let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
     }
 
-    /// Takes the socket off the loop, for a thread of its own.
-    pub fn into_blocking(mut self, registry: &Registry) -> io::Result<Stream> {
-        registry.deregister(&mut self.stream)?;
-        Stream::new(self.stream.into(), self.tls.map(|session| session.connection))
+    fn is_handshaking(&self) -> bool {
+        self.tls().is_some_and(|connection| connection.is_handshaking())
+    }
+
+    fn has_unflushed(&self) -> bool {
+        self.tls().is_some_and(|connection| connection.wants_write())
     }
 }
 

@@ -258,10 +258,6 @@ impl Plan {
         }
     }
 
-    pub fn lanes(&self, shard: usize) -> usize {
-        shard.checked_sub(self.shards).map_or(self.regions, |position| self.added[position].len())
-    }
-
     /// Also those that have since been removed.
     pub fn shards_on(&self, node: usize) -> Vec<usize> {
         let is_host = |&shard: &usize| self.host_in(shard, self.region(node)) == Some(node);

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use gateway::{ClientId, Entrance, Gateway};
-use host::{ClientSocket, Clients};
+use host::{ClientSocket, Clients, Connection};
 
 use super::clients::Down;
 use super::network::{Event, Network};
@@ -53,9 +53,7 @@ impl Socket {
     }
 }
 
-impl ClientSocket for Socket {
-    type Reader = Vec<u8>;
-
+impl Connection for Socket {
     fn is_readable(&self) -> bool {
         !self.unread.is_empty() || self.incoming == Incoming::Finished
     }
@@ -75,6 +73,26 @@ impl ClientSocket for Socket {
     fn has_failed(&self) -> bool {
         self.incoming == Incoming::Reset
     }
+
+    fn written(&self) -> u64 {
+        self.written
+    }
+
+    fn acknowledged(&mut self) -> u64 {
+        self.acknowledged
+    }
+
+    fn close(self) {
+        self.send(Down::Closed);
+    }
+
+    fn abort(self) {
+        self.send(Down::Closed);
+    }
+}
+
+impl ClientSocket for Socket {
+    type Reader = Vec<u8>;
 
     fn read<'a>(
         &mut self,
@@ -97,22 +115,6 @@ impl ClientSocket for Socket {
         self.send(Down::Bytes(bytes[..length].to_vec()));
         self.written += length as u64;
         Ok(length)
-    }
-
-    fn written(&self) -> u64 {
-        self.written
-    }
-
-    fn acknowledged(&mut self) -> u64 {
-        self.acknowledged
-    }
-
-    fn close(self) {
-        self.send(Down::Closed);
-    }
-
-    fn abort(self) {
-        self.send(Down::Closed);
     }
 }
 

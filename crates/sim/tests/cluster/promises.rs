@@ -109,6 +109,36 @@ fn a_pop_whose_node_dies_is_in_the_ledger_within_six_seconds() {
 }
 
 #[test]
+fn a_reply_that_the_host_of_a_dying_worker_acknowledges_is_in_the_ledger() {
+    let mut script = Script::new(Plan::new(1, 1));
+    let (producer, worker) = (script.client(0), script.client(0));
+    script.send(worker, vec![write("BLPOP {0}q {0}1 0")]);
+    script.wait(100);
+    script.die_slowly(worker, millis(200));
+    script.ask(producer, write("RPUSH {0}q i1"));
+    script.wait(1000);
+    let ledger = script.ask(producer, Ask::Unclaimed("{0}q".into()));
+    assert!(ledger.starts_with("[[1 i1 ") && ledger.ends_with(" n0 in-doubt]]"), "{ledger}");
+    script.end();
+}
+
+/// Written at once, the later reply would draw a reset, as if the pop's had gone unread.
+#[test]
+fn a_worker_that_reads_its_job_and_closes_ahead_of_a_later_reply_leaves_no_doubt() {
+    let mut script = Script::new(Plan::new(1, 4));
+    let (producer, worker) = (script.client(0), script.client(3));
+    script.ask(producer, write("RPUSH {0}q i1"));
+    let pop = script.send(worker, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 1")]);
+    script.wait(60);
+    script.send(worker, vec![write("APPEND {0}a 1,")]);
+    script.finish(pop);
+    script.hang_up(worker, false);
+    script.wait(2000);
+    assert_eq!(script.ask(producer, Ask::Unclaimed("{0}q".into())), "[]");
+    script.end();
+}
+
+#[test]
 fn outcomes_and_receipts_are_dropped_soon_after_delivery() {
     let mut script = Script::new(Plan::new(1, 4));
     let client = script.client(1);

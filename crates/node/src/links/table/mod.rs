@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
+use host::Connection;
 use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
