@@ -17,11 +17,12 @@ pub enum LedgerCommand<'a> {
 }
 
 impl<'a> LedgerCommand<'a> {
+    pub const NAMES: [&'static str; 3] = ["wb.unclaimed", "wb.requeue", "wb.drop"];
+
     /// `None` if the name is not one of ours.
     pub fn parse(args: &'a [Bytes]) -> Option<Result<Self, Reply>> {
-        let name = ["wb.unclaimed", "wb.requeue", "wb.drop"]
-            .into_iter()
-            .find(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))?;
+        let name =
+            Self::NAMES.into_iter().find(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))?;
         Some(Self::parse_arguments(name, &args[1..]))
     }
 

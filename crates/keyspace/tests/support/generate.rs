@@ -70,6 +70,10 @@ impl Generator {
                 break command;
             }
         };
+        (command, self.call_of(command))
+    }
+
+    pub fn call_of(&mut self, command: &Command) -> Vec<Bytes> {
         let spaced = command.syntax.replace('[', "[ ").replace(']', " ]");
         let spaced = spaced.replace('<', "< ").replace('>', " >");
         let mut args =
@@ -82,7 +86,7 @@ impl Generator {
         if self.rng.random_ratio(1, 6) {
             self.damage(command, &mut args);
         }
-        (command, args.into_iter().map(Bytes::from).collect())
+        args.into_iter().map(Bytes::from).collect()
     }
 
     fn expand(&mut self, command: &Command, mut tokens: &[&str], args: &mut Vec<String>) {

@@ -14,6 +14,8 @@ pub struct Budget {
     work: usize,
     /// The part of `work` that woke blocked pops.
     waking: usize,
+    /// What the ops' meters have counted, including the work that is free.
+    metered: usize,
 }
 
 /// Which replies `WB.ONCE` has no room to remember.
@@ -31,6 +33,7 @@ impl Budget {
             outbox_limit: payload.outbox_limit.map_or(usize::MAX, |limit| limit as usize),
             work: 0,
             waking: 0,
+            metered: 0,
         }
     }
 
@@ -46,6 +49,10 @@ impl Budget {
         self.work
     }
 
+    pub fn metered(&self) -> usize {
+        self.metered
+    }
+
     pub fn charge(&mut self, work: usize) {
         self.work += work;
     }
@@ -58,6 +65,7 @@ impl Budget {
     #[inline]
     pub fn charge_op(&mut self, work: usize, op_bytes: usize) {
         let limits = self.level.limits();
+        self.metered += work;
         self.work +=
             work.saturating_sub(limits.free_work() + limits.free_work_per_byte() * op_bytes);
     }

@@ -187,6 +187,11 @@ impl State {
         self.budget.work()
     }
 
+    /// All the work that the meters of the last envelope's ops counted.
+    pub fn last_metered(&self) -> usize {
+        self.budget.metered()
+    }
+
     /// The hashes of the keys of the streams that the last envelope added to.
     pub fn grown_streams(&self) -> &[u64] {
         &self.grown_streams
