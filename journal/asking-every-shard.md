@@ -67,6 +67,7 @@ given their later disks, and started in the same instant. The simulator delivere
 
 No TCP connection joins two processes that never ran at the same time, so the simulator now drops a shard's messages when it changes all its disks. Elsewhere it still delivers
 them late, which is harsher than a network. Nor would a node have stopped: the message is an error of the peer's, which closes the link, and only the simulator panics on those.
+It had a sibling that did stop one. If the replica's own vote completed the majority for such a seal, the error was taken for a broken invariant. That seal is now dropped too.
 
 The panic also ended the sweep, since release builds abort. The profile `sweep` unwinds instead, and the seed fails with the panic's text.
 
