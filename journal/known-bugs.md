@@ -3,11 +3,6 @@
 This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
-## Failing seeds that are not yet traced
-
-These default seeds fail at `2bb0fac`. Any of them may be the fault of the system or of the simulator.
-
-
 ## A job can be lost without a ledger entry
 
 - **A suspended machine cannot tell that its reply is late.** A client that has timed out and kept its socket then loses the job. The
@@ -29,7 +24,7 @@ These default seeds fail at `2bb0fac`. Any of them may be the fault of the syste
   delays the refusal if the replica then stays silent. A replica's status should say that it has the time again.
 - Suspensions with pings in flight gave a node false RTTs. Its clock then stayed about 47 ms behind, and one lane stayed closed (seed 3000203 at `82b572e`).
 - Seed 52134 with `--only --resizing --clocks --weather stormy` never recovers while most wall clocks are wrong.
-- Another client's costly commands can get a pipeline across shards [refused](waiting-writes.md#what-is-left). So can a move's [brake](short-hand-overs.md#what-is-still-weak) on slow links.
+- Another client's costly commands can get a pipeline across shards [refused](waiting-writes.md#what-is-left). So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 - The disk once passed [its bound](disk-bound.md) by 25 KB, on an overloaded machine.
 
@@ -46,4 +41,4 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 |---|---|---|---|
 | `c61e7a3` | 4,000 from 1000000 | 8 | One lost a job after an undone restore, and one gave a stale read after a cold start. Both are fixed |
 | `82b572e` | 3,000 from 3000000 | 7 | All drew clock faults. Four could end lives early, and three of those are fixed. Two refused a read, and one stalled a lane |
-| `2bb0fac` | About 1,150 from 4000000 | 3 | They are at the top of this page. The last one ended the sweep |
+| `2bb0fac` | About 1,150 from 4000000 | 3 | All are fixed. One was the simulator's fault, and ended the sweep |
