@@ -562,6 +562,7 @@ impl Clock {
         let stands_firm = replicas.may_ignore(median, time, self.walls_ahead);
         let median = if stands_firm { Span::point(time) } else { median };
         let target = median.nearest(time);
+        let is_outvoted = replicas.is_half_far_from(time);
         let ahead = |wall: Nanos| Some((wall - time).saturating_sub(self.offset?));
         let pull = ahead(replicas.wall_of_those_heard().middle());
         let pull = pull.unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
@@ -575,7 +576,10 @@ impl Clock {
             return;
         }
         if (target - time).abs() > FAR {
-            self.keeping = Keeping::Searching(Search::again(self.now, None));
+            if !is_outvoted {
+                return;
+            }
+            self.keeping = Keeping::Searching(Search::outvoted(self.now, target));
             return self.tell_peers();
         }
         let Keeping::Running(steady) = &mut self.keeping else { return };

@@ -103,6 +103,8 @@ pub struct Search {
     is_joining: bool,
     /// The steady clock, if the search began because the monotonic clock skipped.
     former: Option<Steady>,
+    /// The median less the monotonic clock, if the search began because that median was far off.
+    far_median: Option<Nanos>,
     /// Whether this node may have voted before.
     has_voted: bool,
     /// The last order time on this node's disk, which may belong to another founding.
@@ -128,12 +130,18 @@ impl Search {
             walls: (Walls::Fewer, now),
             is_joining: false,
             former,
+            far_median: None,
             has_voted: true,
             unconfirmed: 0,
             confirmed: BTreeMap::new(),
             last_disk: (0, now),
             wait: Wait::Peers,
         }
+    }
+
+    /// For a node that has dropped its clock, since that was too far from the `median` to be moved there.
+    pub fn outvoted(now: Nanos, median: Nanos) -> Search {
+        Search { far_median: Some(median - now), ..Search::again(now, None) }
     }
 
     pub fn run_to(&mut self, now: Nanos) {
@@ -143,7 +151,7 @@ impl Search {
     /// The monotonic clock has skipped during the search, so no wait has provably passed.
     pub fn begin_waits_again(&mut self, now: Nanos) {
         (self.began, self.listening_since, self.last_disk.1) = (now, None, now);
-        self.walls.1 = now;
+        (self.walls.1, self.far_median) = (now, None);
     }
 
     pub fn take_former(&mut self) -> Option<Steady> {
@@ -241,16 +249,20 @@ impl Search {
     }
 
     /// Voters that are far apart may need this node's vote to settle it. So once its former votes have
-    /// expired, it joins the one that most wall clocks, less the calendar, are nearest to.
+    /// expired, it joins the one that most wall clocks, less the calendar, are nearest to. But a node that
+    /// has been outvoted goes by the median that did that, or it could leave and rejoin one side for ever.
     fn take_sides(&self, around: &Surroundings) -> Option<Found> {
         if around.now - self.began < WITNESSES_AWAITED {
             return None;
         }
         let offset = around.offset.or(self.confirmed().map(|saved| saved.offset))?;
-        let wall = around.replicas.wall_of_majority()?.middle().saturating_sub(offset);
+        let aim = match self.far_median {
+            Some(median) => around.now + median,
+            None => around.replicas.wall_of_majority()?.middle().saturating_sub(offset),
+        };
         let clocks = around.region.clocks().chain(around.replicas.clocks());
-        let nearest = clocks.min_by_key(|clock| clock.nearest(wall).abs_diff(wall))?;
-        let time = nearest.cautious_guess(wall);
+        let nearest = clocks.min_by_key(|clock| clock.nearest(aim).abs_diff(aim))?;
+        let time = nearest.cautious_guess(aim);
         Some(Found::Anew { time, others: Some(nearest), offset: Some(offset) })
     }
 

@@ -3,7 +3,7 @@
 use crate::message::{Pong, Saved, Voter};
 use crate::peer::Reading;
 use crate::span::{Span, Tally, median, reached_by};
-use crate::{MILLISECOND, Nanos, Rule};
+use crate::{FAR, MILLISECOND, Nanos, Rule};
 
 /// Without a majority of its region, a node assumes that it is this close to those it cannot hear.
 pub const UNHEARD_WITHIN: Nanos = MILLISECOND;
@@ -118,6 +118,14 @@ impl Group<'_> {
             && 2 * behind < self.members
             && walls_ahead.is_some_and(|it| it.high >= (median.high - time) / 2)
             && Rule::MinoritiesSetNothingBack.is_kept()
+    }
+
+    /// Whether half of the members in touch have regions that are [`FAR`] from `time`. Fewer may yet be
+    /// outvoted themselves, by those that are looking for the time.
+    pub fn is_half_far_from(&self, time: Nanos) -> bool {
+        let region_time = |it: Reading| Some(it.pong.voter?.region_time.plus(it.gained));
+        let is_far = |clock: &Span| (clock.nearest(time) - time).abs() > FAR;
+        2 * self.readings().filter_map(region_time).filter(is_far).count() >= self.heard.len()
     }
 
     /// The last confirmed order time on any member's disk, and the last unconfirmed one.

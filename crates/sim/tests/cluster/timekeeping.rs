@@ -345,3 +345,24 @@ fn a_small_jump_of_one_monotonic_clock_ends_no_lease_early() {
     assert_eq!(lease_ends_early_by("EXISTS lease", "0"), Duration::ZERO);
     assert_eq!(lease_ends_early_by("SETNX lease 2", "1"), Duration::ZERO);
 }
+
+/// Default seeds 5014977 and 5011229. The added shard has a region more, so the wrong wall clocks are a
+/// majority only for the other. Its lone node there used to outvote each of its peers in turn, for ever.
+#[test]
+fn two_shards_that_start_cold_five_seconds_apart_come_to_agree() {
+    let mut plan = Plan { distance: 0.1, ..Plan::new(1, 3) };
+    plan.add_resizing();
+    let mut script = Script::new(plan);
+    script.add_shard(vec![3, 4, 5, 6]);
+    (0..3).for_each(|node| assert!(script.reload(node)));
+    for node in 3..7 {
+        script.install_file(node);
+        script.start(node);
+    }
+    await_lanes(&mut script);
+    script.wait(3000);
+    [0, 3, 4, 5].into_iter().for_each(|node| script.skew(node, 5000));
+    restart_all(&mut script, 3000);
+    await_lanes(&mut script);
+    script.end();
+}
