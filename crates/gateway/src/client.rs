@@ -23,7 +23,7 @@ use crate::pipeline::{
 use crate::plan::{Finish, Piece, Plan, Planned, Redirection, Work, WriteKind};
 use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
-use crate::shards::{Answer, Shards};
+use crate::shards::{Answer, Health, Shards};
 use crate::share::tag_cursor;
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
@@ -654,7 +654,7 @@ impl Client {
     fn report_write(&self, command: &Command, shared: &mut Shared) {
         let (plan, peer) = (command.plan(), self.peer());
         let written = match command.stage() {
-            Stage::Failed { failure: Failure::Moved, .. } => return,
+            Stage::Failed { failure: Failure::Moved(_), .. } => return,
             Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
                 // The client will send the script's text next.
                 Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
@@ -737,7 +737,9 @@ impl Client {
                     }
                     self.dismiss(now, true);
                 }
-                Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),
+                Stage::Failed { failure: Failure::Moved(shard), .. } => {
+                    self.write_moved(&command, *shard, shared)
+                }
                 &Stage::Failed { failure, .. } => {
                     self.write_failure(&command, failure, &traffic, &mut shared.server);
                     self.record_if_slow(now, &command, shared);
@@ -810,14 +812,19 @@ impl Client {
         self.output.push_reply(&reply, self.profile.protocol);
     }
 
-    fn write_moved(&mut self, command: &Command, shared: &mut Shared) {
+    /// The slot was in the shard `former` when the command was redirected.
+    fn write_moved(&mut self, command: &Command, former: ShardId, shared: &mut Shared) {
         let Work::One(Piece { slot, .. }) = command.plan().work else {
             unreachable!("only a command for one slot is redirected");
         };
         shared.server.stats.redirected += 1;
         let directory = shared.server.config.directory.as_ref().expect("it has a cluster address");
-        // A reload may have taken the home's address away since.
-        let home = directory.homes[shared.shards.map().owner(slot)];
+        let owner = shared.shards.map().owner(slot);
+        // If the slot has since moved to a home that is out, the former one will forward to another replica.
+        let is_out = shared.shards.get(owner).home().health() != Health::Writable;
+        // A reload may have taken a home's address away.
+        let home = directory.homes[owner]
+            .map(|home| directory.homes[former].filter(|_| is_out).unwrap_or(home));
         let address = &directory.nodes[home.map_or(directory.me, |home| home.node)].address;
         let text = format!("MOVED {slot} {}:{}", address.host(), address.port());
         self.output.push_reply(&Reply::error(text), self.profile.protocol);

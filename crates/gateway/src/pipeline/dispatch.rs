@@ -200,7 +200,7 @@ impl Pipeline {
             && shards.get(shard).home().is_better()
         {
             self.redirects.note(shard, work.pieces()[0].slot, number, command.waiting_since());
-            return Some(Failure::Moved);
+            return Some(Failure::Moved(shard));
         }
         let is_behind =
             |scope| self.redirects.has_one_ahead(scope, number, command.waiting_since());

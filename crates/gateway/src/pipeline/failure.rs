@@ -1,5 +1,6 @@
 //! The reasons for which a gateway gives a command up, and what it tells the client.
 
+use cluster::ShardId;
 use resp::Reply;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,7 +26,7 @@ pub enum Failure {
     OutlivedId,
     Unreadable,
     /// A cluster client is to repeat it at its shard's home. This ends no pipeline.
-    Moved,
+    Moved(ShardId),
     /// The reply to a read, or its connection's replies together, would take too much memory.
     TooLarge,
     /// The only failure after which a write may have taken effect.
@@ -38,7 +39,7 @@ impl Failure {
             Failure::Full => {
                 Reply::error("OOM command not allowed when used memory > 'maxmemory'.")
             }
-            Failure::Moved => unreachable!("its reply names a slot and a node"),
+            Failure::Moved(_) => unreachable!("its reply names a slot and a node"),
             Failure::TooLarge => keyspace::errors::REPLY_TOO_LARGE,
             Failure::Unknown => Reply::error(
                 "UNKNOWN the write was not confirmed in time and may or may not be applied; send \
@@ -101,7 +102,9 @@ impl Failure {
             Failure::Unreadable => {
                 "no replica in reach can show that it is up to date; READONLY allows stale reads"
             }
-            Failure::Full | Failure::Moved | Failure::TooLarge | Failure::Unknown => return None,
+            Failure::Full | Failure::Moved(_) | Failure::TooLarge | Failure::Unknown => {
+                return None;
+            }
         })
     }
 }

@@ -377,7 +377,7 @@ impl Pipeline {
             Stage::Read(_) => {
                 !self.repeat_if_outdated(now, shards) && self.resume_or_end(now, shards)
             }
-            Stage::Failed { failure: Failure::Moved, .. } => {
+            Stage::Failed { failure: Failure::Moved(_), .. } => {
                 self.reconsider_redirect(now, shards);
                 !self.holds_error_back(now, traffic)
             }
@@ -604,7 +604,7 @@ impl Pipeline {
     /// Makes the writes behind this command fail too, if it was a write.
     fn abort_behind(&mut self, now: Duration, number: u64, failure: Failure) {
         if let Some(change) = &self.queue.at(number).plan().change
-            && failure != Failure::Moved
+            && !matches!(failure, Failure::Moved(_))
         {
             let is_strict = self.policy.is_strict;
             match &mut self.abort {

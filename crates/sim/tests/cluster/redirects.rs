@@ -224,3 +224,28 @@ fn a_redirect_names_this_node_if_the_slot_has_since_left_the_region() {
     assert_eq!(script.ask(client, write("APPEND {0}a 2,")), "2");
     script.end();
 }
+
+/// Default seed 6000153 named a home whose lane had been closed for six seconds.
+#[test]
+fn a_redirect_that_has_waited_does_not_follow_its_slot_to_a_home_that_is_down() {
+    let mut script = Script::new(Plan { distance: 0.1, moves_slots: true, ..Plan::new(3, 3) });
+    let (client, operator) = (script.connect_to_cluster(0, millis(20_000)), script.client(4));
+    let (own, moving) = (script.tag(0), script.tag(1));
+    let slot = script.plan().slot_of(&moving);
+    script.crash(6, Crash::Kill);
+    script.wait(4000);
+
+    (1..3).for_each(|node| script.cut(0, node));
+    let asks = [own, moving.clone()].map(|tag| write(format!("APPEND {tag}a 1,")));
+    let calls = script.send(client, asks.into());
+    assert_eq!(script.ask(operator, Ask::Setting(format!("WB.MOVE START 1 2 {slot}"))), "OK");
+    script.wait(3000);
+    let neighbour = script.client(0);
+    assert_eq!(script.ask(neighbour, read(format!("GET {moving}a"))), "nil");
+    assert!(script.freshest(2).unwrap().owned_slots().contains(slot));
+    (1..3).for_each(|node| script.mend(0, node));
+    script.finish(calls.clone());
+    let answer = script.answer(calls.end - 1).unwrap().to_string();
+    assert_eq!(answer, format!("MOVED {slot} n{HOME}:6380"));
+    script.end();
+}
