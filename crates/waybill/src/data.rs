@@ -41,6 +41,9 @@ pub enum Command {
         /// Let slots that the folder does not hold begin with no keys
         #[arg(long)]
         accept_loss: bool,
+        /// Vouch that the backup is of the running cluster, though their calendars differ
+        #[arg(long)]
+        same_cluster: bool,
     },
     /// Put back the data that `restore --replace` set aside on a stopped node; run it for every node
     ///
@@ -123,10 +126,24 @@ impl Command {
                     );
                 }
             }
-            Command::Restore { node: Node { config, name }, from, shard, replace, accept_loss } => {
+            Command::Restore {
+                node: Node { config, name },
+                from,
+                shard,
+                replace,
+                accept_loss,
+                same_cluster,
+            } => {
                 let (config, name, from) = (&Config::load(&config)?, &name[..], from.as_path());
-                let restore =
-                    backup::Restore { config, name, from, only: &shard, replace, accept_loss };
+                let restore = backup::Restore {
+                    config,
+                    name,
+                    from,
+                    only: &shard,
+                    replace,
+                    accept_loss,
+                    is_same_cluster: same_cluster,
+                };
                 restore.run()?.iter().for_each(|restored| print_restored(restored, config));
                 println!(
                     "Start the nodes once all replicas are stopped and restored from this same \

@@ -108,6 +108,7 @@ pub struct Saved {
     /// The latest of its shards' times.
     pub time: Time,
     pub date: Time,
+    pub calendar: Calendar,
 }
 
 impl Saved {
@@ -116,13 +117,14 @@ impl Saved {
             .with_context(|| format!("cannot read a backup in {}", folder.display()))?;
         let claims = headers.iter().map(|(&shard, header)| (shard, header.claims.clone()));
         let last = headers.values().max_by_key(|header| header.time).expect("there is a header");
-        let (time, date) = (last.time, last.calendar.date(last.time));
+        let (time, calendar) = (last.time, last.calendar);
         Ok(Saved {
             folder: folder.into(),
             layout: Layout::new(claims.collect()),
             headers,
             time,
-            date,
+            date: calendar.date(time),
+            calendar,
         })
     }
 

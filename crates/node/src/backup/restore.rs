@@ -4,14 +4,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Config, ShardId, SlotSet};
-use order::Time;
+use order::{Calendar, Time};
 use replica::checkpoint::Recovered;
-use replica::{Backup, Layout, Share};
+use replica::{Backup, Share};
 use store::Disk;
 
 use super::folder::Saved;
 use super::running::Running;
 use crate::storage::DataFolder;
+
+/// Two calendars of one cluster differ by less than this, unless its wall clocks have stepped.
+const CALENDARS_AGREE_WITHIN_MS: u64 = 1000;
 
 pub struct Restore<'a> {
     pub config: &'a Config,
@@ -24,6 +27,8 @@ pub struct Restore<'a> {
     pub replace: bool,
     /// Whether slots that the backup does not hold may begin empty.
     pub accept_loss: bool,
+    /// The operator says that the running shards count the same order time as the backup does.
+    pub is_same_cluster: bool,
 }
 
 pub struct Restored {
@@ -57,8 +62,8 @@ impl Restore<'_> {
         }
         let saved = Saved::open(self.from)?;
         let shares = match self.only {
-            [] => self.even_shares(&saved.layout, &hosted)?,
-            _ => self.shares_beside_others(&saved.layout, &hosted)?,
+            [] => self.even_shares(&saved, &hosted)?,
+            _ => self.shares_beside_others(&saved, &hosted)?,
         };
 
         let mut staged = Vec::new();
@@ -92,13 +97,13 @@ impl Restore<'_> {
     }
 
     /// Divides the slots among the cluster file's shards, as a new cluster would.
-    fn even_shares(&self, layout: &Layout, hosted: &[ShardId]) -> Result<Vec<Share>> {
+    fn even_shares(&self, saved: &Saved, hosted: &[ShardId]) -> Result<Vec<Share>> {
         let slots_of = |shard| {
             let rank =
                 self.config.shard_ids().position(|it| it == shard).expect("it is in the file");
             cluster::founding_slots(ShardId(rank), self.config.shard_count())
         };
-        for (shard, claims) in self.find_others(hosted)?.claims()? {
+        for (shard, claims) in self.find_others(hosted, saved)?.claims()? {
             ensure!(
                 claims.owned == slots_of(shard),
                 "shard {shard} is running, and its slots have moved, so some slots would have two \
@@ -106,23 +111,46 @@ impl Restore<'_> {
                  restore only some shards, name them with --shard"
             );
         }
-        Ok(hosted.iter().map(|&shard| layout.share(shard, slots_of(shard))).collect())
+        Ok(hosted.iter().map(|&shard| saved.layout.share(shard, slots_of(shard))).collect())
     }
 
-    fn shares_beside_others(&self, layout: &Layout, hosted: &[ShardId]) -> Result<Vec<Share>> {
-        let others = self.find_others(self.only)?;
+    fn shares_beside_others(&self, saved: &Saved, hosted: &[ShardId]) -> Result<Vec<Share>> {
+        let others = self.find_others(self.only, saved)?;
         let running = others.claims()?;
         others.check_silent(self.config, &running).context(
             "cannot tell which slots the other shards own. Each must be running, or else be named \
              in --shard and restored from this same folder",
         )?;
-        Ok(hosted.iter().map(|&shard| layout.share_beside(shard, self.only, &running)).collect())
+        Ok(hosted
+            .iter()
+            .map(|&shard| saved.layout.share_beside(shard, self.only, &running))
+            .collect())
     }
 
-    fn find_others(&self, except: &[ShardId]) -> Result<Running> {
+    fn find_others(&self, except: &[ShardId], saved: &Saved) -> Result<Running> {
         let others = Vec::from_iter(self.config.shard_ids().filter(|it| !except.contains(it)));
-        Running::find(self.config, self.config.node_id(self.name)?, &others)
+        let running = Running::find(self.config, self.config.node_id(self.name)?, &others)?;
+        if !self.is_same_cluster && !running.shards().is_empty() {
+            check_calendars(saved.calendar, running.calendar()?)?;
+        }
+        Ok(running)
     }
+}
+
+/// Lives end at order times, and two clusters reach one order time on the same date only if they have the
+/// same calendar. Within one cluster they need not, but no backup says which cluster it is from.
+fn check_calendars(saved: Calendar, running: Calendar) -> Result<()> {
+    let apart = saved.millis().abs_diff(running.millis());
+    ensure!(
+        apart <= CALENDARS_AGREE_WITHIN_MS,
+        "the backup's calendar is {} s away from that of the running shards. If the backup is of \
+         another cluster, its keys would expire that much too {}: restore a whole cluster from \
+         it while no node runs, or use `waybill export` and `waybill import`. If it is of this \
+         cluster, whose wall clocks have stepped since, add --same-cluster",
+        apart / 1000,
+        if saved.millis() > running.millis() { "early" } else { "late" }
+    );
+    Ok(())
 }
 
 fn stage(folder: &DataFolder, backup: Backup) -> Result<()> {
