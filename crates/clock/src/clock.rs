@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use prost::Message as _;
 
+use crate::gaps::Gaps;
 use crate::message::{Error, Message, Ping, Pong, Saved, TIME_MAX, Voter};
 use crate::peer::{Contact, Route};
 use crate::proof::{PROOF_LIFE, Proof};
@@ -13,7 +14,7 @@ use crate::span::Span;
 use crate::start::{Found, Search, Surroundings, Wait};
 use crate::steady::Steady;
 use crate::view::{Group, Member};
-use crate::wall_watch::WallWatch;
+use crate::wall_watch::{Slip, WallWatch};
 use crate::{
     Calendar, FAR, MICROSECOND, MILLISECOND, Nanos, Rule, SECOND, Time, nanos, to_nanos, to_time,
 };
@@ -92,6 +93,7 @@ pub struct Clock {
     now: Nanos,
     wall: Nanos,
     wall_watch: WallWatch,
+    gaps: Gaps,
     is_founder: bool,
     keeping: Keeping,
     /// The offset of the calendar, as a hosted replica last had it.
@@ -146,6 +148,7 @@ impl Clock {
             now,
             wall: plausible(wall),
             wall_watch: WallWatch::new(now, plausible(wall)),
+            gaps: Gaps::default(),
             is_founder: config.is_founder,
             keeping: Keeping::Searching(Search::new(now, plausible(saved))),
             offset: None,
@@ -297,6 +300,7 @@ impl Clock {
         assert!(nanos(mono) + SECOND > self.now, "this machine's monotonic clock has gone back");
         self.run_to(mono, wall);
         self.read_walls();
+        self.verify_gaps();
         self.search();
         if self.steady().is_some() && Rule::Steering.is_kept() {
             self.steer();
@@ -317,10 +321,16 @@ impl Clock {
         Duration::from_nanos(self.next_wake as u64)
     }
 
-    /// Whether [`Clock::advance`] must be called before a proof is used: its time has come, or the
-    /// monotonic clock has jumped.
-    pub fn is_due(&self, mono: Duration, wall: Time) -> bool {
-        mono >= self.next_wake() || self.has_outrun_wall(mono, wall)
+    /// Compares the machine's two clocks. Call it in each turn, before a proof is used. Returns whether
+    /// [`Clock::advance`] must be called first.
+    pub fn watch(&mut self, mono: Duration, wall: Time) -> bool {
+        self.gaps.begin(nanos(mono));
+        self.note_gap(nanos(mono));
+        if let Some(slip) = self.wall_watch.read(nanos(mono), plausible(wall)) {
+            self.run_after(Some(slip), mono, wall);
+            self.next_wake = self.now;
+        }
+        mono >= self.next_wake()
     }
 
     /// The proof for a hosted shard's replica.
@@ -371,26 +381,30 @@ impl Clock {
         now - self.now > PROOF_LIFE
     }
 
-    fn has_outrun_wall(&self, mono: Duration, wall: Time) -> bool {
-        self.wall_watch.shows_jump(nanos(mono), plausible(wall))
+    fn run_to(&mut self, mono: Duration, wall: Time) {
+        let slip = self.wall_watch.read(nanos(mono), plausible(wall));
+        self.run_after(slip, mono, wall);
     }
 
-    fn run_to(&mut self, mono: Duration, wall: Time) {
-        let has_outrun_wall = self.has_outrun_wall(mono, wall);
-        let has_skipped = self.has_skipped(nanos(mono)) || has_outrun_wall;
-        if has_outrun_wall {
-            // It was measured against a steady clock that has now jumped, and would win it a tie.
-            self.walls_ahead = None;
-        }
+    fn run_after(&mut self, slip: Option<Slip>, mono: Duration, wall: Time) {
+        let has_skipped = self.has_skipped(nanos(mono)) || matches!(slip, Some(Slip::Jumped(_)));
         self.now = self.now.max(nanos(mono));
         self.wall = plausible(wall);
-        self.wall_watch.note(self.now, self.wall);
+        self.note_gap(self.now);
         if has_skipped {
             self.handle_skip();
         }
         match &mut self.keeping {
             Keeping::Running(steady) => steady.run_to(self.now),
             Keeping::Searching(search) => search.run_to(self.now),
+        }
+        match (slip, &mut self.keeping) {
+            (Some(Slip::Jumped(by)), Keeping::Searching(search)) => search.undo_jump(by),
+            (Some(Slip::MayHaveStood), _) if Rule::SuspensionsSpoilPings.is_kept() => {
+                let contacts = self.peers.values_mut().flat_map(|peer| &mut peer.contact);
+                contacts.for_each(|contact| contact.note_standstill(self.now));
+            }
+            _ => {}
         }
     }
 
@@ -445,6 +459,7 @@ impl Clock {
                 has_region: false,
                 walls_ahead: self.walls_ahead,
                 offset: self.offset,
+                may_have_slept: false,
             }
         });
         let alone = Pong {
@@ -464,7 +479,10 @@ impl Clock {
             let region_time = region.median(|it| Span::point(it.time)).expect("we vote");
             let (bounds, has_region) = self.region_bounds(&region);
             let bounds = if Rule::VoteCoversRegion.is_kept() { bounds } else { own.vote };
-            Voter { region_time, shard_vote: own.vote.cover(bounds), has_region, ..own }
+            let may_have_slept = region.clocks().any(|it| it.low > region_time.high + STEP_BEYOND)
+                && Rule::SleepersStepNoCalendar.is_kept();
+            let shard_vote = own.vote.cover(bounds);
+            Voter { region_time, shard_vote, has_region, may_have_slept, ..own }
         });
         let region_walls = region.walls();
         let region_offset = region.greatest_offset(|it| it.last_offset);
@@ -510,6 +528,23 @@ impl Clock {
         self.region_vote_life() + SHARD_VOTE_LIFE + PROOF_LIFE + 10 * MILLISECOND
     }
 
+    fn note_gap(&mut self, now: Nanos) {
+        let gap = self.gaps.note(now);
+        self.walls_ahead.iter_mut().for_each(|it| it.low = it.low.saturating_sub(gap));
+    }
+
+    fn verify_gaps(&mut self) {
+        if self.gaps.doubt() == 0 {
+            return;
+        }
+        let contacts = self.peers.iter().filter_map(|(node, peer)| {
+            let is_replica = self.replicas.contains(node);
+            let life = if is_replica { SHARD_VOTE_LIFE } else { self.region_vote_life() };
+            peer.contact.as_ref().filter(|it| it.read(self.now, life, peer.route).is_some())
+        });
+        self.gaps.verify(contacts.map(Contact::asked).min().unwrap_or(self.now));
+    }
+
     fn read_walls(&mut self) {
         let walls = self.shard(&self.replicas, &self.pong()).wall_of_majority();
         self.date_less_mono = walls.map(|it| it.low - self.now);
@@ -525,6 +560,7 @@ impl Clock {
             is_founder: self.is_founder,
             is_cleared: self.is_cleared,
             is_alone: self.peers.is_empty(),
+            has_old_readings: self.gaps.doubt() > 0,
             region: self.region(&own),
             shards: self.shards.values().map(|it| self.shard(&it.hosts, &own)).collect(),
             replicas: self.shard(&self.replicas, &own),
@@ -568,7 +604,9 @@ impl Clock {
         let pull = pull.unwrap_or(0).clamp(-WALL_PULL, WALL_PULL);
         let gap = median.middle() - time + pull;
         let walls_ahead = (replicas.median_wall())
-            .and_then(|wall| Some(Span { low: ahead(wall.low)?, high: ahead(wall.high)? }))
+            .and_then(|wall| {
+                Some(Span { low: ahead(wall.low - self.gaps.doubt())?, high: ahead(wall.high)? })
+            })
             .or(self.walls_ahead);
         if std::mem::replace(&mut self.walls_ahead, walls_ahead).is_none() && walls_ahead.is_some()
         {
@@ -587,13 +625,8 @@ impl Clock {
         let may_go_back = !steady.has_moved_within(REST_BEFORE_MOVING_BACK);
         if target > time + MOVE_BEYOND || target < time - MOVE_BEYOND && may_go_back {
             steady.move_to(target);
+            self.walls_ahead = self.walls_ahead.map(|it| it.less(target - time));
         }
-    }
-
-    /// Whether a neighbour's clock is well ahead of the region's median. After a suspension, this node's
-    /// clock and its old readings make up that median, and the wall clocks would seem to have stepped.
-    fn may_have_slept(&self, voter: Voter, own: &Pong) -> bool {
-        self.region(own).clocks().any(|it| it.low > voter.region_time.high + STEP_BEYOND)
     }
 
     fn prove(&mut self) {
@@ -601,7 +634,7 @@ impl Clock {
         let region = own.voter.map(|_| self.region_bounds(&self.region(&own)));
         let shards = self.shards.values().map(|it| self.shard(&it.hosts, &own).shard_bounds());
         let shards: Vec<_> = shards.collect();
-        self.wall_offsets = (own.voter.filter(|&it| !self.may_have_slept(it, &own)))
+        self.wall_offsets = (own.voter.filter(|it| !it.may_have_slept))
             .and_then(|_| self.shard(&self.replicas, &own).wall_offsets());
         self.has_region = region.is_some_and(|(_, has_region)| has_region);
         for (shard, bounds) in self.shards.values_mut().zip(shards) {

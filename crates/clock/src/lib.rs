@@ -26,6 +26,7 @@
 #![warn(missing_docs)]
 
 mod clock;
+mod gaps;
 mod message;
 mod peer;
 mod proof;
@@ -97,8 +98,18 @@ enum Rule {
     SkipsNeedWitnesses,
     /// A monotonic clock that outruns the wall clock has skipped, however little time has passed.
     WallRevealsJumps,
+    /// A jump that the wall clock shows is taken out of the steady clock, whatever its witnesses would allow.
+    JumpsAreUndone,
+    /// After a gap between its turns, a node wins no tie and starts no clock by its old readings.
+    GapsVouchForNoWalls,
+    /// No wall clock is measured against the median of a node that may have just been suspended.
+    SleepersStepNoCalendar,
+    /// A ping that may have been under way through a suspension measures no RTT.
+    SuspensionsSpoilPings,
     /// Half of the clocks that are ahead are followed only if the wall clocks side with them.
     WallsBreakTies,
+    /// They are held against the region's clock that is tied, and not against the replica that reports it.
+    WallsJudgeTheTiedClock,
     /// A minority of voters that trails most of the wall clocks sets no other clock back.
     TrailingVotersYield,
     /// A shard that was added to a cluster starts no clock of its own.

@@ -126,6 +126,10 @@ pub struct Voter {
     /// The offset of its shard's calendar, once it has had one.
     #[prost(sint64, optional, tag = "7")]
     pub offset: Option<Nanos>,
+    /// A neighbour's clock is well ahead of `region_time`. After a suspension, this node's clock and its old
+    /// readings make up that median, and the wall clocks would seem to have stepped.
+    #[prost(bool, tag = "8")]
+    pub may_have_slept: bool,
 }
 
 impl Message {

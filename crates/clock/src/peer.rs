@@ -37,6 +37,8 @@ pub struct Contact {
     first_heard: Nanos,
     /// False from a skip of our monotonic clock until the next answer.
     is_current: bool,
+    /// Our monotonic clock may have stood still until then, so earlier pings seem quicker than they were.
+    stood_until: Nanos,
     /// The least RTT of the current period, and of the one before.
     least_rtt: [Nanos; 2],
     /// The least that two RTTs in a row have stayed under. One alone can be a clock's glitch, which
@@ -65,6 +67,7 @@ impl Contact {
             heard: now,
             first_heard: now,
             is_current: true,
+            stood_until: Nanos::MIN,
             least_rtt,
             least_rtt_ever: Nanos::MAX,
             doubt,
@@ -76,6 +79,10 @@ impl Contact {
         self.is_current = false;
     }
 
+    pub fn note_standstill(&mut self, now: Nanos) {
+        self.stood_until = now;
+    }
+
     pub fn hear(&mut self, now: Nanos, asked: Nanos, pong: Pong) {
         if asked <= self.asked {
             return;
@@ -85,11 +92,22 @@ impl Contact {
         let measured = measure(now, asked, &pong);
         let narrowest = measured.width().min(self.offset.width()) - GLITCH;
         let overlap = self.offset_at(now).overlap(measured).filter(|it| it.width() >= narrowest);
-        let is_comparable = self.is_current && pong.life == self.pong.life;
+        let is_timed = self.asked > self.stood_until;
+        let is_comparable = self.is_current && is_timed && pong.life == self.pong.life;
         let offset = overlap.filter(|_| is_comparable).unwrap_or(measured);
         if !std::mem::replace(&mut self.is_current, true) {
             self.first_heard = now;
         }
+        if is_timed {
+            self.note_round_trip(now, asked, offset);
+        }
+        self.pong = pong;
+        self.asked = asked;
+        self.offset = offset;
+        self.heard = now;
+    }
+
+    fn note_round_trip(&mut self, now: Nanos, asked: Nanos, offset: Span) {
         self.least_rtt_ever = self.least_rtt_ever.min((now - asked).max(self.heard - self.asked));
         // Pings that were under way together may have been held up by one and the same pause.
         if asked > self.first_heard {
@@ -100,10 +118,6 @@ impl Contact {
             true => [self.least_rtt[0].min(offset.width()), self.least_rtt[1]],
             false => [offset.width(), self.least_rtt[0]],
         };
-        self.pong = pong;
-        self.asked = asked;
-        self.offset = offset;
-        self.heard = now;
     }
 
     /// Whether the link is still being measured for the first time.
@@ -124,6 +138,10 @@ impl Contact {
         };
         let gained = proved.widened(-one_way.min(proved.width() / 2));
         Some(Reading { pong: &self.pong, gained })
+    }
+
+    pub fn asked(&self) -> Nanos {
+        self.asked
     }
 
     pub fn least_rtt(&self) -> Nanos {

@@ -47,6 +47,10 @@ impl Span {
         Span { low: self.low + other.low, high: self.high + other.high }
     }
 
+    pub fn less(self, by: Nanos) -> Span {
+        Span { low: self.low.saturating_sub(by), high: self.high.saturating_sub(by) }
+    }
+
     pub fn negated(self) -> Span {
         Span { low: -self.high, high: -self.low }
     }

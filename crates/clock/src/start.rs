@@ -56,6 +56,8 @@ pub struct Surroundings<'a> {
     pub is_cleared: bool,
     /// The cluster has no other node.
     pub is_alone: bool,
+    /// See [`crate::gaps`].
+    pub has_old_readings: bool,
     pub region: Group<'a>,
     pub shards: Vec<Group<'a>>,
     /// The nodes of all hosted shards.
@@ -152,6 +154,16 @@ impl Search {
     pub fn begin_waits_again(&mut self, now: Nanos) {
         (self.began, self.listening_since, self.last_disk.1) = (now, None, now);
         (self.walls.1, self.far_median) = (now, None);
+    }
+
+    /// The wall clock shows that the monotonic one has jumped, so the former clock is that far ahead. Its vote
+    /// goes on covering both times, since the wall clock may be the one at fault. After a long jump that would
+    /// take too long to narrow, and the clock is dropped.
+    pub fn undo_jump(&mut self, by: Nanos) {
+        if Rule::JumpsAreUndone.is_kept() {
+            self.former.take_if(|_| by > WITNESSED_WITHIN);
+            self.former.iter_mut().for_each(|former| former.move_to(former.time() - by));
+        }
     }
 
     pub fn take_former(&mut self) -> Option<Steady> {
@@ -339,6 +351,9 @@ impl Search {
     /// Starts at what most of the wall clocks read, less the calendar, and above the disks.
     fn start_cold(&self, around: &Surroundings, listened: Nanos) -> Result<Found, Wait> {
         self.confirmed().ok_or(Wait::Disks)?;
+        if around.has_old_readings {
+            return Err(Wait::Peers);
+        }
         let (confirmed, unconfirmed) = around.saved();
         let Saved { time: saved, offset } = confirmed.expect("this node's is among them");
         if saved == 0 && !around.is_founder && Rule::FoundersStart.is_kept() {
@@ -452,7 +467,7 @@ fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, W
     let clearest = around.timely_clocks().min_by_key(rank).or_else(|| clocks.min_by_key(rank));
     let clearest = clearest.unwrap_or(others);
     // The answer may have waited out a pause, and the next will then be clearer.
-    if clearest.width() > CLEAR_WITHIN && listened < VOTES_EXPIRE {
+    if (clearest.width() > CLEAR_WITHIN || around.has_old_readings) && listened < VOTES_EXPIRE {
         return Err(Wait::Peers);
     }
     let guess = clearest.cautious_guess(wall);

@@ -105,7 +105,16 @@ impl Group<'_> {
         if trailing < voters.len() && 2 * trailing < self.members {
             voters.retain(|&(clock, voter)| !self.trails(clock, voter));
         }
-        median(voters.into_iter().map(|(clock, voter)| (clock, voter.walls_ahead)).collect())
+        // A voter's word on the wall clocks is about its own clock, which may not be the one that counts here.
+        let walls_ahead = |voter: Voter| {
+            let lead = clock(voter).middle() - voter.time;
+            Some(voter.walls_ahead?.less(if Rule::WallsJudgeTheTiedClock.is_kept() {
+                lead
+            } else {
+                0
+            }))
+        };
+        median(voters.into_iter().map(|(clock, voter)| (clock, walls_ahead(voter))).collect())
     }
 
     /// Whether a clock that reads `time` should stay there though the `median` is well behind. It should
@@ -200,7 +209,9 @@ impl Group<'_> {
     /// If only half are heard, it spans them all, and so includes a sound one. A step of the wall
     /// clocks that no calendar has taken up would count as time at the next cold start.
     pub fn wall_offsets(&self) -> Option<Span> {
-        let less_its_time = |it: Reading| Some(it.pong.voter?.region_time.negated());
+        let less_its_time = |it: Reading| {
+            Some(it.pong.voter.filter(|it| !it.may_have_slept)?.region_time.negated())
+        };
         let offsets = self.region_walls(|member| member.region_size, less_its_time);
         let span = |weight| {
             let negated = offsets.iter().map(|&(it, weight)| (it.negated(), weight));

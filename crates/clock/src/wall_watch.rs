@@ -25,6 +25,13 @@ impl Readings {
     }
 }
 
+/// What the wall clock shows of the monotonic one. Either may be the wall clock's own fault.
+#[derive(Clone, Copy)]
+pub enum Slip {
+    Jumped(Nanos),
+    MayHaveStood,
+}
+
 pub struct WallWatch {
     last: Readings,
     period_began: Readings,
@@ -38,9 +45,20 @@ impl WallWatch {
         WallWatch { last, period_began: last, losses: [0; SLOW_PERIODS] }
     }
 
-    /// Since the last note. A wall clock that has gone back says nothing, and a slow one is judged by its
+    /// Notes both clocks, and says what they show since the last note.
+    pub fn read(&mut self, mono: Nanos, wall: Nanos) -> Option<Slip> {
+        let gain = Readings { mono, wall }.gain_since(self.last);
+        let slip = match self.shows_jump(mono, wall) {
+            true => Some(Slip::Jumped(gain)),
+            false => (gain < -JUMP_BEYOND).then_some(Slip::MayHaveStood),
+        };
+        self.note(mono, wall);
+        slip
+    }
+
+    /// A wall clock that has gone back says nothing, and a slow one is judged by its
     /// recent pace, so that a wrong one cannot keep its node from having a proof.
-    pub fn shows_jump(&self, mono: Nanos, wall: Nanos) -> bool {
+    fn shows_jump(&self, mono: Nanos, wall: Nanos) -> bool {
         let is_witness = wall >= self.last.wall;
         let gain = Readings { mono, wall }.gain_since(self.last);
         let has_gained =
@@ -55,7 +73,7 @@ impl WallWatch {
         if is_slow { elapsed.max(PERIOD) / WHOLE * worst } else { 0 }
     }
 
-    pub fn note(&mut self, mono: Nanos, wall: Nanos) {
+    fn note(&mut self, mono: Nanos, wall: Nanos) {
         self.last = Readings { mono, wall };
         let length = mono - self.period_began.mono;
         if length >= PERIOD {

@@ -25,6 +25,7 @@ use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
 use crate::shards::{Answer, Health, Shards};
 use crate::share::tag_cursor;
+use crate::suspensions::Suspensions;
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
 /// that the gateway makes itself counts as one more command for every so many bytes.
@@ -58,6 +59,7 @@ pub struct Shared {
     pub server: Server,
     pub shards: Shards,
     pub pacer: Pacer,
+    pub suspensions: Suspensions,
     pub pubsub: PubSub,
     pub follow_ups: FollowUps,
     pub events: VecDeque<Event>,
@@ -287,8 +289,10 @@ impl Client {
         self.disconnect(now, &mut shared.shards);
     }
 
-    pub fn confirm_delivery(&mut self, position: u64, shards: &mut Shards) {
-        self.output.confirm(position).for_each(|settled| settle(settled, shards));
+    pub fn confirm_delivery(&mut self, position: u64, shared: &mut Shared) {
+        let Shared { suspensions, shards, .. } = shared;
+        let decided = self.output.confirm(position).filter_map(|it| suspensions.review(it));
+        decided.for_each(|settled| settle(settled, shards));
     }
 
     /// The client will send no more. Nobody is there to wait for a job, or through an outage.
@@ -784,8 +788,10 @@ impl Client {
             let blocks_for = plan.blocks_for().unwrap_or_default();
             // A user's hold is the operator's choice, and says nothing of the client's patience.
             let hold = self.profile.hold.unwrap_or_default();
-            let late_after = late_after(command.waiting_since(), hold, blocks_for, followed);
-            Popped { shard, receipt, late_after }
+            let sent = command.waiting_since();
+            let followed = followed.map(|at| at.saturating_add(shared.suspensions.lost(sent, at)));
+            let late_after = late_after(sent, hold, blocks_for, followed);
+            Popped { shard, receipt, sent, late_after, reached: now }
         });
         let spliced = match plan.finish.as_deref() {
             Some(Finish::Splice(splice)) => splice.apply(&answer.reply, protocol),
@@ -966,7 +972,7 @@ fn has_error(reply: &[u8]) -> bool {
 }
 
 /// Tells a shard what became of popped items.
-fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
+pub fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
     let shard = shards.get_mut(popped.shard);
     match fate {
         Fate::Delivered => shard.confirm(popped.receipt),

@@ -84,6 +84,12 @@ pub enum Rule {
     StopsAwaitPoppers,
     /// After a skip of the monotonic clock, no write is sent before its replica has told the time again.
     SkipsOutdateStatuses,
+    /// What order time gains on the monotonic clock counts towards a reply's age.
+    OrderTimeShowsSuspensions,
+    /// So does what the wall clock gains.
+    WallShowsSuspensions,
+    /// A leap of the wall clock that the calendar follows does not.
+    StepsMakeNoReplyLate,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

@@ -37,6 +37,7 @@ mod shards;
 mod share;
 mod slowlog;
 mod splice;
+mod suspensions;
 mod topology;
 mod unfinished;
 mod words;
@@ -69,6 +70,7 @@ use scheduler::Scheduler;
 use server::Server;
 pub use server::{NodeInfo, Reach, Stats, Usage};
 use shards::{Completion, Shards, Ticket};
+use suspensions::Suspensions;
 use unfinished::Unfinished;
 
 /// How often links and sessions are looked at while no work is outstanding.
@@ -103,6 +105,7 @@ impl Gateway {
                 pubsub: PubSub::new(&config),
                 server: Server::new(config, CallCounts::new(catalog().map(|it| it.name))),
                 pacer: Pacer::default(),
+                suspensions: Suspensions::default(),
                 events: VecDeque::new(),
                 attempts: VecDeque::new(),
             },
@@ -184,7 +187,7 @@ impl Gateway {
     /// The client's host has acknowledged this much of all output, and no reset came soon after.
     pub fn handle_delivered(&mut self, id: ClientId, total_bytes: u64) {
         if let Some(client) = self.clients.get_mut(&id) {
-            client.confirm_delivery(total_bytes, &mut self.shared.shards);
+            client.confirm_delivery(total_bytes, &mut self.shared);
         }
     }
 
@@ -223,7 +226,15 @@ impl Gateway {
         if let Response::Grown(follower) = response {
             self.with_client(follower, |client, _| client.pipeline.note_growth());
         }
-        let shards = &mut self.shared.shards;
+        let Shared { shards, suspensions, server, .. } = &mut self.shared;
+        if let Response::Status(status) | Response::Pong(status) = &response
+            && status.term.is_some()
+            && server.config.rules.keeps(Rule::OrderTimeShowsSuspensions)
+        {
+            for (shard, receipt) in suspensions.note_order_time(now, status.clock) {
+                shards.get_mut(shard).retract(receipt);
+            }
+        }
         match response {
             Response::Holdings(holdings) => {
                 let version = |map: &cluster::SlotMap| (map.epoch(), map.shard_count());
@@ -231,7 +242,7 @@ impl Gateway {
                 if shards.learn(now, replica.shard, holdings) {
                     self.scheduler.wake_for_move();
                 }
-                let rules = self.shared.server.config.rules;
+                let rules = server.config.rules;
                 if version(shards.map()) != before && rules.keeps(Rule::NewOwnersWakeWaiters) {
                     self.scheduler.wake_all_waiters();
                 }
@@ -246,6 +257,20 @@ impl Gateway {
     }
 
     // Time.
+
+    /// The machine's two clocks, read together. Call it in each turn, so that a suspension shows.
+    pub fn handle_clocks(&mut self, now: Duration, wall: wire::Time) {
+        if self.shared.server.config.rules.keeps(Rule::WallShowsSuspensions) {
+            self.shared.suspensions.note_clocks(now, wall);
+        }
+    }
+
+    /// A replica on this node has this calendar.
+    pub fn handle_calendar(&mut self, calendar: wire::Calendar) {
+        if self.shared.server.config.rules.keeps(Rule::StepsMakeNoReplyLate) {
+            self.shared.suspensions.note_calendar(calendar);
+        }
+    }
 
     /// Does all that the input so far allows.
     ///
@@ -482,8 +507,12 @@ impl Gateway {
         self.next_tick = now + IDLE_TICK;
         if lost > SKIP && self.shared.server.config.rules.keeps(Rule::SkipsOutdateStatuses) {
             self.shared.shards.ask_time_again(now);
+            self.shared.suspensions.note_skip(now);
         }
         self.shared.server.sampler.tick(now);
+        for decided in self.shared.suspensions.take_decided() {
+            client::settle(decided, &mut self.shared.shards);
+        }
         let stage = |it: &FollowUps| (it.keep_node_up(), it.refuse_pops());
         let before = stage(&self.shared.follow_ups);
         self.shared.follow_ups.tick(now, &mut self.shared.shards);

@@ -6,8 +6,9 @@ use std::time::Duration;
 use cluster::NodeId;
 use gateway::{Attempt, Event, Gateway, ReadLocal, ReplicaId};
 use rustc_hash::FxHashMap;
+use wire::Response;
 
-use crate::{LEAVE_TIMEOUT, Link, Settings, ToGateway, ToReplica};
+use crate::{LEAVE_TIMEOUT, Link, MachineTime, Settings, ToGateway, ToReplica};
 
 /// What the gateway side needs its caller to do.
 #[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
@@ -107,6 +108,9 @@ impl GatewaySide {
                     self.gateway.handle_link_up(now, replica);
                 }
                 ToGateway::Response(response) => {
+                    if let (Link::Local(_), Response::Status(status)) = (link, &response) {
+                        self.gateway.handle_calendar(status.calendar);
+                    }
                     self.gateway.handle_response(now, replica, response);
                 }
                 ToGateway::Closed => {
@@ -132,8 +136,9 @@ impl GatewaySide {
 
     /// Runs the commands that clients have sent so far. `read_local` should call
     /// [`crate::ReplicaSide::read_local`], or return `None` if that side is busy.
-    pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> Duration) {
-        let now = clock();
+    pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> MachineTime) {
+        let MachineTime { mono: now, wall } = clock();
+        self.gateway.handle_clocks(now, wall);
         self.must_advance = false;
         // The grace period comes first, and has a limit of its own.
         if let Phase::Leaving { deadline } = &mut self.phase

@@ -234,7 +234,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
     /// Renews the replicas' proofs. Call it before [`Self::advance`], and send the clock's messages
     /// in between: any delay in sending them widens the bounds.
     pub fn advance_clock(&mut self, machine: MachineTime) {
-        if !self.clock.is_due(machine.mono, machine.wall) {
+        if !self.clock.watch(machine.mono, machine.wall) {
             return;
         }
         for hosted in &self.hosted {

@@ -4,6 +4,10 @@
 pub enum Rule {
     CommitWait,
     ReadFloor,
+    /// A read takes a key for expired only by the time of the replica's last turn.
+    ExpiriesAwaitTheTurn,
+    /// Nothing takes effect far ahead of the clocks that a majority of the replicas has reported.
+    TimeNeedsWitnesses,
     /// An unapplied step of the calendar holds up every read at or above its time.
     StepsStopReads,
     /// An item that a script or transaction removes and returns gets a receipt.

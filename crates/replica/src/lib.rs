@@ -149,6 +149,8 @@ enum Phase {
 pub struct Replica {
     config: Config,
     clock: Proof,
+    /// See [`Replica::reached`].
+    reached: Time,
     /// The step that this replica's node would have the calendar take.
     wanted_step: Option<CalendarStep>,
     order: Order,
@@ -166,8 +168,6 @@ pub struct Replica {
     status: Status,
     /// The order's clock less the monotonic one, as of when that status was sent.
     clock_origin: Time,
-    /// The calendar that dated that status.
-    status_calendar: Calendar,
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
@@ -193,6 +193,7 @@ impl Replica {
             state,
             intake: Intake::new(&config),
             clock: Proof::default(),
+            reached: Time::ZERO,
             wanted_step: None,
             reads: Reads::new(&config),
             links: Links::default(),
@@ -202,7 +203,6 @@ impl Replica {
             timed_snapshots: TimedSnapshots::default(),
             status: Status::default(),
             clock_origin: Time::ZERO,
-            status_calendar: Calendar::default(),
             phase: Phase::Running,
             has_backlog: false,
             commit_wait_ends: Duration::MAX,
@@ -216,6 +216,13 @@ impl Replica {
     /// Replaces what this replica knows of the cluster's clock. It applies nothing without a proof.
     pub fn set_clock(&mut self, proof: Proof) {
         self.clock = proof;
+    }
+
+    /// The time up to which writes and expiries may take effect here. It rests on no single clock: only
+    /// [`Replica::advance`] moves it, once the node has compared its two, and only as far as a majority of
+    /// the replicas bears out.
+    pub fn reached(&self) -> Time {
+        self.reached
     }
 
     /// The calendar of the applied state.
@@ -337,6 +344,9 @@ impl Replica {
         if !self.status.serving || !self.order.is_started() {
             return None;
         }
+        if !self.config.rules().keeps(Rule::ExpiriesAwaitTheTurn) {
+            self.reached = self.clock.at(question.arrived).earliest;
+        }
         let (reads, mut view) = self.reads_with_view(now);
         reads.answer_at_once(question, &mut view)
     }
@@ -355,6 +365,10 @@ impl Replica {
         self.continue_leaving(now);
         self.order.note_state(self.state.used_bytes());
         self.order.advance(now);
+        self.reached = self.clock.at(now.mono).earliest;
+        if self.config.rules().keeps(Rule::TimeNeedsWitnesses) {
+            self.reached = self.reached.min(self.order.witnessed_time(now));
+        }
         self.apply_commits(now);
         self.exchange_maps(now);
         self.publish_status(now);
@@ -459,7 +473,7 @@ impl Replica {
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let (mut bytes, mut work) = (0, 0);
         let waits = self.state.rules.keeps(Rule::CommitWait);
-        let earliest = if waits { self.clock.at(now.mono).earliest } else { Time::MAX };
+        let earliest = if waits { self.reached } else { Time::MAX };
         let earliest = match self.state.rules.keeps(Rule::StopAwaitsEveryReplica) {
             true => earliest.min(self.config.consent.limit(self.state.tables.stamp)),
             false => earliest,
@@ -516,13 +530,21 @@ impl Replica {
     }
 
     fn reads_with_view(&mut self, now: Now) -> (&mut Reads, View<'_>) {
-        let view = View { now, clock: &self.clock, order: &mut self.order, state: &self.state };
+        let reached = self.reached;
+        let view =
+            View { now, clock: &self.clock, reached, order: &mut self.order, state: &self.state };
         (&mut self.reads, view)
     }
 
     fn answer_polls(&mut self, now: Now) {
-        let view =
-            &mut View { now, clock: &self.clock, order: &mut self.order, state: &self.state };
+        let reached = self.reached;
+        let view = &mut View {
+            now,
+            clock: &self.clock,
+            reached,
+            order: &mut self.order,
+            state: &self.state,
+        };
         for (link, response) in self.tail.end_turn(view) {
             self.links.send(link, response);
         }
@@ -599,17 +621,17 @@ impl Replica {
             slow: order.is_slow() || order.is_left_behind(),
             full: self.state.used_bytes() >= self.config.max_memory,
             scripts: self.state.scripts_status(),
+            calendar: self.calendar(),
             ..Status::default()
         };
         // Gateways compute their deadlines from the clock in the last status, so they must hear
         // when it jumps.
         let clock_origin = order.clock(now) - now.mono;
-        let is_time_known = clock_origin.abs_diff(self.clock_origin) < CLOCK_SURPRISE
-            && self.status_calendar == self.calendar();
+        let is_time_known = clock_origin.abs_diff(self.clock_origin) < CLOCK_SURPRISE;
         if status == self.status && is_time_known {
             return;
         }
-        (self.clock_origin, self.status_calendar) = (clock_origin, self.calendar());
+        self.clock_origin = clock_origin;
         if status.serving && !self.status.serving {
             // Until now it has said nothing of its slots, since it might have lost some.
             self.links.broadcast(Response::Holdings(self.holdings()));

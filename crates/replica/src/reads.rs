@@ -40,6 +40,8 @@ const TURN_BUDGET: usize = 4 << 20;
 pub struct View<'a> {
     pub now: Now,
     pub clock: &'a Proof,
+    /// See [`crate::Replica::reached`].
+    pub reached: Time,
     pub order: &'a mut Order,
     pub state: &'a State,
 }
@@ -199,7 +201,7 @@ impl Reads {
             self.attempt(read, view);
         }
         if self.for_write.lowest().is_some() {
-            let in_effect = view.order.applied_time().min(view.bounds().earliest);
+            let in_effect = view.order.applied_time().min(view.reached);
             while let Some(read) = self.for_write.pop_if(|time| time <= in_effect) {
                 self.attempt(read, view);
             }
@@ -323,7 +325,7 @@ impl Reads {
     /// Answers by the connection's own floor, if it allows that and this replica has reached it.
     fn answer_stale(&mut self, read: &Pending, view: &mut View) {
         let bounds = view.bounds();
-        let in_effect = view.order.applied_time().min(bounds.earliest);
+        let in_effect = view.order.applied_time().min(view.reached);
         let found = read.stale_floor.and_then(|floor| {
             self.evaluate(
                 read.database,
@@ -364,7 +366,7 @@ impl Reads {
         self.spent += reading.work;
         // An expiry is a write at its time, so it has a commit wait too. Every other stamp had its
         // wait before it was applied.
-        if reading.stamp > view.state.tables.stamp.max(bounds.earliest) {
+        if reading.stamp > view.state.tables.stamp.max(view.reached) {
             return Err(Obstacle::Write(reading.stamp));
         }
         self.waits.answered += 1;

@@ -108,7 +108,7 @@ impl Tail {
             view.order.await_horizon(poll.through);
         }
         // A subscription begins at a time that some answer has reached, so that has a commit wait.
-        let in_effect = view.order.applied_time().min(bounds.earliest);
+        let in_effect = view.order.applied_time().min(view.reached);
         let (messages, valid_until) = self.between(after, in_effect);
         let closed_at = view.state.tables.moves.owners().closed_at();
         let are_last = closed_at.is_some_and(|closed_at| closed_at <= valid_until);

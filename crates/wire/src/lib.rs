@@ -40,7 +40,7 @@ pub use pubsub::{
     CENSUS_LIFE, CENSUS_TOPICS_MAX, Census, Messages, Poll, Publication, Rank, TopicCount,
 };
 pub use scripts::{Code, Eval, Grant, ScriptCommand, ScriptsStatus};
-pub use timestamp::Time;
+pub use timestamp::{Calendar, Time};
 pub use upload::{Fragment, UPLOAD_LIFE, UploadId};
 
 use std::time::Duration;

@@ -223,6 +223,9 @@ pub struct Status {
     /// The present date by the shard's calendar, if its node knows the time.
     #[prost(message, optional, tag = "6")]
     pub date: Option<Time>,
+    /// The calendar of its applied state.
+    #[prost(message, required, tag = "12")]
+    pub calendar: crate::Calendar,
     #[prost(message, required, tag = "25")]
     pub scripts: crate::ScriptsStatus,
 }

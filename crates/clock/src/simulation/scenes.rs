@@ -33,6 +33,17 @@ fn assert_dates(world: &World, error: Nanos) {
     }
 }
 
+/// The wall clocks go back for a moment, and so cannot show the jump.
+fn jump_unseen(world: &mut World, nodes: &[usize], by: Nanos) -> Verdict {
+    for &node in nodes {
+        world.jump_monotonic(node, by);
+        world.nodes[node].wall_error -= SECOND;
+    }
+    world.run(130 * MILLISECOND)?;
+    nodes.iter().for_each(|&node| world.nodes[node].wall_error += SECOND);
+    Ok(())
+}
+
 fn wait_of(world: &World, node: usize) -> Option<Wait> {
     world.nodes[node].clock.as_ref().unwrap().status().wait
 }
@@ -56,7 +67,7 @@ fn the_walls_break_a_tie() {
         world.nodes[2].clock = None;
         world.is_judged = |node| node != 0;
         for _ in 0..5 {
-            world.jump_monotonic(0, 200 * MILLISECOND);
+            jump_unseen(&mut world, &[0], 200 * MILLISECOND)?;
             world.run(8 * SECOND)?;
         }
         world.nodes[0].paused_until = world.now + 60 * SECOND;
@@ -85,6 +96,9 @@ fn a_jump_of_the_monotonic_clocks_of_a_node_a_shard_or_all_moves_nothing() {
         let mut world = running(3, 3)?;
         for nodes in [&[4][..], &[0, 3, 6], &[0, 1, 2, 3, 4, 5, 6, 7, 8]] {
             nodes.iter().for_each(|&node| world.jump_monotonic(node, DAY));
+            world.run(8 * SECOND)?;
+            assert!(widest(&mut world, 0..9)? < 2 * MILLISECOND);
+            jump_unseen(&mut world, nodes, DAY)?;
             world.run(8 * SECOND)?;
             assert!(widest(&mut world, 0..9)? < 2 * MILLISECOND);
         }
@@ -451,5 +465,125 @@ fn neighbours_that_start_cold_over_a_slow_link_keep_the_order_across_shards() {
             }
         }
         widest(&mut world, 0..2).map(drop)
+    });
+}
+
+/// Cluster seed 40. The witnesses would bear out a clock that is this little ahead.
+#[test]
+fn a_jump_that_the_wall_clock_shows_is_not_believed_however_short() {
+    assert_needs(Rule::JumpsAreUndone, "kept its jump", || {
+        let mut world = running(3, 2)?;
+        world.is_judged = |node| node % 2 == 1;
+        let before = world.ahead(0).unwrap();
+        [0, 2, 4].into_iter().for_each(|node| world.jump_monotonic(node, 47 * MILLISECOND));
+        // Until its next turn, nothing can tell a node.
+        world.run(130 * MILLISECOND)?;
+        for _ in 0..1000 {
+            world.run(5 * MILLISECOND)?;
+            let is_ahead = |node: &usize| world.ahead(*node) > Some(before + 10 * MILLISECOND);
+            if let Some(node) = (0..6).find(is_ahead) {
+                return Err(format!("node {node} has kept its jump"));
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Cluster seed 3000203. An RTT that is too short widens the bounds for as long as the node runs.
+#[test]
+fn pings_that_are_under_way_through_a_suspension_leave_no_false_round_trip() {
+    assert_needs(Rule::SuspensionsSpoilPings, "stay wide", || {
+        let mut world = running(3, 1)?;
+        world.is_judged = |node| node != 0;
+        for _ in 0..40 {
+            suspend(&mut world, 0, 60 * MILLISECOND);
+            world.run(90 * MILLISECOND)?;
+        }
+        world.run(30 * SECOND)?;
+        match widest(&mut world, 0..3)? {
+            width if width > 2 * MILLISECOND => Err(format!("the bounds stay wide, at {width} ns")),
+            _ => Ok(()),
+        }
+    });
+}
+
+/// Cluster seeds 3001272 and 5011712. A node wakes with one fresh reading of a neighbour and one old one.
+#[test]
+fn a_shard_that_wakes_from_a_suspension_steps_no_calendar() {
+    assert_needs(Rule::SleepersStepNoCalendar, "ahead of the right date", || {
+        let mut world = running(3, 3)?;
+        world.is_judged = |node| node % 3 != 0;
+        for turn in 0..10 {
+            [0, 3, 6].into_iter().for_each(|node| suspend(&mut world, node, SECOND));
+            for _ in 0..8000 + turn * 23 {
+                world.run(MILLISECOND)?;
+                if world.calendars[0].millis() != 0 {
+                    return Err("shard 0 is ahead of the right date".into());
+                }
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Lets time pass, in which each node that runs takes a turn as often as a real one does.
+fn take_turns(world: &mut World, span: Nanos) -> Verdict {
+    (0..span / (10 * MILLISECOND)).try_for_each(|_| {
+        world.watch_clocks();
+        world.run(10 * MILLISECOND)
+    })
+}
+
+/// It looks to them just like a stall.
+fn jump_both(world: &mut World, nodes: &[usize], by: Nanos) {
+    for &node in nodes {
+        world.jump_monotonic(node, by);
+        world.nodes[node].wall_error += by;
+    }
+}
+
+/// Cluster seed 60204. The third replica is down, so the other two are tied.
+#[test]
+fn a_node_whose_clocks_have_both_jumped_wins_no_tie_by_its_old_readings() {
+    assert_needs(Rule::GapsVouchForNoWalls, "ahead of the right time", || {
+        for delay in 0..10 {
+            let mut world = running(3, 3)?;
+            world.nodes[6].clock = None;
+            take_turns(&mut world, 3 * SECOND + delay * 30 * MILLISECOND)?;
+            world.is_judged = |node| node >= 3;
+            jump_both(&mut world, &[0, 1, 2], 360 * MILLISECOND);
+            take_turns(&mut world, 3 * SECOND)?;
+        }
+        Ok(())
+    });
+}
+
+/// Cluster seed 60157. The nodes are waiting for the time on their disks.
+#[test]
+fn nor_does_it_start_a_clock_by_them() {
+    assert_needs(Rule::GapsVouchForNoWalls, "ahead of the right time", || {
+        let mut world = running(3, 1)?;
+        (0..3).for_each(|node| world.start(node));
+        take_turns(&mut world, 800 * MILLISECOND)?;
+        jump_both(&mut world, &[0], 360 * MILLISECOND);
+        take_turns(&mut world, 3 * SECOND)?;
+        widest(&mut world, 0..3).map(drop)
+    });
+}
+
+/// Cluster seed 61170. The third node of the first region has a sound clock, and reports a wrong median.
+#[test]
+fn a_region_whose_median_has_jumped_wins_no_tie_by_the_word_of_its_sound_node() {
+    assert_needs(Rule::WallsJudgeTheTiedClock, "ahead of the right time", || {
+        for delay in 0..10 {
+            let mut world = running(2, 3)?;
+            take_turns(&mut world, SECOND + delay * 30 * MILLISECOND)?;
+            world.is_judged = |node| node >= 2;
+            // So the two do not find out.
+            [3, 4].into_iter().for_each(|node| world.nodes[node].clock = None);
+            jump_both(&mut world, &[0, 1], 190 * MILLISECOND);
+            take_turns(&mut world, 5 * SECOND)?;
+        }
+        Ok(())
     });
 }

@@ -173,6 +173,18 @@ impl World {
         self.advance(me);
     }
 
+    /// Does what each node that runs does in every turn, however little it has to do.
+    pub fn watch_clocks(&mut self) {
+        for me in 0..self.nodes.len() {
+            let node = &mut self.nodes[me];
+            let (mono, wall) = (node.mono(self.now), node.wall(self.now));
+            let clock = node.clock.as_mut().filter(|_| node.paused_until <= self.now);
+            if clock.is_some_and(|clock| clock.watch(mono, wall)) {
+                self.advance(me);
+            }
+        }
+    }
+
     pub fn jump_monotonic(&mut self, node: usize, by: Nanos) {
         self.nodes[node].jumped += by;
     }

@@ -25,8 +25,12 @@ pub const SHARED_BYTES_MIN: usize = 32 << 10;
 pub struct Popped {
     pub shard: ShardId,
     pub receipt: ReceiptId,
+    /// The earliest time at which the command may have arrived.
+    pub sent: Duration,
     /// If the reply has not reached the client by then, the client may discard it.
     pub late_after: Duration,
+    /// The reply did not reach the client before then.
+    pub reached: Duration,
 }
 
 /// What became of popped items.
@@ -41,7 +45,6 @@ struct Delivery {
     start: u64,
     end: u64,
     popped: Popped,
-    is_late: bool,
 }
 
 #[derive(Default)]
@@ -146,7 +149,7 @@ impl Output {
         if let Some(popped) = popped {
             let start = self.written + self.len() as u64;
             let end = start + reply.len() as u64;
-            self.deliveries.push_back(Delivery { start, end, popped, is_late: false });
+            self.deliveries.push_back(Delivery { start, end, popped });
         }
         self.buffer.extend_from_slice(reply);
         None
@@ -188,14 +191,15 @@ impl Output {
         let first = self.deliveries.partition_point(|it| it.end <= reached);
         let written = self.written;
         for delivery in self.deliveries.range_mut(first..).take_while(|it| it.start < written) {
-            delivery.is_late |= now > delivery.popped.late_after;
+            delivery.popped.reached = now.max(delivery.popped.reached);
         }
     }
 
     /// The client has received the output up to `position`. Returns the items whose fate that settles.
     pub fn confirm(&mut self, position: u64) -> impl Iterator<Item = (Popped, Fate)> {
         let count = self.deliveries.partition_point(|it| it.end <= position);
-        self.deliveries.drain(..count).map(|Delivery { popped, is_late, .. }| {
+        self.deliveries.drain(..count).map(|Delivery { popped, .. }| {
+            let is_late = popped.reached > popped.late_after;
             (popped, if is_late { Fate::InDoubt } else { Fate::Delivered })
         })
     }

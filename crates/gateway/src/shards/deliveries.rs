@@ -75,6 +75,12 @@ impl Deliveries {
         self.judge_delivery(receipt, Some(Doubt { receipt, undelivered }));
     }
 
+    /// Doubts a reply that has been confirmed. That does nothing if the shard has dropped its receipt.
+    pub fn retract(&mut self, receipt: ReceiptId) {
+        self.doubts.push((Doubt { receipt, undelivered: false }, None));
+        self.has_news = true;
+    }
+
     pub fn begin_follow_up(&mut self, receipt: ReceiptId) {
         *self.awaits(receipt) = Awaits::DeliveryAndFollowUp;
     }

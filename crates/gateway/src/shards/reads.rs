@@ -84,6 +84,14 @@ impl Reads {
         }
     }
 
+    /// The link's replica has come back into service, so it may now answer what it has refused.
+    pub fn forget_refusals(&mut self, link: usize) {
+        let stranded = self.stranded.values_mut().map(|(_, open)| open);
+        for open in stranded.chain(self.sent.values_mut().map(|(_, open)| open)) {
+            open.refused_by &= !(1 << link);
+        }
+    }
+
     /// Takes back the reads that are on a link which has failed.
     pub fn strand(&mut self, now: Duration, link: usize) {
         let taken = self.sent.extract_if(|_, (on, _)| *on == link);

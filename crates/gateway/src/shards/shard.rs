@@ -268,6 +268,10 @@ impl Shard {
         self.session.deliveries().confirm(receipt);
     }
 
+    pub fn retract(&mut self, receipt: ReceiptId) {
+        self.session.deliveries().retract(receipt);
+    }
+
     pub fn doubt(&mut self, receipt: ReceiptId, undelivered: bool) {
         self.session.deliveries().doubt(receipt, undelivered);
     }
@@ -353,6 +357,9 @@ impl Shard {
         let term = self.links[link].status().term;
         self.links[link].hear(now, &response);
         self.must_resend |= self.write_link == Some(link) && self.links[link].status().term != term;
+        if term.is_none() && self.links[link].status().term.is_some() {
+            self.reads.forget_refusals(link);
+        }
         match response {
             Response::Answer(it) => completions.extend(self.finish_read(it, ShardResult::Answered)),
             Response::Resume(it) => completions.extend(self.finish_read(it, ShardResult::Resume)),

@@ -13,6 +13,30 @@ use std::time::Duration;
 pub const FIRST_LOOK: Duration = Duration::from_millis(50);
 pub const RESET_WINDOW: Duration = Duration::from_millis(250);
 
+/// The most that the time between two readings of [`RunningTime`] counts for.
+const STEP_MAX: Duration = Duration::from_millis(45);
+
+/// The time that this thread has seen pass. A gap may be a jump of the monotonic clock, which would otherwise
+/// end a [`RESET_WINDOW`] at once, and so hide a client that is dying.
+#[derive(Default)]
+pub struct RunningTime {
+    last_read: Duration,
+    elapsed: Duration,
+}
+
+impl RunningTime {
+    pub fn read(&mut self, now: Duration) -> Duration {
+        self.elapsed += now.saturating_sub(self.last_read).min(STEP_MAX);
+        self.last_read = self.last_read.max(now);
+        self.elapsed
+    }
+
+    /// When, by the monotonic clock, it must next be read to get to `due` with no delay.
+    pub fn next_reading(&self, due: Duration) -> Duration {
+        self.last_read + due.saturating_sub(self.elapsed).min(STEP_MAX)
+    }
+}
+
 /// The progress of one connection's output. All positions count its bytes since the connection
 /// opened.
 #[derive(Default)]

@@ -15,7 +15,7 @@ use gateway::{ClientId, Event, Gateway};
 use rustc_hash::FxHashMap;
 
 pub use self::connection::{ClientSocket, Connection};
-use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW};
+use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW, RunningTime};
 
 /// How long one turn may read from clients. Workers that wait for the same commit are answered
 /// together, and ask again together. If a turn read all of them, they would stay bunched and queue
@@ -40,7 +40,11 @@ pub struct Clients<S> {
     clients: FxHashMap<ClientId, Client<S>>,
     reads: VecDeque<ClientId>,
     writes: VecDeque<ClientId>,
+    /// Each with when it is due, by `running`.
     looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
+    running: RunningTime,
+    /// What `running` read at `polled`.
+    running_at_poll: Duration,
     /// Input that a poll reports from now on arrived after this time.
     polled: Duration,
     /// Connections that are accepted from now on arrived after this time.
@@ -67,6 +71,8 @@ impl<S> Default for Clients<S> {
             reads: VecDeque::new(),
             writes: VecDeque::new(),
             looks: BinaryHeap::new(),
+            running: RunningTime::default(),
+            running_at_poll: Duration::ZERO,
             polled: Duration::ZERO,
             accepted: Duration::ZERO,
         }
@@ -81,6 +87,7 @@ impl<S: ClientSocket> Clients<S> {
     /// Notes that every event up to `polled` has been handled.
     pub fn note_poll(&mut self, polled: Duration, has_accepted_all: bool) {
         self.polled = polled;
+        self.running_at_poll = self.running.read(polled);
         if has_accepted_all {
             self.accepted = polled;
         }
@@ -102,7 +109,7 @@ impl<S: ClientSocket> Clients<S> {
 
     /// When [`Self::look`] next has something to do. It does no harm to call that a little later.
     pub fn next_look(&self) -> Duration {
-        self.looks.peek().map_or(Duration::MAX, |&Reverse((due, _))| due)
+        self.looks.peek().map_or(Duration::MAX, |&Reverse((due, _))| self.running.next_reading(due))
     }
 
     /// Takes over a socket for which [`Gateway::handle_connect`] has given this id.
@@ -175,11 +182,11 @@ impl<S: ClientSocket> Clients<S> {
         }
     }
 
-    fn schedule_look(&mut self, due: Duration, id: ClientId) {
+    fn schedule_look(&mut self, now: Duration, wait: Duration, id: ClientId) {
         if let Some(client) = self.clients.get_mut(&id)
             && !mem::replace(&mut client.in_looks, true)
         {
-            self.looks.push(Reverse((due, id)));
+            self.looks.push(Reverse((self.running.read(now) + wait, id)));
         }
     }
 
@@ -187,7 +194,7 @@ impl<S: ClientSocket> Clients<S> {
     fn await_delivery(&mut self, now: Duration, gateway: &Gateway, id: ClientId) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         client.delivery.await_up_to(client.socket.written() + gateway.unwritten_bytes(id) as u64);
-        self.schedule_look(now + FIRST_LOOK, id);
+        self.schedule_look(now, FIRST_LOOK, id);
     }
 
     /// Closes once the output is written and its delivery judged.
@@ -197,7 +204,7 @@ impl<S: ClientSocket> Clients<S> {
         client.delivery.delay_later_replies();
         self.schedule_read(id);
         self.schedule_write(id);
-        self.schedule_look(now + RESET_WINDOW, id);
+        self.schedule_look(now, RESET_WINDOW, id);
     }
 
     fn abort(&mut self, now: Duration, gateway: &mut Gateway, id: ClientId) {
@@ -327,12 +334,12 @@ impl<S: ClientSocket> Clients<S> {
         Ok(())
     }
 
-    /// Checks the delivery of pops' replies on the sockets that were due by `polled`. Later ones
+    /// Checks the delivery of pops' replies on the sockets that were due by the last poll. Later ones
     /// must wait, because a reset that came after that time has not been reported yet.
-    pub fn look(&mut self, polled: Duration, gateway: &mut Gateway, clock: impl Fn() -> Duration) {
+    pub fn look(&mut self, gateway: &mut Gateway, clock: impl Fn() -> Duration) {
         for _ in 0..LOOKS_MAX {
             let Some(&Reverse((due, id))) = self.looks.peek() else { break };
-            if due > polled {
+            if due > self.running_at_poll {
                 break;
             }
             self.looks.pop();
@@ -355,7 +362,7 @@ impl<S: ClientSocket> Clients<S> {
             }
             let is_leaving = client.closing.is_some() || client.socket.is_hung_up();
             if client.delivery.is_pending() || client.closing.is_some() {
-                self.schedule_look(now + RESET_WINDOW, id);
+                self.schedule_look(now, RESET_WINDOW, id);
             }
             if is_leaving {
                 self.schedule_write(id);

@@ -87,7 +87,7 @@ impl Handler for GatewayThread {
 
     fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>> {
         let hosted = &self.identity.config.nodes[self.identity.me].shards;
-        self.side.advance(&mut self.replicas.reader(hosted), || self.clock.mono());
+        self.side.advance(&mut self.replicas.reader(hosted), || self.clock.now());
         if !self.listeners.is_empty() && !self.side.gateway().takes_connections() {
             self.listeners.clear();
         }
@@ -104,10 +104,10 @@ impl Handler for GatewayThread {
         }
     }
 
-    fn write(&mut self, polled: Duration, now: Duration) {
+    fn write(&mut self, _: Duration, now: Duration) {
         self.links.write(now);
         self.clients.write(now, self.side.gateway_mut(), || self.clock.mono());
-        self.clients.look(polled, self.side.gateway_mut(), || self.clock.mono());
+        self.clients.look(self.side.gateway_mut(), || self.clock.mono());
         // Writing can itself release a client's next commands, or end a connection.
         self.carry_out(self.clock.mono());
     }

@@ -32,6 +32,8 @@ pub(crate) struct Gossip {
     pub lateness: Report,
     /// How far the peer has applied the order.
     pub applied: Time,
+    /// What the peer last took the cluster's clock to read. Unlike its vouch, no other lane can raise this.
+    pub cluster_time: Time,
     /// Whether the peer knows the seal of my lane's highest term.
     pub knows_my_seal: bool,
     /// One bit for each replica that the peer does not hear directly.
@@ -104,6 +106,9 @@ impl Network {
         if message.sent > gossip.newest || gossip.newest == 0 {
             gossip.newest = message.sent;
             gossip.deaf_to = message.deaf_to;
+            if message.cluster_time != Time::ZERO {
+                gossip.cluster_time = message.cluster_time;
+            }
             self.links[author].note_message(now);
         }
     }

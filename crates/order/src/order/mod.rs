@@ -217,6 +217,22 @@ impl Order {
         }
     }
 
+    /// The furthest that the cluster's clock is believed to have got, by the clocks of a majority.
+    ///
+    /// It is what they read in their last messages, plus the time that the next may take. So it seldom holds a
+    /// sound clock back, and no minority can put it ahead by more than a one-way trip and a heartbeat interval.
+    pub fn witnessed_time(&self, now: Now) -> Time {
+        let (config, view) = (self.config(), self.view());
+        let of = |lane: usize| match lane == config.me {
+            true => Time::MAX,
+            false => plausible(self.network.gossip()[lane].cluster_time),
+        };
+        let heard = crate::nth_highest((0..config.replicas).map(of), config.majority());
+        let rtt = view.majority_rtt(config.me).unwrap_or_default();
+        let interval = self.network.heartbeat_interval(config, now.mono + config.active_heartbeat);
+        heard + (rtt + interval + config.commit_margin)
+    }
+
     /// Says that a read here has had to wait for a write to its key.
     pub fn note_contended_read(&mut self, now: Now) {
         self.head_start.note_contended_read(now.mono);

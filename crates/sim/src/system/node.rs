@@ -106,7 +106,7 @@ pub struct Process {
     /// By [`Side`], the latest time that its thread has read.
     last_ran: [MachineTime; 2],
     /// What the gateway's thread takes for the time after it read its input.
-    gateway_read_at: Duration,
+    gateway_read_at: MachineTime,
     /// States to fetch, each with its shard.
     pub fetches: Vec<(usize, Fetch)>,
     launched: Duration,
@@ -181,7 +181,7 @@ impl Node {
             coming_pause: None,
             stall: None,
             last_ran: [now; 2],
-            gateway_read_at: now.mono,
+            gateway_read_at: now,
             fetches: Vec::new(),
             launched: net.now,
             mono_shift: 0,
@@ -359,7 +359,7 @@ impl Process {
                     self.follow_clock(now, net);
                 }
                 Side::Gateway => {
-                    self.gateway_read_at = arrived.mono;
+                    self.gateway_read_at = arrived;
                     self.feed_gateway(now.mono, inputs, net);
                     self.sockets.read(now.mono, self.gateway_side.gateway_mut(), net);
                 }

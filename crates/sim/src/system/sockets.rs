@@ -212,7 +212,7 @@ impl Sockets {
 
     pub fn write(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) {
         self.clients.write(now, gateway, || now);
-        self.clients.look(now, gateway, || now);
+        self.clients.look(gateway, || now);
         self.transmit(net);
     }
 

@@ -1,0 +1,183 @@
+//! Counts the time for which this machine was suspended, so that it can tell which replies were late.
+//!
+//! A suspended machine's monotonic clock stands still. Two other clocks can show the gap, as a *leap*.
+//!
+//! - **Its wall clock** shows it at once. But a step of the wall clocks looks the same at first, and must put no
+//!   job in doubt. The calendar follows a step, and does not follow one machine's suspension. So a reply that
+//!   such a leap would make late is held, neither confirmed nor doubted, until the calendar has had its chance.
+//! - **Order time** shows it even if the wall clock stood still too, but only once a replica tells the time. That
+//!   is soon enough, because a shard rejects a batch whose deadline was worked out before the gap. The
+//!   confirmations in it are then taken back before they are sent again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::ShardId;
+use wire::{Calendar, ReceiptId, Time};
+
+use crate::connection::{Fate, Popped};
+
+/// A wall clock that gains less than this in one turn may just have been read later.
+const LEAP_BEYOND: i128 = 20_000_000;
+/// A calendar follows the wall clocks only roughly, so this much is left unexplained. A leap that is no
+/// longer simply counts, which matters only to a reply that was nearly late.
+const EXPLAINED_WITHIN: i128 = 300_000_000;
+/// How long the calendar may take to follow a step.
+const CALENDAR_FOLLOWS_WITHIN: Duration = Duration::from_secs(3);
+/// Input that is read this soon after a leap may have waited in its socket all through it.
+const BACKLOG: Duration = Duration::from_millis(250);
+/// A replica's time may gain this much without a suspension, as its head start grows.
+const ORDER_LEAP_BEYOND: Duration = Duration::from_millis(600);
+/// A monotonic clock drifts from order time by less than one part in this many.
+const DRIFT_ONE_IN: u32 = 2500;
+/// Replicas have told the time again this long after a skip of the monotonic clock.
+const RELEARN_FOR: Duration = Duration::from_secs(1);
+/// A confirmation can be taken back until a reply that came this much later is confirmed.
+const RETRACTABLE_FOR: Duration = Duration::from_secs(1);
+/// Beyond this, the oldest leaps are merged.
+const LEAPS_MAX: usize = 64;
+
+/// Between two readings of the monotonic clock, another clock gained `length` on it.
+#[derive(Clone, Copy)]
+struct Leap {
+    from: Duration,
+    to: Duration,
+    length: Duration,
+    /// The calendar may yet show that it was a step.
+    is_open: bool,
+}
+
+/// The wall clock has moved either way, and the calendar has not followed it.
+struct Unexplained {
+    nanos: i128,
+    until: Duration,
+}
+
+/// A reply that was judged to be in time.
+struct Confirmed {
+    shard: ShardId,
+    receipt: ReceiptId,
+    reached: Duration,
+    /// It was late after all, if more time than this has been lost.
+    slack: Duration,
+}
+
+#[derive(Default)]
+pub struct Suspensions {
+    /// The monotonic and the wall clock, at the last turn.
+    last: Option<(Duration, Time)>,
+    calendar: Option<Calendar>,
+    unexplained: Option<Unexplained>,
+    /// Oldest first.
+    leaps: VecDeque<Leap>,
+    /// Delivered replies that are late if an open leap was a suspension.
+    held: Vec<Popped>,
+    /// When a replica last told the time, and the furthest that any had got by then.
+    order_time: Option<(Duration, Time)>,
+    relearns_until: Duration,
+    confirmed: VecDeque<Confirmed>,
+}
+
+impl Suspensions {
+    pub fn note_clocks(&mut self, now: Duration, wall: Time) {
+        let Some((from, former)) = self.last.replace((now, wall)) else { return };
+        let elapsed = now.saturating_sub(from).as_nanos() as i128;
+        let gain = i128::from(wall.nanos()) - i128::from(former.nanos()) - elapsed;
+        if gain > LEAP_BEYOND {
+            let (length, is_open) = (Duration::from_nanos(gain as u64), gain > EXPLAINED_WITHIN);
+            self.add(Leap { from, to: now, length, is_open });
+        }
+        if gain.abs() > EXPLAINED_WITHIN {
+            let nanos = self.unexplained.as_ref().map_or(0, |it| it.nanos);
+            self.unexplained = Some(Unexplained { nanos, until: now + CALENDAR_FOLLOWS_WITHIN });
+            self.explain(-gain);
+        }
+        if self.unexplained.take_if(|it| now >= it.until).is_some() {
+            self.leaps.iter_mut().for_each(|leap| leap.is_open = false);
+        }
+    }
+
+    /// A replica on this node has this calendar.
+    pub fn note_calendar(&mut self, calendar: Calendar) {
+        if let Some(former) = self.calendar.replace(calendar) {
+            self.explain((i128::from(calendar.millis()) - i128::from(former.millis())) * 1_000_000);
+        }
+    }
+
+    /// The monotonic clock may have jumped, which would hide any shorter suspension from now on.
+    pub fn note_skip(&mut self, now: Duration) {
+        (self.order_time, self.relearns_until) = (None, now + RELEARN_FOR);
+    }
+
+    /// A replica that takes writes has told the time. Returns the confirmations to take back.
+    pub fn note_order_time(&mut self, now: Duration, time: Time) -> Vec<(ShardId, ReceiptId)> {
+        let (heard, former) = self.order_time.unwrap_or((now, time));
+        let elapsed = now.saturating_sub(heard);
+        let (expected, drift) = (former + elapsed, elapsed / DRIFT_ONE_IN);
+        self.order_time = Some((now, time.max(expected - drift)));
+        let shown_by_wall = self.lost(heard.saturating_sub(CALENDAR_FOLLOWS_WITHIN), now);
+        let length = time.since(expected).saturating_sub(shown_by_wall);
+        if length <= ORDER_LEAP_BEYOND + drift || now < self.relearns_until {
+            return Vec::new();
+        }
+        // A replica that was suspended too may have told the time since, so the gap can be anywhere.
+        self.add(Leap { from: Duration::ZERO, to: now, length, is_open: false });
+        let late = self.confirmed.drain(..).filter(|it| it.slack < length);
+        late.map(|it| (it.shard, it.receipt)).collect()
+    }
+
+    /// How much longer than it seemed the time between these two instants may have been.
+    pub fn lost(&self, from: Duration, to: Duration) -> Duration {
+        self.during(from, to).map(|leap| leap.length).fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Corrects the fate that the monotonic clock gave a reply. Keeps the reply if that cannot be told yet.
+    #[inline]
+    pub fn review(&mut self, (popped, fate): (Popped, Fate)) -> Option<(Popped, Fate)> {
+        let Popped { shard, receipt, sent, reached, late_after } = popped;
+        let slack = late_after.checked_sub(reached.saturating_add(self.lost(sent, reached)));
+        if fate != Fate::Delivered {
+            Some((popped, fate))
+        } else if let Some(slack) = slack {
+            let is_old = |it: &mut Confirmed| it.reached + RETRACTABLE_FOR < reached;
+            while self.confirmed.pop_front_if(is_old).is_some() {}
+            self.confirmed.push_back(Confirmed { shard, receipt, reached, slack });
+            Some((popped, fate))
+        } else if self.during(sent, reached).any(|leap| leap.is_open) {
+            self.held.push(popped);
+            None
+        } else {
+            Some((popped, Fate::InDoubt))
+        }
+    }
+
+    /// The replies that were kept, and whose fate is now known.
+    pub fn take_decided(&mut self) -> Vec<(Popped, Fate)> {
+        let held = std::mem::take(&mut self.held);
+        held.into_iter().filter_map(|popped| self.review((popped, Fate::Delivered))).collect()
+    }
+
+    fn during(&self, from: Duration, to: Duration) -> impl Iterator<Item = &Leap> {
+        let recent = self.leaps.iter().rev().take_while(move |leap| from <= leap.to + BACKLOG);
+        recent.filter(move |leap| leap.from <= to)
+    }
+
+    fn add(&mut self, leap: Leap) {
+        if self.leaps.len() == LEAPS_MAX {
+            let oldest = self.leaps.pop_front().expect("it is full");
+            let next = &mut self.leaps[0];
+            (next.from, next.length) = (oldest.from, next.length.saturating_add(oldest.length));
+            next.is_open &= oldest.is_open;
+        }
+        self.leaps.push_back(leap);
+    }
+
+    fn explain(&mut self, nanos: i128) {
+        let Some(unexplained) = &mut self.unexplained else { return };
+        unexplained.nanos -= nanos;
+        if unexplained.nanos.abs() <= EXPLAINED_WITHIN {
+            self.unexplained = None;
+            self.leaps.retain(|leap| !leap.is_open);
+        }
+    }
+}
