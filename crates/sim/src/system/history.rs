@@ -212,11 +212,6 @@ impl History {
         self.overlaps(call, &self.false_timers)
     }
 
-    /// Whether the call's node was suspended meanwhile, and so could not tell that the reply was late.
-    pub fn was_suspended(&self, call: &Call) -> bool {
-        self.overlaps(call, &self.suspensions)
-    }
-
     fn overlaps(&self, call: &Call, spans: &[(usize, Duration, Duration)]) -> bool {
         spans.iter().any(|&(node, from, to)| {
             node == self.node_of(call) && from <= call.answered() && call.sent <= to
