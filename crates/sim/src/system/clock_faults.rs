@@ -18,6 +18,8 @@ enum Fault {
     JumpBoth,
     /// The monotonic clock jumps by too little to be noticed.
     Nudge,
+    /// So does the wall clock, which then cannot show it either.
+    NudgeBoth,
     Suspend,
     Lopsided,
     ColdStart,
@@ -48,7 +50,8 @@ impl ClockFaults {
         let mut unsound =
             Vec::from_iter((0..plan.nodes()).filter(|&it| group(it) == group(victim)));
         unsound.truncate((plan.nodes() - 1) / 2);
-        let all = [StepWalls, JumpMonotonic, JumpBoth, Nudge, Suspend, Lopsided, ColdStart];
+        let all =
+            [StepWalls, JumpMonotonic, JumpBoth, Nudge, NudgeBoth, Suspend, Lopsided, ColdStart];
         let (faults, steps) = match is_stormy {
             // A cold start just after a step of a day would rightly end every `WB.ONCE` record.
             true => (
@@ -84,10 +87,8 @@ impl ClockFaults {
         match fault {
             Fault::StepWalls => world.step_all_walls(self.dice.pick(&self.steps)),
             Fault::JumpMonotonic => unsound.for_each(|node| world.jump_monotonic(node, jump)),
-            Fault::JumpBoth => unsound.for_each(|node| {
-                world.jump_monotonic(node, jump);
-                world.skew(node, jump.min(Duration::from_secs(20)).as_millis() as i64);
-            }),
+            Fault::JumpBoth => unsound.for_each(|node| world.jump_both(node, jump)),
+            Fault::NudgeBoth => unsound.for_each(|node| world.jump_both(node, length / 10)),
             Fault::Nudge => unsound.for_each(|node| world.jump_monotonic(node, length / 10)),
             Fault::Suspend => unsound.for_each(|node| world.suspend(node, length)),
             Fault::Lopsided => {

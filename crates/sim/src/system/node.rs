@@ -21,6 +21,7 @@ use super::cluster_file::{ClusterFile, settings};
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::sockets::{self, Sockets, Up};
 use super::storage::{Done, Hosted, formed_disk};
+use super::timekeeping::{NOTICED_JUMP, UNSEEN_JUMP};
 
 /// The true wall clock when a run begins.
 const EPOCH: Time = Time::from_nanos(1_800_000_000_000_000_000);
@@ -112,6 +113,10 @@ pub struct Process {
     launched: Duration,
     /// How far its monotonic clock has jumped, less the time that it has stood still, in nanoseconds.
     mono_shift: i128,
+    /// `mono_shift` and `skew` at the last turn of the replicas' thread.
+    last_errors: (i128, i64),
+    /// The sum of the short jumps that came in one turn with a change of the wall clock, which hid them.
+    pub hidden_jumps: Duration,
     skew: i64,
     sockets: Sockets,
     /// The gateway's links, each with its index in the network. Local links go through the network
@@ -185,6 +190,8 @@ impl Node {
             fetches: Vec::new(),
             launched: net.now,
             mono_shift: 0,
+            last_errors: (0, self.skew),
+            hidden_jumps: Duration::ZERO,
             skew: self.skew,
             sockets: Sockets::new(node),
             dialled: BTreeMap::new(),
@@ -355,6 +362,7 @@ impl Process {
             let arrived = if net.plan.stamps_early() { last_ran } else { now };
             match side {
                 Side::Replicas => {
+                    self.note_hidden_jump();
                     self.feed_replicas(arrived, inputs, net);
                     self.follow_clock(now, net);
                 }
@@ -364,6 +372,14 @@ impl Process {
                     self.sockets.read(now.mono, self.gateway_side.gateway_mut(), net);
                 }
             }
+        }
+    }
+
+    fn note_hidden_jump(&mut self) {
+        let (shift, skew) = std::mem::replace(&mut self.last_errors, (self.mono_shift, self.skew));
+        let jump = Duration::from_nanos((self.mono_shift - shift).max(0) as u64);
+        if jump < NOTICED_JUMP && skew.abs_diff(self.skew) > UNSEEN_JUMP.as_nanos() as u64 {
+            self.hidden_jumps += jump;
         }
     }
 

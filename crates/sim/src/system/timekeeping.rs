@@ -1,19 +1,24 @@
 //! Judges order time and the calendar against the true time, at every turn of every node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use order::Time;
 
 use super::node::wall;
+use super::storage::Hosted;
 use super::{Verdict, World, promise};
 
 /// What trimming and drift can add up to in a run, with the doubt of a starting clock.
 const GAIN_MAX: Duration = Duration::from_millis(40);
 /// A node cannot see a jump of its monotonic clock that is no longer than this.
-const UNSEEN_JUMP: Duration = Duration::from_millis(21);
+pub const UNSEEN_JUMP: Duration = Duration::from_millis(21);
+/// A jump of a monotonic clock is noticed for certain from this size on.
+pub const NOTICED_JUMP: Duration = Duration::from_millis(600);
 /// The calendar steps only when it is 50 ms off.
 const CALENDAR_WITHIN: Duration = Duration::from_millis(60);
+/// A calendar that is further than this from a wall clock has not followed it.
+const FOLLOWED_WITHIN_MS: i64 = 60;
 const CALENDAR_RIGHT_AFTER: Duration = Duration::from_secs(60);
 
 /// Every expiry, lease and `WB.ONCE` record ends at an order time, which was set as the stamp of a
@@ -26,6 +31,12 @@ pub struct Timekeeping {
     /// jumps that it could not see.
     disturbed: BTreeMap<usize, Duration>,
     were_walls_mostly_wrong: bool,
+    /// By node, the least and the greatest offset of its replicas' calendars, in milliseconds.
+    calendars: BTreeMap<usize, (i64, i64)>,
+    /// The nodes that have not had the time since both their clocks jumped.
+    jumped_both: BTreeSet<usize>,
+    /// The nodes that have not caught up since they were suspended.
+    slept: BTreeSet<usize>,
     /// The longest lag during each cold start. A clock starts by the least that the wall clocks can
     /// read, so it may start that much behind, and nothing moves order time forward afterwards.
     cold_start_lags: Vec<Duration>,
@@ -42,6 +53,11 @@ impl Timekeeping {
 
     pub fn note_suspension(&mut self, node: usize) {
         self.disturbed.entry(node).or_default();
+        self.slept.insert(node);
+    }
+
+    pub fn note_jump_of_both(&mut self, node: usize) {
+        self.jumped_both.insert(node);
     }
 
     fn allowed_gain(&self) -> Duration {
@@ -80,10 +96,14 @@ impl World {
 
     /// Call it after a turn of this machine.
     pub(super) fn judge_timekeeping(&mut self, machine: usize) -> Verdict {
+        self.note_calendars(machine);
         if self.timekeeping.is_starting_cold || self.time_on(machine).is_none() {
             self.excuse_cold_start();
         }
+        self.excuse_jump_of_most(machine);
+        self.excuse_suspension_of_most(machine);
         let slack = self.doubt_of_clocks() + self.timekeeping.allowed_gain();
+        let slack = slack + self.allowance_for_hidden_jumps(machine);
         let (now, judge) = (self.net.now, &mut self.timekeeping);
         let process = self.nodes[machine].process.as_ref();
         let Some(process) = process.filter(|_| !judge.is_excused) else { return Ok(()) };
@@ -100,11 +120,11 @@ impl World {
                 judge.least_lead = Some(judge.least_lead.map_or(lead, |least| least.min(lead)));
             }
             let Some(least_lead) = judge.least_lead else { continue };
-            let gain = lead(bounds.earliest, now) - least_lead;
+            let gain = lead(replica.reached(), now) - least_lead;
             let is_fine = gain <= (GAIN_MAX + slack).as_nanos() as i64;
             promise!("expiry", is_fine, "n{node} ends lives {gain} ns early at {now:?}");
             // With a calendar that is ahead, `EXPIREAT` ends them early.
-            let ahead = replica.calendar().date(bounds.earliest).since(wall(now, 0));
+            let ahead = replica.calendar().date(replica.reached()).since(wall(now, 0));
             let is_fine = ahead <= CALENDAR_WITHIN + slack || judge.were_walls_mostly_wrong;
             promise!("expiry", is_fine, "n{node}'s calendar is {ahead:?} ahead at {now:?}");
         }
@@ -120,8 +140,106 @@ impl World {
         }
         if let Some(longest) = judge.cold_start_lags.last_mut().filter(|_| is_cold) {
             *longest = self.net.lags.iter().copied().fold(*longest, Duration::max);
-            judge.is_excused |= judge.were_walls_mostly_wrong;
+            self.timekeeping.is_excused |= self.are_calendars_outdated();
         }
+    }
+
+    /// Call it before a turn of this machine. A lone node can lose the time and start cold within one.
+    pub(super) fn excuse_quick_cold_start(&mut self, machine: usize) {
+        if self.time_on(machine).is_none() && self.has_shard_without_time() {
+            self.timekeeping.is_excused |= self.are_calendars_outdated();
+        }
+    }
+
+    /// Whether a cold start must go wrong: most calendars have yet to follow the wall clocks ahead, or one
+    /// has yet to follow them back. The greatest offset counts, and the clock then starts at the disks.
+    fn are_calendars_outdated(&self) -> bool {
+        let (calendars, (least, most)) = (&self.timekeeping.calendars, self.median_skew());
+        let lags =
+            |node: &usize| calendars.get(node).map_or(0, |it| it.0) + FOLLOWED_WITHIN_MS < most;
+        let leads = |&(_, greatest): &(i64, i64)| greatest > least + FOLLOWED_WITHIN_MS;
+        self.timekeeping.were_walls_mostly_wrong
+            && (2 * self.members().filter(lags).count() > self.members().count()
+                || calendars.values().any(leads))
+    }
+
+    /// A jump of both clocks passes for a pause if half of the wall clocks have run ahead too. No minority
+    /// can bring that about.
+    fn excuse_jump_of_most(&mut self, machine: usize) {
+        if self.timekeeping.jumped_both.is_empty() {
+            return;
+        }
+        let calendar = self.timekeeping.calendars.values().map(|it| it.0).min().unwrap_or(0);
+        self.timekeeping.is_excused |= self.median_skew().1 > calendar + FOLLOWED_WITHIN_MS;
+        let has_run =
+            self.nodes[machine].process.as_ref().is_none_or(|it| it.is_running(self.now()));
+        if has_run && self.time_on(machine).is_some() {
+            self.timekeeping.jumped_both.remove(&machine);
+        }
+    }
+
+    /// Likewise, the wall clocks side with a node that was suspended if half of them have fallen behind too.
+    fn excuse_suspension_of_most(&mut self, machine: usize) {
+        if !self.timekeeping.slept.contains(&machine) {
+            return;
+        }
+        let calendar = self.timekeeping.calendars.values().map(|it| it.1).max().unwrap_or(0);
+        self.timekeeping.is_excused |= self.median_skew().0 < calendar - FOLLOWED_WITHIN_MS;
+        let foremost = self.members().filter_map(|node| self.time_on(node)).max();
+        if self.time_on(machine).map(|time| time + GAIN_MAX) >= foremost {
+            self.timekeeping.slept.remove(&machine);
+        }
+    }
+
+    /// A short jump that no wall clock shows can put its own node ahead, until its pings are answered. While most
+    /// replicas are sound, they keep that within a one-way trip and a heartbeat interval.
+    fn allowance_for_hidden_jumps(&self, machine: usize) -> Duration {
+        let Some(process) = self.nodes[machine].process.as_ref() else { return Duration::ZERO };
+        if process.hidden_jumps.is_zero() {
+            return Duration::ZERO;
+        }
+        let plan = self.plan();
+        let allowance = |hosted: &Hosted| {
+            let hosts = self.file.hosts(hosted.shard);
+            let unsound = hosts.iter().filter(|it| self.timekeeping.disturbed.contains_key(it));
+            let trips = hosts.iter().map(|&host| plan.delay(process.id.node, host));
+            match 2 * unsound.count() > hosts.len() {
+                true => Duration::MAX,
+                false => {
+                    trips.max().unwrap_or_default() + 2 * plan.jitter + 3 * plan.batch_interval
+                }
+            }
+        };
+        let allowances = process.replica_side.hosted().iter().map(allowance);
+        allowances.max().unwrap_or_default().min(process.hidden_jumps)
+    }
+
+    fn note_calendars(&mut self, machine: usize) {
+        let Some(process) = &self.nodes[machine].process else { return };
+        let offsets =
+            process.replica_side.hosted().iter().map(|it| match it.replica.is_serving() {
+                true => it.replica.calendar().millis(),
+                false => it.replica.logged_calendar().millis(),
+            });
+        let range = offsets.map(|it| (it, it)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        self.timekeeping.calendars.extend(range.map(|range| (process.id.node, range)));
+    }
+
+    /// The nodes that serve clients. Spare machines do not count before they have joined.
+    fn members(&self) -> impl Iterator<Item = usize> {
+        let nodes = 0..self.plan().nodes();
+        nodes.filter(|node| self.file.has_node(*node) && !self.unbalanced.contains(node))
+    }
+
+    /// The least and the most that the median wall clock is off by, in milliseconds. A spare machine with a
+    /// wrong one may count already.
+    fn median_skew(&self) -> (i64, i64) {
+        let is_counted = |node: &usize| self.nodes[*node].skew != 0 && self.is_up(*node);
+        let nodes = self.members().chain((0..self.plan().nodes()).filter(is_counted));
+        let nodes = BTreeSet::from_iter(nodes).into_iter();
+        let mut skews = Vec::from_iter(nodes.map(|node| self.nodes[node].skew / 1_000_000));
+        skews.sort_unstable();
+        (skews[(skews.len() - 1) / 2], skews[skews.len() / 2])
     }
 
     /// Puts every wall clock right, and waits for every shard's calendar to follow.

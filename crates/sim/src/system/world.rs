@@ -17,7 +17,7 @@ use super::maps::Maps;
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::rollback::Services;
-use super::timekeeping::Timekeeping;
+use super::timekeeping::{NOTICED_JUMP, Timekeeping};
 use super::{History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
 
@@ -26,9 +26,6 @@ const REACTION: Duration = Duration::from_micros(100);
 
 /// Replicas know each other's clocks only this well.
 const MOST_LEAD: Duration = Duration::from_millis(10);
-
-/// A jump of a monotonic clock is noticed for certain from this size on.
-const NOTICED_JUMP: Duration = Duration::from_millis(600);
 
 pub struct World {
     pub history: History,
@@ -401,6 +398,13 @@ impl World {
         }
     }
 
+    /// Both of the node's clocks jump, which looks to it just like a pause.
+    pub fn jump_both(&mut self, node: usize, by: Duration) {
+        self.jump_monotonic(node, by);
+        self.skew(node, by.min(Duration::from_secs(20)).as_millis() as i64);
+        self.timekeeping.note_jump_of_both(node);
+    }
+
     /// Freezes the node, and its monotonic clock with it.
     pub fn suspend(&mut self, node: usize, length: Duration) {
         self.fault(|| format!("n{node} is suspended for {length:?}"));
@@ -546,6 +550,7 @@ impl World {
 
     fn turn(&mut self, id: ProcessId) -> Verdict {
         let machine = self.machine_of(id);
+        self.excuse_quick_cold_start(machine);
         let (node, now) = (&mut self.nodes[machine], self.net.now);
         if let Some((ppm, since)) = self.drifts.get_mut(&machine) {
             let elapsed = now - std::mem::replace(since, now);
