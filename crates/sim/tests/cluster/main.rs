@@ -27,5 +27,6 @@ mod seeds;
 mod shrinking;
 mod streams;
 mod subscribers;
+mod suspensions;
 mod timekeeping;
 mod uploads;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use waybill_sim::system::history::{Ask, ConnectionId};
-use waybill_sim::system::{Crash, Plan, World};
+use waybill_sim::system::{Crash, Plan, Side, World};
 
 use crate::script::{Script, millis, read, write};
 
@@ -365,4 +365,89 @@ fn two_shards_that_start_cold_five_seconds_apart_come_to_agree() {
     restart_all(&mut script, 3000);
     await_lanes(&mut script);
     script.end();
+}
+
+/// Seeds 3000447, 5002543 and 5007139. Only the replicas' thread checks the clocks, and the gateway's
+/// thread used to run their proof on by itself.
+fn lease_outlasts_a_jump_behind_a_stalled_thread(plan: Plan) -> bool {
+    let mut script = Script::new(plan);
+    let (client, tag) = (script.client(0), script.tag(0));
+    ask(&mut script, client, &format!("SET {tag}lease 1 PX 2000"));
+    script.wait(1700);
+    script.stall_thread(0, Side::Replicas, millis(100));
+    script.jump_monotonic(0, millis(330));
+    let calls = script.send(client, vec![Ask::Setting(format!("EXISTS {tag}lease"))]);
+    let is_sound = script.run_for(millis(280)).is_ok();
+    is_sound && script.answer(calls.start).is_none_or(|answer| answer.to_string() != "0")
+}
+
+#[test]
+fn a_jump_behind_a_stalled_thread_ends_no_lease_early() {
+    assert!(lease_outlasts_a_jump_behind_a_stalled_thread(Plan::new(3, 1)));
+    #[cfg(feature = "mutations")]
+    {
+        let replica_without = Some(replica::Rule::ExpiriesAwaitTheTurn);
+        let plan = Plan { replica_without, ..Plan::new(3, 1) };
+        assert!(!lease_outlasts_a_jump_behind_a_stalled_thread(plan));
+    }
+}
+
+/// Seeds 3002263, 3001990, 5002155 and 5006915. The clocks were compared only now and then, so a wall
+/// clock that had gone back by less than that gap looked like a jump of the monotonic one.
+#[test]
+fn a_small_step_back_of_the_wall_clocks_costs_no_node_its_time() {
+    let mut script = Script::new(Plan::new(1, 2));
+    for turn in 0..40 {
+        script.step_all_walls(turn % 2 * -60);
+        for _ in 0..31 {
+            script.wait(7);
+            assert!((0..2).all(|node| script.date_error(node).is_some()), "in turn {turn}");
+        }
+    }
+}
+
+/// Seeds 5005627, 5013651 and 5014316. The wall clock changed in the same turn, and so showed nothing.
+/// Returns whether a rival took a lease before its holder, who counts from its sending, had to give it up.
+fn is_lease_taken_early_after_a_hidden_jump(plan: Plan, left: u64, question: [&str; 2]) -> bool {
+    let mut script = Script::new(plan);
+    let [holder, rival] = [2, 0].map(|node| script.client(node));
+    // Over short links the head start is less than the heartbeat interval, and does not cover it.
+    let end = script.now() + millis(if script.plan().distance < 1.0 { 1965 } else { 2000 });
+    ask(&mut script, holder, "SET lease 1 PX 2000");
+    script.wait((end - script.now()).as_millis() as u64 - left);
+    script.jump_both(0, millis(350));
+    // A write of that node also carries every lane's vouch ahead.
+    let writer = script.client(0);
+    script.send(writer, vec![Ask::Setting("INCR other".into())]);
+    while script.now() < end {
+        let calls = script.send(rival, vec![Ask::Setting(question[0].into())]);
+        let is_over = |world: &World| world.unanswered(rival) == 0 || world.now() >= end;
+        if let Err(broken) = script.run_until(millis(1000), is_over) {
+            println!("{broken}");
+            return true;
+        }
+        if script.answer(calls.start).is_some_and(|it| it.to_string() == question[1]) {
+            return script.now() < end;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_short_jump_of_both_clocks_of_one_node_ends_no_lease_early() {
+    for (distance, left) in [(0.1, 300), (0.1, 60), (1.0, 300), (1.0, 180), (1.0, 30)] {
+        for question in [["EXISTS lease", "0"], ["SETNX lease 2", "1"]] {
+            let plan = Plan { distance, ..Plan::new(1, 3) };
+            assert!(
+                !is_lease_taken_early_after_a_hidden_jump(plan, left, question),
+                "{distance}, {left} ms, {question:?}"
+            );
+        }
+    }
+    #[cfg(feature = "mutations")]
+    {
+        let replica_without = Some(replica::Rule::TimeNeedsWitnesses);
+        let plan = Plan { distance: 0.1, replica_without, ..Plan::new(1, 3) };
+        assert!(is_lease_taken_early_after_a_hidden_jump(plan, 300, ["SETNX lease 2", "1"]));
+    }
 }

@@ -1,0 +1,95 @@
+//! A reply is late by the true time, though its node's monotonic clock stood still. A step of the wall
+//! clocks makes none late.
+
+use waybill_sim::system::judge::{Tally, judge};
+use waybill_sim::system::{Plan, Verdict, World};
+
+use crate::script::{Script, millis, write};
+
+/// Pops through node 0, with a fault `after` this many milliseconds of the pop's sending.
+fn pop_through(plan: Plan, after: u64, fault: fn(&mut World)) -> Verdict<Tally> {
+    let mut script = Script::new(plan);
+    let (client, tag) = (script.client(0), script.tag(1));
+    assert_eq!(script.ask(client, write(format!("RPUSH {tag}q i1"))), "1");
+    let pop = script.send(client, vec![write(format!("LPOP {tag}q"))]);
+    script.wait(after);
+    fault(&mut script);
+    script.finish(pop.clone());
+    assert!(script.all_succeeded(pop));
+    script.wait(4000);
+    script.wind_down()?;
+    judge(&script)
+}
+
+fn suspend(world: &mut World) {
+    world.suspend(0, millis(3000));
+}
+
+#[cfg(feature = "mutations")]
+fn assert_needs(rule: gateway::Rule, objection: &str, fault: fn(&mut World)) {
+    let plan = Plan { gateway_without: Some(rule), ..Plan::new(2, 3) };
+    let why = pop_through(plan, 20, fault).unwrap_err().to_string();
+    assert!(why.contains(objection), "{why}");
+}
+
+/// Seed 50040. The request is still in its socket, or has been sent on.
+#[test]
+fn a_reply_that_waited_out_a_suspension_is_in_doubt() {
+    for after in [0, 20] {
+        assert_eq!(pop_through(Plan::new(2, 3), after, suspend).unwrap().unclaimed, 1);
+    }
+}
+
+/// Order time would not show so short a gap.
+#[test]
+fn so_is_one_that_a_short_suspension_has_made_just_too_late() {
+    let fault = |world: &mut World| {
+        world.stall_clients(0, millis(2300));
+        world.suspend(0, millis(500));
+    };
+    assert_eq!(pop_through(Plan::new(2, 3), 20, fault).unwrap().unclaimed, 1);
+    #[cfg(feature = "mutations")]
+    assert_needs(gateway::Rule::WallShowsSuspensions, "came late, and is not in doubt", fault);
+}
+
+/// Seed 50339.
+#[test]
+fn so_is_one_whose_machine_had_both_its_clocks_stand_still() {
+    let fault = |world: &mut World| {
+        suspend(world);
+        world.skew(0, -3000);
+    };
+    // The request is still in its socket, is on its way to the shard, or has been applied.
+    for after in [0, 1, 20] {
+        assert_eq!(pop_through(Plan::new(2, 3), after, fault).unwrap().unclaimed, 1);
+    }
+    #[cfg(feature = "mutations")]
+    assert_needs(gateway::Rule::OrderTimeShowsSuspensions, "came late, and is not in doubt", fault);
+}
+
+#[test]
+fn a_short_suspension_puts_nothing_in_doubt() {
+    let tally = pop_through(Plan::new(2, 3), 20, |world| world.suspend(0, millis(600)));
+    assert_eq!(tally.unwrap().unclaimed, 0);
+}
+
+#[test]
+fn nor_does_a_step_of_the_wall_clocks() {
+    let step = |world: &mut World| world.step_all_walls(60_000);
+    assert_eq!(pop_through(Plan::new(2, 3), 20, step).unwrap().unclaimed, 0);
+    #[cfg(feature = "mutations")]
+    assert_needs(gateway::Rule::StepsMakeNoReplyLate, "in doubt for no reason", step);
+}
+
+/// Seeds 61337 and 61390, with `--only --clocks --weather stormy`.
+#[test]
+fn a_jump_of_the_monotonic_clock_does_not_hide_a_client_that_is_dying() {
+    let mut script = Script::new(Plan { distance: 0.02, ..Plan::new(1, 3) });
+    let client = script.client(0);
+    assert_eq!(script.ask(client, write("RPUSH {0}q i1")), "1");
+    script.send(client, vec![write("LPOP {0}q")]);
+    script.die_slowly(client, millis(200));
+    script.wait(100);
+    script.jump_monotonic(0, millis(300));
+    assert_eq!(script.end().unclaimed, 1);
+}
