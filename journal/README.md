@@ -17,6 +17,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [core-and-heuristics.md](core-and-heuristics.md): the safety rules as a type that knows no heuristic, their golden scripts, and the model
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
+- [one-clocks-word.md](one-clocks-word.md): why no life ends on one clock's word, and how a suspended machine tells that a reply is late
 - [order-time-and-calendar.md](order-time-and-calendar.md): why order time only counts, and dates are an offset from it
 
 **Clients and commands**

@@ -5,24 +5,18 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## A job can be lost without a ledger entry
 
-- **A suspended machine cannot tell that its reply is late.** A client that has timed out and kept its socket then loses the job. The
-  simulator's judge [excuses this](audit.md#excuses-that-cover-a-fault-of-the-system). Without the excuse, 12 of 400 stormy seeds with `--only --clocks --schedulers` failed.
+- **A late reply is missed if most of the cluster was suspended at once**, or if a machine's wall clock stood still too and its shard's order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known).
 - **A node does not see every [follow-up](follow-ups.md#still-open).** It misses one that goes to another node, begins over 2 s late or fails in a proxy. Seed 3115
   showed the first case, and the workload now avoids it. A lone pop's receipt still ends with its delivery.
 
 ## Wrong answers
 
-- **A minority's monotonic clocks can still end a key or lease early**, by under a second in the cases that we have seen. [The clock's entry](order-time-and-calendar.md#what-is-still-known) lists them.
-  Seed 3000447 still fails: a clock jumped by 140 ms while its replicas' thread was stalled, and local reads use the old proof meanwhile.
-  Two seeds of the clock's own simulator fail beyond the 100 that CI runs: 626 and 907.
+- **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas or the only voter in touch.
+  [That entry](one-clocks-word.md#what-is-still-known) has the rest. Seed 626 of the clock's own simulator fails, beyond the 100 that CI runs.
 - **A pipeline can have a hole** behind an `OOM` that the gateway cannot foresee, or on a connection that sends on for a second after an error without a pause.
 
 ## Errors with no fault, and stalls
 
-- A read fails after 0.5 s if its replicas lacked the time for only a moment, because a gateway never asks a replica again that has refused it. A step of the wall
-  clocks can cause that (seeds 3002263 and 3001990 at `82b572e`). Asking again after 250 ms cured both seeds. We left that out, since it is one more timer, and it
-  delays the refusal if the replica then stays silent. A replica's status should say that it has the time again.
-- Suspensions with pings in flight gave a node false RTTs. Its clock then stayed about 47 ms behind, and one lane stayed closed (seed 3000203 at `82b572e`).
 - Seed 52134 with `--only --resizing --clocks --weather stormy` never recovers while most wall clocks are wrong.
 - Another client's costly commands can get a pipeline across shards [refused](waiting-writes.md#what-is-left). So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
@@ -31,7 +25,6 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 ## Suspected from reading, and not tried
 
 - Receipts that follow-ups renew do not count towards `max_memory`, and listing thousands of them at once takes quadratic time.
-- A shard that is restored from another cluster's backup may keep its expiries in that cluster's order time.
 
 ## How often default seeds fail
 

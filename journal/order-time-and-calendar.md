@@ -169,10 +169,8 @@ A stopped one explains any gain, and so still shows nothing.
 
 ## What is still known
 
-- In cluster seed 3000447 a monotonic clock jumped by 140 ms while the replicas' thread was stalled. The old proof ran that far ahead, so a local read could take a key for expired. The seed is not mended.
-  `read_local` could decline when the wall clock shows a jump, but the gateway's side is given no wall clock. One reading for each of its turns would do, and has not been tried.
-- If both clocks of a machine jump alike by under half a second, or its monotonic clock by under 20 ms, that node can end a lease early by as much. It looks just like a stall.
-  A local read can also come between any jump and the node's next turn.
+Short jumps have since got [an entry of their own](one-clocks-word.md), which also traces seeds 40, 72103 and 3000447.
+
 - A suspended machine can answer stale reads as it wakes, as before. If every voter in touch was suspended, starting nodes take their time after 2.5 s, since that cannot be told from a
   step of most wall clocks. A whole shard that was suspended also goes on at its old time until it hears another. Keys written meanwhile age by the difference when they catch up
   with a sound voter. The cluster simulator's judge no longer excuses starting nodes that do so, so a seed may show it. It does not count the stamps of the suspended nodes themselves.
@@ -182,13 +180,9 @@ A stopped one explains any gain, and so still shows nothing.
 - Two parts of a cluster can start cold apart, since each goes by the least that its wall clocks can read. Keys written in the part that is behind age by the difference when it
   catches up, and a date can be ahead for a moment (clock seed 907, by 274 ms). A starting vote covers only the delays within its own region, and only up to its own wall clock.
   So a late answer within *another* region, or a wall clock that is behind, can still part two starts that do not hear each other's votes.
-- A jump of under 200 ms that the wall clock has revealed can still be taken up, since a clock that has skipped is believed within that much of its witnesses. In cluster seed 40 (`--clocks`),
-  amid partitions, two nodes of six jumped by 47 ms and then by 30 ms. One of them took its clock up again each time, a sound node followed it within 0.1 s of the first jump, and two more followed after the second.
-  Keys ended 46 ms early. Why the sound node followed was not traced. The seed fails at "Record that the disk once passed its bound by 25 KB under load" and has passed since, though nothing has mended this.
 - A node can leave and rejoin for ever if it and a voter far ahead have different calendars, because it takes sides by its own and steers by the voter's. Cluster seed 52134
   (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong.
 - If both clocks of *most* nodes jump alike, that passes for a pause, even against a sound voter, which then seems to have been suspended. Keys age by the jump.
-  Cluster seed 72103 (`--scripts --weather stormy`) has such a jump and fails, as it did before the work on suspensions. It was not traced further. The simulator means to strike a minority, but counts nodes that have yet to join, and there it struck four founders of five.
 - In clock seed 626 a cold start waits 5 s for its disks, and the simulator allows 4. Of that simulator's first 1,000 seeds, 626 and 907 fail. Before the work on suspensions, 313 and 907 did.
   Seed 605, where half of a cluster started 190 ms behind, has passed since starting votes cover late answers. It was not traced, so that may be luck.
 - Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts

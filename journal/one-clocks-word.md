@@ -1,0 +1,77 @@
+# No life ends on one clock's word
+
+**Decision.** A node's own monotonic clock may carry the time forward between two messages, but nothing takes effect by it until something else has borne it out. A replica has one
+time, `reached`, for all writes and expiries. Only its turn moves that, after the node has compared its two clocks, and only as far as a majority of the replicas has reported. A node that has had a gap between two
+turns moves nobody else ahead by its old readings. A gateway counts a suspension towards a reply's age. [docs/clocks.md](../docs/clocks.md#when-a-life-ends) describes the result.
+
+## The problem
+
+We had [patched short jumps](order-time-and-calendar.md#short-jumps) one at a time, and each sweep found another. At `c475b46`, 10 of 16,000 default seeds ended a life early or put the calendar ahead. Seven had one cause. A node brings
+its peers' last answers up to date by its own monotonic clock. So for up to a quarter of a second, the majority's proof is that one clock's word, and our only check on it was the same machine's wall clock.
+
+| Seeds | Cause |
+|---|---|
+| 3000447, 5002543, 5007139 | The replicas' thread had not run since the jump, and a local read would have run the proof on by itself |
+| 5005627, 5013651, 5014316 | The wall clock changed in the same turn, and so showed nothing |
+| 40 (`--clocks`), 5014535 | The wall clock showed the jump, but the old clock was taken up again, since it was within 200 ms of its witnesses |
+| 5011712 | A whole shard woke from a suspension with old readings of its neighbours, and a replica in another region stepped the calendar by the medians that they reported |
+| 3000203, 5011129 | Pings under way through a suspension gave false RTTs. The bounds stayed wide, so a clock that was behind was never moved |
+| 72103, 5008291, 5008563, and 50279 (`--only --clocks --schedulers`, stormy) | The judge's. Both clocks of some nodes jumped while half of the wall clocks in use, or more, were ahead. That is no minority |
+
+The simulator never drew the most likely fault. On Linux both clocks come from one counter, so a fault of that counter moves them alike, and the wall clock shows nothing. It now draws short jumps of both.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| An expiry waits until a majority has *reported* its time | It is exact, but the report is a one-way trip old. Applying is serial, so in a shard where some key is always expiring, every pop would wait that long. Not built. |
+| Go by the order's vouches, which a majority has passed | One lane's stamp raises every other lane's vouch, so they are one clock's word too. Not built. |
+| Treat every gap between two turns as a skip | A busy node stalls for 50 ms often, and would lose its proof for an RTT each time. Not built. |
+| The gateway reads the wall clock, and declines local reads after a jump | It mends three seeds, and no jump of both clocks. Not built. |
+| **Go no further than a majority's own clocks, plus the time that their next message may take** | Built. Every message already carried its sender's clock. The allowance is the RTT to the majority, a heartbeat interval and 8 ms, so a message may be a one-way trip late before a sound replica waits. |
+
+The error that is left is about as long as the head start, by which each life began later than its command was sent. So over the default links a client that counts from its sending sees no lease taken early, which a scene checks.
+
+We had hoped that this rule would replace the watch on the wall clock. It cannot: a whole shard is a minority of a large cluster, and a shard may have one replica. So the watch stays, and is now exact. It runs in every turn, and a
+jump that it shows is taken out of the clock. That replaced the patch for seed 3017. Running in every turn also ended a false alarm. A wall clock that went back by less than the gap between two pings looked like a jump, and cost every
+node its proof with no fault (seeds 3002263, 3001990, 5002155 and 5006915).
+
+## Ties and cold starts
+
+The first 500 stormy seeds with short jumps of both clocks failed 9 times, and the next 500 failed 6 times. Seven of those were the new judge's own. The rest showed the same flaw in other places.
+
+- A node that had jumped found every wall clock to agree with it, and so won a tie (60204), started the cluster's clock (60157) or joined it too far ahead (61533). A gap between turns now puts that word in doubt until the peers have answered.
+- A replica gave its word on the wall clocks about its own clock, while the tie was between regions' medians (61170).
+- A jump ended the quarter of a second in which a node watches for a reset, so a job that went to a dying client was lost with no entry (61337, 61390). That time is now counted in steps of at most 45 ms.
+
+## Late replies
+
+A suspended machine's monotonic clock stands still, so it took a late reply for a prompt one. Without the judge's excuse, 12 of 400 stormy seeds failed.
+
+| Option | Why, or why not |
+|---|---|
+| Count `CLOCK_BOOTTIME` | It covers only what the kernel knows of, and not a VM that its host has frozen. Not built. |
+| Count the wall clock | Every step of all wall clocks would put the pops in flight in the ledger. Not built alone. |
+| The shard refuses a confirmation that comes late | It cannot see a request that waited in a socket, and every failover would list delivered jobs. Not built. |
+| **Count the wall clock, unless the calendar follows it within 3 s** | Built first. One seed of 400 still lost a job: in 50339 the wall clock was set back during the suspension. |
+| **Also count what order time gains** | Built. It needs no clock of that machine, but sees only gaps of over 0.6 s, and only after the reply may have been confirmed. The shard rejects that batch for its old deadline, so the gateway can still take the confirmation back. |
+
+## Another cluster's backup
+
+A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. We reasoned this, and did not try it.
+Shifting the times is wrong for a backup of the same cluster from before a step, and a backup does not say which cluster it is from. So `restore` refuses when the calendars differ, until the operator says that it is the same one.
+
+## The judge
+
+- It judges `reached`, the time that a replica uses, where it judged the proof.
+- A node whose jump was hidden may itself be ahead by a one-way trip and a heartbeat interval, or by the jump if most of the shard's replicas are unsound. No other node may.
+- A cold start is excused only while most calendars have yet to follow the wall clocks ahead, or one has yet to follow them back. Before, one step of the wall clocks excused every later one.
+- A jump of both clocks is excused while half of the wall clocks are ahead of the calendar, and a suspension while half are behind it (50339, with the new draws).
+
+## What is still known
+
+- Over links of under 50 ms the head start is shorter than the heartbeat interval, so a hidden jump can end a life up to 35 ms early, and more with a longer `batch_interval`.
+- A hidden jump of most of a shard's replicas ends its lives early by up to half a second. So does one of the only voter in touch, since starting nodes take its time.
+- After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
+- If most of the cluster is suspended at once, the calendar steps, and late replies are missed. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
+- A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused.
