@@ -138,17 +138,4 @@ enum Rule {
     Steering,
 }
 
-impl Rule {
-    #[cfg(not(test))]
-    fn is_kept(self) -> bool {
-        true
-    }
-
-    #[cfg(test)]
-    fn is_kept(self) -> bool {
-        match self {
-            Rule::Steering => simulation::IS_STEERED.get(),
-            rule => simulation::TAKEN_OUT.get() != Some(rule),
-        }
-    }
-}
+switch::rules!(Rule);

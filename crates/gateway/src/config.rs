@@ -42,7 +42,6 @@ pub struct Config {
     pub max_clients: usize,
     pub max_memory: usize,
     pub upload_sizes: UploadSizes,
-    pub rules: Rules,
 }
 
 /// Which writes are sent in fragments. Only the simulator changes these.
@@ -114,22 +113,7 @@ pub enum Rule {
     NewOwnersWakeWaiters,
 }
 
-/// The rules in force. Without the feature `mutations`, that is all of them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Rules {
-    without: Option<Rule>,
-}
-
-impl Rules {
-    #[cfg(feature = "mutations")]
-    pub fn without(rule: Option<Rule>) -> Rules {
-        Rules { without: rule }
-    }
-
-    pub(crate) fn keeps(self, rule: Rule) -> bool {
-        !cfg!(feature = "mutations") || self.without != Some(rule)
-    }
-}
+switch::rules!(Rule);
 
 impl Config {
     pub fn new(node: NodeId, name: String, nearest_lanes: Vec<Vec<Lane>>) -> Config {
@@ -154,7 +138,6 @@ impl Config {
             max_clients: 0,
             max_memory: 0,
             upload_sizes: UploadSizes::default(),
-            rules: Rules::default(),
         }
     }
 

@@ -18,7 +18,7 @@ use keyspace::Group;
 use resp::Args;
 use wire::{Op, ReceiptId};
 
-use crate::config::{Rule, Rules};
+use crate::config::Rule;
 use crate::event::ClientId;
 use crate::grace::{Grace, Signature};
 use crate::shards::Shards;
@@ -107,7 +107,6 @@ pub struct FollowUps {
     /// The most that it waits for then, and when it last began to refuse pops.
     awaited: Awaited,
     refuses_pops_since: Duration,
-    rules: Rules,
 }
 
 #[derive(Default)]
@@ -150,12 +149,14 @@ struct FollowUp {
     last_beat: u64,
 }
 
-impl FollowUps {
-    pub fn new(rules: Rules) -> FollowUps {
+impl Default for FollowUps {
+    fn default() -> FollowUps {
         let (awaited, refuses_pops_since) = (Awaited::Nothing, Duration::ZERO);
-        FollowUps { hosts: BTreeMap::new(), grace: None, awaited, refuses_pops_since, rules }
+        FollowUps { hosts: BTreeMap::new(), grace: None, awaited, refuses_pops_since }
     }
+}
 
+impl FollowUps {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.hosts.is_empty()
@@ -168,7 +169,7 @@ impl FollowUps {
 
     /// Whether a stopping node must go on serving.
     pub fn keep_node_up(&self) -> bool {
-        self.awaited != Awaited::Nothing && self.rules.keeps(Rule::StopsAwaitFollowUps)
+        self.awaited != Awaited::Nothing && Rule::StopsAwaitFollowUps.is_kept()
     }
 
     #[inline]
@@ -200,7 +201,7 @@ impl FollowUps {
     /// Call this when the reply goes to the connection's output.
     pub fn begin(&mut self, now: Duration, peer: Peer, removal: Removal, shards: &mut Shards) {
         let Removal { shard, receipt, items, request } = removal;
-        if !self.rules.keeps(Rule::ReceiptsAwaitFollowUps) {
+        if !Rule::ReceiptsAwaitFollowUps.is_kept() {
             return;
         }
         shards.get_mut(shard).begin_follow_up(receipt);
@@ -217,10 +218,7 @@ impl FollowUps {
     pub fn begin_after_pop(&mut self, now: Duration, peer: Peer, taken: Taken) {
         let Taken { asked, answered, items } = taken;
         let is_recent = now < answered + BEAT * beats_for(items) as u32;
-        if is_recent
-            && asked <= self.refuses_pops_since
-            && self.rules.keeps(Rule::StopsAwaitPoppers)
-        {
+        if is_recent && asked <= self.refuses_pops_since && Rule::StopsAwaitPoppers.is_kept() {
             self.add(now, peer, items, Awaited::Pop);
         }
     }
@@ -259,7 +257,7 @@ impl FollowUps {
         let taker = host.takers.get_mut(&peer.client);
         match written {
             Written::Applied(items) => taker.into_iter().for_each(|it| it.pushed += items),
-            _ if !self.rules.keeps(Rule::FailedWritesRaiseDoubt) => {}
+            _ if !Rule::FailedWritesRaiseDoubt.is_kept() => {}
             Written::Rejected => {
                 taker
                     .into_iter()
@@ -274,7 +272,7 @@ impl FollowUps {
     /// follow-up, if its last replies cannot be written.
     pub fn note_parting(&mut self, peer: Peer, parting: Parting, shards: &mut Shards) {
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
-        if !self.rules.keeps(Rule::BrokenConnectionsRaiseDoubt) {
+        if !Rule::BrokenConnectionsRaiseDoubt.is_kept() {
             return;
         }
         if parting == Parting::MidWrite {

@@ -56,7 +56,7 @@ pub use client::ReadLocal;
 use client::{Client, Served, Shared};
 use commands::clients::{self, Intervention};
 pub use commands::{Attempt, Description, catalog};
-pub use config::{Config, Rule, Rules, UploadSizes};
+pub use config::{Config, Rule, UploadSizes};
 pub use connection::Verdict;
 use connection::{PasswordCheck, Profile};
 use courier::Courier;
@@ -101,7 +101,7 @@ impl Gateway {
             unfinished: Unfinished::new(config.max_unfinished_bytes()),
             shared: Shared {
                 shards: Shards::new(&config, seed),
-                follow_ups: FollowUps::new(config.rules),
+                follow_ups: FollowUps::default(),
                 pubsub: PubSub::new(&config),
                 server: Server::new(config, CallCounts::new(catalog().map(|it| it.name))),
                 pacer: Pacer::default(),
@@ -226,10 +226,10 @@ impl Gateway {
         if let Response::Grown(follower) = response {
             self.with_client(follower, |client, _| client.pipeline.note_growth());
         }
-        let Shared { shards, suspensions, server, .. } = &mut self.shared;
+        let Shared { shards, suspensions, .. } = &mut self.shared;
         if let Response::Status(status) | Response::Pong(status) = &response
             && status.term.is_some()
-            && server.config.rules.keeps(Rule::OrderTimeShowsSuspensions)
+            && Rule::OrderTimeShowsSuspensions.is_kept()
         {
             for (shard, receipt) in suspensions.note_order_time(now, status.clock) {
                 shards.get_mut(shard).retract(receipt);
@@ -242,8 +242,7 @@ impl Gateway {
                 if shards.learn(now, replica.shard, holdings) {
                     self.scheduler.wake_for_move();
                 }
-                let rules = server.config.rules;
-                if version(shards.map()) != before && rules.keeps(Rule::NewOwnersWakeWaiters) {
+                if version(shards.map()) != before && Rule::NewOwnersWakeWaiters.is_kept() {
                     self.scheduler.wake_all_waiters();
                 }
             }
@@ -260,14 +259,14 @@ impl Gateway {
 
     /// The machine's two clocks, read together. Call it in each turn, so that a suspension shows.
     pub fn handle_clocks(&mut self, now: Duration, wall: wire::Time) {
-        if self.shared.server.config.rules.keeps(Rule::WallShowsSuspensions) {
+        if Rule::WallShowsSuspensions.is_kept() {
             self.shared.suspensions.note_clocks(now, wall);
         }
     }
 
     /// A replica on this node has this calendar.
     pub fn handle_calendar(&mut self, calendar: wire::Calendar) {
-        if self.shared.server.config.rules.keeps(Rule::StepsMakeNoReplyLate) {
+        if Rule::StepsMakeNoReplyLate.is_kept() {
             self.shared.suspensions.note_calendar(calendar);
         }
     }
@@ -505,7 +504,7 @@ impl Gateway {
         // silence.
         let lost = now.saturating_sub(self.next_tick + busy_tick);
         self.next_tick = now + IDLE_TICK;
-        if lost > SKIP && self.shared.server.config.rules.keeps(Rule::SkipsOutdateStatuses) {
+        if lost > SKIP && Rule::SkipsOutdateStatuses.is_kept() {
             self.shared.shards.ask_time_again(now);
             self.shared.suspensions.note_skip(now);
         }

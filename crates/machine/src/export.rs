@@ -14,11 +14,11 @@ use keyspace::{Slot, SlotChunks};
 use script::Sha;
 use timestamp::Time;
 
+use crate::Rule;
 use crate::state::moves::{
     Departure, EntryChange, MovedScript, Phase, Progress, Shipment, SlotChunk, Take,
 };
 use crate::state::{Ledger, OnceExport, State, Unclaimed};
-use crate::{Rule, Rules};
 
 /// The most that one parcel carries.
 pub const PARCEL_BYTES: usize = 128 << 10;
@@ -48,7 +48,6 @@ pub struct Exporter {
     pass: Option<Pass>,
     /// The bytes that each slot has added to the shipments.
     tally: BTreeMap<u16, usize>,
-    rules: Rules,
 }
 
 struct Pass {
@@ -65,7 +64,7 @@ struct Pass {
 
 impl Exporter {
     /// `progress` is the taker's. The state that is exported must be no older than that.
-    pub fn new(slots: SlotSet, progress: Progress, rules: Rules) -> Exporter {
+    pub fn new(slots: SlotSet, progress: Progress) -> Exporter {
         let since = if progress.below == Progress::ALL { progress.through } else { Time::ZERO };
         let records = OnceExport::since(since);
         Exporter {
@@ -78,7 +77,6 @@ impl Exporter {
             unsettled: BTreeSet::new(),
             pass: None,
             tally: BTreeMap::new(),
-            rules,
         }
     }
 
@@ -96,7 +94,7 @@ impl Exporter {
         let take = (departure.phase() == Phase::Given).then_some(Take { given_at, last_ledger_id });
         let snapshot = self.slots.iter().map(|slot| (slot, state.keyspace.clone_slot(slot)));
         let snapshot = Vec::from_iter(snapshot);
-        let skips = take.is_some() && !self.rules.keeps(Rule::LastPassAfterGive);
+        let skips = take.is_some() && !Rule::LastPassAfterGive.is_kept();
         let begun = if skips { snapshot.len() } else { 0 };
         let time = state.tables.stamp;
         self.records.extend(&state.tables);
@@ -108,7 +106,7 @@ impl Exporter {
             .map(|(it, is_pinned)| MovedScript { source: it.source().clone(), is_pinned })
             .collect();
         let mut entries = self.ledger_changes(state.ledger());
-        if self.rules.keeps(Rule::UnsettledItemsMove) {
+        if Rule::UnsettledItemsMove.is_kept() {
             entries.extend(self.unsettled_changes(state.unsettled_items(&self.slots)));
         }
         let entries = entries.into_iter();
@@ -243,7 +241,7 @@ impl Exporter {
                 break;
             }
             let Some(record) = self.records.next(&self.slots) else { return true };
-            if let Some(record) = record.filter(|_| self.rules.keeps(Rule::OnceRecordsMove)) {
+            if let Some(record) = record.filter(|_| Rule::OnceRecordsMove.is_kept()) {
                 self.spend(OnceExport::key_slot(&record), record.len(), room);
                 shipment.records.push(record);
             }

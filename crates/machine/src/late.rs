@@ -24,7 +24,7 @@ pub fn late_entries(state: &State, departure: &Departure, standing: &Standing) -
     let entries = Vec::from_iter(fitting.map(|&entry| entry.clone()));
     let is_all = entries.len() == waiting.len();
     let through = entries.last().filter(|_| !is_all).map_or(state.last_ledger_id(), |it| it.id);
-    let may_grow = state.has_receipts_of(departure) && state.rules.keeps(Rule::GiverDrains);
+    let may_grow = state.has_receipts_of(departure) && Rule::GiverDrains.is_kept();
     Late { after, through, entries, is_last: is_all && !may_grow, part: None }
 }
 

@@ -18,5 +18,5 @@ pub mod state;
 
 pub use layout::{Layout, Share, merged_map};
 pub use payload::Payload;
-pub use rules::{Rule, Rules};
+pub use rules::Rule;
 pub use state::{State, Stats, Tables};

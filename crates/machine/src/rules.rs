@@ -78,19 +78,4 @@ pub enum Rule {
     TailBeginsWithService,
 }
 
-/// The rules in force. Outside tests and without the feature `mutations`, that is all of them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Rules {
-    without: Option<Rule>,
-}
-
-impl Rules {
-    #[cfg(any(test, feature = "mutations"))]
-    pub fn without(rule: Option<Rule>) -> Rules {
-        Rules { without: rule }
-    }
-
-    pub fn keeps(self, rule: Rule) -> bool {
-        !cfg!(any(test, feature = "mutations")) || self.without != Some(rule)
-    }
-}
+switch::rules!(Rule);

@@ -33,6 +33,8 @@ pub enum Rule {
     Pieces,
 }
 
+switch::rules!(Rule);
+
 /// One replica's settings. Only `replicas` affects safety.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -89,9 +91,6 @@ pub struct Config {
     pub fetch_window_bytes: usize,
     /// The pace at which fetches are served.
     pub fetch_bytes_per_second: u64,
-    /// The safety rule to break.
-    #[cfg(feature = "mutations")]
-    pub without: Option<Rule>,
 }
 
 impl Config {
@@ -121,8 +120,6 @@ impl Config {
             chunk_bytes: 32 << 10,
             fetch_window_bytes: 16 << 20,
             fetch_bytes_per_second: 400 << 20,
-            #[cfg(feature = "mutations")]
-            without: None,
         }
     }
 
@@ -140,25 +137,5 @@ impl Config {
     pub(crate) fn others(&self) -> impl Iterator<Item = usize> + use<> {
         let me = self.me;
         (0..self.replicas).filter(move |&replica| replica != me)
-    }
-
-    #[cfg(feature = "mutations")]
-    pub(crate) fn keeps(&self, rule: Rule) -> bool {
-        self.without != Some(rule)
-    }
-
-    #[cfg(feature = "mutations")]
-    pub(crate) fn keeps_every_rule(&self) -> bool {
-        self.without.is_none()
-    }
-
-    #[cfg(not(feature = "mutations"))]
-    pub(crate) fn keeps_every_rule(&self) -> bool {
-        true
-    }
-
-    #[cfg(not(feature = "mutations"))]
-    pub(crate) fn keeps(&self, _: Rule) -> bool {
-        true
     }
 }

@@ -39,11 +39,6 @@
 
 #![warn(missing_docs)]
 
-#[cfg(all(feature = "mutations", not(debug_assertions)))]
-compile_error!(
-    "the `mutations` feature breaks the protocol on purpose; it is for test builds only"
-);
-
 mod alarm;
 mod config;
 mod envelope;

@@ -77,7 +77,7 @@ impl Transport {
         let (mut records, mut bytes) = (Vec::new(), 0);
         for Envelope { term, seq, record, .. } in self.unsent.drain(..) {
             bytes += record.len();
-            if bytes > config.heartbeat_bytes && config.keeps(Rule::Pieces) {
+            if bytes > config.heartbeat_bytes && Rule::Pieces.is_kept() {
                 return (records, Some(Position::new(term, seq - 1)));
             }
             records.push(record);

@@ -42,7 +42,7 @@ use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, T
 pub use consent::Consent;
 use intake::Intake;
 use links::Links;
-pub use machine::{Layout, Payload, Rule, Rules, Share, Stats, merged_map};
+pub use machine::{Layout, Payload, Rule, Share, Stats, merged_map};
 use machine::{payload, state};
 use map_sync::MapSync;
 pub use map_sync::SlotsReport;
@@ -99,9 +99,6 @@ pub struct Config {
     /// Makes every read also wait until a majority has echoed a heartbeat, so that it relies on no
     /// clock.
     pub reads_need_quorum: bool,
-    /// The safety rule to break.
-    #[cfg(feature = "mutations")]
-    pub without: Option<Rule>,
 }
 
 impl Config {
@@ -118,16 +115,7 @@ impl Config {
             scripts: Oversight::default(),
             consent: Consent::default(),
             reads_need_quorum: false,
-            #[cfg(feature = "mutations")]
-            without: None,
         }
-    }
-
-    fn rules(&self) -> Rules {
-        #[cfg(feature = "mutations")]
-        return Rules::without(self.without);
-        #[cfg(not(feature = "mutations"))]
-        Rules::default()
     }
 }
 
@@ -187,7 +175,7 @@ impl Replica {
             saved.unwrap_or_else(|| (Keyspace::new(SlotSet::default()), Tables::default()));
         let mut state = State::new(config.founding_slots.clone(), keyspace, tables)
             .with_oversight(config.scripts.clone());
-        (state.shard, state.rules) = (config.shard, config.rules());
+        state.shard = config.shard;
         Replica {
             tail: Tail::new(state.tables.stamp),
             state,
@@ -344,7 +332,7 @@ impl Replica {
         if !self.status.serving || !self.order.is_started() {
             return None;
         }
-        if !self.config.rules().keeps(Rule::ExpiriesAwaitTheTurn) {
+        if !Rule::ExpiriesAwaitTheTurn.is_kept() {
             self.reached = self.clock.at(question.arrived).earliest;
         }
         let (reads, mut view) = self.reads_with_view(now);
@@ -366,7 +354,7 @@ impl Replica {
         self.order.note_state(self.state.used_bytes());
         self.order.advance(now);
         self.reached = self.clock.at(now.mono).earliest;
-        if self.config.rules().keeps(Rule::TimeNeedsWitnesses) {
+        if Rule::TimeNeedsWitnesses.is_kept() {
             self.reached = self.reached.min(self.order.witnessed_time(now));
         }
         self.apply_commits(now);
@@ -472,9 +460,9 @@ impl Replica {
         }
         let stop_at = self.state.ops_applied + APPLY_OPS;
         let (mut bytes, mut work) = (0, 0);
-        let waits = self.state.rules.keeps(Rule::CommitWait);
+        let waits = Rule::CommitWait.is_kept();
         let earliest = if waits { self.reached } else { Time::MAX };
-        let earliest = match self.state.rules.keeps(Rule::StopAwaitsEveryReplica) {
+        let earliest = match Rule::StopAwaitsEveryReplica.is_kept() {
             true => earliest.min(self.config.consent.limit(self.state.tables.stamp)),
             false => earliest,
         };
@@ -637,7 +625,7 @@ impl Replica {
             self.links.broadcast(Response::Holdings(self.holdings()));
             // An added shard is asked for messages from before it existed, and has had none.
             if self.state.tables.moves.has_ever_owned(self.config.shard)
-                && self.state.rules.keeps(Rule::TailBeginsWithService)
+                && Rule::TailBeginsWithService.is_kept()
             {
                 self.tail.begin_service(self.clock.at(now.mono).earliest);
             }

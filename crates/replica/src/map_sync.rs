@@ -19,7 +19,7 @@ use order::{Now, Time};
 use wire::{Malformed, MapExchange, MoveState, OwnerMap, Response, ShardState};
 
 use crate::state::State;
-use crate::{Config, Departure, LinkId, Replica, Rule, Rules};
+use crate::{Config, Departure, LinkId, Replica, Rule};
 
 /// How soon a question is repeated while something waits for its answer, and otherwise.
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -70,7 +70,6 @@ struct Asking {
 pub struct MapSync {
     me: ShardId,
     founding_shards: usize,
-    rules: Rules,
     phase: Phase,
     /// The cluster has never had another shard, as far as its file says.
     is_alone: bool,
@@ -108,7 +107,6 @@ impl MapSync {
         MapSync {
             me: config.shard,
             founding_shards: config.founding_shards,
-            rules: config.rules(),
             phase: Phase::Starting,
             is_alone: true,
             excused: config.excused_shards.clone(),
@@ -135,7 +133,7 @@ impl MapSync {
         if !it.map.is_sound() || !it.without_epoch.is_sound() {
             return Err(Malformed::Content("a damaged map of owners"));
         }
-        if it.is_answer && self.rules.keeps(Rule::RivalFoundersYield) {
+        if it.is_answer && Rule::RivalFoundersYield.is_kept() {
             // Two shards that were founded for different layouts may both have a slot. Each gives it
             // to the lower one, with an epoch that loses to any true claim.
             let shared = it.without_epoch.intersection(&state.tables.moves.without_epoch());
@@ -176,7 +174,7 @@ impl MapSync {
             || self.others.keys().copied().filter(is_active).all(has_logged)
             || !map.slots_of(taker).is_empty();
         map.state(taker) != ShardState::Joining && has_logged(taker) && is_known
-            || !self.rules.keeps(Rule::MoveIsAnnounced)
+            || !Rule::MoveIsAnnounced.is_kept()
     }
 
     /// Whether `shard` has told this replica that it has logged this one's map as of `time`.
@@ -190,7 +188,7 @@ impl MapSync {
         let owners = state.tables.moves.owners();
         let map = owners.map();
         let mut awaited = BTreeSet::from_iter(self.others.keys().copied());
-        if self.rules.keeps(Rule::RestartAwaitsUnlisted) {
+        if Rule::RestartAwaitsUnlisted.is_kept() {
             let unended = map.last_move(self.me).filter(|it| it.state() != MoveState::Ended);
             awaited.extend(map.shards_in(ShardState::Active).chain(unended.map(|it| it.taker())));
         }
@@ -198,7 +196,7 @@ impl MapSync {
         let forgotten = map.last_move(self.me).filter(|it| {
             it.state() == MoveState::Abandoned
                 && self.others.contains_key(&it.taker())
-                && self.rules.keeps(Rule::ForgottenMoveAwaitsTaker)
+                && Rule::ForgottenMoveAwaitsTaker.is_kept()
         });
         let is_excused =
             |shard| self.excused.contains(&shard) && forgotten.is_none_or(|it| it.taker() != shard);
@@ -213,9 +211,9 @@ impl MapSync {
 
     fn has_heard_enough(&self, state: &State) -> bool {
         let awaited = self.awaited(state).len();
-        let is_enough = awaited == 0
-            || 2 * awaited < self.others.len() && !self.rules.keeps(Rule::RestartAwaitsAll);
-        self.unlogged.is_none() && is_enough || !self.rules.keeps(Rule::RestartAsksOthers)
+        let is_enough =
+            awaited == 0 || 2 * awaited < self.others.len() && !Rule::RestartAwaitsAll.is_kept();
+        self.unlogged.is_none() && is_enough || !Rule::RestartAsksOthers.is_kept()
     }
 
     /// Forgets what the shard has logged by now, notes a restart in the middle of a move, and claims

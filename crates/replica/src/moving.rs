@@ -100,7 +100,7 @@ impl Replica {
         let restarts = map.restarts(self.config.shard, departure.taker_id());
         let view = View { now: now.mono, clock, applied, state, departure, is_announced, restarts };
         self.moving.mover.take_if(|(mover, used)| !mover.is_for(&view) || *used != link);
-        let new = || (Mover::new(&view, self.config.lane, self.state.rules), link);
+        let new = || (Mover::new(&view, self.config.lane), link);
         let (mover, _) = self.moving.mover.get_or_insert_with(new);
         mover.advance(&view);
         while let Some(errand) = mover.poll_errand() {

@@ -148,8 +148,8 @@ pub struct Reads {
 
 impl Reads {
     pub fn new(config: &Config) -> Reads {
-        let has_floor = config.rules().keeps(Rule::ReadFloor);
-        let unapplied = UnappliedWrites::new(config.rules());
+        let has_floor = Rule::ReadFloor.is_kept();
+        let unapplied = UnappliedWrites::default();
         Reads { needs_quorum: config.reads_need_quorum, has_floor, unapplied, ..Reads::default() }
     }
 

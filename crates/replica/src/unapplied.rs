@@ -10,8 +10,8 @@ use prost::Message;
 use rustc_hash::FxHashMap;
 use wire::{ANY_KEY, fingerprint_in};
 
+use crate::Rule;
 use crate::payload::Payload;
-use crate::{Rule, Rules};
 
 #[derive(Default)]
 pub struct UnappliedWrites {
@@ -22,14 +22,9 @@ pub struct UnappliedWrites {
     oldest_first: VecDeque<(Time, u32)>,
     /// How many of those stand for a whole hash slot.
     slot_writes: usize,
-    rules: Rules,
 }
 
 impl UnappliedWrites {
-    pub fn new(rules: Rules) -> UnappliedWrites {
-        UnappliedWrites { rules, ..UnappliedWrites::default() }
-    }
-
     /// Indexes the envelopes up to `time`, which must not be above the horizon.
     pub fn extend_to(&mut self, time: Time, order: &Order) {
         self.forget_through(order.applied_time());
@@ -40,7 +35,7 @@ impl UnappliedWrites {
         for envelope in order.unapplied(self.complete_through, time) {
             let payload = Payload::decode(envelope.ops.clone()).unwrap_or_default();
             // A step of the calendar changes the date that any key shows.
-            let step = payload.calendar_step.filter(|_| self.rules.keeps(Rule::StepsStopReads));
+            let step = payload.calendar_step.filter(|_| Rule::StepsStopReads.is_kept());
             let stepped = step.iter().flat_map(|_| Database::all());
             let stepped = stepped.map(|database| fingerprint_in(database, ANY_KEY));
             let keys = payload.batches.into_iter().flat_map(|batch| batch.keys).chain(stepped);

@@ -112,7 +112,7 @@ fn a_new_stop_of_scripts_is_applied_only_once_every_peer_has_it() {
     assert_eq!(answers_behind_a_stop(config.clone()), [false, false, true]);
     #[cfg(feature = "mutations")]
     {
-        let without = Some(waybill_replica::Rule::StopAwaitsEveryReplica);
-        assert_eq!(answers_behind_a_stop(Config { without, ..config }), [true, false, false]);
+        switch::take_out([waybill_replica::Rule::StopAwaitsEveryReplica]);
+        assert_eq!(answers_behind_a_stop(config), [true, false, false]);
     }
 }

@@ -182,8 +182,8 @@ fn a_read_waits_for_an_unapplied_step_of_the_calendar() {
     assert!(!misses_a_step(|lane| Config::new(lane, 0..16384)));
     #[cfg(feature = "mutations")]
     {
-        let without = Some(waybill_replica::Rule::StepsStopReads);
-        assert!(misses_a_step(|lane| Config { without, ..Config::new(lane, 0..16384) }));
+        switch::take_out([waybill_replica::Rule::StepsStopReads]);
+        assert!(misses_a_step(|lane| Config::new(lane, 0..16384)));
     }
 }
 

@@ -52,8 +52,8 @@ fn every_script_tells_its_story() {
 fn every_script_fails_without_its_rule() {
     for (script, without) in SCRIPTS.into_iter().filter(|(_, rule)| rule.is_some()) {
         let golden = std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap();
-        let story =
-            goldenscript::generate(&mut Story::new(Config { without, ..config() }), &golden);
+        switch::take_out(without);
+        let story = goldenscript::generate(&mut Story::new(config()), &golden);
         let story = story.unwrap_or_else(|error| error.to_string());
         println!("==== {script}, without {without:?}\n{story}");
         assert_ne!(story, golden, "{script} does not need its rule");

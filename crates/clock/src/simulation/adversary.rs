@@ -60,7 +60,7 @@ impl Adversary {
                 self.check_proofs()?;
             }
         }
-        if super::IS_STEERED.get() { self.heal() } else { Ok(()) }
+        if crate::Rule::Steering.is_kept() { self.heal() } else { Ok(()) }
     }
 
     fn strike(&mut self) -> Verdict {

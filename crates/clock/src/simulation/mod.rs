@@ -7,7 +7,6 @@ mod scenes;
 mod wild_steering;
 mod world;
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -18,15 +17,10 @@ use crate::{Calendar, Clock, Config, MICROSECOND, MILLISECOND, Nanos, Rule, SECO
 
 const SEEDS: u64 = 100;
 
-thread_local! {
-    pub static TAKEN_OUT: Cell<Option<Rule>> = const { Cell::new(None) };
-    pub static IS_STEERED: Cell<bool> = const { Cell::new(true) };
-}
-
 fn run(seed: u64) -> Verdict {
     wild_steering::run(seed)?;
     // Good steering hides holes in the proof, because clocks that agree need none.
-    IS_STEERED.set(seed % 4 != 3);
+    switch::set(Rule::Steering, seed % 4 != 3);
     adversary::run(seed)
 }
 
@@ -60,7 +54,7 @@ fn taking_out_any_rule_is_caught() {
         LeastRoundTripEver,
     ];
     let is_missed = |&rule: &Rule| {
-        TAKEN_OUT.set(Some(rule));
+        switch::take_out([rule]);
         // It must be caught as a wrong time, not as a slow recovery.
         let mut failures = (0..SEEDS).filter_map(|seed| run(seed).err());
         let caught = failures.find(|why| why.contains("`earliest`") || why.contains("ahead of"));
@@ -188,7 +182,7 @@ fn grow_with_stale_nodes() -> Result<World, String> {
     world.nodes[2..].iter_mut().for_each(|node| node.drift_ppm -= 100);
     (0..3).for_each(|node| world.start(node));
     world.run(6 * SECOND)?;
-    IS_STEERED.set(false);
+    switch::set(Rule::Steering, false);
     world.revise(2, 0..7);
     (3..7).for_each(|node| world.start(node));
     world.run(60 * SECOND)?;
@@ -198,7 +192,7 @@ fn grow_with_stale_nodes() -> Result<World, String> {
 #[test]
 fn no_two_majorities_of_a_region_are_counted_while_its_nodes_change() -> Verdict {
     let mut world = grow_with_stale_nodes()?;
-    IS_STEERED.set(true);
+    switch::set(Rule::Steering, true);
     [0, 1].into_iter().for_each(|node| world.revise(node, 0..7));
     world.run(12 * SECOND)?;
     let is_proved = |world: &World, node: usize| {
@@ -212,7 +206,7 @@ fn no_two_majorities_of_a_region_are_counted_while_its_nodes_change() -> Verdict
     assert!((0..2).all(|node| is_proved(&world, node)));
     assert!(widest(&mut world, 0..2)? < MILLISECOND);
 
-    TAKEN_OUT.set(Some(Rule::RosterSettles));
+    switch::set(Rule::RosterSettles, false);
     let why = grow_with_stale_nodes().err().expect("the rule is needed");
     assert!(why.contains("`earliest` in its region"), "{why}");
     Ok(())

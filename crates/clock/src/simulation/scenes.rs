@@ -1,7 +1,7 @@
 //! Ways in which a few machines could move order time. The world objects if any does.
 
 use super::world::{EPOCH, Verdict, World};
-use super::{TAKEN_OUT, machines, widest};
+use super::{machines, widest};
 use crate::{MILLISECOND, Nanos, Rule, SECOND, Wait, to_time};
 
 const DAY: Nanos = 86_400 * SECOND;
@@ -9,7 +9,7 @@ const DAY: Nanos = 86_400 * SECOND;
 /// Plays the scene, and again without the rule, which the world must then object to in these words.
 fn assert_needs(rule: Rule, objection: &str, scene: impl Fn() -> Verdict) {
     scene().unwrap();
-    TAKEN_OUT.set(Some(rule));
+    switch::take_out([rule]);
     let why = scene().expect_err("the rule is needed");
     assert!(why.contains(objection), "{why}");
 }
@@ -203,7 +203,7 @@ fn start_the_shard_that_missed_a_step_first(shards: usize) -> Verdict {
 fn a_calendar_that_missed_a_step_does_not_move_a_cold_start() {
     start_the_shard_that_missed_a_step_first(3).unwrap();
     for rule in [Rule::EarliestCalendar, Rule::HalfStartsIfCleared, Rule::CalendarFollowsHalf] {
-        TAKEN_OUT.set(None);
+        switch::take_out::<Rule>([]);
         let scene = || start_the_shard_that_missed_a_step_first(2);
         assert_needs(rule, "ahead of the right time", scene);
     }

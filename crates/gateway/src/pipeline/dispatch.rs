@@ -206,7 +206,7 @@ impl Pipeline {
             |scope| self.redirects.has_one_ahead(scope, number, command.waiting_since());
         let slots = work.pieces().iter().map(|piece| Scope::of_slot(piece.slot, shards.map()));
         let must_stop = work.shards(shards.map()).map(Scope::Shard).chain(slots).any(is_behind)
-            && self.rules.keeps(Rule::RedirectsStick);
+            && Rule::RedirectsStick.is_kept();
         must_stop.then_some(Failure::BehindRedirect)
     }
 
@@ -264,7 +264,7 @@ impl Pipeline {
         if let Some(failure) = self.abort.as_ref().and_then(|abort| abort.stops(number, change))
             && (change.growth != Growth::Granted
                 || failure != Failure::Full
-                || self.rules.keeps(Rule::FullStopsScripts))
+                || Rule::FullStopsScripts.is_kept())
         {
             return Some(failure);
         }
@@ -298,7 +298,7 @@ impl Pipeline {
         }
         if let Some(change) = &self.queue.at(number).plan().change
             && self.full_scripts.hold_up(number, change, self.policy.is_strict, self.queue.head())
-            && self.rules.keeps(Rule::WritesAwaitFullScripts)
+            && Rule::WritesAwaitFullScripts.is_kept()
         {
             return Err(Wait::Results);
         }
@@ -359,7 +359,7 @@ impl Pipeline {
         let (floor, parked_at) = (self.write_floor(shards), command.parked_at());
         let rank = (is_in_run && command.plan().publishes()).then(|| shards.next_rank());
         let runs_script = command.plan().runs_script();
-        let runs_out = self.rules.keeps(Rule::LateCopiesRunOut);
+        let runs_out = Rule::LateCopiesRunOut.is_kept();
         let due = self.deadline(command).filter(|_| runs_out).unwrap_or(Duration::MAX);
         let (mut parts, mut seq) = (Parts::default(), 0);
         let work = &command.plan().work;

@@ -48,7 +48,7 @@ use keyspace::REPLY_BYTES_MAX;
 use resp::Reply;
 use wire::Time;
 
-use crate::config::{Config, Rule, Rules, UploadSizes};
+use crate::config::{Config, Rule, UploadSizes};
 use crate::event::ClientId;
 use crate::plan::{Plan, Work};
 use crate::shards::{COPY_LIFE, Handle, Purpose, ShardResult, Shards};
@@ -95,7 +95,6 @@ pub struct Policy {
 pub struct Pipeline {
     client: ClientId,
     policy: Policy,
-    rules: Rules,
     /// The most memory that replies may hold while they wait for an earlier one.
     max_reply_bytes: usize,
     queue: Queue,
@@ -133,7 +132,6 @@ impl Pipeline {
         Pipeline {
             client,
             policy,
-            rules: config.rules,
             max_reply_bytes: config.max_output_bytes,
             queue: Queue::default(),
             reads: ReadOrder::default(),
@@ -448,7 +446,7 @@ impl Pipeline {
     pub fn is_behind_redirect(&self, slot: u16, arrival: Arrival, shards: &Shards) -> bool {
         let scope = Scope::of_slot(slot, shards.map());
         self.redirects.has_one_ahead(scope, self.queue.tail(), arrival.waiting_since)
-            && self.rules.keeps(Rule::RedirectsStopLocalReads)
+            && Rule::RedirectsStopLocalReads.is_kept()
     }
 
     pub fn has_untold_redirects(&self) -> bool {
@@ -621,7 +619,7 @@ impl Pipeline {
         if let Some(abort) = &self.abort
             && let Some(change) = &self.queue.at(head).plan().change
             && let Some(failure) = abort.stops(head, change)
-            && self.rules.keeps(Rule::FailuresStopRedirects)
+            && Rule::FailuresStopRedirects.is_kept()
         {
             self.fail(now, head, failure, shards);
         }

@@ -27,7 +27,7 @@ impl Pipeline {
             return Ok(());
         }
         let (map, work) = (shards.map(), &command.plan().work);
-        let heeds = is_logged && self.rules.keeps(Rule::WarningsHoldWrites);
+        let heeds = is_logged && Rule::WarningsHoldWrites.is_kept();
         let floor = heeds.then(|| self.write_floor(shards));
         let mut slots = work.pieces().iter().map(|piece| piece.slot);
         let is_everywhere = matches!(work, Work::Everywhere { .. });
@@ -40,7 +40,7 @@ impl Pipeline {
         // this one must not have taken effect in the new.
         let has_moved = is_everywhere && map.epoch() > self.write_epoch
             || work.pieces().iter().any(|piece| map.moved_in(piece.slot) > self.write_epoch);
-        if has_moved && !self.writes.is_idle() && self.rules.keeps(Rule::MovedSlotsAwaitOutcomes) {
+        if has_moved && !self.writes.is_idle() && Rule::MovedSlotsAwaitOutcomes.is_kept() {
             return Err(Wait::Results);
         }
         Ok(())

@@ -14,7 +14,7 @@ use cluster::ShardId;
 use resp::Reply;
 use wire::{Messages, Poll, Publication, Read, Time};
 
-use crate::config::{Rule, Rules};
+use crate::config::Rule;
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
 /// A poll that waits for nothing in particular is answered after this long, to show progress.
@@ -97,14 +97,9 @@ pub struct Feed {
     /// How far the merge had come at the last review.
     reached: Time,
     last_progress: Duration,
-    rules: Rules,
 }
 
 impl Feed {
-    pub fn new(rules: Rules) -> Feed {
-        Feed { rules, ..Feed::default() }
-    }
-
     /// Asks for a time that the cluster's clock has not passed yet.
     pub fn ask_time(&mut self) -> Question {
         self.asked += 1;
@@ -128,8 +123,7 @@ impl Feed {
 
     /// Starts the feed, or moves it on as far as the answers allow. Call it before any release.
     pub fn review(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Gap> {
-        if !shards.owners().knows_every_owner() && self.rules.keeps(Rule::SubscribersNeedEveryShard)
-        {
+        if !shards.owners().knows_every_owner() && Rule::SubscribersNeedEveryShard.is_kept() {
             return Err(Gap::UnknownShard);
         }
         match self.phase {
@@ -206,7 +200,7 @@ impl Feed {
 
     pub fn stop(&mut self, shards: &mut Shards) {
         self.drop_sources(shards);
-        *self = Feed { polls: self.polls, ..Feed::new(self.rules) };
+        *self = Feed { polls: self.polls, ..Feed::default() };
     }
 
     /// Runs the feed once every active shard has answered. If a shard is closed or removed meanwhile,
@@ -232,7 +226,7 @@ impl Feed {
     /// Gives a source to each shard that may have messages, and drops those that are spent. A shard
     /// can have become active and then closed since the last review.
     fn follow_shards(&mut self, since: Time, shards: &mut Shards) -> Result<(), Gap> {
-        let after = match self.rules.keeps(Rule::NewShardsAreHeardFromTheStart) {
+        let after = match Rule::NewShardsAreHeardFromTheStart.is_kept() {
             true => Some(self.reached.max(since)),
             false => None,
         };
@@ -240,7 +234,7 @@ impl Feed {
         for shard in all.filter(|shard| !self.ended.contains(shard)) {
             self.sources.entry(shard).or_insert_with(|| Source { after, ..Source::default() });
         }
-        let hears_out = self.rules.keeps(Rule::ClosedShardsAreHeardOut);
+        let hears_out = Rule::ClosedShardsAreHeardOut.is_kept();
         let is_spent = |&shard: &ShardId, source: &mut Source| {
             source.is_over && source.waiting.is_empty()
                 || !hears_out && !shards.map().shard_list().contains(&shard)

@@ -92,7 +92,7 @@ impl PubSub {
         PubSub {
             subscribers: Subscribers::new(config.max_backlog_bytes),
             changes: VecDeque::new(),
-            feed: Feed::new(config.rules),
+            feed: Feed::default(),
             routes: Routes::default(),
             census: Census::default(),
             subscription_bytes: 0,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use wire::{Doubt, ReceiptId, Settlement};
 
-use crate::config::{Rule, Rules};
+use crate::config::Rule;
 
 /// A reply that is unconfirmed for longer is named singly, so that it holds up no others.
 const STRAGGLES_AFTER: Duration = Duration::from_millis(1500);
@@ -51,14 +51,9 @@ pub struct Deliveries {
     has_news: bool,
     /// The serial of the last settlement with news, until the shard has applied it or a repeat.
     unconfirmed: Option<u64>,
-    rules: Rules,
 }
 
 impl Deliveries {
-    pub fn new(rules: Rules) -> Deliveries {
-        Deliveries { rules, ..Deliveries::default() }
-    }
-
     pub fn expect(&mut self, now: Duration, receipt: ReceiptId) {
         self.add(now, receipt, Awaits::Delivery);
     }
@@ -113,7 +108,7 @@ impl Deliveries {
     }
 
     fn judge_delivery(&mut self, receipt: ReceiptId, doubt: Option<Doubt>) {
-        let may_be_undelivered = !self.rules.keeps(Rule::RemovalsAreNeverUndelivered);
+        let may_be_undelivered = !Rule::RemovalsAreNeverUndelivered.is_kept();
         match self.awaits(receipt) {
             Awaits::Delivery => self.close(receipt, doubt),
             awaits @ Awaits::DeliveryAndFollowUp => {
@@ -165,7 +160,7 @@ impl Deliveries {
                 settlement.through = number - 1;
                 break;
             }
-            if is_delivered && self.rules.keeps(Rule::FollowUpsRenewReceipts) {
+            if is_delivered && Rule::FollowUpsRenewReceipts.is_kept() {
                 settlement.renewed.push(number);
                 if open.count == open.total {
                     continue;

@@ -104,11 +104,7 @@ impl Shards {
             if id.0 == self.shards.len() {
                 // A shard has a link even if it is never dialled.
                 let lanes = if lanes.is_empty() { &[Lane(0)] } else { &lanes[..] };
-                self.shards.push(Shard::new(
-                    id,
-                    lanes,
-                    Session::new(self.session, &config.name, config.rules),
-                ));
+                self.shards.push(Shard::new(id, lanes, Session::new(self.session, &config.name)));
                 self.is_changed.push(false);
             }
             if lanes.is_empty() {

@@ -19,7 +19,6 @@ use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
 use super::window::Window;
-use crate::config::Rules;
 
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -117,7 +116,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(id: u64, node: &str, rules: Rules) -> Session {
+    pub fn new(id: u64, node: &str) -> Session {
         Session {
             id,
             node: Bytes::copy_from_slice(node.as_bytes()),
@@ -128,7 +127,7 @@ impl Session {
             upload_window: UploadWindow::default(),
             deadlines: TimeLimits::default(),
             waiters: Waiters::new(),
-            deliveries: Deliveries::new(rules),
+            deliveries: Deliveries::default(),
             attempt: 0,
             serial: 0,
             attempt_began_at_serial: 0,

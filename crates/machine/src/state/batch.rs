@@ -115,7 +115,7 @@ impl BatchRun<'_> {
         if let Err(Elsewhere) =
             state.run_op(batch.session, op, decoded, &parking, effects, outcomes)
         {
-            if state.rules.keeps(Rule::BounceStallsSession) {
+            if Rule::BounceStallsSession.is_kept() {
                 return Err(Stop::Bounced);
             }
             outcomes.push_silent(Outcome::Void);

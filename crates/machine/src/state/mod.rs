@@ -54,8 +54,8 @@ pub use tables::Tables;
 use trail::Trail;
 pub use trail::{Step, StepKind};
 
+use crate::Rule;
 use crate::payload::Payload;
-use crate::{Rule, Rules};
 
 /// The key as the tables hold it. It is a copy, so that it keeps no envelope in memory.
 fn qualified(database: Database, key: &[u8]) -> Bytes {
@@ -99,7 +99,6 @@ pub struct State {
     grown_streams: Vec<u64>,
     pub ops_applied: u64,
     pub trail: Trail,
-    pub rules: Rules,
     builders: Builders,
 }
 
@@ -125,7 +124,6 @@ impl State {
             grown_streams: Vec::new(),
             ops_applied: 0,
             trail: Trail::default(),
-            rules: Rules::default(),
             builders: Builders::default(),
         }
     }
@@ -284,7 +282,7 @@ impl State {
             }
             unknown.insert(Session::new(&batch));
         }
-        if self.rules.keeps(Rule::SessionsRestart) && self.tables.restart_if_rolled_back(&batch) {
+        if Rule::SessionsRestart.is_kept() && self.tables.restart_if_rolled_back(&batch) {
             self.notified.push(batch.session);
         }
         let session = self.tables.sessions.get_mut(&batch.session).expect("it was just made");

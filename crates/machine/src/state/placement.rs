@@ -166,8 +166,8 @@ impl State {
         if is_keyless && matches!(op, Op::Command(_)) {
             // Such a command runs in all shards at one time. Slots that are between two shards
             // then would be seen by neither.
-            let waits = self.tables.moves.is_handing_over()
-                && self.rules.keeps(crate::Rule::KeylessWaitsForTake);
+            let waits =
+                self.tables.moves.is_handing_over() && crate::Rule::KeylessWaitsForTake.is_kept();
             return if waits { Placement::Elsewhere } else { Placement::Here };
         }
         let owns = |database: Database| SlotSet::from(database.slots()).is_subset(owned);
@@ -176,7 +176,7 @@ impl State {
         }
         // Any shard could publish it, but subscribers stop listening to one that has been closed.
         let is_unheard =
-            may_publish && owned.is_empty() && self.rules.keeps(crate::Rule::OnlyOwnersPublish);
+            may_publish && owned.is_empty() && crate::Rule::OnlyOwnersPublish.is_kept();
         match slots[..] {
             [] if is_unheard => Placement::Elsewhere,
             _ if slots.iter().all(|&slot| owned.contains(slot)) => Placement::Here,

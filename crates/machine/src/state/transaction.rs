@@ -49,10 +49,10 @@ impl State {
     #[inline(never)]
     pub(super) fn take_returned_items(&self, reply: &Reply, effects: &mut Effects) {
         let mut removals = effects.removals.take().expect("it was opened for this request");
-        if !self.rules.keeps(Rule::MovedItemsGetNoReceipt) {
+        if !Rule::MovedItemsGetNoReceipt.is_kept() {
             removals.forget_stores();
         }
-        if self.rules.keeps(Rule::ReturnedItemsGetReceipts) {
+        if Rule::ReturnedItemsGetReceipts.is_kept() {
             removals.returned_in(reply, &effects.meter, &mut effects.taken);
         }
     }

@@ -15,7 +15,7 @@ use waybill_machine::state::moves::{
     Action, Decline, Drive, Parcel, Progress, Stage, Standing, Step,
 };
 use waybill_machine::state::{Announcement, CalendarStep};
-use waybill_machine::{Payload, Rules, State, Tables};
+use waybill_machine::{Payload, State, Tables};
 use wire::{
     Batch, Cancel, Census, Doubt, Fragment, MoveCommand, Op, OpId, Place, Rank, ReceiptId,
     Settlement, StartMove, TopicCount, UploadId, Watch,
@@ -466,7 +466,7 @@ fn hand_over(giver: &mut Recorder, taker: &mut Recorder) {
         step(giver, Action::Drive(Drive { lane, ..Drive::default() }));
     }
     let attempt = step(giver, Action::Open(slots.clone())).attempt;
-    let mut exporter = Exporter::new(slots.clone(), Progress::default(), Rules::default());
+    let mut exporter = Exporter::new(slots.clone(), Progress::default());
     let mut number = 0;
     let mut pass = |giver: &Recorder| {
         exporter.begin_pass(&giver.state, &departure(giver));

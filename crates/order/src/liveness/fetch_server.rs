@@ -101,7 +101,7 @@ fn take_chunk(lane: &Lane, fetch: &mut Fetch, config: &Config) -> (Chunk, Vec<By
     let until = fetch.until;
     let mut wanted = lane.after(fetch.after).take_while(|it| it.position() <= until).peekable();
     let chunk_bytes = config.chunk_bytes;
-    let is_large = |it: &Envelope| it.record.len() > chunk_bytes && config.keeps(Rule::Pieces);
+    let is_large = |it: &Envelope| it.record.len() > chunk_bytes && Rule::Pieces.is_kept();
     let (mut records, mut bytes) = (Vec::new(), 0);
     let limit = (chunk_bytes as u64).min(fetch.bytes.max(1));
     while let Some(envelope) = wanted.next_if(|it| bytes < limit && !is_large(it)) {

@@ -85,9 +85,9 @@ impl Network {
         self.patience = Patience::default();
     }
 
-    pub fn note_restart(&mut self, config: &Config, peer: usize) {
+    pub fn note_restart(&mut self, peer: usize) {
         let earlier = std::mem::take(&mut self.gossip[peer]);
-        if !config.keeps(Rule::CrashVectors) {
+        if !Rule::CrashVectors.is_kept() {
             self.gossip[peer] = Gossip { newest: 0, fetch_ids: Default::default(), ..earlier };
         }
     }

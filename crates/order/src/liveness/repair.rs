@@ -202,7 +202,7 @@ impl LaneRepair {
 
     fn chunk_deadline(&self, view: &View, source: usize) -> Duration {
         let doublings = (self.gap.failures / 2).min(SLACK_DOUBLINGS_MAX);
-        let doublings = if view.config.keeps(Rule::Pieces) { doublings } else { 0 };
+        let doublings = if Rule::Pieces.is_kept() { doublings } else { 0 };
         view.now.mono + view.links[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
     }
 

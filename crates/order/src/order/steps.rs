@@ -320,7 +320,7 @@ impl Order {
                         self.heartbeat_timer.note_news();
                     }
                 }
-                Effect::Restarted { peer } => self.network.note_restart(self.core.config(), peer),
+                Effect::Restarted { peer } => self.network.note_restart(peer),
                 Effect::Fenced { lane, head } => self.fetch_server.share_tail(&view, lane, head),
                 Effect::Ballot { lane, term } => self.make_way(lane, term),
             }

@@ -48,7 +48,7 @@ impl Core {
     /// Whether `time` is too far ahead to have come from the cluster's clock. A node that does not
     /// know the time cannot tell.
     pub fn is_beyond_fence(&self, now: Now, time: Time) -> bool {
-        let fence = self.config.fence.filter(|_| self.config.keeps(Rule::Fencing));
+        let fence = self.config.fence.filter(|_| Rule::Fencing.is_kept());
         now.cluster_time != Time::ZERO && fence.is_some_and(|it| time > now.cluster_time + it)
     }
 
@@ -106,7 +106,7 @@ impl Core {
 
     /// The highest time that may leave this replica.
     pub(crate) fn sendable(&self) -> Time {
-        if self.config.keeps(Rule::ClockCeiling) { self.disk.durable.ceiling } else { Time::MAX }
+        if Rule::ClockCeiling.is_kept() { self.disk.durable.ceiling } else { Time::MAX }
     }
 
     /// Keeps the ceiling ahead of the clock. It is renewed earlier if other records are waiting,

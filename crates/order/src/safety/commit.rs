@@ -101,7 +101,7 @@ impl Core {
         // A closed lane does not limit the horizon, yet its owner may have opened a new term that I
         // do not know of. It would have knocked on a majority first. Every majority of vouches
         // includes one of those replicas, so up to the vouched time I know of every term.
-        let limit = if self.config.keeps(Rule::Vouching) { vouched } else { self.clock.latest };
+        let limit = if Rule::Vouching.is_kept() { vouched } else { self.clock.latest };
         let promised = (0..self.config.replicas).map(|lane| self.lane_promised(lane));
         self.progress.horizon = self.progress.horizon.max(promised.fold(limit, Time::min));
         self.raise_applied_time();

@@ -129,7 +129,7 @@ impl Core {
 
     /// Whether `cut` includes envelopes that have not been applied here.
     pub fn is_behind(&self, cut: &Cut) -> bool {
-        if self.config.keeps(Rule::FoundingIdentity) {
+        if Rule::FoundingIdentity.is_kept() {
             cut.is_past(&self.cut())
         } else {
             cut.has_higher_position(&self.cut())

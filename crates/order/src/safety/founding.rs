@@ -120,27 +120,27 @@ impl Lineage {
         self.mark.map(Record::Mark).into_iter().chain(self.founding.clone().map(Record::Founding))
     }
 
-    fn shares(&self, theirs: Option<&Founding>, config: &Config) -> bool {
+    fn shares(&self, theirs: Option<&Founding>) -> bool {
         let Some((mine, theirs)) = self.founding.as_ref().zip(theirs) else { return false };
-        mine.is_same_as(theirs) || !config.keeps(Rule::FoundingIdentity)
+        mine.is_same_as(theirs) || !Rule::FoundingIdentity.is_kept()
     }
 
     /// Whether this disk is in `founding`, or has nothing on it that would keep it from joining.
-    fn fits(&self, founding: &Founding, config: &Config) -> bool {
+    fn fits(&self, founding: &Founding) -> bool {
         let restored_from =
             self.mark.map(|mark| mark.origin).filter(|origin| origin.backup != Time::ZERO);
         let fits = match &self.founding {
             Some(mine) => mine.is_same_as(founding),
             None => restored_from.is_none_or(|origin| origin == founding.origin),
         };
-        fits || !config.keeps(Rule::FoundingIdentity)
+        fits || !Rule::FoundingIdentity.is_kept()
     }
 
     /// Whether a peer can never be in one founding with this disk, unless an operator steps in.
-    fn clashes_with(&self, state: &DiskState, config: &Config) -> bool {
+    fn clashes_with(&self, state: &DiskState) -> bool {
         match state {
             DiskState::Empty => false,
-            DiskState::Founded(founding) => !self.fits(founding, config),
+            DiskState::Founded(founding) => !self.fits(founding),
             DiskState::Marked(Mark { origin, .. }) => {
                 let mine = self.founding.as_ref().map(|founding| founding.origin);
                 let mine = mine.or(self.mark.map(|mark| mark.origin));
@@ -172,14 +172,14 @@ impl Lineage {
     /// disk can never join.
     fn is_outvoted_by(&self, peers: [bool; MAX_REPLICAS], config: &Config) -> bool {
         let has_majority = |it: &Founding| self.count_in(it, peers) >= config.majority();
-        self.foreign().any(|it| !self.fits(it, config) && has_majority(it))
+        self.foreign().any(|it| !self.fits(it) && has_majority(it))
     }
 
     /// The founding that a disk without one may now take.
     fn choose(&self, config: &Config) -> Option<Founding> {
         let lists_me = |it: &&Founding| self.mark.is_some_and(|mark| it.lists(config.me, mark));
         let can_join = |it: &&Founding| {
-            self.fits(it, config) && self.count_in(it, self.confirmed()) >= config.start_quorum()
+            self.fits(it) && self.count_in(it, self.confirmed()) >= config.start_quorum()
         };
         let existing = self.foreign().find(lists_me).or_else(|| self.foreign().find(can_join));
         existing.cloned().or_else(|| self.found(config))
@@ -214,7 +214,7 @@ impl Core {
     /// finding a founding, or towards learning that the shard has gone on in another.
     pub(super) fn shares_founding(&mut self, message: &Message) -> bool {
         let author = message.author as usize;
-        if self.lineage.shares(message.founding.as_ref(), &self.config) {
+        if self.lineage.shares(message.founding.as_ref()) {
             self.note_disk_state(author, None);
             return true;
         }
@@ -235,14 +235,14 @@ impl Core {
             _ => {}
         }
         self.review_founding();
-        self.lineage.shares(message.founding.as_ref(), &self.config)
+        self.lineage.shares(message.founding.as_ref())
     }
 
     fn note_disk_state(&mut self, peer: usize, state: Option<DiskState>) {
         if self.lineage.outsiders[peer] == state {
             return;
         }
-        if state.as_ref().is_some_and(|state| self.lineage.clashes_with(state, &self.config)) {
+        if state.as_ref().is_some_and(|state| self.lineage.clashes_with(state)) {
             self.emit(Event::OtherFounding { lane: peer });
         }
         if let (Life::Unfounded { next_hello }, Some(DiskState::Founded(_))) =

@@ -11,7 +11,7 @@ impl Core {
     /// If the state is one that the rules should have made impossible.
     pub fn check_invariants(&self) {
         // With a rule removed on purpose, it is the simulators' judges that must catch it.
-        if !self.config.keeps_every_rule() {
+        if !crate::Rule::are_all_kept() {
             return;
         }
         self.lanes.iter().for_each(|lane| lane.check_invariants());

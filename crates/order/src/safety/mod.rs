@@ -137,7 +137,7 @@ impl Core {
         for record in records {
             core.replay(record)?;
         }
-        if core.config.keeps(Rule::ClockCeiling) {
+        if Rule::ClockCeiling.is_kept() {
             core.clock.raise(core.clock.ceiling);
         }
         core.disk.durable = core.summarize();
@@ -301,7 +301,7 @@ impl Core {
 
     pub(crate) fn is_from_latest_boot(&self, message: &Message) -> bool {
         let author = message.author as usize;
-        message.boots[author] == self.boots[author] || !self.config.keeps(Rule::CrashVectors)
+        message.boots[author] == self.boots[author] || !Rule::CrashVectors.is_kept()
     }
 
     fn knows_my_boot(&self, message: &Message) -> bool {

@@ -96,7 +96,7 @@ impl Core {
         // The first ballot does not count the owner's report, which only prompts the others to
         // fence. An owner that gives up its lane for a slow disk must not wait for that disk.
         let counts = lane != self.config.me || !is_first(ballot);
-        let durably = counts && self.config.keeps(Rule::FenceDurability);
+        let durably = counts && Rule::FenceDurability.is_kept();
         self.cast(vote(lane, term, Step::Fenced(report)), durably);
     }
 
@@ -213,7 +213,7 @@ impl Core {
             return earlier.seq;
         }
         let held = reports.iter().flatten().map(|report| report.held);
-        let end = if self.config.keeps(Rule::HighestSeq) { held.max() } else { held.min() };
+        let end = if Rule::HighestSeq.is_kept() { held.max() } else { held.min() };
         end.expect("a majority has reported")
     }
 
@@ -230,7 +230,7 @@ impl Core {
         let held = self.lanes[lane].holds_term(term, proposal.seq);
         if outdated {
             self.sealing(lane, term).offered = None;
-        } else if held || !self.config.keeps(Rule::HoldBeforeAccept) {
+        } else if held || !Rule::HoldBeforeAccept.is_kept() {
             self.sealing(lane, term).offered = None;
             let (fence, accepted) = (Some(proposal.ballot), Some(proposal));
             self.learn_own(TermRecord { fence, accepted, ..known });

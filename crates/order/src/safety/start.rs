@@ -191,7 +191,7 @@ impl Core {
 
     fn forget_votes_of(&mut self, peer: usize) {
         self.effects.push_back(Effect::Restarted { peer });
-        if !self.config.keeps(Rule::CrashVectors) {
+        if !Rule::CrashVectors.is_kept() {
             self.peers[peer].heartbeat = None;
             return;
         }
@@ -235,7 +235,7 @@ impl Core {
             return Ok(());
         }
         let mut held = [Position::default(); MAX_REPLICAS];
-        if self.config.keeps(Rule::StartMerge) {
+        if Rule::StartMerge.is_kept() {
             self.clock.raise(answer.clock);
             answer.terms.iter().try_for_each(|&term| self.merge(term))?;
             for (held, range) in held.iter_mut().zip(&answer.ranges) {

@@ -161,7 +161,7 @@ impl Core {
         let me = self.config.me;
         self.peers[me].my_term = self.disk.durable.lanes[me].top;
         let answers = self.peers.iter().filter(|peer| peer.my_term >= running.term).count();
-        let excused = usize::from(!self.config.keeps(Rule::KnockQuorum));
+        let excused = usize::from(!Rule::KnockQuorum.is_kept());
         if answers + excused >= self.config.majority() {
             self.tenure.running = Some(Running { open: true, ..running });
             self.tenure.promised = self.tenure.promised.max(self.clock.latest);

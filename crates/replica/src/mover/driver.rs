@@ -11,7 +11,6 @@ use order::Time;
 use super::View;
 use super::errands::{Errands, Pending};
 use super::stream::Stream;
-use crate::Rules;
 use crate::state::moves::{Action, Drive, Phase, Stage, Standing};
 
 /// How often a driver that hears from the taker renews its lease.
@@ -30,7 +29,6 @@ const TAKER_HEARD_WITHIN: Duration = Duration::from_millis(500);
 
 pub struct Driver {
     lane: u32,
-    rules: Rules,
     attempt: Attempt,
     /// The taker's last answer, and when it came.
     standing: Standing,
@@ -53,10 +51,9 @@ enum Attempt {
 }
 
 impl Driver {
-    pub fn new(lane: u32, rules: Rules) -> Driver {
+    pub fn new(lane: u32) -> Driver {
         Driver {
             lane,
-            rules,
             attempt: Attempt::None,
             standing: Standing::default(),
             last_heard: Duration::ZERO,
@@ -162,7 +159,7 @@ impl Driver {
             // The copy would go back in time for some keys, and not for others.
             Attempt::Opened(standing) if state.tables.stamp < standing.progress.newest => false,
             Attempt::Opened(standing) => {
-                let stream = Stream::new(departure, standing, self.rules);
+                let stream = Stream::new(departure, standing);
                 self.attempt = Attempt::Running(Box::new(stream));
                 true
             }

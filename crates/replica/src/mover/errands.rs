@@ -10,8 +10,8 @@ use resp::Protocol;
 use wire::{ERRAND_LIFE, Errand, Op};
 
 use super::View;
+use crate::Rule;
 use crate::state::moves::{Action, Step};
-use crate::{Rule, Rules};
 
 /// The least time from the result of an errand to the next one of its kind.
 const REST: Duration = Duration::from_millis(50);
@@ -19,14 +19,13 @@ const REST: Duration = Duration::from_millis(50);
 pub struct Errands {
     unsent: VecDeque<Errand>,
     ids: Range<u64>,
-    rules: Rules,
 }
 
 impl Errands {
-    pub fn new(view: &View, rules: Rules) -> Errands {
+    pub fn new(view: &View) -> Errands {
         // No result of an earlier mover's errand can then pass for one of this one's.
         let first = view.clock.nanos();
-        Errands { unsent: VecDeque::new(), ids: first..first, rules }
+        Errands { unsent: VecDeque::new(), ids: first..first }
     }
 
     /// Sends a step to the log that it belongs in, and returns the id of its errand.
@@ -40,8 +39,7 @@ impl Errands {
             Action::Parcel(_) => view.state.tables.stamp,
             _ => Time::ZERO,
         };
-        let stops_reads =
-            matches!(action, Action::Give(_)) && self.rules.keeps(Rule::GiveStopsReads);
+        let stops_reads = matches!(action, Action::Give(_)) && Rule::GiveStopsReads.is_kept();
         let (id, giver, restarts) = (departure.id, departure.giver, view.restarts);
         let step = Step { id, giver, restarts, action: Some(action) };
         let op = Op::MoveStep(step.encode_to_vec().into()).encode(Protocol::Resp2);

@@ -27,9 +27,9 @@ use prost::Message;
 use resp::Reply;
 use wire::{Errand, ErrandResult, Restarts};
 
+use crate::Rule;
 use crate::state::State;
 use crate::state::moves::{Action, Departure, Drive, Standing};
-use crate::{Rule, Rules};
 use driver::Driver;
 use errands::{Errands, Pending};
 use watch::Watch;
@@ -55,7 +55,6 @@ pub struct Mover {
     id: Time,
     restarts: Restarts,
     lane: usize,
-    rules: Rules,
     errands: Errands,
     /// Present while this replica has the lease.
     driver: Option<Driver>,
@@ -66,13 +65,12 @@ pub struct Mover {
 }
 
 impl Mover {
-    pub fn new(view: &View, lane: usize, rules: Rules) -> Mover {
+    pub fn new(view: &View, lane: usize) -> Mover {
         Mover {
             id: view.departure.id,
             restarts: view.restarts,
             lane,
-            rules,
-            errands: Errands::new(view, rules),
+            errands: Errands::new(view),
             driver: None,
             bid: Pending::default(),
             watch: Watch::default(),
@@ -83,7 +81,7 @@ impl Mover {
     /// Whether the answers that it has had still hold. A taker that has restarted may have other disks.
     pub fn is_for(&self, view: &View) -> bool {
         self.id == view.departure.id
-            && (self.restarts == view.restarts || !self.rules.keeps(Rule::RestartVoidsSteps))
+            && (self.restarts == view.restarts || !Rule::RestartVoidsSteps.is_kept())
     }
 
     pub fn next_wake(&self) -> Duration {
@@ -111,10 +109,10 @@ impl Mover {
     pub fn advance(&mut self, view: &View) {
         let View { now, departure, .. } = *view;
         let lane = self.lane as u32;
-        self.watch.advance(view, &mut self.errands, self.rules);
+        self.watch.advance(view, &mut self.errands);
         let mut has_more = false;
         if departure.is_driven_by(lane) {
-            let driver = self.driver.get_or_insert_with(|| Driver::new(lane, self.rules));
+            let driver = self.driver.get_or_insert_with(|| Driver::new(lane));
             has_more = driver.advance(view, &mut self.errands);
         } else {
             self.driver = None;

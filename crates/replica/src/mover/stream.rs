@@ -13,8 +13,8 @@ use super::convergence::{Convergence, Finished, is_short};
 use super::errands::Errands;
 use super::window::Window;
 use super::{TICK, View};
+use crate::Rule;
 use crate::state::moves::{Action, Departure, Parcel, Phase, Stage, Standing};
-use crate::{Rule, Rules};
 
 /// The least time from one pass to the next, apart from the last.
 const PASS_GAP: Duration = Duration::from_millis(50);
@@ -24,7 +24,6 @@ const QUIET_MAX: Duration = Duration::from_millis(150);
 
 pub struct Stream {
     attempt: u64,
-    rules: Rules,
     exporter: Exporter,
     /// What is left of the shipment that is being cut into parcels.
     uncut: Bytes,
@@ -86,11 +85,10 @@ struct Pace {
 }
 
 impl Stream {
-    pub fn new(departure: &Departure, standing: &Standing, rules: Rules) -> Stream {
+    pub fn new(departure: &Departure, standing: &Standing) -> Stream {
         Stream {
             attempt: standing.attempt,
-            rules,
-            exporter: Exporter::new(departure.slots.clone(), standing.progress, rules),
+            exporter: Exporter::new(departure.slots.clone(), standing.progress),
             uncut: Bytes::new(),
             unanswered: VecDeque::new(),
             next_number: 0,
@@ -106,7 +104,7 @@ impl Stream {
     }
 
     pub fn brake(&self) -> Option<&Brake> {
-        self.convergence.brake().filter(|_| self.rules.keeps(Rule::BrakeSlowsWriters))
+        self.convergence.brake().filter(|_| Rule::BrakeSlowsWriters.is_kept())
     }
 
     /// The time to allow from *give* to *take*, if a last pass would now be short.

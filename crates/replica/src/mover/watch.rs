@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use super::View;
 use super::errands::{Errands, Pending};
+use crate::Rule;
 use crate::state::moves::{Action, Decline, Phase, Stage, Standing};
-use crate::{Rule, Rules};
 
 #[derive(Default)]
 pub struct Watch {
@@ -27,7 +27,7 @@ impl Watch {
         self.standing = standing.unwrap_or(self.standing);
     }
 
-    pub fn advance(&mut self, view: &View, errands: &mut Errands, rules: Rules) {
+    pub fn advance(&mut self, view: &View, errands: &mut Errands) {
         let departure = view.departure;
         if departure.phase() != Phase::Given {
             return;
@@ -37,16 +37,16 @@ impl Watch {
         // ones. Its copy lacks what was written since, and it will take no other.
         let is_outdated = self.standing.took_before(given_at)
             && departure.take_by.is_some()
-            && rules.keeps(Rule::TakeNamesItsGive);
+            && Rule::TakeNamesItsGive.is_kept();
         let action = match self.standing.stage() {
             Stage::Taken if is_outdated => Action::TakeBack(given_at),
             Stage::Taken | Stage::Finished => Action::Release(()),
             stage @ (Stage::Refused | Stage::Full) => Action::End(stage as i32),
-            _ if !rules.keeps(Rule::ReleaseAfterTake) => Action::Release(()),
+            _ if !Rule::ReleaseAfterTake.is_kept() => Action::Release(()),
             _ if departure.take_by.is_none() => Action::Refuse(()),
             _ if self.standing.declined >= given_at => Action::TakeBack(given_at),
-            _ if !is_due || !rules.keeps(Rule::LateTakeIsDeclined) => return,
-            _ if !rules.keeps(Rule::DeclineBeforeTakeBack) => Action::TakeBack(given_at),
+            _ if !is_due || !Rule::LateTakeIsDeclined.is_kept() => return,
+            _ if !Rule::DeclineBeforeTakeBack.is_kept() => Action::TakeBack(given_at),
             _ => Action::Decline(Decline { given_at, slots: departure.slots.clone() }),
         };
         let pending = if action.is_for_taker() { &mut self.question } else { &mut self.own_step };

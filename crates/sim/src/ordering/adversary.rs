@@ -150,6 +150,7 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
     let replicas = options.replicas.unwrap_or(dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5]));
     let heartbeat = dice.millis(&[20, 30]);
     assert!(cfg!(feature = "mutations") || options.without.is_none(), "built without mutations");
+    switch::take_out(options.without);
     Config {
         heartbeat_gap: dice.millis(&[1, 10, 10]),
         sync_gap: heartbeat / 10,
@@ -160,8 +161,6 @@ fn draw_config(dice: &mut Dice, options: Options) -> Config {
         retained_bytes: dice.pick(&[0, 2000, 1 << 20]),
         unsynced_bytes: dice.pick(&[1000, 1 << 20, 1 << 20]),
         fetch_window_bytes: dice.pick(&[200, 1 << 20]),
-        #[cfg(feature = "mutations")]
-        without: options.without,
         // There is no cluster's clock here, only machines' clocks that can be anything.
         fence: None,
         ..Config::new(0, replicas, dice.bits())

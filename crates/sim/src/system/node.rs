@@ -160,8 +160,6 @@ impl Node {
         net.excuses.remove(&node);
         let config = gateway::Config {
             start: net.boots[node] as u8,
-            #[cfg(feature = "mutations")]
-            rules: gateway::Rules::without(net.plan.gateway_without),
             max_queued_bytes: net.plan.max_queued_bytes,
             max_backlog_bytes: net.plan.max_backlog_bytes,
             upload_sizes: net.plan.upload_sizes,

@@ -224,6 +224,15 @@ impl Plan {
         self.regions / 2 + 1
     }
 
+    /// Switches off on this thread the rules that the plan does without, and the others on.
+    #[cfg(feature = "mutations")]
+    pub(super) fn take_rules_out(&self) {
+        let restarts = self.without_session_restarts.then_some(replica::Rule::SessionsRestart);
+        switch::take_out(self.without);
+        switch::take_out(restarts.or(self.replica_without));
+        switch::take_out(self.gateway_without);
+    }
+
     /// Whether input is dated too early, which only a build with `mutations` can ask for.
     pub fn stamps_early(&self) -> bool {
         #[cfg(feature = "mutations")]

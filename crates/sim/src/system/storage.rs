@@ -98,11 +98,7 @@ impl Hosted {
     ) -> Self {
         let found = checkpoint::open(Arc::new(disk.clone()), options(&net.plan))
             .expect("a crash leaves a disk readable");
-        let config = order::Config {
-            #[cfg(feature = "mutations")]
-            without: net.plan.without,
-            ..settings.order(ShardId(shard), net.dice.bits())
-        };
+        let config = settings.order(ShardId(shard), net.dice.bits());
         let restarted = Restarted::new(found, config, Checkpointer::load, || now).expect(DISK);
         let least_gap = net.plan.checkpoint_gap;
         let config = host::storage::Config { least_log_bytes: 0, least_gap, ..settings.storage() };
@@ -110,11 +106,6 @@ impl Hosted {
         let config = replica::Config {
             excused_shards: net.excuses.get(&settings.node().0).cloned().unwrap_or_default(),
             max_outbox_bytes: net.plan.max_outbox_bytes,
-            #[cfg(feature = "mutations")]
-            without: match net.plan.without_session_restarts {
-                true => Some(replica::Rule::SessionsRestart),
-                false => net.plan.replica_without,
-            },
             ..settings.replica(ShardId(shard))
         };
         let mut replica = Replica::new(config, restarted.order, restarted.state);

@@ -69,6 +69,8 @@ pub(super) struct Traffic {
 impl World {
     /// Starts every node. They take about a second to form the cluster.
     pub fn new(plan: Plan, seed: u64) -> World {
+        #[cfg(feature = "mutations")]
+        plan.take_rules_out();
         let file = ClusterFile::first(&plan);
         let mut world = World {
             history: History {

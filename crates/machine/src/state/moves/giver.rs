@@ -199,7 +199,7 @@ impl State {
             // No *take* can come, so this does not wait for the taker, which may be down. It frees its
             // copy when the map of owners shows it that the move has ended.
             Phase::Copying => departure.set_phase(Phase::Cancelled),
-            Phase::Given if !self.rules.keeps(Rule::RefusalBeforeReturn) => {
+            Phase::Given if !Rule::RefusalBeforeReturn.is_kept() => {
                 let id = departure.id;
                 self.advance_departure(id, Action::End(Stage::Refused as i32));
                 return Ok(());
@@ -270,7 +270,7 @@ impl State {
         departure.set_phase(Phase::Given);
         (departure.give_at, departure.given_at) = (None, self.tables.stamp);
         departure.last_ledger_id = self.tables.ledger.last_id;
-        if !self.rules.keeps(Rule::GiveDismissesWaiters) {
+        if !Rule::GiveDismissesWaiters.is_kept() {
             return;
         }
         // Their gateways park them in the taker, each in its old place in line. None may stay, since
@@ -303,7 +303,7 @@ impl State {
             Phase::Given => self.set_owned(self.tables.moves.owned.union(&departure.slots)),
             Phase::Draining => {
                 self.forget_entries(&departure.slots, u64::MAX);
-                if self.rules.keeps(Rule::SessionsForgetMovedEntries) {
+                if Rule::SessionsForgetMovedEntries.is_kept() {
                     let sessions = self.tables.sessions.values_mut();
                     sessions.for_each(|session| session.forget_overdue(&departure.slots));
                 }

@@ -178,7 +178,7 @@ impl State {
         let own_taker = moves.departure.as_ref().filter(|_| !action.is_for_taker());
         let taker = own_taker.map_or(self.shard, Departure::taker_id);
         if restarts.lacks_any_of(moves.owners.map().restarts(ShardId(giver as usize), taker))
-            && self.rules.keeps(Rule::RestartVoidsSteps)
+            && Rule::RestartVoidsSteps.is_kept()
         {
             return Reply::error("ERR a shard has restarted since this step of a move was made");
         }

@@ -100,10 +100,10 @@ impl State {
         let mut lost = map.slots_where(|owner| owner != me).intersection(owned);
         // These left and came back in a past that the shard has lost. Their giver may still have them
         // frozen, and takes them back when it finds that this shard does not know its move.
-        if self.rules.keeps(Rule::ReturnedSlotsAreLost) {
+        if Rule::ReturnedSlotsAreLost.is_kept() {
             lost = lost.union(&map.arrived_since(&before, me).intersection(owned));
         }
-        if !lost.is_empty() && self.rules.keeps(Rule::HigherEpochWins) {
+        if !lost.is_empty() && Rule::HigherEpochWins.is_kept() {
             self.lose(&lost);
         }
         self.record_departure();
@@ -147,7 +147,7 @@ impl State {
     /// Whether a move of these slots to this shard may begin. Its copy would overwrite any keys that
     /// are set aside in them.
     pub(super) fn may_take(&self, slots: &SlotSet) -> bool {
-        !(self.is_closed() && self.rules.keeps(Rule::ClosedTakesNone))
+        !(self.is_closed() && Rule::ClosedTakesNone.is_kept())
             && self.tables.moves.owners.set_aside.is_disjoint(slots)
     }
 
@@ -209,7 +209,7 @@ impl State {
         let moves = &self.tables.moves;
         if let Some(departure) = moves.departure.as_ref().filter(|it| !it.has_ended())
             && moves.owners.map.state(departure.taker_id()) == ShardState::Closed
-            && self.rules.keeps(Rule::ClosedTakesNone)
+            && Rule::ClosedTakesNone.is_kept()
         {
             self.advance_departure(departure.id, Action::End(Stage::Refused as i32));
         }
@@ -248,7 +248,7 @@ impl State {
                 .map
                 .last_move(ShardId(it.giver as usize))
                 .is_some_and(|last| last.id > it.id)
-                && self.rules.keeps(Rule::LaterMoveFreesCopy)
+                && Rule::LaterMoveFreesCopy.is_kept()
         };
         for arrival in Vec::from_iter(unfinished.filter(is_superseded)) {
             self.end_arrival(arrival.giver, arrival.id);

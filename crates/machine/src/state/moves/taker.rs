@@ -269,8 +269,7 @@ impl State {
         };
         let Arrival { standing, .. } = self.tables.moves.arrivals[position];
         let is_next = (parcel.attempt, parcel.number) == (standing.attempt, standing.parcels);
-        if standing.stage() != Stage::Staging || !is_next && self.rules.keeps(Rule::ParcelsInOrder)
-        {
+        if standing.stage() != Stage::Staging || !is_next && Rule::ParcelsInOrder.is_kept() {
             return standing;
         }
         let shipment = self.tables.moves.arrivals[position].add_parcel(parcel);
@@ -283,9 +282,8 @@ impl State {
         if self.budget.is_nearly_full(self.used_bytes() + staged) {
             return self.refuse(position, Stage::Full);
         }
-        let stands = |take: &Take| {
-            take.given_at > standing.declined || !self.rules.keeps(Rule::DeclinedTakeIsVoid)
-        };
+        let stands =
+            |take: &Take| take.given_at > standing.declined || !Rule::DeclinedTakeIsVoid.is_kept();
         if let Some(take) = take.filter(stands) {
             self.take(position, take);
         }

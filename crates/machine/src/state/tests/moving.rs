@@ -21,16 +21,16 @@ struct Move {
 
 impl Move {
     fn start(without: Option<Rule>) -> Move {
+        switch::take_out(without);
         let [mut giver, taker] = [0, 1].map(|shard| {
             let slots = founding_slots(ShardId(shard), 2);
-            let mut state = State::new(slots.clone(), Keyspace::new(slots), Tables::default());
-            state.rules = Rules::without(without);
+            let state = State::new(slots.clone(), Keyspace::new(slots), Tables::default());
             Rig { state, ..Rig::new() }
         });
         let slots = SlotSet::from(SLOT..SLOT + 1);
         let start = StartMove { giver: 0, taker: 1, slots: slots.clone(), pace: 0 };
         giver.run_op(Op::Move(Box::new(MoveCommand::Start(start))));
-        let exporter = Exporter::new(slots.clone(), Progress::default(), Rules::default());
+        let exporter = Exporter::new(slots.clone(), Progress::default());
         let mut it = Move { giver, taker, exporter, attempt: 0, next_number: 0 };
         it.attempt = it.step(Action::Open(slots)).attempt;
         it

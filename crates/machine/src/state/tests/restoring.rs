@@ -66,7 +66,7 @@ fn saves_of_a_move() -> Vec<Saved> {
         standing
     };
     let attempt = run(&mut rigs, 1, Action::Open(slots.clone())).attempt;
-    let mut exporter = Exporter::new(slots.clone(), Progress::default(), Rules::default());
+    let mut exporter = Exporter::new(slots.clone(), Progress::default());
     let mut pass = |giver: &Rig, number| {
         exporter.begin_pass(&giver.state, &departure(giver));
         let bytes = exporter.next_shipment().encode_to_vec().into();
