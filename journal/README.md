@@ -82,6 +82,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [catching-up.md](catching-up.md): a log copied three times, and a donor that was innocent
 - [rebuilding.md](rebuilding.md): a rebuild that never ended, and how much log a sender must keep
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
+- [frozen-meaning.md](frozen-meaning.md): a crate for what is replicated, its numbers by level, and files that pin what a log means
 - [upgrades.md](upgrades.md): keeping a new command out of a shard until every replica has it
 - [moving-data.md](moving-data.md): importing from Redis, and restoring slots that have moved
 - [foundings.md](foundings.md): naming a founding without a coordinator, and sessions that outlive one
