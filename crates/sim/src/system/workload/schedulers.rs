@@ -35,24 +35,13 @@ impl Scheduler {
         Scheduler { dice, pool, source, step: Step::Idle, next_at: Duration::ZERO }
     }
 
-    /// Any connection of the pool. One that the node has closed is replaced. A node cannot see the
-    /// writes that go to another, so the pool moves to another only as a whole.
+    /// Any connection of the pool. One that the node has closed is replaced.
     fn connection(&mut self, world: &mut World) -> ConnectionId {
         let place = self.dice.below(self.pool.len());
-        let old = self.pool[place];
-        if world.is_open(old) {
-            return old;
+        if !world.is_open(self.pool[place]) {
+            self.pool[place] = world.connect_beside(self.pool[place]);
         }
-        let new = world.connect_beside(old);
-        if world.history.connections[new].node == world.history.connections[old].node {
-            self.pool[place] = new;
-        } else if let Some(&open) = self.pool.iter().find(|&&it| world.is_open(it)) {
-            world.hang_up(new, false);
-            return open;
-        } else {
-            self.pool = vec![new];
-        }
-        new
+        self.pool[place]
     }
 
     fn send(&mut self, asks: Vec<Ask>, world: &mut World) -> CallId {
