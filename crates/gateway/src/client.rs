@@ -8,6 +8,7 @@ use keyspace::{Guard, Listing, Meter};
 use resp::{Args, ProtocolError, Reply};
 use wire::{Found, Question, Watch};
 
+use crate::bulletin::HostId;
 use crate::commands::clients::Summary;
 use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
 use crate::config::Config;
@@ -141,7 +142,12 @@ impl Client {
     }
 
     pub fn peer(&self) -> Peer {
-        Peer { host: self.profile.peer.ip(), client: self.profile.id }
+        Peer { host: HostId::of(self.profile.peer.ip()), client: self.profile.id }
+    }
+
+    /// Whether it has an unanswered write that may store something.
+    pub fn is_storing(&self) -> bool {
+        self.stores > 0
     }
 
     pub fn parting(&self) -> Parting {
@@ -655,21 +661,22 @@ impl Client {
     }
 
     /// Tells the follow-ups of its host what became of a write that may store something.
+    #[inline]
     fn report_write(&self, command: &Command, shared: &mut Shared) {
-        let (plan, peer) = (command.plan(), self.peer());
         let written = match command.stage() {
             Stage::Failed { failure: Failure::Moved(_), .. } => return,
             Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
+                Some(reply) if reply.starts_with(b"-OOM") => Written::Failed,
+                _ if shared.follow_ups.is_empty() => return,
                 // The client will send the script's text next.
                 Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
-                Some(reply) if reply.starts_with(b"-OOM") => Written::Failed,
-                _ if !shared.follow_ups.is_taker(peer) => Written::Applied(0),
+                _ if !shared.follow_ups.is_taker(self.peer()) => Written::Applied(0),
                 Some(reply) if has_error(reply) => Written::Rejected,
-                _ => Written::Applied(plan.decode().as_ref().map_or(0, items_pushed)),
+                _ => Written::Applied(command.plan().decode().as_ref().map_or(0, items_pushed)),
             },
             _ => Written::Failed,
         };
-        shared.follow_ups.note_write(peer, written, &mut shared.shards);
+        shared.follow_ups.note_write(self.peer(), written, &mut shared.shards);
     }
 
     /// How many replies it is owed as a subscriber.
@@ -723,9 +730,7 @@ impl Client {
             }
             if command.plan().may_store() {
                 self.stores -= 1;
-                if !shared.follow_ups.is_empty() {
-                    self.report_write(&command, shared);
-                }
+                self.report_write(&command, shared);
             }
             let protocol = self.profile.protocol;
             match command.stage() {

@@ -73,6 +73,14 @@ pub enum Rule {
     FailedWritesRaiseDoubt,
     /// They also do if the connection breaks.
     BrokenConnectionsRaiseDoubt,
+    /// And if another node fails a write from the same host.
+    FailuresElsewhereRaiseDoubt,
+    /// And if another node is lost, to which that host was connected.
+    LossesRaiseDoubt,
+    /// Unless the node has seen the pushes, they also do just after any node is lost.
+    RecentLossesRaiseDoubt,
+    /// A host that is connected to another node too may be writing there, though it is quiet here.
+    FollowUpsAllowForOtherNodes,
     /// Until then they stay out of the ledger, however long the writes take.
     FollowUpsRenewReceipts,
     /// They are never called `undelivered`, since the request may have stored them in another form.

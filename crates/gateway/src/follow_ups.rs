@@ -6,11 +6,13 @@
 //! this watches all the writes from the client's *host*, which is its IP address, and errs on the side
 //! of waiting too long.
 //!
+//! The pool may also have connections to other nodes. Their [bulletins](crate::bulletin) say so, and
+//! say when they fail a write. A node that is lost may have failed any.
+//!
 //! Time is counted in *beats*. A beat does not end while a write from before it is unanswered, so no
 //! outage or pause uses up the time that a client is given.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::IpAddr;
 use std::time::Duration;
 
 use cluster::ShardId;
@@ -18,6 +20,7 @@ use keyspace::Group;
 use resp::Args;
 use wire::{Op, ReceiptId};
 
+use crate::bulletin::{Digest, Draft, HostId};
 use crate::config::Rule;
 use crate::event::ClientId;
 use crate::grace::{Grace, Signature};
@@ -40,6 +43,14 @@ const LAST_BEATS: u64 = 3;
 /// two writes to begin.
 const LAST_BEATS_AFTER_POP: u64 = 6;
 
+/// The follow-ups of a host that is connected elsewhere too last this much longer, so that news of a
+/// failure there has time to arrive.
+const GOSSIP_BEATS: u64 = 6;
+
+/// While another node is lost, at most so many follow-ups of one connection are put in doubt for that.
+/// A consumer that pushes nothing would otherwise copy all its items to the ledger.
+const SUSPECTS_MAX: usize = 256;
+
 /// A connection that begins more follow-ups than this is taken to be done with its oldest. That bounds
 /// the receipts of a consumer whose requests all differ.
 const RUNNING_MAX: usize = 64;
@@ -47,7 +58,7 @@ const RUNNING_MAX: usize = 64;
 /// A connection, and the host that it comes from.
 #[derive(Clone, Copy)]
 pub struct Peer {
-    pub host: IpAddr,
+    pub host: HostId,
     pub client: ClientId,
 }
 
@@ -89,6 +100,16 @@ pub enum Parting {
     MidWrite,
 }
 
+/// What a host may have suffered from the loss of another node.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    None,
+    /// It was not known to use that node, but may just have been sent to it.
+    OfSomeNode,
+    /// It was connected to that node.
+    OfItsNode,
+}
+
 /// What a stopping node waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Awaited {
@@ -101,12 +122,15 @@ enum Awaited {
 
 pub struct FollowUps {
     /// Only hosts that have a follow-up are here.
-    hosts: BTreeMap<IpAddr, Host>,
+    hosts: BTreeMap<HostId, Host>,
     /// Present once the node is stopping.
     grace: Option<Grace>,
     /// The most that it waits for then, and when it last began to refuse pops.
     awaited: Awaited,
     refuses_pops_since: Duration,
+    draft: Draft,
+    /// The last digest, without its failures.
+    elsewhere: Digest,
 }
 
 #[derive(Default)]
@@ -117,6 +141,8 @@ struct Host {
     last_active: u64,
     /// The last beat in which one of its connections broke.
     last_broken: Option<u64>,
+    /// Counts its writes, or their items where those are known.
+    written: u64,
     /// For each connection with unanswered writes, when its oldest unanswered command arrived.
     waiting: BTreeMap<ClientId, Duration>,
     takers: BTreeMap<ClientId, Taker>,
@@ -131,6 +157,8 @@ struct Taker {
     running: VecDeque<FollowUp>,
     /// Those that are in their [`LAST_BEATS`].
     ending: Vec<FollowUp>,
+    /// See [`SUSPECTS_MAX`].
+    suspects: usize,
 }
 
 struct FollowUp {
@@ -139,24 +167,52 @@ struct FollowUp {
     /// Absent for a pop's.
     request: Option<Signature>,
     awaited: Awaited,
-    /// The node is stopping, and may have closed other connections of the host already.
+    /// A write may have failed unseen: this node is stopping and may have closed other connections of
+    /// the host already, or another node has just been lost.
     is_exposed: bool,
     /// Its connection ended while it was running.
     is_orphan: bool,
     /// [`Taker::pushed`] when it began, and once as many items have been pushed as were removed.
     pushed_before: u64,
     pushed_after: u64,
+    /// [`Host::written`] once all the items may have been written through this node.
+    written_after: u64,
     last_beat: u64,
 }
 
 impl Default for FollowUps {
     fn default() -> FollowUps {
-        let (awaited, refuses_pops_since) = (Awaited::Nothing, Duration::ZERO);
-        FollowUps { hosts: BTreeMap::new(), grace: None, awaited, refuses_pops_since }
+        FollowUps {
+            hosts: BTreeMap::new(),
+            grace: None,
+            awaited: Awaited::Nothing,
+            refuses_pops_since: Duration::ZERO,
+            draft: Draft::default(),
+            elsewhere: Digest::default(),
+        }
     }
 }
 
 impl FollowUps {
+    #[inline]
+    pub fn draft(&mut self) -> &mut Draft {
+        &mut self.draft
+    }
+
+    pub fn note_digest(&mut self, mut digest: Digest, shards: &mut Shards) {
+        let failed = std::mem::take(&mut digest.failed);
+        let has_failed = |host: HostId| {
+            failed.contains(&host)
+                || failed.contains(&HostId::ANY) && digest.connected.contains(host)
+        };
+        for (_, host) in self.hosts.iter_mut().filter(|(id, _)| has_failed(**id)) {
+            if Rule::FailuresElsewhereRaiseDoubt.is_kept() {
+                host.follow_ups().for_each(|it| it.settle(true, shards));
+            }
+        }
+        self.elsewhere = digest;
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.hosts.is_empty()
@@ -233,7 +289,10 @@ impl FollowUps {
             while let Some(mut done) =
                 taker.running.pop_front_if(is_same).or_else(|| taker.running.pop_back_if(is_same))
             {
-                if taker.pushed >= done.pushed_after {
+                // With connections elsewhere, what it has pushed here may have been other items.
+                if taker.pushed >= done.pushed_after
+                    && !self.elsewhere.connected.contains(peer.host)
+                {
                     done.settle(false, shards);
                 }
                 taker.end_soon(done, host.beat);
@@ -252,11 +311,17 @@ impl FollowUps {
     }
 
     pub fn note_write(&mut self, peer: Peer, written: Written, shards: &mut Shards) {
+        if matches!(written, Written::Failed) {
+            self.draft.note_failure(peer.host);
+        }
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
         host.last_active = host.beat;
         let taker = host.takers.get_mut(&peer.client);
         match written {
-            Written::Applied(items) => taker.into_iter().for_each(|it| it.pushed += items),
+            Written::Applied(items) => {
+                host.written += items.max(1);
+                taker.into_iter().for_each(|it| it.pushed += items);
+            }
             _ if !Rule::FailedWritesRaiseDoubt.is_kept() => {}
             Written::Rejected => {
                 taker
@@ -271,6 +336,9 @@ impl FollowUps {
     /// Call this when a connection has run its last command. Its socket may stay for longer than any
     /// follow-up, if its last replies cannot be written.
     pub fn note_parting(&mut self, peer: Peer, parting: Parting, shards: &mut Shards) {
+        if parting == Parting::MidWrite {
+            self.draft.note_failure(peer.host);
+        }
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
         if !Rule::BrokenConnectionsRaiseDoubt.is_kept() {
             return;
@@ -313,8 +381,19 @@ impl FollowUps {
                 host.follow_ups().for_each(|it| it.settle(true, shards));
             }
         }
-        self.hosts.retain(|_, host| {
-            host.tick(now, shards);
+        self.hosts.retain(|&id, host| {
+            let elsewhere = &self.elsewhere;
+            let loss = if elsewhere.stranded.contains(id) && Rule::LossesRaiseDoubt.is_kept() {
+                Loss::OfItsNode
+            } else if elsewhere.has_recent_loss && Rule::RecentLossesRaiseDoubt.is_kept() {
+                Loss::OfSomeNode
+            } else {
+                Loss::None
+            };
+            host.takers.values_mut().for_each(|taker| taker.note_loss(loss, shards));
+            let spans_nodes =
+                elsewhere.connected.contains(id) && Rule::FollowUpsAllowForOtherNodes.is_kept();
+            host.tick(now, spans_nodes, shards);
             !host.takers.is_empty()
         });
         if self.is_stopping() {
@@ -350,6 +429,7 @@ impl FollowUps {
             is_orphan: false,
             pushed_before: taker.pushed,
             pushed_after: taker.pushed + items,
+            written_after: host.written + items,
             last_beat: host.beat + beats_for(items),
         });
         taker.running.back_mut()
@@ -395,7 +475,7 @@ impl Host {
         self.takers.values_mut().flat_map(Taker::follow_ups)
     }
 
-    fn tick(&mut self, now: Duration, shards: &mut Shards) {
+    fn tick(&mut self, now: Duration, spans_nodes: bool, shards: &mut Shards) {
         if now < self.beat_began + BEAT || self.waiting.values().any(|&it| it < self.beat_began) {
             return;
         }
@@ -403,9 +483,12 @@ impl Host {
         if !self.waiting.is_empty() {
             self.last_active = self.beat;
         }
-        let (beat, is_quiet) = (self.beat, self.beat > self.last_active + QUIET_BEATS);
         self.takers.retain(|_, Taker { pushed, running, ending, .. }| {
             let mut goes_on = |it: &mut FollowUp| {
+                let looks_elsewhere = spans_nodes && it.receipt.is_some();
+                let beat = self.beat.saturating_sub(if looks_elsewhere { GOSSIP_BEATS } else { 0 });
+                let may_write_elsewhere = looks_elsewhere && self.written < it.written_after;
+                let is_quiet = beat > self.last_active + QUIET_BEATS && !may_write_elsewhere;
                 let has_ended = is_quiet || beat >= it.last_beat;
                 if has_ended {
                     // A write that found its connection closed has failed without the node's knowledge.
@@ -429,6 +512,23 @@ impl Taker {
         let pushed = self.pushed;
         let unfinished = self.follow_ups().filter(|it| it.is_orphan && pushed < it.pushed_after);
         unfinished.for_each(|it| it.settle(true, shards));
+    }
+
+    fn note_loss(&mut self, loss: Loss, shards: &mut Shards) {
+        if loss == Loss::None {
+            self.suspects = 0;
+            return;
+        }
+        for it in self.running.iter_mut().chain(&mut self.ending).filter(|it| it.receipt.is_some())
+        {
+            if !it.is_exposed && self.suspects < SUSPECTS_MAX {
+                self.suspects += 1;
+                it.is_exposed = true;
+            }
+            if it.is_exposed && loss == Loss::OfItsNode {
+                it.settle(true, shards);
+            }
+        }
     }
 
     fn end_soon(&mut self, follow_up: FollowUp, beat: u64) {

@@ -7,6 +7,7 @@
 //! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
 //! pipeline, pubsub       one connection's commands, in order; this node's subscribers
 //! follow_ups, grace      the writes that follow a removal of items, and how a stopping node waits for them
+//! bulletin               what other nodes need to know for their follow-ups
 //! shards                 sessions and links to the replicas
 //! courier                beside the pipelines: the steps of a move, on a replica's behalf
 //! ```
@@ -16,6 +17,7 @@
 //! The caller feeds input, calls [`Gateway::advance`], and drains [`Gateway::poll_request`] and
 //! [`Gateway::poll_event`]. It calls `advance` again no later than [`Gateway::next_wake`].
 
+mod bulletin;
 mod calls;
 mod client;
 mod commands;
@@ -51,6 +53,7 @@ use resp::Args;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
+pub use bulletin::{Bulletin, Digest, HostId, HostSet};
 use calls::CallCounts;
 pub use client::ReadLocal;
 use client::{Client, Served, Shared};
@@ -137,6 +140,7 @@ impl Gateway {
         if self.is_leaving && !self.shared.follow_ups.keep_node_up() {
             client.dismiss(now, true);
         }
+        self.shared.follow_ups.draft().note_connection(client.peer().host);
         self.clients.insert(id, client);
         self.scheduler.add(id);
         id
@@ -253,6 +257,30 @@ impl Gateway {
             response => shards.handle_response(now, replica, response, &mut self.completions),
         }
         self.deliver_completions(now, replica.shard);
+    }
+
+    // Other gateways.
+
+    pub fn handle_digest(&mut self, digest: Digest) {
+        self.shared.follow_ups.note_digest(digest, &mut self.shared.shards);
+    }
+
+    /// What the other nodes must be told, if anything. Call it after each [`Gateway::advance`].
+    #[inline]
+    pub fn poll_bulletin(&mut self, now: Duration) -> Option<Bulletin> {
+        let has_closed = self.is_leaving && self.clients.is_empty() && !self.takes_connections();
+        let draft = self.shared.follow_ups.draft();
+        if has_closed {
+            return draft.publish_last();
+        } else if !draft.is_due(now) {
+            return None;
+        }
+        // A write that is held through an outage may fail when its follow-up elsewhere has long ended.
+        if self.shared.shards.iter().any(|shard| shard.is_out(now)) {
+            let waiting = self.clients.values().filter(|client| client.is_storing());
+            waiting.for_each(|client| draft.note_failure(client.peer().host));
+        }
+        draft.publish(now, self.clients.values().map(|client| client.peer().host))
     }
 
     // Time.

@@ -101,19 +101,20 @@ impl GatewaySide {
         }
         let now = clock();
         for (link, message) in messages.drain(..) {
-            let Some(&replica) = self.replicas.get(&link) else { continue };
-            match message {
-                ToGateway::Opened => {
+            match (message, self.replicas.get(&link).copied()) {
+                (ToGateway::Digest(digest), _) => self.gateway.handle_digest(digest),
+                (_, None) => {}
+                (ToGateway::Opened, Some(replica)) => {
                     self.links.insert(replica, Dialled { link, is_open: true });
                     self.gateway.handle_link_up(now, replica);
                 }
-                ToGateway::Response(response) => {
+                (ToGateway::Response(response), Some(replica)) => {
                     if let (Link::Local(_), Response::Status(status)) = (link, &response) {
                         self.gateway.handle_calendar(status.calendar);
                     }
                     self.gateway.handle_response(now, replica, response);
                 }
-                ToGateway::Closed => {
+                (ToGateway::Closed, Some(replica)) => {
                     self.forget_link(replica);
                     self.gateway.handle_link_down(now, replica);
                 }
@@ -147,6 +148,9 @@ impl GatewaySide {
             *deadline = now + LEAVE_TIMEOUT;
         }
         self.gateway.advance(now, read_local);
+        if let Some(bulletin) = self.gateway.poll_bulletin(now) {
+            self.outputs.push_back(GatewayOutput::Link(Link::OWN, ToReplica::Bulletin(bulletin)));
+        }
         if let Phase::Leaving { deadline } = self.phase
             && (self.gateway.has_left() || now >= deadline)
         {

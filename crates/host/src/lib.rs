@@ -24,6 +24,7 @@
 
 mod clients;
 mod gateway_side;
+mod gossip;
 mod replica_side;
 mod settings;
 pub mod storage;
@@ -31,7 +32,7 @@ pub mod storage;
 use std::time::Duration;
 
 use cluster::NodeId;
-use gateway::ReplicaId;
+use gateway::{Bulletin, Digest, ReplicaId};
 use wire::{Request, Response};
 
 pub use clients::{ClientSocket, Clients, Connection};
@@ -66,6 +67,11 @@ pub enum Link {
     Socket(u64),
 }
 
+impl Link {
+    /// Joins the two sides of a node themselves. It leads to no replica, and is always open.
+    pub const OWN: Link = Link::Local(0);
+}
+
 /// What a replica receives on a link.
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
@@ -77,6 +83,8 @@ pub enum ToReplica {
     },
     Request(Request),
     Close,
+    /// Only on [`Link::OWN`].
+    Bulletin(Bulletin),
 }
 
 /// What a gateway receives on a link.
@@ -86,4 +94,6 @@ pub enum ToGateway {
     Response(Response),
     /// The link has ended, or could not be opened.
     Closed,
+    /// Only on [`Link::OWN`].
+    Digest(Digest),
 }

@@ -15,6 +15,7 @@ use replica::Replica;
 use rustc_hash::FxHashMap;
 use wire::{Found, Question};
 
+use crate::gossip::Gossip;
 use crate::{LEAVE_TIMEOUT, Link, MachineTime, ToGateway, ToReplica};
 
 /// How long a node stays after its replicas have left, so that their last messages get out.
@@ -85,6 +86,7 @@ struct Accepted {
 pub struct ReplicaSide<H> {
     hosted: Vec<H>,
     clock: Clock,
+    gossip: Gossip,
     /// What the replicas get in place of a proof, when the simulator breaks that rule.
     #[cfg(feature = "mutations")]
     pub unproved: Option<clock::Proof>,
@@ -104,6 +106,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         let unknown = crate::time_unknown(machine.mono);
         let on_disk = |hosted: &H| hosted.replica().order().clock(unknown);
         let saved = hosted.iter().map(on_disk).max().unwrap_or_default();
+        let gossip = Gossip::new(NodeId(clock.me), clock.life);
         let mut clock = Clock::new(clock, machine.mono, machine.wall, saved);
         for used in hosted.iter().filter(|it| on_disk(it) > order::Time::ZERO) {
             clock.handle_logged_calendar(used.replica().logged_calendar());
@@ -112,6 +115,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         ReplicaSide {
             hosted,
             clock,
+            gossip,
             #[cfg(feature = "mutations")]
             unproved: None,
             accepted: FxHashMap::default(),
@@ -204,9 +208,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
                     self.replica_mut(peer.shard).order_mut().handle_link_lost(now, peer.lane.0);
                 }
                 ReplicaInput::Clock { from, socket, bytes } => {
-                    let MachineTime { mono, wall } = machine;
-                    if let Err(error) = self.clock.handle_message(mono, wall, from.0, &bytes) {
-                        self.reject(Link::Socket(socket), error);
+                    if let Err(why) = self.handle_clock_message(machine, from, bytes) {
+                        self.reject(Link::Socket(socket), why);
                     }
                 }
                 ReplicaInput::ClockLinkUp(node) => self.clock.handle_link_up(node.0),
@@ -251,11 +254,19 @@ impl<H: HostedReplica> ReplicaSide<H> {
         let calendar = self.replicas().find(is_current).map(Replica::calendar);
         calendar.into_iter().for_each(|calendar| self.clock.handle_calendar(calendar));
         self.clock.advance(machine.mono, machine.wall);
+        self.gossip.advance(machine.mono, |node| self.clock.ping_interval(node.0));
+        if let Some(digest) = self.gossip.poll_digest() {
+            self.outputs.push_back(ReplicaOutput::Link(Link::OWN, ToGateway::Digest(digest)));
+        }
     }
 
     /// The next clock message, and the node to send it to if there is a connection.
     pub fn poll_clock_message(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        self.clock.poll_message().map(|(to, bytes)| (NodeId(to), bytes))
+        let now = self.now.mono;
+        match self.clock.poll_message() {
+            Some((to, bytes)) => Some((NodeId(to), self.gossip.wrap(now, NodeId(to), bytes))),
+            None => self.gossip.poll_farewell(now),
+        }
     }
 
     /// Gives each replica its current proof, and lets it append, apply and answer.
@@ -276,6 +287,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     pub fn next_wake(&self) -> Duration {
         let phase_ends = match self.phase {
+            _ if self.gossip.has_farewells() => Duration::ZERO,
             Phase::Leaving { deadline } => deadline,
             Phase::Lingering { until, .. } => until,
             Phase::Serving | Phase::Stopped(_) => Duration::MAX,
@@ -328,6 +340,17 @@ impl<H: HostedReplica> ReplicaSide<H> {
         }
     }
 
+    fn handle_clock_message(
+        &mut self,
+        MachineTime { mono, wall }: MachineTime,
+        from: NodeId,
+        bytes: Bytes,
+    ) -> Result<(), String> {
+        let message = self.gossip.unwrap(mono, from, bytes).map_err(|it| it.to_string())?;
+        let handled = message.map(|it| self.clock.handle_message(mono, wall, from.0, &it));
+        handled.unwrap_or(Ok(())).map_err(|it| it.to_string())
+    }
+
     fn handle_link(&mut self, link: Link, message: ToReplica) {
         let now = self.now;
         match message {
@@ -342,6 +365,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
                 }
             }
             ToReplica::Close => self.forget(link),
+            ToReplica::Bulletin(bulletin) => self.gossip.handle_bulletin(now.mono, bulletin),
         }
     }
 

@@ -208,6 +208,7 @@ impl GatewayThread {
                 self.links.send(now, id, |outbox| outbox.push(|out| request.encode(out)));
             }
             ToReplica::Close => self.links.close(id),
+            ToReplica::Bulletin(_) => unreachable!("it stays on this node"),
         }
     }
 

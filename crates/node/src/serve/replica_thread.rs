@@ -180,6 +180,7 @@ impl ReplicaThread {
                     table.send(now, id, |outbox| outbox.push(|out| response.encode(out)));
                 }
                 ToGateway::Closed => table.close(id),
+                ToGateway::Digest(_) => unreachable!("it stays on this node"),
             },
             ReplicaOutput::Peer { shard, message } => {
                 let kind = if message.bulk { Kind::Bulk } else { Kind::Live };

@@ -61,7 +61,12 @@ impl World {
 
     /// Opens another connection like this one, from the same machine to the same node.
     pub fn connect_beside(&mut self, other: ConnectionId) -> ConnectionId {
-        let Connection { node, host, reads, hold, .. } = self.history.connections[other];
+        self.connect_like(other, self.history.connections[other].node)
+    }
+
+    /// The same, to any node.
+    pub fn connect_like(&mut self, other: ConnectionId, node: usize) -> ConnectionId {
+        let Connection { host, reads, hold, .. } = self.history.connections[other];
         self.open(node, Some(host), Entrance::Plain, reads, hold)
     }
 

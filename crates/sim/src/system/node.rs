@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Lane, NodeId, ShardId};
-use gateway::{Gateway, ReplicaId};
+use gateway::{Bulletin, Digest, Gateway, ReplicaId};
 use host::storage::Fetch;
 use host::{
     GatewayOutput, GatewaySide, Link, MachineTime, ReplicaInput, ReplicaOutput, ReplicaSide,
@@ -46,6 +46,9 @@ pub enum Input {
     Disk(usize, Done),
     /// From the gateway's thread to the replicas'.
     GatewayLeft,
+    Bulletin(Bulletin),
+    /// From the replicas' thread to the gateway's.
+    Digest(Digest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -69,6 +72,7 @@ impl Input {
             | Input::Clock { .. }
             | Input::Link(_, End::Replica, _)
             | Input::Disk(..)
+            | Input::Bulletin(_)
             | Input::GatewayLeft => Side::Replicas,
             _ => Side::Gateway,
         }
@@ -411,12 +415,15 @@ impl Process {
                     continue;
                 }
                 Input::GatewayLeft => ReplicaInput::Leave,
+                Input::Bulletin(it) => ReplicaInput::Link(Link::OWN, ToReplica::Bulletin(it)),
                 Input::Disk(shard, done) => {
                     let now = self.replica_side.now(now.mono);
                     self.replica_side.shard_mut(ShardId(shard)).collect(now, done, net);
                     continue;
                 }
-                Input::DialTimeout(_) | Input::Socket(..) => unreachable!("it is the gateway's"),
+                Input::DialTimeout(_) | Input::Socket(..) | Input::Digest(_) => {
+                    unreachable!("it is the gateway's")
+                }
             };
             self.replica_side.handle_inputs(&mut vec![input], || now);
         }
@@ -462,6 +469,10 @@ impl Process {
         for input in inputs {
             match input {
                 Input::Link(index, _, frame) => self.hear_replica(now, index, frame, net),
+                Input::Digest(digest) => {
+                    let messages = &mut vec![(Link::OWN, ToGateway::Digest(digest))];
+                    self.gateway_side.handle_messages(messages, || now);
+                }
                 Input::DialTimeout(index) if self.dialling.contains(&index) => {
                     net.send(index, End::Replica, Frame::Close);
                     self.hear_replica(now, index, Frame::Close, net);
@@ -511,6 +522,9 @@ impl Process {
                     self.sockets.follow(now.mono, event, self.gateway_side.gateway_mut(), net);
                 }
                 GatewayOutput::CheckPassword(_) => unreachable!("no simulated client logs in"),
+                GatewayOutput::Link(_, ToReplica::Bulletin(bulletin)) => {
+                    net.schedule(net.now, Event::Input(self.id, Input::Bulletin(bulletin)));
+                }
                 GatewayOutput::Link(link, message) => self.send_to_replica(link, message, net),
                 GatewayOutput::Left { .. } => {
                     net.schedule(net.now, Event::Input(self.id, Input::GatewayLeft));
@@ -541,6 +555,7 @@ impl Process {
                 self.dialled.remove(&link);
                 net.send(index, End::Replica, Frame::Close);
             }
+            ToReplica::Bulletin(_) => unreachable!("it takes no link"),
         }
     }
 
@@ -560,6 +575,10 @@ impl Process {
         }
         while let Some(output) = self.replica_side.poll_output() {
             match output {
+                ReplicaOutput::Link(_, ToGateway::Digest(digest)) => {
+                    net.trace(|| format!("  n{node} hears {digest:x?}"));
+                    net.schedule(net.now, Event::Input(self.id, Input::Digest(digest)));
+                }
                 ReplicaOutput::Link(Link::Local(index) | Link::Socket(index), message) => {
                     self.send_to_gateway(index as usize, message, net);
                 }
@@ -583,6 +602,7 @@ impl Process {
                 self.accepted.remove(&index);
                 Frame::Close
             }
+            ToGateway::Digest(_) => unreachable!("it takes no link"),
         };
         net.send(index, End::Gateway, frame);
     }

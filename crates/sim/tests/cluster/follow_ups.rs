@@ -13,6 +13,9 @@ use waybill_sim::system::{Crash, Plan, Verdict, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
+/// The other node of a pool that spans two.
+const FAR: usize = 3;
+
 pub fn plan() -> Plan {
     Plan::new(1, 4)
 }
@@ -105,11 +108,19 @@ impl Scene {
         require(has_left, "leaving", || "the node stays".into())
     }
 
-    fn cut_off_node(&mut self) {
-        for other in 1..4 {
-            self.world.cut(0, other);
-            self.world.cut(other, 0);
+    fn cut_off(&mut self, node: usize) {
+        for other in (0..self.world.plan().nodes()).filter(|&other| other != node) {
+            self.world.cut(node, other);
+            self.world.cut(other, node);
         }
+    }
+
+    /// The scheduler's pool also has a connection to [`FAR`], which this returns.
+    fn split(plan: Plan, jobs: usize) -> Verdict<(Scene, ConnectionId)> {
+        let mut scene = Scene::new(plan, jobs, Duration::ZERO)?;
+        let far = scene.world.connect_like(scene.own, FAR);
+        scene.world.run_for(SECOND)?;
+        Ok((scene, far))
     }
 
     /// Judges the run, in which the scheduler drops the jobs that it still holds.
@@ -139,7 +150,7 @@ pub fn node_dies_between_pushes(plan: Plan) -> Verdict {
 pub fn push_fails_on_another_connection(plan: Plan) -> Verdict {
     let mut scene = Scene::midway(plan, 2, 1)?;
     let other = scene.world.connect_beside(scene.own);
-    scene.cut_off_node();
+    scene.cut_off(0);
     scene.push(other)?;
     scene.world.heal();
     scene.world.run_for(6 * SECOND)?;
@@ -203,6 +214,92 @@ pub fn node_stops_after_a_pop(plan: Plan) -> Verdict {
     require(!scene.world.is_open(scene.own), "leaving", || "it gave out another job".into())?;
     scene.expect_exit_within(3 * SECOND)?;
     scene.end(0)
+}
+
+/// Seed 3115 at `f019472`. The pushes go on for longer than node 0 would wait for a quiet host.
+pub fn other_node_dies_between_pushes(plan: Plan) -> Verdict {
+    let (mut scene, far) = Scene::split(plan, 40)?;
+    scene.remove(40)?;
+    for _ in 0..35 {
+        scene.push(far)?;
+        scene.world.run_for(SECOND / 10)?;
+    }
+    scene.expect_listed(0)?;
+    scene.world.crash(FAR, Crash::PowerLoss);
+    scene.world.run_for(3 * SECOND)?;
+    scene.end(40)
+}
+
+/// The other node has long been unable to tell anyone what it refuses. The scheduler's next
+/// removal shows that it is done, though it has dropped its job.
+pub fn push_fails_at_a_node_that_is_cut_off(plan: Plan) -> Verdict {
+    let (mut scene, far) = Scene::split(plan, 1)?;
+    scene.cut_off(FAR);
+    scene.world.run_for(15 * SECOND)?;
+    scene.remove(1)?;
+    scene.push(far)?;
+    scene.remove(1)?;
+    scene.world.run_for(5 * SECOND)?;
+    scene.end(1)
+}
+
+pub fn client_dies_in_a_push_to_another_node(plan: Plan) -> Verdict {
+    let (mut scene, far) = Scene::split(plan, 2)?;
+    scene.world.history.has_faults = true;
+    scene.remove(2)?;
+    scene.send_push(far);
+    scene.world.hang_up(far, false);
+    scene.world.hang_up(scene.own, false);
+    scene.world.run_for(5 * SECOND)?;
+    scene.end(2)
+}
+
+pub fn balancer_sends_a_push_to_a_node_that_has_just_died(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 1, 0)?;
+    scene.world.crash(FAR, Crash::Kill);
+    let far = scene.world.connect_like(scene.own, FAR);
+    scene.push(far)?;
+    scene.world.run_for(5 * SECOND)?;
+    scene.end(1)
+}
+
+#[test]
+fn jobs_are_listed_if_a_push_to_another_node_may_have_failed() {
+    assert_eq!(other_node_dies_between_pushes(plan()), Ok(()));
+    assert_eq!(push_fails_at_a_node_that_is_cut_off(plan()), Ok(()));
+    assert_eq!(client_dies_in_a_push_to_another_node(plan()), Ok(()));
+    assert_eq!(balancer_sends_a_push_to_a_node_that_has_just_died(plan()), Ok(()));
+}
+
+#[test]
+fn news_of_a_failed_push_reaches_a_node_of_another_region_and_shard() {
+    assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(3, 3)), Ok(()));
+    assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(4, 3)), Ok(()));
+}
+
+#[test]
+fn a_pool_that_spans_nodes_leaves_no_entry_even_if_the_other_node_then_stops() -> Verdict {
+    let (mut scene, far) = Scene::split(plan(), 10)?;
+    scene.remove(10)?;
+    (0..5).try_for_each(|_| scene.push(far))?;
+    scene.world.leave(FAR);
+    (0..5).try_for_each(|_| scene.push(scene.own))?;
+    scene.world.run_for(20 * SECOND)?;
+    scene.end(0)
+}
+
+#[test]
+fn a_lost_node_does_not_copy_all_of_a_consumers_items_to_the_ledger() -> Verdict {
+    let (mut scene, _) = Scene::split(plan(), 400)?;
+    scene.world.crash(FAR, Crash::Kill);
+    scene.world.run_for(2 * SECOND)?;
+    let take = |number| Ask::from(scripted::removal("LMPOP", "{0}q", number, 1));
+    for round in 0..10 {
+        let calls = scene.world.send(scene.own, (0..40).map(|it| take(round * 40 + it)).collect());
+        scene.finish(calls.end - 1)?;
+    }
+    scene.world.run_for(6 * SECOND)?;
+    scene.end(256)
 }
 
 #[test]
@@ -351,7 +448,7 @@ fn a_client_whose_requests_all_differ_keeps_only_its_latest_receipts() -> Verdic
 fn a_push_that_is_held_through_an_outage_stays_covered() -> Verdict {
     let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
     scene.remove(1)?;
-    scene.cut_off_node();
+    scene.cut_off(0);
     let push = scene.send_push(scene.own);
     scene.world.run_for(15 * SECOND)?;
     scene.world.hang_up(scene.own, false);

@@ -1,0 +1,142 @@
+//! What a gateway tells the others about its clients' hosts, and what it hears from them.
+//!
+//! A balancer may spread a pool over several nodes, so the node that holds a
+//! [follow-up](crate::follow_ups) may not see its writes. Each node therefore publishes a *bulletin*:
+//! which hosts are connected to it, and whose writes it has failed. `host` spreads them, and gives each
+//! gateway a *digest* of all the others.
+
+use std::net::IpAddr;
+use std::ops::BitOr;
+use std::time::Duration;
+
+/// The least time between two bulletins.
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// A host counts as connected for one or two such periods after its last connection has ended. So
+/// clients that connect for each request cause no new bulletins.
+const PERIOD: Duration = Duration::from_secs(10);
+
+/// Stands for a client's IP address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostId(pub u32);
+
+impl HostId {
+    /// Takes the place of a list that has grown too long.
+    pub const ANY: HostId = HostId(u32::MAX);
+
+    /// The most hosts in a list of failures.
+    pub const LISTED_MAX: usize = 16;
+
+    pub fn of(address: IpAddr) -> HostId {
+        HostId(match address.to_canonical() {
+            IpAddr::V4(address) => address.to_bits(),
+            IpAddr::V6(address) => wire::fingerprint(&address.octets()),
+        })
+    }
+}
+
+/// A set of hosts in 256 bits. It may seem to hold others too, which only makes a node more careful.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct HostSet(pub [u64; 4]);
+
+impl HostSet {
+    pub fn insert(&mut self, host: HostId) {
+        let (word, bit) = HostSet::place(host);
+        self.0[word] |= bit;
+    }
+
+    pub fn contains(&self, host: HostId) -> bool {
+        let (word, bit) = HostSet::place(host);
+        self.0[word] & bit != 0
+    }
+
+    fn place(host: HostId) -> (usize, u64) {
+        let byte = host.0.to_le_bytes().into_iter().fold(0, u8::wrapping_add);
+        (usize::from(byte / 64), 1 << (byte % 64))
+    }
+}
+
+impl BitOr for HostSet {
+    type Output = HostSet;
+
+    fn bitor(self, other: HostSet) -> HostSet {
+        HostSet(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+}
+
+/// What a gateway says of its own clients.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Bulletin {
+    /// The hosts that are connected. Absent once it has stopped in good order, and takes no more.
+    pub connected: Option<HostSet>,
+    /// The hosts of which it has failed a write since its last bulletin.
+    pub failed: Vec<HostId>,
+}
+
+/// What is known of the other nodes' clients.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Digest {
+    /// The hosts that are connected to another node.
+    pub connected: HostSet,
+    /// Those of them that were connected to a node which is now lost. It cannot say what it fails.
+    pub stranded: HostSet,
+    /// A node was lost so lately that a balancer may still send any host to it.
+    pub has_recent_loss: bool,
+    /// The hosts of which another node has failed a write, since the last digest.
+    pub failed: Vec<HostId>,
+}
+
+/// Gathers the gateway's next bulletin.
+#[derive(Default)]
+pub struct Draft {
+    this_period: HostSet,
+    last_period: HostSet,
+    period_ends: Duration,
+    failed: Vec<HostId>,
+    /// What the last bulletin said.
+    connected: Option<HostSet>,
+    next_due: Duration,
+}
+
+impl Draft {
+    pub fn note_connection(&mut self, host: HostId) {
+        self.this_period.insert(host);
+    }
+
+    pub fn note_failure(&mut self, host: HostId) {
+        let host = if self.failed.len() < HostId::LISTED_MAX { host } else { HostId::ANY };
+        if !self.failed.contains(&host) {
+            self.failed.push(host);
+        }
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_due
+    }
+
+    /// Returns a bulletin if there is news. `hosts` has the host of each open connection.
+    pub fn publish(
+        &mut self,
+        now: Duration,
+        hosts: impl Iterator<Item = HostId>,
+    ) -> Option<Bulletin> {
+        self.next_due = now + INTERVAL;
+        if now >= self.period_ends {
+            self.period_ends = now + PERIOD;
+            self.last_period = std::mem::take(&mut self.this_period);
+            hosts.for_each(|host| self.this_period.insert(host));
+        }
+        self.finish(Some(self.this_period | self.last_period))
+    }
+
+    /// Returns the bulletin of a gateway that has left, unless that is out already.
+    pub fn publish_last(&mut self) -> Option<Bulletin> {
+        self.finish(None)
+    }
+
+    fn finish(&mut self, connected: Option<HostSet>) -> Option<Bulletin> {
+        let has_changed = std::mem::replace(&mut self.connected, connected) != connected;
+        (has_changed || !self.failed.is_empty())
+            .then(|| Bulletin { connected, failed: std::mem::take(&mut self.failed) })
+    }
+}

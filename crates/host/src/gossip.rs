@@ -1,0 +1,292 @@
+//! Spreads each gateway's [`Bulletin`] to all nodes, and notices when a node is lost.
+//!
+//! It needs no packets of its own. Each clock message carries the bulletins that are fresh, so they
+//! cross a region and then a shard, and reach everyone in well under a second. A node that stops
+//! sending clock messages, and has not said that it is leaving, is *lost*. Whoever notices that marks
+//! its last bulletin, and the mark spreads in the same way.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::NodeId;
+use gateway::{Bulletin, Digest, HostId, HostSet};
+use prost::Message;
+
+/// An edition is passed on for this long, and a failure stays in its node's editions for as long.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+
+/// An edition is forgotten after this long. That also ends the doubt about a lost node's clients.
+const LIFE: Duration = Duration::from_secs(60);
+const REPUBLISH_AFTER: Duration = Duration::from_secs(20);
+
+/// A node is lost once a clock message is this much overdue.
+const LOST_AFTER: Duration = Duration::from_millis(750);
+
+/// How long a balancer may go on sending new connections to a lost node.
+const RECENT_LOSS: Duration = Duration::from_secs(5);
+
+/// How often silences and ages are looked at, at most.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+
+/// What goes over a clock link.
+#[derive(Message)]
+struct Packet {
+    /// Empty in the packet with which a node takes its leave.
+    #[prost(bytes = "bytes", tag = "1")]
+    clock: Bytes,
+    /// The sender's [`Edition::life`].
+    #[prost(fixed64, tag = "2")]
+    life: u64,
+    #[prost(message, repeated, tag = "3")]
+    editions: Vec<Edition>,
+}
+
+/// One version of a node's bulletin.
+#[derive(Clone, Message)]
+struct Edition {
+    #[prost(uint32, tag = "1")]
+    node: u32,
+    /// Names one run of that node.
+    #[prost(fixed64, tag = "2")]
+    life: u64,
+    #[prost(uint64, tag = "3")]
+    serial: u64,
+    /// This outranks the same serial without it.
+    #[prost(bool, tag = "4")]
+    is_lost: bool,
+    /// In milliseconds, when the packet left. So no node's clock has to be right.
+    #[prost(uint32, tag = "5")]
+    age: u32,
+    /// The words of a [`HostSet`], or none if the node has left.
+    #[prost(uint64, repeated, tag = "6")]
+    connected: Vec<u64>,
+    #[prost(message, repeated, tag = "7")]
+    failures: Vec<Failure>,
+}
+
+#[derive(Clone, Copy, Message)]
+struct Failure {
+    #[prost(fixed32, tag = "1")]
+    host: u32,
+    /// The edition that first had it.
+    #[prost(uint64, tag = "2")]
+    serial: u64,
+}
+
+impl Edition {
+    fn connected(&self) -> Option<HostSet> {
+        self.connected.as_slice().try_into().ok().map(HostSet)
+    }
+}
+
+struct Known {
+    edition: Edition,
+    /// When [`Edition::age`] was right.
+    dated: Duration,
+}
+
+impl Known {
+    fn age(&self, now: Duration) -> Duration {
+        Duration::from_millis(self.edition.age.into()) + now.saturating_sub(self.dated)
+    }
+}
+
+/// A node that sends clock messages to this one.
+struct Sender {
+    life: u64,
+    heard: Duration,
+    /// It is new or has been away, so it needs the editions that are no longer fresh too.
+    needs_all: bool,
+}
+
+pub struct Gossip {
+    me: NodeId,
+    life: u64,
+    own: Option<HostSet>,
+    own_failures: BTreeMap<HostId, (u64, Duration)>,
+    serial: u64,
+    /// By life, with this node's own.
+    known: BTreeMap<u64, Known>,
+    senders: BTreeMap<NodeId, Sender>,
+    /// The nodes that are still to be told that this one has left.
+    farewells: Vec<NodeId>,
+    /// The last digest, with the failures that have been heard of since.
+    digest: Digest,
+    is_digest_due: bool,
+    next_review: Duration,
+}
+
+impl Gossip {
+    pub fn new(me: NodeId, life: u64) -> Gossip {
+        Gossip {
+            me,
+            life,
+            own: None,
+            own_failures: BTreeMap::new(),
+            serial: 0,
+            known: BTreeMap::new(),
+            senders: BTreeMap::new(),
+            farewells: Vec::new(),
+            digest: Digest::default(),
+            is_digest_due: false,
+            next_review: Duration::ZERO,
+        }
+    }
+
+    /// Takes this node's own bulletin.
+    pub fn handle_bulletin(&mut self, now: Duration, Bulletin { connected, failed }: Bulletin) {
+        self.own = connected;
+        for host in failed {
+            let has_room = self.own_failures.len() < HostId::LISTED_MAX;
+            let is_listed = has_room || self.own_failures.contains_key(&host);
+            let host = if is_listed { host } else { HostId::ANY };
+            self.own_failures.insert(host, (self.serial + 1, now));
+        }
+        if connected.is_none() {
+            self.farewells = self.senders.keys().copied().collect();
+        }
+        self.publish(now);
+    }
+
+    /// Takes what came over a clock link. Returns the clock's own message, if there is one.
+    pub fn unwrap(
+        &mut self,
+        now: Duration,
+        from: NodeId,
+        bytes: Bytes,
+    ) -> Result<Option<Bytes>, prost::DecodeError> {
+        let Packet { clock, life, editions } = Packet::decode(bytes)?;
+        editions.into_iter().for_each(|edition| self.learn(now, edition));
+        let before = self.senders.remove(&from);
+        if let Some(before) = before.as_ref().filter(|it| it.life != life) {
+            self.mark_lost(now, before.life);
+        }
+        let is_informed =
+            |it: Sender| it.life == life && !it.needs_all && now < it.heard + FRESH_FOR / 2;
+        let needs_all = !before.is_some_and(is_informed);
+        self.senders.insert(from, Sender { life, heard: now, needs_all });
+        Ok(Some(clock).filter(|it| !it.is_empty()))
+    }
+
+    /// Returns what to send over a clock link for this message of the clock's.
+    pub fn wrap(&mut self, now: Duration, to: NodeId, clock: Vec<u8>) -> Vec<u8> {
+        let sender = self.senders.get_mut(&to);
+        let needs_all = sender.is_some_and(|it| std::mem::take(&mut it.needs_all));
+        let wanted = self.known.values().filter(|it| needs_all || it.age(now) < FRESH_FOR);
+        let aged =
+            |it: &Known| Edition { age: it.age(now).as_millis() as u32, ..it.edition.clone() };
+        let editions = wanted.map(aged).collect();
+        Packet { clock: clock.into(), life: self.life, editions }.encode_to_vec()
+    }
+
+    /// A node that has left may stop before its next clock message, so it sends one packet more.
+    pub fn poll_farewell(&mut self, now: Duration) -> Option<(NodeId, Vec<u8>)> {
+        let to = self.farewells.pop()?;
+        Some((to, self.wrap(now, to, Vec::new())))
+    }
+
+    pub fn has_farewells(&self) -> bool {
+        !self.farewells.is_empty()
+    }
+
+    /// Call it as often as the clock advances. `interval` is the time between two of a node's clock
+    /// messages, if it still has to send any.
+    pub fn advance(&mut self, now: Duration, interval: impl Fn(NodeId) -> Option<Duration>) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_EVERY;
+        self.senders.retain(|&node, _| interval(node).is_some());
+        // A later edition may still be on its way, and must be marked too. But a node that only this
+        // one cannot hear must not be marked for ever.
+        let has_just_fallen_silent = |(&node, sender): (&NodeId, &Sender)| {
+            let lost_at = sender.heard + interval(node)? + LOST_AFTER;
+            (lost_at..lost_at + FRESH_FOR).contains(&now).then_some(sender.life)
+        };
+        for life in Vec::from_iter(self.senders.iter().filter_map(has_just_fallen_silent)) {
+            self.mark_lost(now, life);
+        }
+        if self.known.get(&self.life).is_some_and(|own| own.age(now) >= REPUBLISH_AFTER) {
+            self.publish(now);
+        }
+        self.known.retain(|_, it| it.age(now) < LIFE);
+        self.review_digest(now);
+    }
+
+    /// What this node's gateway must be told, if anything.
+    pub fn poll_digest(&mut self) -> Option<Digest> {
+        std::mem::take(&mut self.is_digest_due).then(|| {
+            let failed = std::mem::take(&mut self.digest.failed);
+            Digest { failed, ..self.digest.clone() }
+        })
+    }
+
+    fn publish(&mut self, now: Duration) {
+        self.serial += 1;
+        self.own_failures.retain(|_, (_, at)| now < *at + FRESH_FOR);
+        let failures = self.own_failures.iter();
+        let edition = Edition {
+            node: self.me.0 as u32,
+            life: self.life,
+            serial: self.serial,
+            is_lost: false,
+            age: 0,
+            connected: self.own.iter().flat_map(|it| it.0).collect(),
+            failures: failures
+                .map(|(host, &(serial, _))| Failure { host: host.0, serial })
+                .collect(),
+        };
+        self.known.insert(self.life, Known { edition, dated: now });
+    }
+
+    fn learn(&mut self, now: Duration, edition: Edition) {
+        let version = |it: &Edition| (it.serial, it.is_lost);
+        let before = self.known.get(&edition.life).map(|it| version(&it.edition));
+        if before.is_some_and(|it| it >= version(&edition)) {
+            return;
+        } else if edition.life == self.life {
+            return self.publish(now);
+        }
+        let known = Known { edition, dated: now };
+        // A node that has only just started has no follow-up from the time of an old failure.
+        let is_news = |it: &&Failure| match before {
+            Some((serial, _)) => it.serial > serial,
+            None => known.age(now) < FRESH_FOR,
+        };
+        let failures = known.edition.failures.iter().filter(is_news);
+        self.digest.failed.extend(failures.map(|it| HostId(it.host)));
+        self.known.insert(known.edition.life, known);
+    }
+
+    fn mark_lost(&mut self, now: Duration, life: u64) {
+        if let Some(Known { edition, dated }) = self.known.get_mut(&life)
+            && !edition.is_lost
+            && edition.connected().is_some()
+        {
+            (edition.is_lost, edition.age, *dated) = (true, 0, now);
+        }
+    }
+
+    fn review_digest(&mut self, now: Duration) {
+        let mut digest = Digest::default();
+        for known in self.known.values().filter(|it| it.edition.life != self.life) {
+            let Known { edition, .. } = known;
+            let hosts = edition.connected().unwrap_or_default();
+            if edition.is_lost {
+                let is_recent = known.age(now) < RECENT_LOSS;
+                let is_successor =
+                    |it: &Known| it.edition.node == edition.node && !it.edition.is_lost;
+                if !is_recent && self.known.values().any(is_successor) {
+                    continue;
+                }
+                digest.stranded = digest.stranded | hosts;
+                digest.has_recent_loss |= is_recent;
+            }
+            digest.connected = digest.connected | hosts;
+        }
+        let failed = std::mem::take(&mut self.digest.failed);
+        self.is_digest_due |= digest != self.digest || !failed.is_empty();
+        self.digest = Digest { failed, ..digest };
+    }
+}
