@@ -272,9 +272,9 @@ fn jobs_are_listed_if_a_push_to_another_node_may_have_failed() {
 }
 
 #[test]
-fn news_of_a_failed_push_reaches_a_node_of_another_region_and_shard() {
+fn news_of_a_failed_push_reaches_a_node_of_another_shard_in_any_region() {
     assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(3, 3)), Ok(()));
-    assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(4, 3)), Ok(()));
+    assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(3, 2)), Ok(()));
 }
 
 #[test]

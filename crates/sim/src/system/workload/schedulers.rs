@@ -13,7 +13,7 @@ use crate::system::history::{Answer, Ask, CallId, ConnectionId, FollowUp, Reads}
 
 pub struct Scheduler {
     dice: Dice,
-    /// Its connections, which are all to one node.
+    /// Its connections, which may be to several nodes.
     pool: Vec<ConnectionId>,
     /// The key that it takes from, and how many items at most.
     source: (String, usize),
@@ -116,7 +116,11 @@ impl Workload {
             let (node, hold) = (dice.below(world.plan().nodes()), dice.millis(&[0, 0, 60_000]));
             let first = world.connect(node, Reads::Linearizable, hold);
             scheduler.pool = vec![first];
-            scheduler.pool.extend((0..dice.pick(&[0, 0, 2])).map(|_| world.connect_beside(first)));
+            let (others, spans_nodes) = (dice.pick(&[0, 0, 2, 2]), dice.chance(0.5));
+            for _ in 0..others {
+                let node = if spans_nodes { dice.below(world.plan().nodes()) } else { node };
+                scheduler.pool.push(world.connect_like(first, node));
+            }
             let name = if self.prefers_members() { SORTED_SET } else { "q" };
             scheduler.source = (format!("{}{name}", self.tag()), dice.pick(&[1, 1, 2, 3, 8, 30]));
         }
