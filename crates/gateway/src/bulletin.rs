@@ -80,8 +80,8 @@ pub struct Digest {
     pub connected: HostSet,
     /// Those of them that were connected to a node which is now lost. It cannot say what it fails.
     pub stranded: HostSet,
-    /// A node was lost so lately that a balancer may still send any host to it.
-    pub has_recent_loss: bool,
+    /// Some node is lost. A balancer may have sent any host to it since its last bulletin.
+    pub has_loss: bool,
     /// The hosts of which another node has failed a write, since the last digest.
     pub failed: Vec<HostId>,
 }

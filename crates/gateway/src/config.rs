@@ -77,8 +77,8 @@ pub enum Rule {
     FailuresElsewhereRaiseDoubt,
     /// And if another node is lost, to which that host was connected.
     LossesRaiseDoubt,
-    /// Unless the node has seen the pushes, they also do just after any node is lost.
-    RecentLossesRaiseDoubt,
+    /// Unless the node has seen the pushes, they also do while any node is lost.
+    AnyLossRaisesDoubt,
     /// A host that is connected to another node too may be writing there, though it is quiet here.
     FollowUpsAllowForOtherNodes,
     /// Until then they stay out of the ledger, however long the writes take.

@@ -104,7 +104,7 @@ pub enum Parting {
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
     None,
-    /// It was not known to use that node, but may just have been sent to it.
+    /// It was not known to use that node, but may have been sent to it since.
     OfSomeNode,
     /// It was connected to that node.
     OfItsNode,
@@ -168,7 +168,7 @@ struct FollowUp {
     request: Option<Signature>,
     awaited: Awaited,
     /// A write may have failed unseen: this node is stopping and may have closed other connections of
-    /// the host already, or another node has just been lost.
+    /// the host already, or another node is lost.
     is_exposed: bool,
     /// Its connection ended while it was running.
     is_orphan: bool,
@@ -385,7 +385,7 @@ impl FollowUps {
             let elsewhere = &self.elsewhere;
             let loss = if elsewhere.stranded.contains(id) && Rule::LossesRaiseDoubt.is_kept() {
                 Loss::OfItsNode
-            } else if elsewhere.has_recent_loss && Rule::RecentLossesRaiseDoubt.is_kept() {
+            } else if elsewhere.has_loss && Rule::AnyLossRaisesDoubt.is_kept() {
                 Loss::OfSomeNode
             } else {
                 Loss::None

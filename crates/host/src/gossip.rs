@@ -23,8 +23,8 @@ const REPUBLISH_AFTER: Duration = Duration::from_secs(20);
 /// A node is lost once a clock message is this much overdue.
 const LOST_AFTER: Duration = Duration::from_millis(750);
 
-/// How long a balancer may go on sending new connections to a lost node.
-const RECENT_LOSS: Duration = Duration::from_secs(5);
+/// A loss is announced for at least this long, even if its node has started again.
+const LOSS_LASTS: Duration = Duration::from_secs(5);
 
 /// How often silences and ages are looked at, at most.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
@@ -274,14 +274,14 @@ impl Gossip {
             let Known { edition, .. } = known;
             let hosts = edition.connected().unwrap_or_default();
             if edition.is_lost {
-                let is_recent = known.age(now) < RECENT_LOSS;
+                let is_recent = known.age(now) < LOSS_LASTS;
                 let is_successor =
                     |it: &Known| it.edition.node == edition.node && !it.edition.is_lost;
                 if !is_recent && self.known.values().any(is_successor) {
                     continue;
                 }
                 digest.stranded = digest.stranded | hosts;
-                digest.has_recent_loss |= is_recent;
+                digest.has_loss = true;
             }
             digest.connected = digest.connected | hosts;
         }

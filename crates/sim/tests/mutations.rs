@@ -185,7 +185,7 @@ fn a_scheduler_breaks_a_promise_without_the_rule_that_it_needs() {
         other_node_dies_between_pushes(without(FollowUpsAllowForOtherNodes)),
         push_fails_at_a_node_that_is_cut_off(without(LossesRaiseDoubt)),
         client_dies_in_a_push_to_another_node(without(FailuresElsewhereRaiseDoubt)),
-        balancer_sends_a_push_to_a_node_that_has_just_died(without(RecentLossesRaiseDoubt)),
+        balancer_sends_a_push_to_a_node_that_has_just_died(without(AnyLossRaisesDoubt)),
         pushes_outlast_an_ordinary_receipt(without(FollowUpsRenewReceipts)),
         node_stops_between_pushes(without(StopsAwaitFollowUps)),
         node_stops_after_a_pop(without(StopsAwaitPoppers)),
