@@ -268,9 +268,9 @@ impl Gateway {
     /// What the other nodes must be told, if anything. Call it after each [`Gateway::advance`].
     #[inline]
     pub fn poll_bulletin(&mut self, now: Duration) -> Option<Bulletin> {
-        let has_closed = self.is_leaving && self.clients.is_empty() && !self.takes_connections();
+        let has_left = self.has_left();
         let draft = self.shared.follow_ups.draft();
-        if has_closed {
+        if has_left {
             return draft.publish_last();
         } else if !draft.is_due(now) {
             return None;

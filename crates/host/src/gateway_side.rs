@@ -148,7 +148,9 @@ impl GatewaySide {
             *deadline = now + LEAVE_TIMEOUT;
         }
         self.gateway.advance(now, read_local);
-        if let Some(bulletin) = self.gateway.poll_bulletin(now) {
+        if self.phase != Phase::Left
+            && let Some(bulletin) = self.gateway.poll_bulletin(now)
+        {
             self.outputs.push_back(GatewayOutput::Link(Link::OWN, ToReplica::Bulletin(bulletin)));
         }
         if let Phase::Leaving { deadline } = self.phase
