@@ -28,6 +28,9 @@ const GIVER_WAITS: Duration = Duration::from_secs(60);
 /// A client may pause for less than this in the middle of a follow-up, beside its own slowness.
 const STILL_FOR: Duration = Duration::from_secs(1);
 
+/// A node has sent a bulletin that names a new client by this time.
+const ANNOUNCED_WITHIN: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 struct Item {
     /// A requeued item is popped again.
@@ -93,7 +96,9 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         }
     }
     for follow_up @ FollowUp { removal, item, push, is_protected } in &history.follow_ups {
-        if push.is_some_and(|push| model.effect_of(push).is_some()) {
+        if push.is_some_and(|push| model.effect_of(push).is_some())
+            || went_unseen(history, follow_up)
+        {
             continue;
         }
         let is_excused = history.has_faults || !is_protected;
@@ -171,6 +176,38 @@ fn longest_follow_up(history: &History, removal: &Call, items: usize) -> Duratio
         .filter_map(|it| Some((it.sent, it.answer.as_ref()?.0)));
     let waits = answers.filter(|&(_, at)| at >= removal.sent).map(|(sent, at)| at - sent);
     waits.fold(BEAT, Duration::max) * (BEATS + BEATS_PER_ITEM * items as u32)
+}
+
+/// Whether the push went to another node than the removal, in a way that left the cluster no trace of it.
+fn went_unseen(history: &History, follow_up: &FollowUp) -> bool {
+    let Some(push) = follow_up.push.map(|push| &history.calls[push]) else { return false };
+    let removal = &history.calls[follow_up.removal];
+    let [own, used] = [removal, push].map(|call| &history.connections[call.connection]);
+    if used.node == own.node {
+        return false;
+    }
+    // That node had been stopped in good order, and no balancer kept the client from its address.
+    let has_stopped =
+        history.leaves.iter().zip(&history.leaving_boots).any(|(&(node, since), &boot)| {
+            (node, boot) == (used.node, used.boot) && used.ended.is_some_and(|ended| since <= ended)
+        });
+    // A node that commits a write is in touch with the others, and has told them of its older clients.
+    let was_announced = history.calls.iter().any(|call| {
+        let it = &history.connections[call.connection];
+        (it.host, it.node, it.boot) == (used.host, used.node, used.boot)
+            && !call.ask.writes().is_empty()
+            && call.success().is_some()
+            && (it.opened + ANNOUNCED_WITHIN..push.sent).contains(&call.sent)
+    });
+    // Otherwise the removal's node goes by what the removal's connection has pushed since.
+    let seems_done = history.calls[follow_up.removal + 1..].iter().any(|call| {
+        call.connection == removal.connection && call.success().is_some() && grows_list(call)
+    });
+    has_stopped && push.answer.is_none() || !was_announced && seems_done
+}
+
+fn grows_list(call: &Call) -> bool {
+    call.ask.writes().iter().any(|it| it.starts_with("RPUSH") || it.starts_with("ZADD"))
 }
 
 /// False if the client stood still for a second or more, and so may have seemed to be done.
