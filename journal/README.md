@@ -55,6 +55,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [links.md](links.md): links between nodes, and what to do when one goes silent
 - [delivery.md](delivery.md): knowing that a pop's reply arrived
 - [follow-ups.md](follow-ups.md): receipts for what a script removes and returns, and a stopping node that waits for the writes behind it
+- [pools-across-nodes.md](pools-across-nodes.md): gossip about client hosts, so that a push which another node fails is not lost without a trace
 - [late-replies.md](late-replies.md): a client that times out, keeps its socket and discards the reply
 - [pipeline-retries.md](pipeline-retries.md): an error that made go-redis repeat applied writes
 - [cluster-client-retries.md](cluster-client-retries.md): when cluster clients re-send, and a restart that gave them cause

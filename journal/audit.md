@@ -522,8 +522,8 @@ or looser only as the promises now say. These were not.
 | A late reply need not be in the ledger if its node was suspended | A client that has timed out and kept its socket loses the job without trace. Without the excuse, 12 of 400 stormy seeds with `--only --clocks --schedulers` failed, the first of them 50040. The excuse has since gone, and [the system is fixed](one-clocks-word.md#late-replies) |
 | Order time may gain the length of a suspension | Keys expired early because of a minority's clocks. The excuse has since gone, though a suspended node's own stamps are not judged |
 | Once most wall clocks have been wrong, any cold start ends the check of expiry for the run. Storms step them by 20 s at most, and `waybill check` never steps them around a cold start | Neither can find a cold start that takes a stale calendar, even if the clocks are right again by then. That bug is fixed, and the excuse [now holds](one-clocks-word.md#the-judge) only while calendars have yet to follow the wall clocks |
-| A scheduler's pool is kept on one node | Its jobs can be lost unlisted if the pool spans two nodes, as in seed 3115. The workload was changed, and the system was not |
 | A removed node that still runs may give errors | It got no new links, but only in the simulator. The excuse is gone |
+| A scheduler's pool is kept on one node | Its jobs can be lost unlisted if the pool spans two nodes, as in seed 3115. The workload was changed, and the system was not. [Both have been put right](pools-across-nodes.md) since |
 | A scene's writers have at most 40 commands unanswered | [A brake can refuse writes with no fault](short-hand-overs.md) |
 
 ### Excuses that were wider than their cause, and are now narrow

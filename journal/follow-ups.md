@@ -90,7 +90,7 @@ Four million pipelined `LPOP`s on one node took a median of 1,274 ns of user tim
 ## Still open
 
 - An entry does not say whether its item was pushed before the fault, so requeueing all of a batch runs some jobs twice.
-- A follow-up is not seen if it begins more than 2 s late, goes to another node, or fails in a proxy.
+- A follow-up is not seen if it begins more than 2 s late, or never reaches a node. [Nothing could tell](pools-across-nodes.md#what-nothing-can-tell) that from a consumer.
 - A move of the slot lists a follow-up's items after 60 s, even if they are then all pushed.
 - A lone pop's receipt still ends with its delivery. A worker that needs a write before it runs its job, as Huey's does, can lose that job if its node is killed just then.
 - Entries of streams get no receipts.

@@ -6,8 +6,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 ## A job can be lost without a ledger entry
 
 - **A late reply is missed if most of the cluster was suspended at once**, or if a machine's wall clock stood still too and its shard's order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known).
-- **A node does not see every [follow-up](follow-ups.md#still-open).** It misses one that goes to another node, begins over 2 s late or fails in a proxy. Seed 3115
-  showed the first case, and the workload now avoids it. A lone pop's receipt still ends with its delivery.
+- **Doubt about a lost node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
+  So can one whose push never reaches any node, which [no design could see](pools-across-nodes.md#what-nothing-can-tell).
 
 ## Wrong answers
 

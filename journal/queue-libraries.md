@@ -48,3 +48,18 @@ workers stay, and every later attempt is refused too. A database of its own avoi
 - **Gaps between two writes are a thousand times wider.** Sidekiq and Huey remove a due job with a script and then push it. The ledger covers only pops.
   Of the three fault trials that reached their count, one lost a delayed Sidekiq job that fell due as its region was killed. Giving a receipt to whatever a script both removes and returns would
   close the half of that gap in which the reply is lost. That had not been built then; see [follow-ups.md](follow-ups.md).
+
+## A Sidekiq job that ran twice
+
+In two of four runs of `scripts/queues faults sidekiq`, one job ran twice. Had one stored item gone to two pops, that would be our worst bug. So we logged every command and
+reply inside Sidekiq's Redis client, and counted each job's pushes and pops.
+
+| Trial | Runs | Pops | Jobs that ran twice | Jobs with more pops than pushes |
+|---|---|---|---|---|
+| The same trial | 10 | 9,659 | 0 | 0 |
+| Seven cuts of 7 s, healed at a random moment | 3 | 2,900 | 15 | 0 |
+| The same, with `reconnect_attempts: 0` | 3 | 2,719 | 0 | 0 |
+
+Each of the 15 was pushed in the region that was cut off, timed out after 5 s, and was sent again by the client, with no error for the program. Either the cut healed just before the timeout, so that the held
+push was on its way to a commit, or it began just after the push had been saved elsewhere. The trial cuts for 15 s, three timeouts, so it comes close to the first case. The two original runs kept no such log.
+A second push is a second job, as on Redis, and [Sidekiq's page](../docs/libraries/sidekiq.md#when-sidekiq-runs-a-job-twice) now has the setting.

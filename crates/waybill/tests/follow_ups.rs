@@ -70,3 +70,19 @@ fn the_jobs_of_a_killed_node_are_in_doubt_and_go_back_with_their_scores() {
     assert_eq!(call(&mut operator, &format!("wb.requeue schedule {id}")), Reply::Integer(1));
     assert_eq!(text(&call(&mut operator, "zscore schedule job39")), "39.5");
 }
+
+#[test]
+fn jobs_are_in_doubt_if_their_pushes_go_to_another_node_which_is_killed() {
+    let cluster = TestCluster::start(1);
+    let mut pooled = patient_client(&cluster, "ap");
+    let (_scheduler, jobs) = take_due(&cluster);
+    for job in &jobs[..JOBS / 2] {
+        call(&mut pooled, &format!("rpush queue {job}"));
+    }
+    cluster.kill("ap").unwrap();
+    let mut operator = patient_client(&cluster, "us-east");
+    eventually("the jobs to be listed", || {
+        let Reply::Array(entries) = call(&mut operator, "wb.unclaimed schedule") else { panic!() };
+        (entries.len() == JOBS).then_some(())
+    });
+}
