@@ -666,7 +666,7 @@ impl Client {
         let written = match command.stage() {
             Stage::Failed { failure: Failure::Moved(_), .. } => return,
             Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
-                Some(reply) if reply.starts_with(b"-OOM") => Written::Failed,
+                Some(reply) if wire::is_oom(reply) => Written::Failed,
                 _ if shared.follow_ups.is_empty() => return,
                 // The client will send the script's text next.
                 Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,

@@ -105,8 +105,6 @@ pub enum Rule {
     FailuresStopRedirects,
     /// A script that may add data is refused behind a write that got `OOM`.
     FullStopsScripts,
-    /// A write that a script's `OOM` would refuse waits for the reply to that script.
-    WritesAwaitFullScripts,
     /// A write is held back if it could be ordered after its slot has been given away.
     WarningsHoldWrites,
     /// A write to a slot's new owner waits for the outcomes of those sent before the move was known.

@@ -108,6 +108,11 @@ impl Meter {
         self.level.limits()
     }
 
+    /// Gives a request that has not begun less work than usual.
+    pub fn limit_to(&self, work: usize) {
+        self.work_limit.set(work.min(self.work_limit.get()));
+    }
+
     /// Makes this the meter of a request that runs a script, and so may run many commands.
     pub fn admit_script(&mut self) {
         self.is_transaction = true;

@@ -44,7 +44,7 @@ table! {
 
     // One envelope.
 
-    /// Past this much work the rest of an envelope's ops are void, and their gateways send them again.
+    /// Past this much work an envelope runs only cheap ops. The gateways send the others again.
     /// It is above the limit for one request, so that one request alone cannot delay others that way.
     envelope_work: usize = WORK + WORK / 8;
     /// Past this much work, waking blocked pops and keeping the ledger wait for the next chores.

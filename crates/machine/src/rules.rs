@@ -50,6 +50,10 @@ pub enum Rule {
     KeylessWaitsForTake,
     /// Nothing that was sent behind an op for another shard's slot is applied.
     BounceStallsSession,
+    /// Nor is what its connection has sent behind an op that got `OOM`, unless that is a pop or a delete.
+    OomCutsChain,
+    /// Nor is anything that its connection has sent behind an op that was put off as too costly.
+    VoidCutsChain,
     /// A shard whose replicas have all restarted serves nothing until the others have answered.
     RestartAsksOthers,
     /// That means all of them, since those that have answered may have gone back too.

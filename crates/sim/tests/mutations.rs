@@ -56,9 +56,8 @@ fn a_whole_cluster_stops_if_large_envelopes_travel_whole() {
 }
 
 #[test]
-fn a_pipeline_has_a_hole_if_writes_do_not_await_scripts_on_a_full_shard() {
-    let gateway_without = Some(gateway::Rule::WritesAwaitFullScripts);
-    let plan = Plan { gateway_without, ..Plan::new(2, 4) };
+fn a_pipeline_has_a_hole_if_a_shard_goes_on_behind_an_oom() {
+    let plan = Plan { replica_without: Some(replica::Rule::OomCutsChain), ..Plan::new(2, 4) };
     assert_eq!(script_behind_oom::play_emptying(plan, false).unwrap_err().promise, "no holes");
 }
 

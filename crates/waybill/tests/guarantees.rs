@@ -289,3 +289,26 @@ fn a_full_shard_can_be_drained_and_expired_keys_make_room_unread() {
     eventually("there is room", || (call(&mut client, "set k v") == Reply::OK).then_some(()));
     assert_eq!(items(call(&mut client, "lrange q 0 -1")), [Reply::bulk("c")]);
 }
+
+#[test]
+fn an_oom_that_only_the_shard_can_foresee_cuts_its_pipeline() {
+    let cluster =
+        TestCluster::start_with(1, |it| it.settings = "limits.max_memory = '48 MiB'".into());
+    let mut client = cluster.client("eu");
+    call(&mut client, "wb.hold 60000");
+    call(&mut client, "rpush {t}q a");
+    // The shard is not full, but a copy of this would take it far past its limit.
+    call(&mut client, "setrange {t}part 1000000 x");
+    let part = text(&call(&mut client, "get {t}part"));
+    for _ in 0..46 {
+        assert!(!client.call(&["rpush", "{t}large", &part]).unwrap().is_error());
+    }
+    for command in ["copy {t}large {t}other", "lpop {t}q", "rpush {t}q b"] {
+        client.queue(&Vec::from_iter(command.split(' ')));
+    }
+    client.flush().unwrap();
+    let [copy, pop, push] = [(); 3].map(|()| client.receive().unwrap());
+    assert!(is_error(&copy, "OOM") && is_error(&push, "OOM"), "{copy:?}, {push:?}");
+    assert_eq!(text(&pop), "a");
+    assert_eq!(call(&mut client, "llen {t}q"), Reply::Integer(0));
+}

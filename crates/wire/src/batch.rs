@@ -93,6 +93,42 @@ pub struct Batch {
     /// The ranks of those ops of a run that may publish, in the order of the ops.
     #[prost(message, repeated, tag = "18")]
     pub ranks: Vec<crate::Rank>,
+    /// The ops that follow an unanswered op of their connection, in order.
+    #[prost(message, repeated, tag = "27")]
+    pub chained: Vec<Chained>,
+}
+
+/// Consecutive ops of one *chain*: the ops that a connection has in flight at a shard together.
+///
+/// An op that is sent alone has no such entry, which keeps the commonest batches small. It begins a
+/// chain that is named by its own id.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Chained {
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    #[prost(uint32, tag = "2")]
+    pub count: u32,
+    #[prost(message, required, tag = "3")]
+    pub chain: OpId,
+    /// They are of a strict pipeline, so not even a pop may pass an op that got `OOM`.
+    #[prost(bool, tag = "4")]
+    pub is_strict: bool,
+}
+
+impl Batch {
+    /// The chain of the op with this index.
+    pub fn chain_of(&self, index: u32) -> Chained {
+        let before = &self.chained[..self.chained.partition_point(|it| it.index <= index)];
+        let found = before.last().filter(|it| index.wrapping_sub(it.index) < it.count);
+        let chain = OpId { seq: self.seq, index };
+        found.copied().unwrap_or(Chained { index, count: 1, chain, is_strict: false })
+    }
+}
+
+/// Whether an encoded reply says that its op was left out for lack of memory.
+#[inline]
+pub fn is_oom(reply: &[u8]) -> bool {
+    reply.starts_with(b"-OOM ")
 }
 
 /// An op's name within its session.

@@ -22,8 +22,8 @@ mod scripts;
 mod upload;
 
 pub use batch::{
-    ANY_KEY, Batch, Cancel, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
-    fingerprint, fingerprint_in, fingerprint_of_slot, is_of_slot,
+    ANY_KEY, Batch, Cancel, Chained, Doubt, OpId, Outcome, Outcomes, Place, ReceiptId, Settlement,
+    fingerprint, fingerprint_in, fingerprint_of_slot, is_of_slot, is_oom,
 };
 pub use ledger::LedgerCommand;
 pub use local::{Found, Question};

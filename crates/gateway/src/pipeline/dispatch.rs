@@ -22,7 +22,7 @@ use super::redirects::Scope;
 use super::write_order::Need;
 use crate::config::Rule;
 use crate::plan::{Growth, Setup, Work};
-use crate::shards::{Handle, Purpose, Shards, Ticket, Write};
+use crate::shards::{Chain, Handle, Purpose, Shards, Ticket, Write};
 
 /// How far ahead a connection looks for the shards of a run.
 const RUN_COMMANDS: u64 = 4096;
@@ -296,12 +296,6 @@ impl Pipeline {
         if !self.reads.is_idle(self.queue.head()) || number >= self.queue.writes_end() {
             return Err(Wait::Results);
         }
-        if let Some(change) = &self.queue.at(number).plan().change
-            && self.full_scripts.hold_up(number, change, self.policy.is_strict, self.queue.head())
-            && Rule::WritesAwaitFullScripts.is_kept()
-        {
-            return Err(Wait::Results);
-        }
         self.await_quota(now, shards, pacer)?;
         let command = self.queue.at(number);
         let target = command.plan().work.only_shard(shards.map());
@@ -341,9 +335,6 @@ impl Pipeline {
                 }
             }
         }
-        if let Some(change) = &self.queue.at(number).plan().change {
-            self.full_scripts.note_logged(number, change, self.queue.head());
-        }
         self.quota.spend();
         self.last_logged = now;
         Ok(())
@@ -366,8 +357,11 @@ impl Pipeline {
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let op = reference.as_ref().unwrap_or_else(|| op_of(work, part));
             let ticket = self.ticket(number, Purpose::Part(part));
-            let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script, due };
+            let is_strict = self.policy.is_strict;
+            let chain = self.writes.chain(self.client, shard).map(|name| Chain { name, is_strict });
+            let write = Write { ticket, op, keys, floor, parked_at, rank, runs_script, due, chain };
             let id = shards.write(now, shard, write);
+            self.writes.note_op(shard, id);
             parts.push(shard, Handle::Op(id));
             seq = id.seq;
         }

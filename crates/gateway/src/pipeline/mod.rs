@@ -12,7 +12,6 @@
 //! following    a read that waits for a stream to grow
 //! write_order  writes that span shards
 //! abort        what follows a failed write
-//! full_scripts scripts that may get `OOM`
 //! redirects    what follows a `MOVED`
 //! moves        slots that change hands
 //! throttle     writes to slots whose move has a brake
@@ -28,7 +27,6 @@ mod deadlines;
 mod dispatch;
 mod failure;
 mod following;
-mod full_scripts;
 mod moves;
 mod pacing;
 mod queue;
@@ -59,7 +57,6 @@ pub use command::{Arrival, Command, Interruption, Parts, Stage};
 use deadlines::Extension;
 pub use dispatch::Wait;
 pub use failure::Failure;
-use full_scripts::FullScripts;
 pub use pacing::Pacer;
 use pacing::Quota;
 use queue::Queue;
@@ -104,7 +101,8 @@ pub struct Pipeline {
     /// The slot map's epoch when no logged command was last in flight.
     write_epoch: u32,
     abort: Option<Box<Abort>>,
-    full_scripts: FullScripts,
+    /// When a shard last answered one of its writes with `OOM`.
+    last_oom: Duration,
     redirects: Redirects,
     quota: Quota,
     throttle: Throttle,
@@ -138,7 +136,7 @@ impl Pipeline {
             writes: WriteOrder::default(),
             write_epoch: 0,
             abort: None,
-            full_scripts: FullScripts::default(),
+            last_oom: Duration::ZERO,
             redirects: Redirects::default(),
             quota: Quota::default(),
             throttle: Throttle::default(),
@@ -275,7 +273,7 @@ impl Pipeline {
         let (part, command) = match (purpose, awaiting) {
             (Purpose::Part(part), Some(command)) => (part, command),
             (Purpose::Setup(index), Some(_)) => {
-                self.take_setup_result(number, index as usize, result);
+                self.take_setup_result(now, number, index as usize, result);
                 return Ok(());
             }
             (Purpose::Fragment(index), _) => {
@@ -303,9 +301,8 @@ impl Pipeline {
             ShardResult::Answered(answer) if is_read => self.reads.note_answer(answer.reply.len()),
             _ => {}
         }
-        let change = command.plan().change.as_ref();
-        if change.is_some_and(|change| self.full_scripts.note_result(now, change, &result)) {
-            self.abort_behind(now, number, Failure::Full);
+        if matches!(&result, ShardResult::Answered(answer) if wire::is_oom(&answer.reply)) {
+            self.note_oom(now, number);
         }
         let patience = self.patience();
         let taken = self.queue.update(number, |it| it.take_result(now, patience, part, result));
@@ -317,7 +314,21 @@ impl Pipeline {
         Ok(())
     }
 
-    fn take_setup_result(&mut self, number: u64, index: usize, result: ShardResult) {
+    /// A shard has had no room for this command. It voids the writes behind it that have left already.
+    fn note_oom(&mut self, now: Duration, number: u64) {
+        self.last_oom = now;
+        self.abort_behind(now, number, Failure::Full);
+    }
+
+    /// Why an earlier failure forbids this command, if one does.
+    fn cut_of(&self, number: u64) -> Option<Failure> {
+        self.abort.as_ref()?.stops(number, self.queue.at(number).plan().change.as_ref()?)
+    }
+
+    fn take_setup_result(&mut self, now: Duration, number: u64, index: usize, result: ShardResult) {
+        if matches!(&result, ShardResult::Answered(answer) if wire::is_oom(&answer.reply)) {
+            self.note_oom(now, number);
+        }
         self.queue.update(number, |command| command.take_setup_result(index, result));
         if matches!(self.queue.at(number).stage(), Stage::NeedsSetup) {
             self.setups.push_back(number);
@@ -339,7 +350,9 @@ impl Pipeline {
             && !command.may_outlive_its_id(now);
         let reference = command.is_large().then(|| self.reference(number));
         let op = reference.or_else(|| command.plan().work.op(part).cloned());
-        op.filter(|_| self.writes.allow_resend(number, is_in_time))
+        // The copy will say that the `OOM` was seen, so the shard would no longer void the op.
+        let is_cut = self.cut_of(number).is_some();
+        op.filter(|_| self.writes.allow_resend(number, is_in_time && !is_cut))
     }
 
     /// Fails the commands whose deadline has passed, and cancels a blocking pop whose time is up.
@@ -385,8 +398,10 @@ impl Pipeline {
                 matches!(self.queue.at(head).stage(), Stage::Failed { .. })
                     && !self.holds_error_back(now, traffic)
             }
-            // It may be a script that has got `OOM`.
-            Stage::Applied(_) if self.is_aborting() => !self.holds_error_back(now, traffic),
+            // It may have got `OOM` from a shard.
+            Stage::Applied(_) | Stage::Replied(_) if self.is_aborting() => {
+                !self.holds_error_back(now, traffic)
+            }
             _ => command.is_answered(),
         }
     }
@@ -565,7 +580,7 @@ impl Pipeline {
         let head = self.queue.at(self.queue.head());
         let at = match *head.stage() {
             Stage::Failed { at, .. } => at,
-            _ => self.full_scripts.refused_at(),
+            _ => self.last_oom,
         };
         let matters = self.may_provoke_retry(head) || self.is_head_cause_of_abort();
         matters && now < at + HOLD_ERROR_FOR && !traffic.has_paused
@@ -616,9 +631,7 @@ impl Pipeline {
     /// repeat at the other node would leave a hole in the pipeline.
     fn reconsider_redirect(&mut self, now: Duration, shards: &mut Shards) {
         let head = self.queue.head();
-        if let Some(abort) = &self.abort
-            && let Some(change) = &self.queue.at(head).plan().change
-            && let Some(failure) = abort.stops(head, change)
+        if let Some(failure) = self.cut_of(head)
             && Rule::FailuresStopRedirects.is_kept()
         {
             self.fail(now, head, failure, shards);
@@ -687,7 +700,8 @@ impl Pipeline {
         };
         for number in head..last_effect {
             if matches!(self.queue.at(number).stage(), Stage::Void) {
-                self.fail(now, number, Failure::Overtaken, shards);
+                let failure = self.cut_of(number).filter(|&it| it == Failure::Full);
+                self.fail(now, number, failure.unwrap_or(Failure::Overtaken), shards);
             }
         }
     }

@@ -5,7 +5,9 @@
 //! bound*, or if both commands are in a *run*, whose time the gateway chose.
 
 use cluster::ShardId;
-use wire::Time;
+use wire::{OpId, Time};
+
+use crate::event::ClientId;
 
 /// What is known about the last command that was logged.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -47,6 +49,8 @@ pub struct WriteOrder {
     pinned_below: u64,
     /// One past the number of the last command that was logged.
     end: u64,
+    /// The first op since none was in flight.
+    first: Option<(ShardId, OpId)>,
 }
 
 impl WriteOrder {
@@ -56,6 +60,19 @@ impl WriteOrder {
 
     pub fn floor(&self) -> Time {
         self.floor
+    }
+
+    /// The name of the [chain](wire::Chained) that the next op for this shard joins, if it joins one.
+    #[inline]
+    pub fn chain(&self, client: ClientId, shard: ShardId) -> Option<OpId> {
+        // In another shard the first op's id would name some other connection's op.
+        let unused = OpId { seq: client, index: u32::MAX };
+        self.first.map(|(first_shard, first)| if first_shard == shard { first } else { unused })
+    }
+
+    #[inline]
+    pub fn note_op(&mut self, shard: ShardId, op: OpId) {
+        self.first.get_or_insert((shard, op));
     }
 
     /// The shard of the last command, if it went to only one.

@@ -55,7 +55,7 @@ use link::Outbox;
 pub use owners::Owners;
 use round::Rounds;
 use session::Session;
-pub use session::Write;
+pub use session::{Chain, Write};
 pub use shard::Shard;
 pub use spread::{SpreadScripts, Spreading};
 pub use ticket::{Answer, Completion, Handle, Purpose, ShardResult, Ticket};

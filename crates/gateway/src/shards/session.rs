@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wire::{
-    Batch, Cancel, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE, Submit, Time,
+    Batch, Cancel, Chained, OpId, OpsWriter, Outcome, Outcomes, Place, ReceiptId, SESSION_LIFE,
+    Submit, Time,
 };
 
 use super::deliveries::Deliveries;
@@ -47,13 +48,22 @@ pub struct Write<'a> {
     pub runs_script: bool,
     /// When its client may be told `UNKNOWN`. Its first copy runs out by then.
     pub due: Duration,
+    /// Present if its connection has other ops in flight. See [`Chained`].
+    pub chain: Option<Chain>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Chain {
+    pub name: OpId,
+    pub is_strict: bool,
 }
 
 impl Write<'_> {
     /// An op that changes no key, and needs no place in any connection's order.
     pub fn keyless(ticket: Ticket, op: &[u8]) -> Write<'_> {
-        let (floor, due) = (Time::ZERO, Duration::MAX);
-        Write { ticket, op, keys: &[], floor, parked_at: None, rank: None, runs_script: false, due }
+        let (floor, due, chain) = (Time::ZERO, Duration::MAX, None);
+        let (parked_at, rank) = (None, None);
+        Write { ticket, op, keys: &[], floor, parked_at, rank, runs_script: false, due, chain }
     }
 }
 
@@ -67,6 +77,7 @@ struct OpenBatch {
     places: Vec<Place>,
     cancels: Vec<Cancel>,
     ranks: Vec<wire::Rank>,
+    chained: Vec<Chained>,
     floor: Time,
     /// The earliest [`Write::due`] of its ops.
     due: Option<Duration>,
@@ -197,6 +208,14 @@ impl Session {
         next.ops.push((write.ticket, true));
         next.places.extend(write.parked_at.map(|since| Place { index, since }));
         next.ranks.extend(write.rank.map(|rank| wire::Rank { index, rank }));
+        if let Some(Chain { name: chain, is_strict }) = write.chain {
+            match next.chained.last_mut() {
+                Some(last) if last.chain == chain && last.index + last.count == index => {
+                    last.count += 1;
+                }
+                _ => next.chained.push(Chained { index, count: 1, chain, is_strict }),
+            }
+        }
         if !next.keys.ends_with(write.keys) {
             next.keys.extend_from_slice(write.keys);
         }
@@ -493,7 +512,9 @@ impl Session {
         let (keys, places) = (keys.clone(), places.clone());
         let deadline = clock.max(floor) + life;
         let ranks = self.open[position].ranks.clone();
-        let batch = Batch { seq, born, deadline, ops, repeats, keys, places, ranks, ..header };
+        let chained = self.open[position].chained.clone();
+        let batch =
+            Batch { seq, born, deadline, ops, repeats, keys, places, ranks, chained, ..header };
         self.deadlines.add(now, life, deadline);
         Submit { batch, floor, at: None, scripts: self.open[position].scripts }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_gateway::ClientId;
-use wire::Outcome;
+use wire::{OpId, Outcome, Outcomes, Response};
 
 use crate::rig::{FIRST, NEAR, Rig, SECOND};
 
@@ -84,4 +84,24 @@ fn a_strict_pipeline_stays_cut_in_every_slot_until_its_client_begins_another() {
     rig.send(client, "INCR foo\r\nWB.WRITES STRICT\r\nINCR bar\r\n");
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
     assert_eq!(rig.wait(client, 1), ["-TRYAGAIN", "+OK"]);
+}
+
+/// The new copy says that the gateway has seen the `OOM`, so the shard would run the write.
+#[test]
+fn a_write_behind_a_shards_oom_is_left_out_of_a_new_copy_of_its_batch() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    for _ in 0..2 {
+        rig.increment(client, FIRST);
+        assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+    }
+    let (first, replies) = (OpId { seq: 1, index: 0 }, "-OOM no room\r\n".into());
+    let codes = vec![Outcome::Replied.code(14)];
+    let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
+    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+    rig.fail_over();
+    assert_eq!(rig.wait(client, 30), ["-OOM"]);
+    let copy = &rig.submits.last().unwrap().1.batch;
+    assert_eq!((copy.seq, copy.chained[0].chain), (2, first));
+    assert!(wire::split_ops(&copy.whole_ops()).all(<[u8]>::is_empty));
 }

@@ -2,6 +2,7 @@
 //!
 //! A session's writes take effect in the order of sending or not at all. So once a run has stopped,
 //! the rest of its ops are void, and the session is stalled until its gateway sends them again.
+//! What concerns only one connection [cuts](super::cuts) only that one's ops.
 
 use bytes::Bytes;
 use keyspace::Effects;
@@ -9,7 +10,8 @@ use resp::{Protocol, Reply};
 use wire::{Batch, Fragment, Op, OpDecoder, OpId, Outcome, split_ops};
 
 use super::blocking::Parking;
-use super::execute::{Decoded, Elsewhere, grows};
+use super::cuts::Cuts;
+use super::execute::{Decoded, NotRun, grows, has_script, needs_room};
 use super::outcomes::OutcomesBuilder;
 use super::{State, StepKind};
 use crate::Rule;
@@ -18,7 +20,7 @@ use crate::Rule;
 enum Stop {
     /// The session's gateway must first collect some replies.
     OutboxFull,
-    /// The envelope has done all the work that it may.
+    /// The envelope has done all the work that it may, even for cheap commands.
     BudgetSpent,
     /// The op stands for an upload that the shard does not have whole.
     UploadMissing,
@@ -36,6 +38,8 @@ struct BatchRun<'a> {
     outcomes: OutcomesBuilder,
     /// Whether the session's outbox was full when outcomes were last posted to it.
     is_outbox_full: bool,
+    /// The session's, for the length of the run.
+    cuts: Cuts,
 }
 
 impl State {
@@ -43,12 +47,18 @@ impl State {
         let mut outcomes = std::mem::take(&mut self.spare_outcomes);
         outcomes.first = OpId { seq: batch.seq, index: 0 };
         let is_outbox_full = self.is_outbox_full(batch.session);
-        let mut run = BatchRun { state: self, effects, batch, outcomes, is_outbox_full };
+        let mut cuts = std::mem::take(&mut self.session(batch.session).cuts);
+        cuts.forget_told(batch.received);
+        let mut run = BatchRun { state: self, effects, batch, outcomes, is_outbox_full, cuts };
         let verdict = run.run_all();
         run.post();
-        self.spare_outcomes = run.outcomes;
+        let BatchRun { outcomes, mut cuts, .. } = run;
+        self.spare_outcomes = outcomes;
+        let session = self.session(batch.session);
+        cuts.note_posted(session.next_number() - 1);
+        session.cuts = cuts;
         if verdict.is_err() {
-            self.session(batch.session).stall();
+            session.stall();
         }
     }
 }
@@ -79,7 +89,18 @@ impl BatchRun<'_> {
         if self.is_outbox_full && !matches!(decoded, Ok((Op::MoveStep(_), _))) {
             return Err(Stop::OutboxFull);
         } else if self.state.budget.is_spent() {
-            return Err(Stop::BudgetSpent);
+            let Ok((Op::Command(_) | Op::Transaction { .. } | Op::Once(..), _)) = decoded else {
+                return Err(Stop::BudgetSpent);
+            };
+            if self.state.budget.is_overspent() {
+                return Err(Stop::BudgetSpent);
+            } else if has_script(self.state.level(), decoded)
+                || matches!(decoded, Ok((Op::Once(..), _)))
+            {
+                // These would turn a tighter meter into an error of their own.
+                self.void_chain();
+                return Ok(());
+            }
         }
         let (mut op, mut decoded) = (op, decoded);
         let uploaded: (Decoded, Bytes);
@@ -93,6 +114,7 @@ impl BatchRun<'_> {
             return Err(Stop::ShardFull);
         }
         match decoded {
+            _ if !self.cuts.is_empty() && self.is_cut(decoded) => self.void_chain(),
             // The gateway has blanked it out.
             _ if op.is_empty() => self.outcomes.push_silent(Outcome::Void),
             Ok((Op::Fragment(fragment), _)) => self.keep_fragment(fragment),
@@ -112,14 +134,22 @@ impl BatchRun<'_> {
         let BatchRun { state, effects, batch, outcomes, .. } = self;
         let (id, start) = (outcomes.next_op(), outcomes.replies.len());
         let parking = Parking::new(batch);
-        if let Err(Elsewhere) =
-            state.run_op(batch.session, op, decoded, &parking, effects, outcomes)
-        {
-            if Rule::BounceStallsSession.is_kept() {
+        match state.run_op(batch.session, op, decoded, &parking, effects, outcomes) {
+            Ok(()) => {}
+            Err(NotRun::Elsewhere) if Rule::BounceStallsSession.is_kept() => {
                 return Err(Stop::Bounced);
             }
-            outcomes.push_silent(Outcome::Void);
-            return Ok(());
+            Err(NotRun::Elsewhere) => {
+                outcomes.push_silent(Outcome::Void);
+                return Ok(());
+            }
+            Err(NotRun::TooCostlyNow) => {
+                self.void_chain();
+                return Ok(());
+            }
+        }
+        if wire::is_oom(&outcomes.replies[start..]) && Rule::OomCutsChain.is_kept() {
+            self.cuts.note_oom(batch.chain_of(id.index).chain);
         }
         if !effects.published.is_empty() {
             state.keep_published(batch, id.index, effects);
@@ -137,6 +167,24 @@ impl BatchRun<'_> {
             self.state.serve_waiters(self.effects);
         }
         Ok(())
+    }
+
+    /// Whether the next op would pass one of its connection's that was left out.
+    #[cold]
+    fn is_cut(&self, decoded: &Decoded) -> bool {
+        let chained = self.batch.chain_of(self.outcomes.next_op().index);
+        self.cuts.get(chained.chain).is_some_and(|cut| {
+            cut.is_total || chained.is_strict || needs_room(self.state.level(), decoded)
+        })
+    }
+
+    /// Voids the next op, and with it all that its connection has sent behind it.
+    #[cold]
+    fn void_chain(&mut self) {
+        if Rule::VoidCutsChain.is_kept() {
+            self.cuts.note_void(self.batch.chain_of(self.outcomes.next_op().index).chain);
+        }
+        self.outcomes.push_silent(Outcome::Void);
     }
 
     fn keep_fragment(&mut self, fragment: &Fragment) {

@@ -16,6 +16,8 @@ pub struct Budget {
     waking: usize,
     /// What the ops' meters have counted, including the work that is free.
     metered: usize,
+    /// The part of `work` that ops have done since the budget was spent.
+    overrun: usize,
 }
 
 /// Which replies `WB.ONCE` has no room to remember.
@@ -34,6 +36,7 @@ impl Budget {
             work: 0,
             waking: 0,
             metered: 0,
+            overrun: 0,
         }
     }
 
@@ -64,10 +67,28 @@ impl Budget {
 
     #[inline]
     pub fn charge_op(&mut self, work: usize, op_bytes: usize) {
-        let limits = self.level.limits();
         self.metered += work;
-        self.work +=
-            work.saturating_sub(limits.free_work() + limits.free_work_per_byte() * op_bytes);
+        if let charge @ 1.. = work.saturating_sub(self.free_work(op_bytes)) {
+            self.overrun += if self.is_spent() { charge } else { 0 };
+            self.work += charge;
+        }
+    }
+
+    #[inline]
+    fn free_work(&self, op_bytes: usize) -> usize {
+        let limits = self.level.limits();
+        limits.free_work() + limits.free_work_per_byte() * op_bytes
+    }
+
+    /// Once the budget is spent, an op may still run if it needs no more than this, which is free.
+    #[inline]
+    pub fn work_for_cheap_op(&self, op_bytes: usize) -> Option<usize> {
+        self.is_spent().then(|| self.free_work(op_bytes))
+    }
+
+    /// A meter cannot stop a command after its first change, so cheap ops may add a little work too.
+    pub fn is_overspent(&self) -> bool {
+        self.overrun > self.level.limits().waking_reserve()
     }
 
     #[inline]

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use cluster::Database;
 use keyspace::{Access, Command, Effects, Excess, Group, Level, Meter, Origin, Reading};
 use level::{Lifetimes, Limits, Prices};
-use resp::{Protocol, Reply};
+use resp::{Args, Protocol, Reply};
 use smallvec::SmallVec;
 use timestamp::Time;
-use wire::{LedgerCommand, Malformed, MoveCommand, Op, fingerprint};
+use wire::{Grant, LedgerCommand, Malformed, MoveCommand, Op, ScriptCommand, fingerprint};
 
 use super::blocking::Parking;
 use super::outcomes::OutcomesBuilder;
@@ -34,8 +34,13 @@ enum Target<'a> {
 
 pub type Decoded = Result<(Op, Protocol), Malformed>;
 
-/// The op belongs in another shard, and has done nothing.
-pub struct Elsewhere;
+/// Why an op has done nothing, and has no reply.
+pub enum NotRun {
+    /// It belongs in another shard.
+    Elsewhere,
+    /// The envelope has work left only for cheap ops.
+    TooCostlyNow,
+}
 
 /// Whether the op may add data.
 pub fn grows(level: Level, op: &Decoded) -> bool {
@@ -46,6 +51,27 @@ pub fn grows(level: Level, op: &Decoded) -> bool {
         Ok((Op::Transaction { commands, .. }, _)) => commands.iter().any(|it| command_grows(it)),
         _ => false,
     }
+}
+
+pub fn has_script(level: Level, op: &Decoded) -> bool {
+    scripting_commands(level, op).next().is_some()
+}
+
+/// Whether the op may add data, even by a script. One whose grant says that the shard is full cannot.
+pub fn needs_room(level: Level, op: &Decoded) -> bool {
+    let may_add = |(grant, sent): (Grant, &[Bytes])| {
+        let command = ScriptCommand::parse(sent);
+        !grant.is_full && matches!(command, Ok(ScriptCommand::Eval(eval)) if !eval.is_read_only)
+    };
+    grows(level, op)
+        || scripting_commands(level, op).any(|it| Grant::split_off(it).is_some_and(may_add))
+}
+
+fn scripting_commands(level: Level, op: &Decoded) -> impl Iterator<Item = &Args> {
+    let commands = op.iter().flat_map(|(op, _)| op.commands());
+    commands.filter(move |args| {
+        keyspace::lookup_at(level, &args[0]).is_some_and(|it| it.group == Group::Scripting)
+    })
 }
 
 impl State {
@@ -149,7 +175,7 @@ impl State {
         parking: &Parking,
         effects: &mut Effects,
         out: &mut OutcomesBuilder,
-    ) -> Result<(), Elsewhere> {
+    ) -> Result<(), NotRun> {
         let mark = out.mark();
         let (op, protocol) = match decoded {
             Ok((op, protocol)) => (op, *protocol),
@@ -163,10 +189,12 @@ impl State {
         effects.database = database;
         let used_bytes = self.used_bytes();
         let room = self.budget.room(used_bytes, encoded.len());
+        let cheap_work = self.budget.work_for_cheap_op(encoded.len());
         effects.meter = match op {
             Op::Transaction { .. } => Meter::for_transaction(self.level(), room, encoded.len()),
             _ => Meter::new(self.level(), room),
         };
+        cheap_work.inspect(|&work| effects.meter.limit_to(work));
         let mut once_id = None;
         let mut placement = if self.must_place_first(database, op) {
             self.place(database, op)
@@ -206,7 +234,11 @@ impl State {
         };
         self.budget.charge_op(effects.meter.work(), encoded.len());
         if placement == Placement::Elsewhere {
-            return Err(Elsewhere);
+            return Err(NotRun::Elsewhere);
+        } else if cheap_work.is_some()
+            && matches!(effects.meter.check(), Err(Excess::Work | Excess::Reply))
+        {
+            return Err(NotRun::TooCostlyNow);
         } else if !effects.blocked_on.is_empty() {
             self.park(session, encoded, op, parking, effects, out);
             return Ok(());

@@ -8,6 +8,7 @@ mod batch;
 mod blocking;
 mod budget;
 mod calendar;
+mod cuts;
 mod execute;
 mod ledger;
 mod levels;

@@ -12,6 +12,7 @@ use timestamp::Time;
 use wire::{Batch, OpId, Outcomes, ReceiptId, Settlement};
 
 use super::budget::Budget;
+use super::cuts::Cuts;
 use super::ledger::{self, Ledger, Unclaimed};
 use super::once::{Custody, OnceId};
 use super::outcomes::OutcomesBuilder;
@@ -75,6 +76,7 @@ pub struct Session {
     pub overdue: Arc<Vec<Overdue>>,
     /// A settlement that concerns too many items for one envelope. The chores finish it.
     pub settling: Option<Settlement>,
+    pub cuts: Cuts,
 }
 
 /// What a session makes of one copy of a batch.
@@ -98,6 +100,7 @@ impl Session {
             receipts: VecDeque::new(),
             overdue: Arc::default(),
             settling: None,
+            cuts: Cuts::default(),
         }
     }
 
@@ -115,6 +118,7 @@ impl Session {
         }
         self.overdue = Arc::default();
         self.settling = None;
+        self.cuts = Cuts::default();
         self.outbox.clear();
         self.outbox_bytes = 0;
         self.counters.has_ended = true;

@@ -9,6 +9,7 @@ use timestamp::{Calendar, Time};
 use wire::{Malformed, Op, Outcomes, Settlement};
 
 use super::calendar::ShardCalendar;
+use super::cuts::{Cut, Cuts};
 use super::ledger::{Ledger, Unclaimed};
 use super::levels::Levels;
 use super::moves::{Moves, SavedMoves};
@@ -96,6 +97,8 @@ struct SavedSession {
     overdue: Vec<Overdue>,
     #[prost(message, optional, tag = "8")]
     settling: Option<Settlement>,
+    #[prost(message, repeated, tag = "27")]
+    cuts: Vec<Cut>,
 }
 
 impl Tables {
@@ -110,6 +113,7 @@ impl Tables {
             receipts: session.receipts.clone().into(),
             overdue: session.overdue.to_vec(),
             settling: session.settling.clone(),
+            cuts: session.cuts.save(),
         });
         let saved = SavedTables {
             stamp: self.stamp,
@@ -147,6 +151,7 @@ impl Tables {
                 receipts: session.receipts.into(),
                 overdue: Arc::new(session.overdue),
                 settling: session.settling,
+                cuts: Cuts::load(session.cuts),
             };
             tables.sessions.insert(session.id, restored);
         }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use keyspace::errors::{NO_ROOM, REPLY_TOO_LARGE, TOO_COSTLY, TOO_MANY_ARGUMENTS};
 use resp::{Args, Protocol, Reply};
-use wire::{Cancel, Doubt, ONCE_WINDOW, Once, Op, OpId, Outcome, ReceiptId, Settlement, push_op};
+use wire::{
+    Cancel, Chained, Doubt, ONCE_WINDOW, Once, Op, OpId, Outcome, ReceiptId, Settlement, push_op,
+};
 
 use super::*;
 
@@ -534,4 +536,47 @@ fn a_watched_key_that_a_restore_has_taken_back_counts_as_changed() {
     rig.state.keyspace = backup;
     assert_eq!(rig.run_op(guarded("set balance 11")), Reply::NilArray);
     assert_eq!(rig.read("get balance"), Reply::bulk("5"));
+}
+
+/// The ops of one connection, of which the first was sent alone.
+fn chain(rig: &mut Rig, first: OpId, ops: &[Op], is_strict: bool) -> Batch {
+    let chained = vec![Chained { index: 0, count: ops.len() as u32, chain: first, is_strict }];
+    Batch { chained, ..rig.batch(1, ops) }
+}
+
+fn ran(outcomes: Vec<(Outcome, Reply)>) -> Vec<bool> {
+    outcomes.iter().map(|(outcome, _)| *outcome != Outcome::Void).collect()
+}
+
+#[test]
+fn an_oom_cuts_its_own_connections_writes_until_the_gateway_has_seen_it() {
+    for is_strict in [false, true] {
+        let mut rig = Rig::limited_to(100 * MIB);
+        rig.run("rpush large x:20000000 x:20000000 x:20000000 x:20000000");
+        rig.run("rpush q a b c");
+        let too_large = rig.batch(1, &[command("copy large other")]);
+        let first = OpId { seq: too_large.seq, index: 0 };
+        let ops = ["lpop q", "rpush q d", "lpop q"].map(command);
+        let behind = chain(&mut rig, first, &ops, is_strict);
+        let bystander = rig.batch(1, &[command("rpush q e")]);
+        assert_error(rig.apply(1, vec![too_large]).remove(0).1, "OOM");
+        rig.restart();
+        assert_eq!(ran(rig.apply(1, vec![behind, bystander])), [!is_strict, false, false, true]);
+        let again = chain(&mut rig, first, &ops, is_strict);
+        assert_eq!(ran(rig.apply(1, vec![again])), [true; 3]);
+    }
+}
+
+#[test]
+fn a_spent_envelope_still_runs_cheap_ops_but_none_behind_a_costly_one() {
+    let mut rig = Rig::new();
+    rig.fill_list("long", 1_000_000);
+    let first = OpId { seq: 1, index: u32::MAX };
+    let mut ops = vec![command("lpos long missing"); 40];
+    ops.push(command("rpush q behind"));
+    let hog = chain(&mut rig, first, &ops, false);
+    let bystanders = rig.batch(1, &["lrem long 0 missing", "rpush q a", "lpop q"].map(command));
+    let ran = ran(rig.apply(1, vec![hog, bystanders]));
+    assert!(ran[0] && ran[..41].is_sorted_by_key(|has_run| !has_run));
+    assert_eq!(ran[40..], [false, false, true, true]);
 }
