@@ -151,29 +151,31 @@ fn a_write_behind_input_that_was_held_back_is_answered_in_time() {
     script.end();
 }
 
-/// Seed 32003. Another client's costly reads use up an envelope's work, so the shard voids a write
-/// whose successor takes effect in another shard. Only a strict pipeline can send it again.
+/// Seed 32003. Another client's costly reads use up an envelope's work. The shard used to void a write
+/// behind them too, which cannot be sent again if its successor has taken effect in another shard.
 #[test]
-fn a_write_that_costly_commands_crowd_out_is_refused_safely_unless_it_is_strict() {
+fn costly_commands_crowd_out_no_write_of_another_client() {
     for is_strict in [false, true] {
         let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(2, 3) });
-        let ([hog, client], [busy, idle]) =
-            ([0, 0].map(|node| script.client(node)), [0, 1].map(|shard| script.tag(shard)));
+        let ([hog, clients @ ..], [busy, idle]) =
+            ([0; 9].map(|node| script.client(node)), [0, 1].map(|shard| script.tag(shard)));
         script.ask(hog, write(format!("SADD {busy}s m1*4500000*")));
-        if is_strict {
+        for client in clients.into_iter().filter(|_| is_strict) {
             script.ask(client, Ask::begin_strict_pipeline());
         }
         let mut costly = vec![write(format!("APPEND {busy}b 1,"))];
         costly.extend((0..4).map(|_| read(format!("SORT_RO {busy}s ALPHA"))));
         costly.push(write(format!("APPEND {busy}b 2,")));
-        script.send(hog, costly);
-        let calls = script.send(client, appends(&[idle.clone(), busy, idle], 3));
-        script.finish(calls.clone());
-        let answer = script.answer(calls.start + 1).unwrap().to_string();
-        assert_eq!(answer.contains("too busy"), !is_strict, "{answer}");
-        assert_eq!(script.all_succeeded(calls), is_strict);
-        // The judge allows no refusal without a fault. It still checks that this one did nothing.
-        script.history.has_faults = !is_strict;
+        let mut calls = script.send(hog, costly);
+        // Some of these share the envelope of the costly reads.
+        for (round, client) in clients.into_iter().enumerate() {
+            let appends = [&idle, &busy, &idle].into_iter().zip(3 * round + 3..);
+            let asks = appends.map(|(tag, number)| write(format!("APPEND {tag}a {number},")));
+            calls.end = script.send(client, asks.collect()).end;
+            script.wait(1);
+        }
+        script.wait(2000);
+        assert!(script.all_succeeded(calls));
         script.end();
     }
 }
