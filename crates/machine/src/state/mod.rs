@@ -167,6 +167,7 @@ impl State {
         }
         self.budget = Budget::new(self.level(), &payload);
         self.publications.clear();
+        self.tables.count_receipts();
         self.do_chores(effects);
         payload.owners.inspect(|heard| self.learn_owners(heard));
         let responses = payload.batches.into_iter().filter_map(|batch| {
@@ -174,6 +175,7 @@ impl State {
             self.apply_batch(batch, effects).map(|response| (session, response))
         });
         let responses = responses.collect();
+        self.tables.count_receipts();
         debug_assert!(effects.is_drained());
         self.tables.counting_debt = effects.counting_debt;
         self.grown_streams = std::mem::take(&mut effects.grown_streams);

@@ -1,5 +1,6 @@
 //! A shard's copies of popped items, kept in case their replies never arrive.
 
+use std::collections::VecDeque;
 use std::mem::take;
 use std::ops::Range;
 
@@ -58,6 +59,15 @@ impl Receipts {
         Receipts { number, time, packed, replies, renewed: None }
     }
 
+    /// The time from which they run out.
+    pub fn since(&self) -> Time {
+        self.renewed.unwrap_or(self.time)
+    }
+
+    fn renewed_bytes(&self) -> usize {
+        if self.renewed.is_some() { self.packed.len() + self.replies.len() } else { 0 }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.packed.is_empty()
     }
@@ -83,6 +93,74 @@ impl Receipts {
         }
         self.packed = packed.into();
         self.replies = Bytes::new();
+    }
+}
+
+/// A session's receipts, oldest first.
+#[derive(Clone, Default)]
+pub struct OpenReceipts {
+    queue: VecDeque<Receipts>,
+    /// The least [`Receipts::since`].
+    oldest: Option<Time>,
+    renewed_bytes: usize,
+}
+
+impl OpenReceipts {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Receipts> {
+        self.queue.iter()
+    }
+
+    pub fn oldest(&self) -> Option<Time> {
+        self.oldest
+    }
+
+    /// The memory of those that follow-ups keep open. The others last only for a moment, and a full
+    /// shard must get room from each pop at once.
+    pub fn renewed_bytes(&self) -> usize {
+        self.renewed_bytes
+    }
+
+    #[inline]
+    pub fn push(&mut self, receipts: Receipts) {
+        self.oldest = Some(self.oldest.map_or(receipts.since(), |it| it.min(receipts.since())));
+        self.renewed_bytes += receipts.renewed_bytes();
+        self.queue.push_back(receipts);
+    }
+
+    /// Lets `keep` change each entry, and drops those that it fails.
+    pub fn retain(&mut self, keep: impl FnMut(&mut Receipts) -> bool) {
+        self.queue.retain_mut(keep);
+        self.oldest = self.iter().map(Receipts::since).min();
+        self.renewed_bytes = self.iter().map(Receipts::renewed_bytes).sum();
+    }
+
+    /// Removes and returns the receipts of one op, which ran at `time` and whose outcome has this
+    /// number or a later one.
+    pub fn withdraw(
+        &mut self,
+        number: u64,
+        time: Time,
+        is_wanted: impl Fn(&Receipt) -> bool,
+    ) -> Vec<Receipt> {
+        let start = self.queue.partition_point(|receipts| receipts.number < number);
+        for receipts in self.queue.range_mut(start..).take_while(|it| it.time == time) {
+            let withdrawn = Vec::from_iter(receipts.iter().filter(&is_wanted));
+            if !withdrawn.is_empty() {
+                self.renewed_bytes -= receipts.renewed_bytes();
+                receipts.retain(|receipt| !is_wanted(receipt));
+                self.renewed_bytes += receipts.renewed_bytes();
+                return withdrawn;
+            }
+        }
+        Vec::new()
+    }
+}
+
+impl From<Vec<Receipts>> for OpenReceipts {
+    fn from(saved: Vec<Receipts>) -> OpenReceipts {
+        let mut open = OpenReceipts::default();
+        saved.into_iter().for_each(|receipts| open.push(receipts));
+        open
     }
 }
 

@@ -16,7 +16,7 @@ use super::cuts::Cuts;
 use super::ledger::{self, Ledger, Unclaimed};
 use super::once::{Custody, OnceId};
 use super::outcomes::OutcomesBuilder;
-use super::receipts::{Receipt, Receipts};
+use super::receipts::{OpenReceipts, Receipt, Receipts};
 use super::waiters::Waiter;
 
 /// A restarted session numbers its outcomes this far above the last that its gateway had. So none
@@ -72,7 +72,7 @@ pub struct Session {
     pub outbox: VecDeque<Arc<Outcomes>>,
     pub outbox_bytes: usize,
     /// The receipts of the pops whose delivery is not yet confirmed, oldest first.
-    pub receipts: VecDeque<Receipts>,
+    pub receipts: OpenReceipts,
     pub overdue: Arc<Vec<Overdue>>,
     /// A settlement that concerns too many items for one envelope. The chores finish it.
     pub settling: Option<Settlement>,
@@ -97,7 +97,7 @@ impl Session {
             counters: Counters { next_seq: 1, ..Counters::default() },
             outbox: VecDeque::new(),
             outbox_bytes: 0,
-            receipts: VecDeque::new(),
+            receipts: OpenReceipts::default(),
             overdue: Arc::default(),
             settling: None,
             cuts: Cuts::default(),
@@ -111,7 +111,7 @@ impl Session {
 
     /// Drops the uncollected outcomes, and puts every unconfirmed item in the ledger for good.
     pub fn end(&mut self, ledger: &mut Ledger) {
-        for receipts in self.receipts.drain(..) {
+        for receipts in std::mem::take(&mut self.receipts).iter() {
             for receipt in receipts.iter() {
                 ledger.add(Unclaimed::new(&receipt, receipts.time, &self.node, false));
             }
@@ -199,7 +199,7 @@ impl Session {
         let Some((outcomes, receipts)) = built.finish(number, time) else { return };
         self.counters.last_number = number;
         self.outbox_bytes += outcomes.replies.len();
-        self.receipts.extend(receipts);
+        receipts.into_iter().for_each(|receipts| self.receipts.push(receipts));
         self.outbox.push_back(Arc::new(outcomes));
     }
 
@@ -254,7 +254,7 @@ impl Session {
             budget.charge(budget.prices().ledger_entry());
             false
         });
-        self.receipts.retain_mut(|receipts| {
+        self.receipts.retain(|receipts| {
             let Receipts { number, time, .. } = *receipts;
             if is_renewed(number) {
                 receipts.renewed = Some(self.last_heard);
@@ -298,7 +298,7 @@ impl Session {
         ledger: &mut Ledger,
         budget: &mut Budget,
     ) {
-        self.receipts.retain_mut(|receipts| {
+        self.receipts.retain(|receipts| {
             let (popped_at, is_moved) = (receipts.time, |it: &Receipt| is_in(slots, &it.key));
             if popped_at > time || !budget.has_time_to_spare() {
                 return true;
@@ -322,31 +322,26 @@ impl Session {
     }
 
     pub fn has_receipts(&self) -> bool {
-        !self.receipts.is_empty()
+        self.receipts.oldest().is_some()
     }
 
     pub fn unconfirmed(&self) -> usize {
-        self.overdue.len() + self.receipts.len()
+        self.overdue.len() + self.receipts.iter().len()
     }
 
     pub fn next_overdue(&self, lifetimes: Lifetimes) -> Time {
-        self.first_due(lifetimes).map_or(Time::MAX, |(due, _)| due)
-    }
-
-    /// When the next receipts become overdue, and their place. None behind the oldest that were never
-    /// renewed can be due before those.
-    fn first_due(&self, lifetimes: Lifetimes) -> Option<(Time, usize)> {
-        let renewed = self.receipts.iter().take_while(|it| it.renewed.is_some()).count();
-        let due = |it: &Receipts| it.renewed.unwrap_or(it.time) + lifetimes.receipt();
-        self.receipts.iter().take(renewed + 1).map(due).zip(0..).min()
+        self.receipts.oldest().map_or(Time::MAX, |since| since + lifetimes.receipt())
     }
 
     pub fn move_overdue(&mut self, time: Time, ledger: &mut Ledger, budget: &mut Budget) {
-        while budget.has_time_to_spare()
-            && let Some((_, place)) =
-                self.first_due(budget.lifetimes()).filter(|&(due, _)| due <= time)
-        {
-            let receipts = self.receipts.remove(place).expect("it was just found");
+        if self.next_overdue(budget.lifetimes()) > time {
+            return;
+        }
+        self.receipts.retain(|receipts| {
+            if receipts.since() + budget.lifetimes().receipt() > time || !budget.has_time_to_spare()
+            {
+                return true;
+            }
             for receipt in receipts.iter() {
                 budget.charge(ledger::entry_cost(&receipt, budget.prices()));
                 let unclaimed = Unclaimed::new(&receipt, receipts.time, &self.node, false);
@@ -355,22 +350,13 @@ impl Session {
                 let entry = ledger.add(unclaimed);
                 Arc::make_mut(&mut self.overdue).push(Overdue { receipt: id, key, entry });
             }
-        }
+            false
+        });
     }
 
     /// Removes and returns the receipts of a `WB.ONCE` pop.
     pub fn withdraw(&mut self, once: &OnceId, custody: Custody) -> Vec<Receipt> {
-        let start = self.receipts.partition_point(|receipts| receipts.number < custody.number);
-        let is_wanted = |receipt: &Receipt| receipt.once == once[..];
-        let candidates = self.receipts.range_mut(start..).take_while(|it| it.time == custody.time);
-        for receipts in candidates {
-            let withdrawn: Vec<Receipt> = receipts.iter().filter(is_wanted).collect();
-            if !withdrawn.is_empty() {
-                receipts.retain(|receipt| !is_wanted(receipt));
-                return withdrawn;
-            }
-        }
-        Vec::new()
+        self.receipts.withdraw(custody.number, custody.time, |receipt| receipt.once == once[..])
     }
 
     pub fn check_invariants(&self, time: Time) {

@@ -29,6 +29,8 @@ pub struct Tables {
     pub(super) next_chores: Time,
     pub calendar: ShardCalendar,
     pub(super) sessions: BTreeMap<u64, Session>,
+    /// See [`Tables::count_receipts`].
+    pub(super) receipt_bytes: usize,
     pub(super) waiters: Waiters,
     /// Lists that may have items for blocked pops, which no envelope has yet had the budget to
     /// wake.
@@ -110,7 +112,7 @@ impl Tables {
             last_heard: session.last_heard,
             counters: session.counters,
             outbox: session.outbox.iter().map(|each| Outcomes::clone(each)).collect(),
-            receipts: session.receipts.clone().into(),
+            receipts: session.receipts.iter().cloned().collect(),
             overdue: session.overdue.to_vec(),
             settling: session.settling.clone(),
             cuts: session.cuts.save(),
@@ -174,6 +176,7 @@ impl Tables {
         tables.moves = Moves::load(saved.moves)?;
         tables.audience = pubsub::load(saved.audience);
         tables.counting_debt = keyspace::CountingDebt(saved.counting_debt);
+        tables.count_receipts();
         Ok(tables)
     }
 
@@ -185,7 +188,14 @@ impl Tables {
     /// own, so that subscribers cannot get writes refused.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.ledger.bytes() + self.once.bytes() + self.waiters.bytes() + self.uploads.bytes()
+        let Tables { ledger, once, waiters, uploads, .. } = self;
+        ledger.bytes() + once.bytes() + waiters.bytes() + uploads.bytes() + self.receipt_bytes
+    }
+
+    /// Brings the size of the receipts that follow-ups keep open up to date. That is done between
+    /// envelopes, since there are too many sessions to ask for each op.
+    pub(super) fn count_receipts(&mut self) {
+        self.receipt_bytes = self.sessions.values().map(|it| it.receipts.renewed_bytes()).sum();
     }
 
     pub(super) fn check_invariants(&self) {

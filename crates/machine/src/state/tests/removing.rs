@@ -208,3 +208,18 @@ fn renewed_receipts_stay_out_of_the_ledger_until_their_gateway_falls_silent() {
     rig.wait(2, 6 * SECOND);
     assert_eq!(keys(rig), ["l", "s"]);
 }
+
+#[test]
+fn renewed_receipts_count_as_memory_until_they_are_settled() {
+    let rig = &mut Rig::new();
+    rig.run("rpush l x:100000");
+    rig.run_op(multi(["lpop l"]));
+    let through = rig.received(1);
+    for (renewed, copies) in [(vec![through], 1), (Vec::new(), 0)] {
+        let settlement = Some(Settlement { through, renewed, ..Settlement::default() });
+        let batch = Batch { settlement, ..rig.batch(1, &[]) };
+        rig.apply(1, vec![batch]);
+        rig.restart();
+        assert_eq!(rig.state.used_bytes() / 100_000, copies);
+    }
+}
