@@ -61,4 +61,5 @@ reply. Or it had not yet been able to name the host, and the removal's connectio
 
 ## Wrong guesses
 
+- A node that the cluster file no longer has was simply forgotten. But it may still have clients, and no link for its bulletins (seeds 3071 and 3104). It now counts as lost if it had any.
 - A node's last bulletin first waited until it took no more connections. But a node may leave while it would still take one, and its peers then took a clean restart for a crash (seed 3054).

@@ -214,6 +214,17 @@ impl Gossip {
         self.review_digest(now);
     }
 
+    /// A node that hosts no shard has no clock links either, so it is lost if it still has clients.
+    pub fn note_removed(&mut self, now: Duration, is_removed: impl Fn(NodeId) -> bool) {
+        let has_clients = |it: &&Edition| it.connected().is_some_and(|it| it != HostSet::default());
+        let editions = self.known.values().map(|it| &it.edition).filter(has_clients);
+        let removed =
+            editions.filter(|it| it.life != self.life && is_removed(NodeId(it.node as usize)));
+        for life in Vec::from_iter(removed.map(|it| it.life)) {
+            self.mark_lost(now, life);
+        }
+    }
+
     /// What this node's gateway must be told, if anything.
     pub fn poll_digest(&mut self) -> Option<Digest> {
         std::mem::take(&mut self.is_digest_due).then(|| {

@@ -136,6 +136,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
             self.close(link);
         }
         self.clock.revise(clock, now.mono, now.wall);
+        let is_removed = |node: NodeId| !clock.shards.iter().any(|it| it.contains(&node.0));
+        self.gossip.note_removed(now.mono, is_removed);
         let known = self.hosted.len();
         self.hosted.extend(founded);
         if let Phase::Leaving { .. } = self.phase {
