@@ -245,7 +245,9 @@ fn may_be_unfinished(history: &History, removal: &Call, items: usize, length: Du
         node == own.node
             && (was_closed || (since..=since + gateway::GRACE_PERIOD).contains(&answered))
     });
-    has_left_mid_write || has_failed || has_pushed_only_some || was_stopping
+    // A node that has lost its last shard can tell nobody of the writes that it fails.
+    let was_node_removed = history.removals.iter().any(|&(_, at)| at <= end);
+    has_left_mid_write || has_failed || has_pushed_only_some || was_stopping || was_node_removed
 }
 
 /// Whether the call was answered more than `limit` after it was sent, beyond its connection's hold.
