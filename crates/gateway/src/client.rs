@@ -11,11 +11,12 @@ use wire::{Found, Question, Watch};
 use crate::bulletin::HostId;
 use crate::commands::clients::Summary;
 use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
+use crate::conduct::Conduct;
 use crate::config::Config;
 use crate::connection::{Fate, Input, Login, Output, PasswordCheck, Popped, Profile, late_after};
 use crate::event::Event;
-use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Taken, Written, items_pushed};
-use crate::grace::Signature;
+use crate::follow_ups::{FollowUps, Peer};
+use crate::grace::Departure;
 use crate::latency::Kind;
 use crate::pipeline::{
     Arrival, Command, Failure, Interruption, PAUSE, Pacer, Parts, Pipeline, Policy, Stage, Traffic,
@@ -24,7 +25,7 @@ use crate::pipeline::{
 use crate::plan::{Finish, Piece, Plan, Planned, Redirection, Work, WriteKind};
 use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
-use crate::shards::{Answer, Health, Shards};
+use crate::shards::Shards;
 use crate::share::tag_cursor;
 use crate::suspensions::Suspensions;
 
@@ -92,16 +93,8 @@ pub struct Client {
     pub output: Output,
     pub pipeline: Pipeline,
     life: Life,
-    /// Once the node is leaving, the time at which it stops taking commands in any case.
-    leave_by: Option<Duration>,
-    /// It has asked a stopping node for more work.
-    is_turned_away: bool,
-    /// What its last pop took, until a stopping node waits for the follow-up.
-    last_taken: Option<Taken>,
-    /// Its unanswered writes that may store something.
-    stores: usize,
-    /// How it has ended, or would have if its socket went now.
-    parting: Parting,
+    departure: Departure,
+    pub conduct: Conduct,
     /// [`PubSub`] may know of it.
     is_subscriber: bool,
     /// The position in the output at which its last notice ends. It gets no more until then.
@@ -114,16 +107,13 @@ pub struct Client {
 impl Client {
     pub fn new(now: Duration, profile: Profile, config: &Config) -> Client {
         let mut client = Client {
+            conduct: Conduct::new(Peer { host: HostId::of(profile.peer.ip()), client: profile.id }),
             pipeline: Pipeline::new(profile.id, Policy::default(), config),
             profile,
             input: Input::new(now),
             output: Output::default(),
             life: Life::Open,
-            leave_by: None,
-            is_turned_away: false,
-            last_taken: None,
-            stores: 0,
-            parting: Parting::Broken,
+            departure: Departure::Staying,
             is_subscriber: false,
             notices_end: 0,
             wait: Wait::default(),
@@ -141,19 +131,10 @@ impl Client {
         self.output.is_closed() && self.pipeline.is_empty()
     }
 
-    pub fn peer(&self) -> Peer {
-        Peer { host: HostId::of(self.profile.peer.ip()), client: self.profile.id }
-    }
-
-    /// Whether it has an unanswered write that may store something.
-    pub fn is_storing(&self) -> bool {
-        self.stores > 0
-    }
-
-    pub fn parting(&self) -> Parting {
-        // Balancers' health checks connect and reset all day.
-        let is_unused = self.output.written() == 0 && self.parting == Parting::Broken;
-        if is_unused { Parting::Orderly } else { self.parting }
+    /// Tells the follow-ups how the connection has ended.
+    pub fn report_parting(&self, shared: &mut Shared) {
+        let has_had_reply = self.output.written() > 0;
+        self.conduct.report_parting(has_had_reply, &mut shared.follow_ups, &mut shared.shards);
     }
 
     pub fn counted_usage(&self) -> Usage {
@@ -214,8 +195,7 @@ impl Client {
             }
         }
         if !shared.follow_ups.is_empty() {
-            let since = self.pipeline.oldest_arrival().filter(|_| self.stores > 0);
-            shared.follow_ups.note_waiting(self.peer(), since);
+            self.conduct.report_waiting(self.pipeline.oldest_arrival(), &mut shared.follow_ups);
         }
         shared.server.errors.absorb(&mut self.output.errors);
         let id = self.profile.id;
@@ -303,11 +283,7 @@ impl Client {
 
     /// The client will send no more. Nobody is there to wait for a job, or through an outage.
     pub fn end_input(&mut self, now: Duration, shards: &mut Shards) {
-        if self.stores > 0 {
-            self.parting = Parting::MidWrite;
-        } else if self.is_open() && !self.output.is_closed() {
-            self.parting = Parting::Orderly;
-        }
+        self.conduct.note_input_ended(self.is_open() && !self.output.is_closed());
         if self.is_open() {
             self.life = Life::InputEnded;
         }
@@ -329,49 +305,34 @@ impl Client {
     /// A stopping node serves a client as usual while there are follow-ups, unless it asks for work.
     fn review_leaving(&mut self, now: Duration, shared: &mut Shared) {
         self.pipeline.stop_sending_at(shared.follow_ups.grace_ends());
-        self.report_pop(now, &mut shared.follow_ups);
+        self.conduct.report_pop(now, &mut shared.follow_ups);
         // The pop may yet get an item, and the connection then stays for the follow-up.
         if shared.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
             self.pipeline.interrupt(now, Interruption::Close);
         }
-        match (shared.follow_ups.keep_node_up(), self.leave_by) {
-            (false, None) => {
+        match (shared.follow_ups.keep_node_up(), self.departure) {
+            (false, Departure::Staying) => {
                 shared.follow_ups.note_closing();
-                self.leave(now);
+                self.departure = Departure::Leaving { by: self.finish_pipeline(now) };
             }
-            (true, Some(_)) if self.life < Life::Draining && !self.is_turned_away => {
-                self.leave_by = None;
+            (true, Departure::Leaving { .. }) if self.life < Life::Draining => {
+                self.departure = Departure::Staying;
                 self.apply_profile(&shared.server.config);
             }
             _ => {}
         }
     }
 
-    /// Once a stopping node refuses pops, has it wait for the follow-up of this client's last one.
-    pub fn report_pop(&mut self, now: Duration, follow_ups: &mut FollowUps) {
-        if let Some(taken) = self.last_taken.take_if(|_| follow_ups.refuse_pops()) {
-            follow_ups.begin_after_pop(now, self.peer(), taken);
-        }
-    }
-
-    /// It has asked a stopping node for more work, so it leaves whatever follow-ups there are.
-    fn turn_away(&mut self, now: Duration) {
-        self.is_turned_away = true;
-        if self.leave_by.is_none() {
-            self.leave(now);
-        }
-    }
-
-    /// Closes the connection at the end of its pipeline. If that were cut in the middle, some clients
-    /// would send all of it again, with the writes that have been applied.
-    fn leave(&mut self, now: Duration) {
+    /// Returns when to close the connection, at the latest. If a pipeline were cut in the middle, some
+    /// clients would send all of it again, with the writes that have been applied.
+    fn finish_pipeline(&mut self, now: Duration) -> Duration {
         let is_held = self.pipeline.holds_writes();
-        self.leave_by = Some(if is_held { now } else { now + FINISH_PIPELINE_WITHIN });
         self.pipeline.end_hold(now, true);
+        if is_held { now } else { now + FINISH_PIPELINE_WITHIN }
     }
 
     fn pending_leave(&self) -> Option<Duration> {
-        self.leave_by.filter(|_| self.life < Life::Draining)
+        self.departure.deadline().filter(|_| self.life < Life::Draining)
     }
 
     fn is_time_to_leave(&self, now: Duration) -> bool {
@@ -452,7 +413,7 @@ impl Client {
         local: ReadLocal,
     ) -> Option<Args> {
         while self.life < Life::Draining {
-            if *budget == 0 || !self.has_room(shared) || self.leave_by.is_some_and(|it| now >= it) {
+            if *budget == 0 || !self.has_room(shared) || self.departure.is_due(now) {
                 self.input.stall();
                 return None;
             } else if self.crowds_node(&shared.server) {
@@ -559,7 +520,7 @@ impl Client {
                 (reply, 0)
             }
             Action::Close(reply) => {
-                self.parting = Parting::Orderly;
+                self.conduct.note_quit();
                 self.stop_parsing();
                 (reply, 0)
             }
@@ -611,10 +572,7 @@ impl Client {
             self.dismiss(arrival.now, true);
             return 0;
         }
-        self.stores += usize::from(plan.may_store());
-        if self.life == Life::InputEnded && self.stores > 0 {
-            self.parting = Parting::MidWrite;
-        }
+        self.conduct.note_queued(&plan, self.life == Life::InputEnded);
         plan.locate_keys(database);
         // A client that followed a `MOVED` now would send its `EXEC` to a node that watches nothing.
         if self.profile.entrance.is_cluster() && self.profile.transaction.is_watching() {
@@ -641,42 +599,13 @@ impl Client {
         follow_ups: &mut FollowUps,
         shards: &mut Shards,
     ) -> bool {
-        let peer = self.peer();
-        let (is_refused, is_first) = if plan.takes() {
-            (follow_ups.refuse_pops(), arrival.found_connection_idle)
-        } else {
-            let matters =
-                plan.is_compound() && (follow_ups.is_stopping() || follow_ups.is_taker(peer));
-            let request = matters.then(|| plan.decode()).flatten().map(|op| Signature::of(&op));
-            // The replies to `MULTI` and its commands may still be in the output.
-            (
-                request.is_some_and(|it| !follow_ups.admit(peer, it, shards)),
-                self.pipeline.is_empty(),
-            )
-        };
-        if is_refused {
-            self.turn_away(arrival.now);
+        if !self.conduct.asks_too_much(plan, follow_ups, shards) {
+            return true;
         }
-        !(is_refused && is_first)
-    }
-
-    /// Tells the follow-ups of its host what became of a write that may store something.
-    #[inline]
-    fn report_write(&self, command: &Command, shared: &mut Shared) {
-        let written = match command.stage() {
-            Stage::Failed { failure: Failure::Moved(_), .. } => return,
-            Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
-                Some(reply) if wire::is_oom(reply) => Written::Failed,
-                _ if shared.follow_ups.is_empty() => return,
-                // The client will send the script's text next.
-                Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
-                _ if !shared.follow_ups.is_taker(self.peer()) => Written::Applied(0),
-                Some(reply) if has_error(reply) => Written::Rejected,
-                _ => Written::Applied(command.plan().decode().as_ref().map_or(0, items_pushed)),
-            },
-            _ => Written::Failed,
-        };
-        shared.follow_ups.note_write(self.peer(), written, &mut shared.shards);
+        let by = self.departure.deadline().unwrap_or_else(|| self.finish_pipeline(arrival.now));
+        self.departure = Departure::TurnedAway { by };
+        // The replies to `MULTI` and its commands may still be in the output.
+        !if plan.takes() { arrival.found_connection_idle } else { self.pipeline.is_empty() }
     }
 
     /// How many replies it is owed as a subscriber.
@@ -728,10 +657,7 @@ impl Client {
                 self.record_watches(&command);
                 record_scripts(&command, &mut shared.shards);
             }
-            if command.plan().may_store() {
-                self.stores -= 1;
-                self.report_write(&command, shared);
-            }
+            self.conduct.report_result(&command, &mut shared.follow_ups, &mut shared.shards);
             let protocol = self.profile.protocol;
             match command.stage() {
                 Stage::Read(parts) | Stage::Applied(parts) => {
@@ -805,14 +731,9 @@ impl Client {
         if let Some(popped) = self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped)
         {
             settle((popped, Fate::NeverSent), &mut shared.shards);
-        } else if let Answer { receipt: Some(receipt), removed: items @ 1.., .. } = *answer
-            && let Some(op) = plan.decode()
-        {
-            let removal = Removal { shard, receipt, items, request: Signature::of(&op) };
-            shared.follow_ups.begin(now, self.peer(), removal, &mut shared.shards);
-        } else if plan.takes() {
-            let taken = Taken::of((command.began(), now), &answer.reply, answer.receipt.is_some());
-            self.last_taken = taken.or(self.last_taken);
+        } else {
+            let Shared { follow_ups, shards, .. } = shared;
+            self.conduct.report_answer(now, (command, shard, answer), follow_ups, shards);
         }
     }
 
@@ -955,7 +876,7 @@ impl Client {
         let has_ended = self.life == Life::InputEnded && self.unconfirmed(&shared.pubsub) == 0;
         if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
             self.life = Life::Closing;
-            shared.follow_ups.note_parting(self.peer(), self.parting(), &mut shared.shards);
+            self.report_parting(shared);
             shared.events.push_back(Event::Close(self.profile.id));
         }
     }
@@ -965,14 +886,6 @@ fn decode(reply: &[u8]) -> Reply {
     match Reply::decode(reply) {
         Ok(Some((reply, _))) => reply,
         _ => Reply::error("ERR a replica sent a malformed reply"),
-    }
-}
-
-/// Whether a reply is an error, or is a transaction's and has one.
-fn has_error(reply: &[u8]) -> bool {
-    match decode(reply) {
-        Reply::Array(replies) => replies.iter().any(Reply::is_error),
-        reply => reply.is_error(),
     }
 }
 

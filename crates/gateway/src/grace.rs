@@ -22,6 +22,36 @@ pub struct Signature {
     words: u32,
 }
 
+/// Where one connection stands with a node that may be stopping. Once `by` has come, it takes no more
+/// commands, even in the middle of a pipeline.
+#[derive(Clone, Copy)]
+pub enum Departure {
+    Staying,
+    /// No follow-up keeps the node up. It stays after all if one begins.
+    Leaving {
+        by: Duration,
+    },
+    /// It has asked for more work, so it leaves whatever follow-ups there are.
+    TurnedAway {
+        by: Duration,
+    },
+}
+
+impl Departure {
+    #[inline]
+    pub fn deadline(self) -> Option<Duration> {
+        match self {
+            Departure::Staying => None,
+            Departure::Leaving { by } | Departure::TurnedAway { by } => Some(by),
+        }
+    }
+
+    #[inline]
+    pub fn is_due(self, now: Duration) -> bool {
+        self.deadline().is_some_and(|by| now >= by)
+    }
+}
+
 pub struct Grace {
     until: Duration,
     /// The scripts and transactions that have removed items.

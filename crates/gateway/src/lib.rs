@@ -7,6 +7,7 @@
 //! plan, topology, share  from a data command to ops for hash slots, and what cluster clients are told
 //! pipeline, pubsub       one connection's commands, in order; this node's subscribers
 //! follow_ups, grace      the writes that follow a removal of items, and how a stopping node waits for them
+//! conduct                what one connection reports to those
 //! bulletin               what other nodes need to know for their follow-ups
 //! shards                 sessions and links to the replicas
 //! courier                beside the pipelines: the steps of a move, on a replica's behalf
@@ -21,6 +22,7 @@ mod bulletin;
 mod calls;
 mod client;
 mod commands;
+mod conduct;
 mod config;
 mod connection;
 mod courier;
@@ -140,7 +142,7 @@ impl Gateway {
         if self.is_leaving && !self.shared.follow_ups.keep_node_up() {
             client.dismiss(now, true);
         }
-        self.shared.follow_ups.draft().note_connection(client.peer().host);
+        self.shared.follow_ups.draft().note_connection(client.conduct.peer().host);
         self.clients.insert(id, client);
         self.scheduler.add(id);
         id
@@ -277,10 +279,10 @@ impl Gateway {
         }
         // A write that is held through an outage may fail when its follow-up elsewhere has long ended.
         if self.shared.shards.iter().any(|shard| shard.is_out(now)) {
-            let waiting = self.clients.values().filter(|client| client.is_storing());
-            waiting.for_each(|client| draft.note_failure(client.peer().host));
+            let waiting = self.clients.values().filter(|client| client.conduct.is_storing());
+            waiting.for_each(|client| draft.note_failure(client.conduct.peer().host));
         }
-        draft.publish(now, self.clients.values().map(|client| client.peer().host))
+        draft.publish(now, self.clients.values().map(|client| client.conduct.peer().host))
     }
 
     // Time.
@@ -521,7 +523,7 @@ impl Gateway {
     /// before all have reported theirs.
     fn review_grace(&mut self, now: Duration) {
         for (&id, client) in &mut self.clients {
-            client.report_pop(now, &mut self.shared.follow_ups);
+            client.conduct.report_pop(now, &mut self.shared.follow_ups);
             self.scheduler.wake(id);
         }
     }
@@ -622,9 +624,8 @@ impl Gateway {
         let Some(client) = self.clients.get_mut(&id) else { return };
         let Served { wait, timeout, survey } = client.serve(now, &mut self.shared, local);
         if client.is_finished() {
-            let Shared { follow_ups, shards, .. } = &mut self.shared;
-            follow_ups.note_parting(client.peer(), client.parting(), shards);
-            follow_ups.note_gone(client.peer());
+            client.report_parting(&mut self.shared);
+            self.shared.follow_ups.note_gone(client.conduct.peer());
             self.clients.remove(&id);
             self.scheduler.remove(id);
             self.unfinished.set(id, 0);

@@ -1,0 +1,159 @@
+//! Reports one connection's writes, removals and end to the [follow-ups](crate::follow_ups).
+
+use std::time::Duration;
+
+use cluster::ShardId;
+use resp::Reply;
+
+use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Taken, Written, items_pushed};
+use crate::grace::Signature;
+use crate::pipeline::{Command, Failure, Stage};
+use crate::plan::Plan;
+use crate::shards::{Answer, Shards};
+
+/// What a connection has done that the follow-ups may need to know.
+pub struct Conduct {
+    peer: Peer,
+    /// Its unanswered writes that may store something.
+    stores: usize,
+    /// What its last pop took, until a stopping node waits for the follow-up.
+    last_taken: Option<Taken>,
+    /// How it has ended, or would have if its socket went now.
+    parting: Parting,
+}
+
+impl Conduct {
+    pub fn new(peer: Peer) -> Conduct {
+        Conduct { peer, stores: 0, last_taken: None, parting: Parting::Broken }
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.peer
+    }
+
+    /// Whether it has an unanswered write that may store something.
+    pub fn is_storing(&self) -> bool {
+        self.stores > 0
+    }
+
+    /// Notes a command that is about to be queued. Returns whether a stopping node takes it as a request
+    /// for more work.
+    pub fn asks_too_much(
+        &self,
+        plan: &Plan,
+        follow_ups: &mut FollowUps,
+        shards: &mut Shards,
+    ) -> bool {
+        if plan.takes() {
+            return follow_ups.refuse_pops();
+        }
+        // Few connections need a signature, so it is taken from the op here and not made for each plan.
+        let matters =
+            plan.is_compound() && (follow_ups.is_stopping() || follow_ups.is_taker(self.peer));
+        let request = matters.then(|| plan.decode()).flatten().map(|op| Signature::of(&op));
+        request.is_some_and(|it| !follow_ups.admit(self.peer, it, shards))
+    }
+
+    #[inline]
+    pub fn note_queued(&mut self, plan: &Plan, has_input_ended: bool) {
+        self.stores += usize::from(plan.may_store());
+        if has_input_ended && self.is_storing() {
+            self.parting = Parting::MidWrite;
+        }
+    }
+
+    /// The client has sent `QUIT`.
+    pub fn note_quit(&mut self) {
+        self.parting = Parting::Orderly;
+    }
+
+    /// `is_orderly` is false if the connection was reset, or the node has closed it.
+    pub fn note_input_ended(&mut self, is_orderly: bool) {
+        if self.is_storing() {
+            self.parting = Parting::MidWrite;
+        } else if is_orderly {
+            self.parting = Parting::Orderly;
+        }
+    }
+
+    /// Call this for each command that leaves the pipeline.
+    #[inline]
+    pub fn report_result(
+        &mut self,
+        command: &Command,
+        follow_ups: &mut FollowUps,
+        shards: &mut Shards,
+    ) {
+        if !command.plan().may_store() {
+            return;
+        }
+        self.stores -= 1;
+        let written = match command.stage() {
+            Stage::Failed { failure: Failure::Moved, .. } => return,
+            Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
+                Some(reply) if wire::is_oom(reply) => Written::Failed,
+                _ if follow_ups.is_empty() => return,
+                // The client will send the script's text next.
+                Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
+                _ if !follow_ups.is_taker(self.peer) => Written::Applied(0),
+                Some(reply) if has_error(reply) => Written::Rejected,
+                _ => Written::Applied(command.plan().decode().as_ref().map_or(0, items_pushed)),
+            },
+            _ => Written::Failed,
+        };
+        follow_ups.note_write(self.peer, written, shards);
+    }
+
+    /// Call this when a shard's answer has gone to the output.
+    #[inline]
+    pub fn report_answer(
+        &mut self,
+        now: Duration,
+        (command, shard, answer): (&Command, ShardId, &Answer),
+        follow_ups: &mut FollowUps,
+        shards: &mut Shards,
+    ) {
+        if let Answer { receipt: Some(receipt), removed: items @ 1.., .. } = *answer
+            && let Some(op) = command.plan().decode()
+        {
+            let removal = Removal { shard, receipt, items, request: Signature::of(&op) };
+            follow_ups.begin(now, self.peer, removal, shards);
+        } else if command.plan().takes() {
+            let taken = Taken::of((command.began(), now), &answer.reply, answer.receipt.is_some());
+            self.last_taken = taken.or(self.last_taken);
+        }
+    }
+
+    /// `oldest` is when the oldest unanswered command arrived.
+    pub fn report_waiting(&self, oldest: Option<Duration>, follow_ups: &mut FollowUps) {
+        follow_ups.note_waiting(self.peer, oldest.filter(|_| self.is_storing()));
+    }
+
+    /// Once a stopping node refuses pops, has it wait for the follow-up of the last one.
+    pub fn report_pop(&mut self, now: Duration, follow_ups: &mut FollowUps) {
+        if let Some(taken) = self.last_taken.take_if(|_| follow_ups.refuse_pops()) {
+            follow_ups.begin_after_pop(now, self.peer, taken);
+        }
+    }
+
+    pub fn report_parting(
+        &self,
+        has_had_reply: bool,
+        follow_ups: &mut FollowUps,
+        shards: &mut Shards,
+    ) {
+        // Balancers' health checks connect and reset all day.
+        let is_unused = !has_had_reply && self.parting == Parting::Broken;
+        let parting = if is_unused { Parting::Orderly } else { self.parting };
+        follow_ups.note_parting(self.peer, parting, shards);
+    }
+}
+
+/// Whether a reply is an error, or is a transaction's and has one.
+fn has_error(reply: &[u8]) -> bool {
+    match Reply::decode(reply) {
+        Ok(Some((Reply::Array(replies), _))) => replies.iter().any(Reply::is_error),
+        Ok(Some((reply, _))) => reply.is_error(),
+        _ => true,
+    }
+}
