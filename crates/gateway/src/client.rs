@@ -41,7 +41,6 @@ const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
 
 /// How long a node that is leaving goes on taking commands of a pipeline that it has begun.
 const FINISH_PIPELINE_WITHIN: Duration = Duration::from_millis(500);
-const LEAVING: &str = "TRYAGAIN not applied: this node is stopping";
 
 /// On a crowded node, each connection is sure of one in so many parts of the memory for commands.
 const CROWDED_SHARES: usize = 1024;
@@ -308,7 +307,7 @@ impl Client {
         self.conduct.report_pop(now, &mut shared.follow_ups);
         // The pop may yet get an item, and the connection then stays for the follow-up.
         if shared.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
-            self.pipeline.interrupt(now, Interruption::Close);
+            self.pipeline.interrupt_for_stop(now);
         }
         match (shared.follow_ups.keep_node_up(), self.departure) {
             (false, Departure::Staying) => {
@@ -347,7 +346,11 @@ impl Client {
     pub fn dismiss(&mut self, now: Duration, is_node_leaving: bool) {
         self.stop_parsing();
         self.pipeline.end_hold(now, is_node_leaving);
-        self.pipeline.interrupt(now, Interruption::Close);
+        if is_node_leaving {
+            self.pipeline.interrupt_for_stop(now);
+        } else {
+            self.pipeline.interrupt(now, Interruption::Close);
+        }
     }
 
     /// The memory held for a command or a transaction that the client has not finished sending.
@@ -665,16 +668,8 @@ impl Client {
                     self.record_latency(now, &command, shared);
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
-                Stage::Cancelled if shared.follow_ups.is_stopping() => {
-                    // Without a reply its pipeline would look broken, and might be sent again.
-                    if !command.begins_pipeline() {
-                        self.output.push_reply(&Reply::error(LEAVING), protocol);
-                    }
-                    self.dismiss(now, true);
-                }
-                Stage::Failed { failure: Failure::Moved(shard), .. } => {
-                    self.write_moved(&command, *shard, shared)
-                }
+                Stage::Cancelled if shared.follow_ups.is_stopping() => self.dismiss(now, true),
+                Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),
                 &Stage::Failed { failure, .. } => {
                     self.write_failure(&command, failure, &traffic, &mut shared.server);
                     self.record_if_slow(now, &command, shared);

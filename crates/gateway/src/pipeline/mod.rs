@@ -502,6 +502,13 @@ impl Pipeline {
             && self.queue.update(self.queue.tail() - 1, |it| it.interrupt(now, interruption))
     }
 
+    /// Makes its blocking pop stop waiting, because the node is stopping. One that is in a pipeline
+    /// times out early. Without a reply that pipeline would look broken, and might be sent again.
+    pub fn interrupt_for_stop(&mut self, now: Duration) {
+        let is_alone = self.queue.last().is_some_and(Command::begins_pipeline);
+        self.interrupt(now, if is_alone { Interruption::Close } else { Interruption::Timeout });
+    }
+
     /// Ends a blocking pop whose client has left. As in Redis, it gets no reply. Returns whether
     /// there was one.
     pub fn withdraw_blocking_pop(&mut self, shards: &mut Shards) -> bool {
