@@ -28,9 +28,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_holds(history, model)?;
     check_retries(history, model)?;
     let is_quiet = !history.has_faults && history.connections.iter().all(|it| !it.is_torn);
-    let is_dismissed =
-        |pop| model.attempts[pop].iter().any(|&it| is_dismissed_pop(history, &history.calls[it]));
-    if let Some(&pop) = model.withdrawn.iter().find(|pop| is_quiet && !is_dismissed(*pop)) {
+    if let Some(&pop) = model.withdrawn.first().filter(|_| is_quiet) {
         promise!("waiters", false, "it lost its place for no reason: {}", history.describe(pop));
     }
     Ok(())
@@ -68,7 +66,6 @@ fn check_errors(history: &History, model: &Model, plan: &Plan) -> Verdict {
             }
             Some("ERR") if model.is_revoked(id) => matches!(call.ask, Ask::Once(..)),
             Some("OOM") => plan.max_memory < usize::MAX,
-            Some("TRYAGAIN") if is_dismissed_pop(history, call) => true,
             Some("TRYAGAIN") => history.has_faults || redirects::may_be_refused(history, model, id),
             Some("UNKNOWN") => history.has_faults && !call.ask.writes().is_empty(),
             Some(_) => false,
@@ -90,16 +87,6 @@ fn is_about_move(call: &Call) -> bool {
 fn lost_its_shard(history: &History, call: &Call) -> bool {
     let shard = call.ask.commands()[0].split(' ').nth(2).and_then(|it| it.parse().ok());
     history.removals.iter().any(|&(removed, at)| Some(removed) == shard && at < call.answered())
-}
-
-/// A node that is stopping ends its blocked pops, and answers those in a pipeline with an error.
-fn is_dismissed_pop(history: &History, call: &Call) -> bool {
-    let Some((at, Answer::Error(text))) = &call.answer else { return false };
-    let is_stopping =
-        |&(node, since): &(usize, Duration)| node == history.node_of(call) && since <= *at;
-    call.ask.timeout().is_some()
-        && text.ends_with("this node is stopping")
-        && history.leaves.iter().any(is_stopping)
 }
 
 /// go-redis sends a pipeline on an idle connection, and sends all of it again if the first reply is
