@@ -16,17 +16,35 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// clients that connect for each request cause no new bulletins.
 const PERIOD: Duration = Duration::from_secs(10);
 
+/// The most hosts in a list of mishaps.
+const LISTED_MAX: usize = 32;
+
 /// Stands for a client's IP address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HostId(pub u32);
 
+/// What may have cost a follow-up one of its writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mishap {
+    /// The node has failed a write from this host.
+    Failed(HostId),
+    /// A connection from it was reset, which can swallow a write.
+    Reset(HostId),
+    /// The node has failed writes from more hosts than it can list.
+    Many,
+}
+
+impl Mishap {
+    /// What to add to a list with so many others, if anything. Resets must not crowd out failures.
+    pub fn behind(self, listed: usize) -> Option<Mishap> {
+        match self {
+            Mishap::Reset(_) => (listed < LISTED_MAX / 2).then_some(self),
+            _ => Some(if listed < LISTED_MAX { self } else { Mishap::Many }),
+        }
+    }
+}
+
 impl HostId {
-    /// Takes the place of a list that has grown too long.
-    pub const ANY: HostId = HostId(u32::MAX);
-
-    /// The most hosts in a list of failures.
-    pub const LISTED_MAX: usize = 16;
-
     pub fn of(address: IpAddr) -> HostId {
         HostId(match address.to_canonical() {
             IpAddr::V4(address) => address.to_bits(),
@@ -69,8 +87,8 @@ impl BitOr for HostSet {
 pub struct Bulletin {
     /// The hosts that are connected. Absent once it has stopped in good order, and takes no more.
     pub connected: Option<HostSet>,
-    /// The hosts of which it has failed a write since its last bulletin.
-    pub failed: Vec<HostId>,
+    /// Those since its last bulletin.
+    pub mishaps: Vec<Mishap>,
 }
 
 /// What is known of the other nodes' clients.
@@ -82,8 +100,8 @@ pub struct Digest {
     pub stranded: HostSet,
     /// Some node is lost. A balancer may have sent any host to it since its last bulletin.
     pub has_loss: bool,
-    /// The hosts of which another node has failed a write, since the last digest.
-    pub failed: Vec<HostId>,
+    /// Those at other nodes, since the last digest.
+    pub mishaps: Vec<Mishap>,
 }
 
 /// Gathers the gateway's next bulletin.
@@ -92,7 +110,7 @@ pub struct Draft {
     this_period: HostSet,
     last_period: HostSet,
     period_ends: Duration,
-    failed: Vec<HostId>,
+    mishaps: Vec<Mishap>,
     /// What the last bulletin said.
     connected: Option<HostSet>,
     next_due: Duration,
@@ -103,10 +121,10 @@ impl Draft {
         self.this_period.insert(host);
     }
 
-    pub fn note_failure(&mut self, host: HostId) {
-        let host = if self.failed.len() < HostId::LISTED_MAX { host } else { HostId::ANY };
-        if !self.failed.contains(&host) {
-            self.failed.push(host);
+    pub fn note(&mut self, mishap: Mishap) {
+        if !self.mishaps.contains(&mishap) {
+            let added = mishap.behind(self.mishaps.len());
+            self.mishaps.extend(added.filter(|it| !self.mishaps.contains(it)));
         }
     }
 
@@ -136,7 +154,7 @@ impl Draft {
 
     fn finish(&mut self, connected: Option<HostSet>) -> Option<Bulletin> {
         let has_changed = std::mem::replace(&mut self.connected, connected) != connected;
-        (has_changed || !self.failed.is_empty())
-            .then(|| Bulletin { connected, failed: std::mem::take(&mut self.failed) })
+        (has_changed || !self.mishaps.is_empty())
+            .then(|| Bulletin { connected, mishaps: std::mem::take(&mut self.mishaps) })
     }
 }

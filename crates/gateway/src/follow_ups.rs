@@ -20,8 +20,8 @@ use keyspace::Group;
 use resp::Args;
 use wire::{Op, ReceiptId};
 
-use crate::bulletin::{Digest, Draft, HostId};
-use crate::config::Rule;
+use crate::bulletin::{Digest, Draft, HostId, Mishap};
+use crate::config::{Rule, Rules};
 use crate::event::ClientId;
 use crate::grace::{Grace, Signature};
 use crate::shards::Shards;
@@ -129,7 +129,7 @@ pub struct FollowUps {
     awaited: Awaited,
     refuses_pops_since: Duration,
     draft: Draft,
-    /// The last digest, without its failures.
+    /// The last digest, without its mishaps.
     elsewhere: Digest,
 }
 
@@ -200,14 +200,16 @@ impl FollowUps {
     }
 
     pub fn note_digest(&mut self, mut digest: Digest, shards: &mut Shards) {
-        let failed = std::mem::take(&mut digest.failed);
-        let has_failed = |host: HostId| {
-            failed.contains(&host)
-                || failed.contains(&HostId::ANY) && digest.connected.contains(host)
-        };
-        for (_, host) in self.hosts.iter_mut().filter(|(id, _)| has_failed(**id)) {
-            if Rule::FailuresElsewhereRaiseDoubt.is_kept() {
+        let mishaps = std::mem::take(&mut digest.mishaps);
+        let is_heeded = !mishaps.is_empty() && Rule::FailuresElsewhereRaiseDoubt.is_kept();
+        for (&id, host) in self.hosts.iter_mut().filter(|_| is_heeded) {
+            if mishaps.contains(&Mishap::Failed(id))
+                || mishaps.contains(&Mishap::Many) && digest.connected.contains(id)
+            {
                 host.follow_ups().for_each(|it| it.settle(true, shards));
+            } else if mishaps.contains(&Mishap::Reset(id)) {
+                host.last_broken = Some(host.beat);
+                host.takers.values_mut().for_each(|taker| taker.doubt_orphans(shards));
             }
         }
         self.elsewhere = digest;
@@ -312,7 +314,7 @@ impl FollowUps {
 
     pub fn note_write(&mut self, peer: Peer, written: Written, shards: &mut Shards) {
         if matches!(written, Written::Failed) {
-            self.draft.note_failure(peer.host);
+            self.draft.note(Mishap::Failed(peer.host));
         }
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
         host.last_active = host.beat;
@@ -336,8 +338,11 @@ impl FollowUps {
     /// Call this when a connection has run its last command. Its socket may stay for longer than any
     /// follow-up, if its last replies cannot be written.
     pub fn note_parting(&mut self, peer: Peer, parting: Parting, shards: &mut Shards) {
-        if parting == Parting::MidWrite {
-            self.draft.note_failure(peer.host);
+        match parting {
+            Parting::MidWrite => self.draft.note(Mishap::Failed(peer.host)),
+            // A stopping node closes all its connections.
+            Parting::Broken if !self.is_stopping() => self.draft.note(Mishap::Reset(peer.host)),
+            Parting::Broken | Parting::Orderly => {}
         }
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
         if !Rule::BrokenConnectionsRaiseDoubt.is_kept() {

@@ -55,7 +55,7 @@ use resp::Args;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-pub use bulletin::{Bulletin, Digest, HostId, HostSet};
+pub use bulletin::{Bulletin, Digest, HostId, HostSet, Mishap};
 use calls::CallCounts;
 pub use client::ReadLocal;
 use client::{Client, Served, Shared};
@@ -280,7 +280,7 @@ impl Gateway {
         // A write that is held through an outage may fail when its follow-up elsewhere has long ended.
         if self.shared.shards.iter().any(|shard| shard.is_out(now)) {
             let waiting = self.clients.values().filter(|client| client.conduct.is_storing());
-            waiting.for_each(|client| draft.note_failure(client.conduct.peer().host));
+            waiting.for_each(|client| draft.note(Mishap::Failed(client.conduct.peer().host)));
         }
         draft.publish(now, self.clients.values().map(|client| client.conduct.peer().host))
     }

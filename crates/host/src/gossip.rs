@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::NodeId;
-use gateway::{Bulletin, Digest, HostId, HostSet};
+use gateway::{Bulletin, Digest, HostId, HostSet, Mishap};
 use prost::Message;
 
-/// An edition is passed on for this long, and a failure stays in its node's editions for as long.
+/// An edition is passed on for this long, and a mishap stays in its node's editions for as long.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 
 /// An edition is forgotten after this long. That also ends the doubt about a lost node's clients.
@@ -62,16 +62,34 @@ struct Edition {
     #[prost(uint64, repeated, tag = "6")]
     connected: Vec<u64>,
     #[prost(message, repeated, tag = "7")]
-    failures: Vec<Failure>,
+    mishaps: Vec<Listed>,
 }
 
 #[derive(Clone, Copy, Message)]
-struct Failure {
-    #[prost(fixed32, tag = "1")]
-    host: u32,
+struct Listed {
+    /// Absent for [`Mishap::Many`].
+    #[prost(fixed32, optional, tag = "1")]
+    host: Option<u32>,
+    #[prost(bool, tag = "2")]
+    is_reset: bool,
     /// The edition that first had it.
-    #[prost(uint64, tag = "2")]
+    #[prost(uint64, tag = "3")]
     serial: u64,
+}
+
+impl Listed {
+    fn new(mishap: Mishap, serial: u64) -> Listed {
+        let host = match mishap {
+            Mishap::Failed(host) | Mishap::Reset(host) => Some(host.0),
+            Mishap::Many => None,
+        };
+        Listed { host, is_reset: matches!(mishap, Mishap::Reset(_)), serial }
+    }
+
+    fn mishap(&self) -> Mishap {
+        let kind = if self.is_reset { Mishap::Reset } else { Mishap::Failed };
+        self.host.map_or(Mishap::Many, |host| kind(HostId(host)))
+    }
 }
 
 impl Edition {
@@ -104,14 +122,14 @@ pub struct Gossip {
     me: NodeId,
     life: u64,
     own: Option<HostSet>,
-    own_failures: BTreeMap<HostId, (u64, Duration)>,
+    own_mishaps: BTreeMap<Mishap, (u64, Duration)>,
     serial: u64,
     /// By life, with this node's own.
     known: BTreeMap<u64, Known>,
     senders: BTreeMap<NodeId, Sender>,
     /// The nodes that are still to be told that this one has left.
     farewells: Vec<NodeId>,
-    /// The last digest, with the failures that have been heard of since.
+    /// The last digest, with the mishaps that have been heard of since.
     digest: Digest,
     is_digest_due: bool,
     next_review: Duration,
@@ -123,7 +141,7 @@ impl Gossip {
             me,
             life,
             own: None,
-            own_failures: BTreeMap::new(),
+            own_mishaps: BTreeMap::new(),
             serial: 0,
             known: BTreeMap::new(),
             senders: BTreeMap::new(),
@@ -135,13 +153,13 @@ impl Gossip {
     }
 
     /// Takes this node's own bulletin.
-    pub fn handle_bulletin(&mut self, now: Duration, Bulletin { connected, failed }: Bulletin) {
+    pub fn handle_bulletin(&mut self, now: Duration, Bulletin { connected, mishaps }: Bulletin) {
         self.own = connected;
-        for host in failed {
-            let has_room = self.own_failures.len() < HostId::LISTED_MAX;
-            let is_listed = has_room || self.own_failures.contains_key(&host);
-            let host = if is_listed { host } else { HostId::ANY };
-            self.own_failures.insert(host, (self.serial + 1, now));
+        self.own_mishaps.retain(|_, (_, at)| now < *at + FRESH_FOR);
+        for mishap in mishaps {
+            self.own_mishaps.remove(&mishap);
+            let added = mishap.behind(self.own_mishaps.len());
+            self.own_mishaps.extend(added.map(|it| (it, (self.serial + 1, now))));
         }
         if connected.is_none() {
             self.farewells = self.senders.keys().copied().collect();
@@ -228,15 +246,15 @@ impl Gossip {
     /// What this node's gateway must be told, if anything.
     pub fn poll_digest(&mut self) -> Option<Digest> {
         std::mem::take(&mut self.is_digest_due).then(|| {
-            let failed = std::mem::take(&mut self.digest.failed);
-            Digest { failed, ..self.digest.clone() }
+            let mishaps = std::mem::take(&mut self.digest.mishaps);
+            Digest { mishaps, ..self.digest.clone() }
         })
     }
 
     fn publish(&mut self, now: Duration) {
         self.serial += 1;
-        self.own_failures.retain(|_, (_, at)| now < *at + FRESH_FOR);
-        let failures = self.own_failures.iter();
+        self.own_mishaps.retain(|_, (_, at)| now < *at + FRESH_FOR);
+        let mishaps = self.own_mishaps.iter();
         let edition = Edition {
             node: self.me.0 as u32,
             life: self.life,
@@ -244,9 +262,7 @@ impl Gossip {
             is_lost: false,
             age: 0,
             connected: self.own.iter().flat_map(|it| it.0).collect(),
-            failures: failures
-                .map(|(host, &(serial, _))| Failure { host: host.0, serial })
-                .collect(),
+            mishaps: mishaps.map(|(&mishap, &(serial, _))| Listed::new(mishap, serial)).collect(),
         };
         self.known.insert(self.life, Known { edition, dated: now });
     }
@@ -260,13 +276,13 @@ impl Gossip {
             return self.publish(now);
         }
         let known = Known { edition, dated: now };
-        // A node that has only just started has no follow-up from the time of an old failure.
-        let is_news = |it: &&Failure| match before {
+        // A node that has only just started has no follow-up from the time of an old mishap.
+        let is_news = |it: &&Listed| match before {
             Some((serial, _)) => it.serial > serial,
             None => known.age(now) < FRESH_FOR,
         };
-        let failures = known.edition.failures.iter().filter(is_news);
-        self.digest.failed.extend(failures.map(|it| HostId(it.host)));
+        let mishaps = known.edition.mishaps.iter().filter(is_news);
+        self.digest.mishaps.extend(mishaps.map(Listed::mishap));
         self.known.insert(known.edition.life, known);
     }
 
@@ -296,8 +312,8 @@ impl Gossip {
             }
             digest.connected = digest.connected | hosts;
         }
-        let failed = std::mem::take(&mut self.digest.failed);
-        self.is_digest_due |= digest != self.digest || !failed.is_empty();
-        self.digest = Digest { failed, ..digest };
+        let mishaps = std::mem::take(&mut self.digest.mishaps);
+        self.is_digest_due |= digest != self.digest || !mishaps.is_empty();
+        self.digest = Digest { mishaps, ..digest };
     }
 }

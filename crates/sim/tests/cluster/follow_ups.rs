@@ -254,6 +254,18 @@ pub fn client_dies_in_a_push_to_another_node(plan: Plan) -> Verdict {
     scene.end(2)
 }
 
+/// A dying process resets a connection that has a reply unread, and a write on it may never be read.
+pub fn client_dies_and_only_another_node_sees_a_reset(plan: Plan) -> Verdict {
+    let (mut scene, far) = Scene::split(plan, 2)?;
+    scene.world.history.has_faults = true;
+    scene.remove(2)?;
+    scene.push(far)?;
+    scene.world.hang_up(far, true);
+    scene.world.hang_up(scene.own, false);
+    scene.world.run_for(5 * SECOND)?;
+    scene.end(2)
+}
+
 pub fn balancer_sends_a_push_to_a_node_that_has_just_died(plan: Plan) -> Verdict {
     let mut scene = Scene::midway(plan, 1, 0)?;
     scene.world.crash(FAR, Crash::Kill);
@@ -268,6 +280,7 @@ fn jobs_are_listed_if_a_push_to_another_node_may_have_failed() {
     assert_eq!(other_node_dies_between_pushes(plan()), Ok(()));
     assert_eq!(push_fails_at_a_node_that_is_cut_off(plan()), Ok(()));
     assert_eq!(client_dies_in_a_push_to_another_node(plan()), Ok(()));
+    assert_eq!(client_dies_and_only_another_node_sees_a_reset(plan()), Ok(()));
     assert_eq!(balancer_sends_a_push_to_a_node_that_has_just_died(plan()), Ok(()));
 }
 
