@@ -26,6 +26,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [gateway-layers.md](gateway-layers.md): the gateway in layers, and answering within 1.5 s
 - [plans-and-tickets.md](plans-and-tickets.md): enums in place of a bag of flags and reserved numbers, and one sense for five words
 - [waiting-writes.md](waiting-writes.md): slowing a pipeline while its replies flow, in place of refusing it after 700 ms
+- [cutting-one-pipeline.md](cutting-one-pipeline.md): no hole behind a shard's `OOM`, and costly commands that hold up only their own connection
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
 - [databases.md](databases.md): databases as more slots, and a hold that the operator sets
 - [queue-libraries.md](queue-libraries.md): what eight job-queue libraries taught, and why a script counts for more than its size

@@ -87,6 +87,11 @@ The clean restarts left nothing in the ledger. In these runs every client had on
 
 Four million pipelined `LPOP`s on one node took a median of 1,274 ns of user time each, against 1,275 with the new checks taken out. That is six runs of each, from 1,192 to 1,512 ns, at a load of about 65.
 
+## Memory
+
+Receipts that follow-ups renew count towards `max_memory`, since they can last for minutes. A pop's does not, or a full shard would get no room from it at once.
+Overdue receipts are listed in one pass. Each used to search all the renewed ones, which took quadratic time.
+
 ## Still open
 
 - An entry does not say whether its item was pushed before the fault, so requeueing all of a batch runs some jobs twice.

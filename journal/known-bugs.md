@@ -13,18 +13,15 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 - **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas or the only voter in touch.
   [That entry](one-clocks-word.md#what-is-still-known) has the rest. Seed 626 of the clock's own simulator fails, beyond the 100 that CI runs.
-- **A pipeline can have a hole** behind an `OOM` that the gateway cannot foresee, or on a connection that sends on for a second after an error without a pause.
+- **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
 
 ## Errors with no fault, and stalls
 
 - Seed 52134 with `--only --resizing --clocks --weather stormy` never recovers while most wall clocks are wrong.
-- Another client's costly commands can get a pipeline across shards [refused](waiting-writes.md#what-is-left). So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
+- A polite restart can give a cluster client `TRYAGAIN` [just behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart).
+- Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 - The disk once passed [its bound](disk-bound.md) by 25 KB, on an overloaded machine.
-
-## Suspected from reading, and not tried
-
-- Receipts that follow-ups renew do not count towards `max_memory`, and listing thousands of them at once takes quadratic time.
 
 ## How often default seeds fail
 

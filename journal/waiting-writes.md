@@ -76,15 +76,8 @@ Nor does a write leave in its last 0.4 s. One that is refused is safe to send ag
 
 ## What is left
 
-- **A known bug: a pipeline across shards can still get `TRYAGAIN` with no fault.** One of 200 seeds with `--uploads --large-values` showed it: 32003, in
-  calm weather. Another client's three `SORT_RO` of 4.5 MB stood between writes, so they were logged, and used up their envelope's work. The shard voided the rest and
-  stalled the session. A later write of the victim had already taken effect in another shard, so its void one could not be sent again. The refusal is
-  safe, and its text now says that the replica may have been too busy. `a_write_that_costly_commands_crowd_out_is_refused_safely_unless_it_is_strict` plays it,
-  and the judge does not excuse it. We considered three fixes, and built none.
-  - *The shard carries the rest over to its next envelope.* That gives the write a time above its successor's, which breaks the pipeline's order.
-  - *Every change of shard waits for a commit.* That is a strict pipeline, which a client can already ask for.
-  - *The shard goes on with cheap ops, and stalls only the costly ones' connections.* That would spare bystanders, and is the one to build. It needs batches
-    to say which connection each op is from.
+- Another client's costly commands could get a pipeline across shards refused with no fault, as in seed 32003 with `--uploads --large-values`.
+  [The shard now goes on with cheap ops](cutting-one-pipeline.md#costly-commands). Carrying the rest over to its next envelope would have broken the pipeline's order.
 - A client whose timeout covers a whole pipeline, as go-redis's does, can now reach it while replies flow. It could before, in a bulk load.
 - A pop that is answered over 2 s after it arrived is still listed as in doubt, even if replies flowed all that time.
 - A connection that never pauses can still leave a hole once its cut has lapsed. We see no way around that but to close it. A strict pipeline has none.

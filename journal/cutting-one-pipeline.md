@@ -1,0 +1,57 @@
+# A shard cuts only the pipeline in which it leaves a write out
+
+**Decision.** A batch says which of its ops follow unanswered ops of the same connection. When the shard answers `OOM`, or puts an op off as too costly, it
+voids what that connection has sent behind it, and goes on with everybody else's. A connection that never pauses is still served again a second after its error. This stands.
+
+## What the contract asks
+
+"In one slot a fault cuts a pipeline short and leaves no hole." Redis promises less, since it runs the commands behind any error. Three cases were in doubt.
+
+| Case | Verdict |
+|---|---|
+| The shard answers `OOM`, for a large `COPY` or for the records of `WB.ONCE` | It is no fault, and Redis would go on. But our `OOM` means "not applied, send it again", which then puts the write behind its successors, and a strict pipeline promises a prefix. **Fixed.** |
+| A script gets `OOM` inside the reply to `EXEC` | The transaction took effect at its place, and must not be sent again. That is an answer like `WRONGTYPE`, as in Redis, and **no hole**. |
+| A write arrives over a second after the error left, on a connection that never pauses | See below. It **stays**, and the promise now says where a pipeline ends. |
+
+## Options for `OOM`
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The gateway waits for each write that might get `OOM` | It did so for scripts on a full shard, with a table of its own. But on a full shard any write might. |
+| The shard stalls the whole session | A flood of refused writes would cost a node's workers a commit each, just when they must drain the shard. |
+| Every op names its connection | It adds two or three bytes to a pop of about ten, on every link between regions. |
+| **Only ops behind an unanswered one carry a name, once for each run of them** | Chosen. An op that is sent alone costs nothing, and its own id names its *chain*. The gateway's table for scripts is gone. |
+
+Pops and deletes still pass an `OOM`, unless the pipeline is strict. Otherwise a shared connection would drain a full shard by one script a commit.
+
+A cut lasts until a batch shows that the gateway has seen it. A new copy of an old batch shows that too, so the gateway leaves the cut writes out of it.
+
+## Costly commands
+
+An envelope that had used up its work voided all that was left of it. A bystander's write could then not be sent again if its successor had taken effect in another shard
+(seed 32003). Now such an envelope goes on with a meter that allows each op only the work that is free anyway. An op that needs more is void, and cuts its own chain.
+
+Scripts and `WB.ONCE` are still put off, because they would turn the tighter meter into an error of their own. So a pipeline across shards that has those, or costly commands
+of its own, can still get a safe `TRYAGAIN` with no fault.
+
+## A connection that never pauses
+
+The protocol does not mark a pipeline's end. A node sees the same bytes from one endless pipeline as from a shared connection whose callers have read the error and try again.
+It has three choices, and only the last lets a safe retry ever succeed.
+
+| Choice | What it does |
+|---|---|
+| Refuse the slot until the client pauses | One failed write takes a busy ioredis or Lettuce application down for good. |
+| Close the connection | go-redis then sends the whole pipeline again, with the writes that were applied. That trades a hole which the replies show for duplicates which they do not. |
+| **Take the pipeline to end a second after the error has left** | A client that sends for that long without heeding its replies can get a hole. |
+
+A client that knows where its pipeline ends can say so, with `WB.WRITES STRICT`, and then has no hole whatever the timing.
+
+## A polite restart
+
+A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty.
+
+A cluster client can still get `TRYAGAIN` just behind a `MOVED`, if the home stops in between. To serve that command would pass the redirected one, and
+[a `MOVED` towards a dead home](cluster-address.md) was worse.
