@@ -89,7 +89,7 @@ Four million pipelined `LPOP`s on one node took a median of 1,274 ns of user tim
 
 ## Memory
 
-Receipts that follow-ups renew count towards `max_memory`, since they can last for minutes. A pop's does not, or a full shard would get no room from it at once.
+Receipts that follow-ups renew count towards `max_memory` once they are 5 s old, since they can last for minutes. We first counted them from the start, and a full shard then got no room from a script's pop for seconds.
 Overdue receipts are listed in one pass. Each used to search all the renewed ones, which took quadratic time.
 
 ## Still open

@@ -52,11 +52,14 @@ pub struct Receipts {
     /// When the gateway last said that a client is still at work on all these items, if it has.
     #[prost(message, optional, tag = "5")]
     pub renewed: Option<Time>,
+    /// They have been renewed after the time in which a pop's would have been settled.
+    #[prost(bool, tag = "6")]
+    pub is_lasting: bool,
 }
 
 impl Receipts {
     pub fn new(number: u64, time: Time, packed: Bytes, replies: Bytes) -> Receipts {
-        Receipts { number, time, packed, replies, renewed: None }
+        Receipts { number, time, packed, replies, renewed: None, is_lasting: false }
     }
 
     /// The time from which they run out.
@@ -65,7 +68,7 @@ impl Receipts {
     }
 
     fn renewed_bytes(&self) -> usize {
-        if self.renewed.is_some() { self.packed.len() + self.replies.len() } else { 0 }
+        if self.is_lasting { self.packed.len() + self.replies.len() } else { 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -114,8 +117,8 @@ impl OpenReceipts {
         self.oldest
     }
 
-    /// The memory of those that follow-ups keep open. The others last only for a moment, and a full
-    /// shard must get room from each pop at once.
+    /// The memory of those that follow-ups have kept open for long. The others are soon gone, and a
+    /// full shard must get room from each pop at once.
     pub fn renewed_bytes(&self) -> usize {
         self.renewed_bytes
     }

@@ -258,6 +258,7 @@ impl Session {
             let Receipts { number, time, .. } = *receipts;
             if is_renewed(number) {
                 receipts.renewed = Some(self.last_heard);
+                receipts.is_lasting = self.last_heard > time + budget.lifetimes().receipt();
             }
             if !named.contains(&number) {
                 return number > settlement.through || is_renewed(number);

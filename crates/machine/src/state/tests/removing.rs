@@ -210,12 +210,13 @@ fn renewed_receipts_stay_out_of_the_ledger_until_their_gateway_falls_silent() {
 }
 
 #[test]
-fn renewed_receipts_count_as_memory_until_they_are_settled() {
+fn receipts_that_last_count_as_memory_until_they_are_settled() {
     let rig = &mut Rig::new();
     rig.run("rpush l x:100000");
     rig.run_op(multi(["lpop l"]));
     let through = rig.received(1);
-    for (renewed, copies) in [(vec![through], 1), (Vec::new(), 0)] {
+    for (renewed, copies) in [(vec![through], 0), (vec![through], 1), (Vec::new(), 0)] {
+        rig.time += 3 * SECOND;
         let settlement = Some(Settlement { through, renewed, ..Settlement::default() });
         let batch = Batch { settlement, ..rig.batch(1, &[]) };
         rig.apply(1, vec![batch]);
