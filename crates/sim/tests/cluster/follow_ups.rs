@@ -157,6 +157,16 @@ pub fn push_fails_on_another_connection(plan: Plan) -> Verdict {
     scene.end(2)
 }
 
+/// No node is lost meanwhile, which would raise doubt by itself.
+pub fn push_times_out_on_slow_disks(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 2, 1)?;
+    let other = scene.world.connect_beside(scene.own);
+    (0..4).for_each(|node| scene.world.stall_disk(node, 2 * SECOND));
+    scene.push(other)?;
+    scene.world.run_for(6 * SECOND)?;
+    scene.end(2)
+}
+
 pub fn client_dies_between_pushes(plan: Plan) -> Verdict {
     let mut scene = Scene::midway(plan, 20, 15)?;
     scene.world.history.has_faults = true;
@@ -324,6 +334,7 @@ fn jobs_are_listed_if_their_node_dies_before_they_are_all_pushed() {
 #[test]
 fn jobs_are_listed_if_a_push_fails_or_their_client_dies() {
     assert_eq!(push_fails_on_another_connection(plan()), Ok(()));
+    assert_eq!(push_times_out_on_slow_disks(plan()), Ok(()));
     assert_eq!(client_dies_between_pushes(plan()), Ok(()));
 }
 
