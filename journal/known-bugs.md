@@ -19,7 +19,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 - Seed 52134 with `--only --resizing --clocks --weather stormy` never recovers while most wall clocks are wrong.
 - A polite restart can give a cluster client `TRYAGAIN` [just behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart).
-- Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
+- Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can its own, as in seed 91 with
+  `--weather rolling --scripts`, which pops 7 MB in one commit. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 - The disk once passed [its bound](disk-bound.md) by 25 KB, on an overloaded machine.
 

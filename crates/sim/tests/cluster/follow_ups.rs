@@ -82,6 +82,22 @@ impl Scene {
         Ok(())
     }
 
+    fn take_first_job(&mut self, removal: CallId) -> Verdict {
+        let item = "job0".into();
+        self.held.push_back(FollowUp { removal, item, push: None, is_protected: true });
+        self.finish(removal)
+    }
+
+    /// Stops the node while the only job is being taken, and demands that it waits for the push.
+    fn stop_during(mut self, removal: CallId) -> Verdict {
+        self.world.run_for(SECOND / 50)?;
+        self.world.leave(0);
+        self.take_first_job(removal)?;
+        self.push(self.own)?;
+        self.expect_exit_within(5 * SECOND)?;
+        self.end(0)
+    }
+
     fn send_push(&mut self, connection: ConnectionId) -> CallId {
         let push = self.send(connection, |number| format!("RPUSH {{0}}r i{number}"));
         let job = self.held.pop_front().expect("it holds a job");
@@ -214,8 +230,7 @@ pub fn node_stops_after_a_pop(plan: Plan) -> Verdict {
     let mut scene = Scene::new(plan, 2, 600 * SECOND)?;
     let pop = |number| format!("LMPOP 2 {{0}}q {{0}}{number} LEFT COUNT 1");
     let removal = scene.send(scene.own, pop);
-    scene.finish(removal)?;
-    scene.held.push_back(FollowUp { removal, item: "job0".into(), push: None, is_protected: true });
+    scene.take_first_job(removal)?;
     scene.world.leave(0);
     scene.world.run_for(SECOND / 2)?;
     scene.push(scene.own)?;
@@ -398,26 +413,14 @@ fn a_stopping_node_lets_a_scheduler_finish_and_gives_it_no_more() {
 fn a_stopping_node_waits_for_the_push_behind_a_script_that_is_under_way() -> Verdict {
     let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
     let removal = scene.send_removal(1);
-    scene.world.run_for(SECOND / 50)?;
-    scene.world.leave(0);
-    scene.finish(removal)?;
-    scene.held.push_back(FollowUp { removal, item: "job0".into(), push: None, is_protected: true });
-    scene.push(scene.own)?;
-    scene.expect_exit_within(5 * SECOND)?;
-    scene.end(0)
+    scene.stop_during(removal)
 }
 
 #[test]
 fn a_blocking_pop_that_gets_its_job_as_the_node_stops_keeps_its_connection() -> Verdict {
     let mut scene = Scene::new(plan(), 1, 600 * SECOND)?;
     let removal = scene.send(scene.own, |number| format!("BLPOP {{0}}q {{0}}{number} 1"));
-    scene.world.run_for(SECOND / 50)?;
-    scene.world.leave(0);
-    scene.finish(removal)?;
-    scene.held.push_back(FollowUp { removal, item: "job0".into(), push: None, is_protected: true });
-    scene.push(scene.own)?;
-    scene.expect_exit_within(5 * SECOND)?;
-    scene.end(0)
+    scene.stop_during(removal)
 }
 
 #[test]
