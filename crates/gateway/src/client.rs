@@ -25,7 +25,7 @@ use crate::pipeline::{
 use crate::plan::{Finish, Piece, Plan, Planned, Redirection, Work, WriteKind};
 use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
-use crate::shards::Shards;
+use crate::shards::{Health, Shards};
 use crate::share::tag_cursor;
 use crate::suspensions::Suspensions;
 
@@ -669,7 +669,9 @@ impl Client {
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
                 Stage::Cancelled if shared.follow_ups.is_stopping() => self.dismiss(now, true),
-                Stage::Failed { failure: Failure::Moved, .. } => self.write_moved(&command, shared),
+                Stage::Failed { failure: Failure::Moved(shard), .. } => {
+                    self.write_moved(&command, *shard, shared)
+                }
                 &Stage::Failed { failure, .. } => {
                     self.write_failure(&command, failure, &traffic, &mut shared.server);
                     self.record_if_slow(now, &command, shared);

@@ -89,7 +89,7 @@ impl Conduct {
         }
         self.stores -= 1;
         let written = match command.stage() {
-            Stage::Failed { failure: Failure::Moved, .. } => return,
+            Stage::Failed { failure: Failure::Moved(_), .. } => return,
             Stage::Applied(parts) => match parts.answers().next().map(|(_, it)| &it.reply[..]) {
                 Some(reply) if wire::is_oom(reply) => Written::Failed,
                 _ if follow_ups.is_empty() => return,

@@ -21,7 +21,7 @@ use resp::Args;
 use wire::{Op, ReceiptId};
 
 use crate::bulletin::{Digest, Draft, HostId, Mishap};
-use crate::config::{Rule, Rules};
+use crate::config::Rule;
 use crate::event::ClientId;
 use crate::grace::{Grace, Signature};
 use crate::shards::Shards;
