@@ -51,6 +51,8 @@ These changes were planted, one at a time:
 | The ledger's tag in a checkpoint is 60 | log, checkpoint, backup |
 | A watched key costs 3 for each byte, not 2 | log, checkpoint |
 | The census has the tag 8 | log, checkpoint, coverage |
+| `DECR` subtracts 2 | log, checkpoint |
+| The table has one more command | coverage |
 
 ## One way to switch a rule off
 

@@ -2,7 +2,7 @@
 //!
 //! Nothing here may depend on which replica runs it, on a clock, or on a hash map's order.
 //!
-//! Commands name plain keys, in the database of their op. The tables hold [`qualified`] ones.
+//! Commands name plain keys, in the database of their op. The tables hold qualified ones.
 
 mod batch;
 mod blocking;

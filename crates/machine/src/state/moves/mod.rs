@@ -7,7 +7,7 @@
 //!
 //! If *take* is late, the taker is sent `Decline`, and `TakeBack` then returns the giver to copying.
 //!
-//! The steps are ordinary ops, which the giver's [`crate::mover`] sends. Any of them may be lost,
+//! The steps are ordinary ops, which the giver's `replica::mover` sends. Any of them may be lost,
 //! repeated or late, or come from a replica that is behind, so each names its move and says what it
 //! expects. A step that does not fit does nothing.
 

@@ -106,7 +106,7 @@ pub struct Parcel {
 pub struct Shipment {
     #[prost(message, repeated, tag = "3")]
     pub chunks: Vec<SlotChunk>,
-    /// `WB.ONCE` records, as [`crate::state::once::OnceTable::export`] makes them.
+    /// `WB.ONCE` records, as [`crate::state::OnceExport`] makes them.
     #[prost(bytes = "bytes", repeated, tag = "4")]
     pub records: Vec<Bytes>,
     #[prost(message, repeated, tag = "5")]
