@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use waybill_store::{Opened, Options, PartId, SimulatedDisk};
@@ -46,4 +47,23 @@ fn any_churn_fits_in_twice_the_data_and_the_log_size() {
         let share = random.random::<f64>().powi(3);
         checkpoint(&mut opened, (0..parts).filter(|_| random.random_bool(share)));
     }
+}
+
+#[test]
+fn a_full_log_of_small_writes_keeps_to_its_size_in_segments_that_large_ones_have_stretched() {
+    const LOG_BYTES: u64 = 2 << 20;
+    let (disk, options) = (SimulatedDisk::default(), Options::new(LOG_BYTES, 1));
+    let mut opened = waybill_store::open(Arc::new(disk.clone()), options).unwrap();
+    let limit = waybill_store::log_limit(LOG_BYTES);
+    let fill = |log: &mut waybill_store::Log, record_bytes: u64| {
+        let (start, record) = (log.end(), Bytes::from(vec![1; record_bytes as usize]));
+        while log.end() + record_bytes < start + limit {
+            log.append(std::slice::from_ref(&record)).unwrap();
+        }
+    };
+    fill(&mut opened.log, options.segment_bytes * 19 / 20);
+    let (draft, _) = opened.checkpoints.begin([]).unwrap();
+    draft.commit(Vec::new(), opened.log.end()).unwrap();
+    fill(&mut opened.log, 1000);
+    assert!(disk.used_bytes() <= LOG_BYTES - options.garbage_bytes, "{}", disk.used_bytes());
 }

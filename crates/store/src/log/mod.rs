@@ -59,6 +59,7 @@ impl Log {
         }
         self.failed = true;
         if self.end - self.head.segment.start >= self.options.segment_bytes {
+            self.head.trim(self.end, self.options)?;
             self.head = Head::begin(&*self.disk, self.options, self.end)?;
         }
         self.write_frame(records)?;
@@ -137,6 +138,16 @@ impl Head {
             .and_then(|()| file.sync())
             .map_err(Error::io("repair the end of", &name))?;
         Ok(Head { segment: tail.segment, name, file, file_bytes })
+    }
+
+    /// Gives back what a finished segment has left unused of a spare that a large frame once stretched.
+    /// The log's limit counts only frames.
+    fn trim(&mut self, end: Position, options: Options) -> Result<()> {
+        let used = self.segment.offset_of(end);
+        if self.file_bytes <= used + options.zero_ahead_bytes as u64 {
+            return Ok(());
+        }
+        self.file.truncate(used).map_err(Error::io("trim", &self.name))
     }
 
     fn sync(&mut self) -> Result<()> {
