@@ -350,7 +350,7 @@ fn a_small_jump_of_one_monotonic_clock_ends_no_lease_early() {
 /// majority only for the other. Its lone node there used to outvote each of its peers in turn, for ever.
 #[test]
 fn two_shards_that_start_cold_five_seconds_apart_come_to_agree() {
-    let mut plan = Plan { distance: 0.1, ..Plan::new(1, 3) };
+    let mut plan = Plan { distance: 0.02, ..Plan::new(1, 3) };
     plan.add_resizing();
     let mut script = Script::new(plan);
     script.add_shard(vec![3, 4, 5, 6]);
@@ -361,6 +361,7 @@ fn two_shards_that_start_cold_five_seconds_apart_come_to_agree() {
     }
     await_lanes(&mut script);
     script.wait(3000);
+    (0..7).for_each(|node| script.crash(node, Crash::PowerLoss));
     [0, 3, 4, 5].into_iter().for_each(|node| script.skew(node, 5000));
     restart_all(&mut script, 3000);
     await_lanes(&mut script);
