@@ -113,6 +113,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [simulating-the-host.md](simulating-the-host.md): putting storage policy, the delivery check and settings under the simulator
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [drawing-features.md](drawing-features.md): every seed draws its features, and the judge keeps its rules while slots move
+- [tracing-a-sweep.md](tracing-a-sweep.md): the failing seeds of a large sweep, and whether the system or the judge was wrong
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
 - [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse

@@ -38,8 +38,15 @@ It still failed by 84 KB with 400 KB in flight. Some condition of that kind is u
 be larger than `log_size`. The guide asks for under an eighth, and the test now keeps to that. Without the
 limit it is over by 1.1 MB.
 
-**Still known.** With under an eighth in flight, that test was once over the bound by 25 KB, at a load of over 100 on 32 cores. In 24 further runs under
-such a load it stayed 34 to 325 KB under. The cause has not been traced.
+With under an eighth in flight, that test was once over the bound by 25 KB, at a load of over 100 on 32 cores. In 24 further runs under
+such a load it stayed 34 to 325 KB under. Delaying each checkpoint by 1.5 s brought 12 runs to between 19 and 258 KB under.
+
+- Our first guess was that a late checkpoint finds no room for what it restates. With that room set aside, one run of 12 was still 26 KB over, so we dropped the change.
+- The budget counts frames, and the disk holds files. A segment that large frames have stretched to nearly twice its size is kept as a spare. Small frames then
+  close it at the usual size, and the rest of the file counts for nothing. A test of the store alone shows it: a full log took 2,174,856 bytes, with a `log_size` of 2,097,152.
+  A finished segment is now trimmed to what it holds.
+
+The second is enough to explain the excess, and needs a full log, as an overloaded machine gives. But we did not list the files of a run that failed.
 
 ## The restart
 Four nodes pinned to two cores each, `mixed --keys 660000`, and one killed just after the load, with 2.3 to

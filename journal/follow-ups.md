@@ -94,6 +94,7 @@ Overdue receipts are listed in one pass. Each used to search all the renewed one
 
 ## Still open
 
+- A pool that dies between two pushes is noticed only if it has pushed on the connection that took the jobs, or if a connection is reset.
 - An entry does not say whether its item was pushed before the fault, so requeueing all of a batch runs some jobs twice.
 - A follow-up is not seen if it begins more than 2 s late, or never reaches a node. [Nothing could tell](pools-across-nodes.md#what-nothing-can-tell) that from a consumer.
 - A move of the slot lists a follow-up's items after 60 s, even if they are then all pushed.

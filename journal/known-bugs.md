@@ -17,12 +17,12 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## Errors with no fault, and stalls
 
-- Seed 52134 with `--only --resizing --clocks --weather stormy` never recovers while most wall clocks are wrong.
+- A shard that is split evenly between two clocks far apart [may never recover](tracing-a-sweep.md#two-cold-starts-that-never-met) while most wall clocks are wrong
+  (seed 52134 with `--only --resizing --clocks --weather stormy`, at `c475b46`).
 - A polite restart can give a cluster client `TRYAGAIN` [just behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart).
 - Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can its own, as in seed 91 with
   `--weather rolling --scripts`, which pops 7 MB in one commit. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
-- The disk once passed [its bound](disk-bound.md) by 25 KB, on an overloaded machine.
 
 ## How often default seeds fail
 
@@ -33,3 +33,4 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `c61e7a3` | 4,000 from 1000000 | 8 | One lost a job after an undone restore, and one gave a stale read after a cold start. Both are fixed |
 | `82b572e` | 3,000 from 3000000 | 7 | All drew clock faults. Four could end lives early, and three of those are fixed. Two refused a read, and one stalled a lane |
 | `2bb0fac` | About 1,150 from 4000000 | 3 | All are fixed. One was the simulator's fault, and ended the sweep |
+| `c475b46` | 16,000 from 5000000 | 25 | [All are traced](tracing-a-sweep.md). Four were the judge's fault |

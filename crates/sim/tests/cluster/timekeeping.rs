@@ -393,7 +393,7 @@ fn a_jump_behind_a_stalled_thread_ends_no_lease_early() {
     }
 }
 
-/// Seeds 3002263, 3001990, 5002155 and 5006915. The clocks were compared only now and then, so a wall
+/// Seeds 3002263, 3001990, 5002155, 5006915 and 5013760. The clocks were compared only now and then, so a wall
 /// clock that had gone back by less than that gap looked like a jump of the monotonic one.
 #[test]
 fn a_small_step_back_of_the_wall_clocks_costs_no_node_its_time() {
