@@ -44,6 +44,10 @@ pub use settings::Settings;
 /// clients' follow-ups and pipelines have ended, which takes up to [`gateway::GRACE_PERIOD`].
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// The most requests that one turn takes from all other nodes' gateways together, so that a flood of
+/// them cannot delay the heartbeats.
+pub const REQUESTS_PER_TURN: usize = 1024;
+
 /// One reading of the machine's own two clocks.
 #[derive(Clone, Copy, Debug)]
 pub struct MachineTime {

@@ -17,6 +17,7 @@
 
 pub mod checkpoint;
 mod consent;
+mod effort;
 mod followers;
 mod intake;
 mod links;
@@ -40,6 +41,7 @@ use order::{Calendar, Cut, Now, Order, Time};
 use wire::{Found, Malformed, Question, Request, Reservation, Response, Status, TimeBound};
 
 pub use consent::Consent;
+pub use effort::Effort;
 use intake::Intake;
 use links::Links;
 pub use machine::{Layout, Payload, Rule, Share, Stats, merged_map};
@@ -64,7 +66,7 @@ pub type LinkId = u64;
 const _: () = assert!(order::MAX_REPLICAS <= level::fixed::format::LANES_MAX);
 
 /// The most that one `advance` applies, so that a backlog cannot delay this replica's heartbeats.
-const APPLY_OPS: u64 = 4096;
+const APPLY_OPS: usize = 4096;
 const APPLY_BYTES: usize = 4 << 20;
 const APPLY_WORK: usize = 4_000_000;
 
@@ -94,6 +96,8 @@ pub struct Config {
     pub max_outbox_bytes: usize,
     /// The least time between two envelopes. A write to an idle lane does not wait.
     pub batch_interval: Duration,
+    /// The most ops that one `advance` applies.
+    pub ops_per_turn: usize,
     pub scripts: Oversight,
     pub consent: Consent,
     /// Makes every read also wait until a majority has echoed a heartbeat, so that it relies on no
@@ -112,6 +116,7 @@ impl Config {
             max_memory: usize::MAX,
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
+            ops_per_turn: APPLY_OPS,
             scripts: Oversight::default(),
             consent: Consent::default(),
             reads_need_quorum: false,
@@ -159,6 +164,8 @@ pub struct Replica {
     phase: Phase,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
+    /// What applying has cost beyond the envelopes' sizes, in estimated nanoseconds.
+    applied_work: u64,
     /// When the next commit wait ends. That is the wait of an envelope, or of an expiry that a read
     /// depends on.
     commit_wait_ends: Duration,
@@ -193,6 +200,7 @@ impl Replica {
             clock_origin: Time::ZERO,
             phase: Phase::Running,
             has_backlog: false,
+            applied_work: 0,
             commit_wait_ends: Duration::MAX,
             next_chore_check: Duration::ZERO,
             unclocked_witness: config.scripts.witness.clone(),
@@ -436,6 +444,12 @@ impl Replica {
         self.reads.waits()
     }
 
+    pub fn effort(&self) -> Effort {
+        let reads = self.reads.waits();
+        let metered = Duration::from_nanos(self.applied_work + reads.work);
+        Effort { ops: self.state.ops_applied, reads: reads.answered, metered }
+    }
+
     /// The lists that have unclaimed items, in the order of their keys.
     pub fn unclaimed_lists(&self) -> impl ExactSizeIterator<Item = UnclaimedList> {
         self.state.unclaimed_lists()
@@ -458,7 +472,7 @@ impl Replica {
             witness.note_clock(latest);
             self.unclocked_witness = None;
         }
-        let stop_at = self.state.ops_applied + APPLY_OPS;
+        let stop_at = self.state.ops_applied + self.config.ops_per_turn as u64;
         let (mut bytes, mut work) = (0, 0);
         let waits = Rule::CommitWait.is_kept();
         let earliest = if waits { self.reached } else { Time::MAX };
@@ -492,6 +506,7 @@ impl Replica {
             self.has_backlog =
                 self.state.ops_applied >= stop_at || bytes >= APPLY_BYTES || work >= APPLY_WORK;
         }
+        self.applied_work += work as u64;
         self.take_due_snapshots();
         self.publish_holdings();
         for session in self.state.take_notified() {

@@ -124,6 +124,8 @@ pub struct ReadWaits {
     pub answered: u64,
     pub waited: u64,
     pub total_wait: Duration,
+    /// What all reads have cost, in estimated nanoseconds.
+    pub work: u64,
 }
 
 #[derive(Default)]
@@ -364,6 +366,7 @@ impl Reads {
         let reading = view.state.read_if_owned(database, op, floor, self.waits.answered);
         let reading = reading.ok_or(Obstacle::Elsewhere)?;
         self.spent += reading.work;
+        self.waits.work += reading.work as u64;
         // An expiry is a write at its time, so it has a commit wait too. Every other stamp had its
         // wait before it was applied.
         if reading.stamp > view.state.tables.stamp.max(view.reached) {

@@ -12,6 +12,9 @@ pub struct Bandwidth {
 }
 
 impl Bandwidth {
+    pub const UNLIMITED: Bandwidth =
+        Bandwidth { bytes_per_second: u32::MAX, queue_bytes: 256 << 20 };
+
     pub fn time_for(self, bytes: usize) -> Duration {
         Duration::from_secs(bytes as u64) / self.bytes_per_second
     }

@@ -39,6 +39,11 @@ impl Dice {
         Duration::from_millis(self.pick(options))
     }
 
+    /// The time until the next of events that come at random, `mean` apart.
+    pub fn exponential(&mut self, mean: Duration) -> Duration {
+        mean.mul_f64(-(1.0 - self.0.random::<f64>()).ln())
+    }
+
     pub fn up_to(&mut self, most: Duration) -> Duration {
         if most.is_zero() {
             return most;

@@ -16,8 +16,10 @@ mod cluster_file;
 pub mod command;
 mod directory;
 pub mod features;
+pub mod finite;
 pub mod history;
 pub mod judge;
+pub mod load;
 pub mod maps;
 mod network;
 mod node;
@@ -36,6 +38,7 @@ pub mod workload;
 mod world;
 
 pub use features::{Feature, Features};
+pub use finite::Capacity;
 pub use history::History;
 pub use node::{Crash, Side};
 pub use plan::Plan;

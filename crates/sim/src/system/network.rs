@@ -13,10 +13,11 @@ use bytes::Bytes;
 use gateway::ReplicaId;
 use order::Outgoing;
 
-use super::Plan;
 use super::clients::Down;
+use super::finite::{Flow, Hardware};
 use super::node::Input;
-use crate::bandwidth::{Connections, Ticket};
+use super::{Capacity, Plan};
+use crate::bandwidth::{Bandwidth, Connections, Ticket};
 use crate::dice::Dice;
 
 const RETRANSMIT: Duration = Duration::from_millis(120);
@@ -46,6 +47,12 @@ pub enum Frame {
     Close,
 }
 
+impl Frame {
+    pub fn bytes(&self) -> usize {
+        if let Frame::Data(data) = self { data.len() } else { 0 }
+    }
+}
+
 pub struct Link {
     pub replica: ReplicaId,
     /// These three are indexed by [`End`].
@@ -55,6 +62,12 @@ pub struct Link {
     /// When all that is bound for each end will have left the other.
     free_at: [Duration; 2],
     bound_for: [VecDeque<(Duration, Frame)>; 2],
+}
+
+impl Link {
+    pub fn is_local(&self) -> bool {
+        self.ends[0].node == self.ends[1].node
+    }
 }
 
 pub enum Event {
@@ -89,6 +102,8 @@ pub struct Network {
     pub dice: Dice,
     pub plan: Plan,
     pub links: Vec<Link>,
+    /// By node. Empty unless the nodes are finite.
+    pub(super) hardware: Vec<Hardware>,
     /// For each pair of nodes, how many cuts stand between them in that direction.
     pub cuts: Vec<Vec<u32>>,
     /// The delay added to all that each node receives from its replicas' peers.
@@ -121,6 +136,7 @@ impl Network {
         Network {
             now: Duration::ZERO,
             dice,
+            hardware: (0..nodes).filter_map(|_| plan.capacity.map(Hardware::new)).collect(),
             plan,
             links: Vec::new(),
             cuts: vec![vec![0; nodes]; nodes],
@@ -158,33 +174,44 @@ impl Network {
         next.map(|next| next.remove())
     }
 
+    pub fn capacity(&self, node: usize) -> Option<Capacity> {
+        self.hardware.get(node).map(|it| it.capacity)
+    }
+
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
         self.cuts[from][to] > 0
     }
 
     pub fn send_to_peer(&mut self, from: usize, to: usize, shard: usize, message: Outgoing) {
-        let Some(bandwidth) = self.plan.bandwidth(from, to).filter(|_| !self.is_cut(from, to))
-        else {
+        let limit = self.plan.bandwidth(from, to);
+        let limit = limit.or(self.plan.capacity.map(|_| Bandwidth::UNLIMITED));
+        let Some(bandwidth) = limit.filter(|_| !self.is_cut(from, to)) else {
             self.connections.remove(&(from, to, shard));
             return self.transmit(from, to, shard, message.bytes);
         };
         let connections = self.connections.entry((from, to, shard)).or_default();
         let ticket = connections.enqueue(self.now, bandwidth, &message);
-        self.schedule(
-            ticket.sent_at,
-            Event::Sent { from, to, shard, bytes: message.bytes, ticket },
-        );
+        let flow = if message.bulk { Flow::Bulk { to, shard } } else { Flow::Live { to, shard } };
+        let sent_at = ticket.sent_at.max(self.departure(from, flow, message.bytes.len()));
+        self.schedule(sent_at, Event::Sent { from, to, shard, bytes: message.bytes, ticket });
+    }
+
+    /// Queues bytes at a node's network interface, and returns when they will have left it.
+    pub(super) fn departure(&mut self, from: usize, flow: Flow, bytes: usize) -> Duration {
+        self.hardware.get_mut(from).map_or(self.now, |it| it.send(self.now, flow, bytes))
     }
 
     /// Clock messages have a connection of their own, so they queue behind nothing.
     pub fn send_to_clock(&mut self, from: usize, to: usize, bytes: Bytes) {
-        let arrival = self.now + self.delay(from, to) + self.lags[to] + self.clock_lag;
+        let departure = self.departure(from, Flow::Clock { to }, bytes.len());
+        let arrival = departure + self.delay(from, to) + self.lags[to] + self.clock_lag;
         self.schedule(arrival, Event::Clock { from, to, bytes });
     }
 
     /// Loses what is queued between a node that has crashed and its peers.
     pub fn drop_connections(&mut self, node: usize) {
         self.connections.retain(|&(from, to, _), _| from != node && to != node);
+        self.hardware.get_mut(node).into_iter().for_each(Hardware::reset);
     }
 
     /// Loses what a shard's replicas have sent each other. They must all be down.
@@ -224,10 +251,14 @@ impl Network {
 
     pub fn send(&mut self, link: usize, to: End, frame: Frame) {
         let (from_node, to_node) = self.route(link, to);
-        let bytes = if let Frame::Data(data) = &frame { data.len() } else { 0 };
+        let bytes = frame.bytes();
+        let departure = match from_node == to_node {
+            true => self.now,
+            false => self.departure(from_node, Flow::Link(link), bytes),
+        };
         let free_at = &mut self.links[link].free_at[to as usize];
         *free_at = self.now.max(*free_at) + self.plan.time_on_wire(from_node, to_node, bytes);
-        let arrival = *free_at + self.delay(from_node, to_node);
+        let arrival = departure.max(*free_at) + self.delay(from_node, to_node);
         let queue = &mut self.links[link].bound_for[to as usize];
         queue.push_back((arrival, frame));
         if queue.len() == 1 {

@@ -18,6 +18,7 @@ use wire::{Question, Request, Response};
 use super::Plan;
 use super::clients::Down;
 use super::cluster_file::{ClusterFile, settings};
+use super::finite::{Backlog, Channel, Cpu, SocketCalls, Stage, Weight, Work};
 use super::network::{End, Event, Frame, Network, ProcessId};
 use super::sockets::{self, Sockets, Up};
 use super::storage::{Done, Hosted, formed_disk};
@@ -29,6 +30,12 @@ const EPOCH: Time = Time::from_nanos(1_800_000_000_000_000_000);
 const MILLION: u128 = 1_000_000;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Longer than any run, and short enough to convert to true time.
+const LONGEST_SLEEP: Duration = Duration::from_secs(365 * 86_400);
+
+/// How long a local read waits for the replicas' lock.
+const LOCK_WAIT: Duration = Duration::from_micros(150);
 
 pub enum Input {
     Peer {
@@ -66,7 +73,7 @@ pub enum Side {
 }
 
 impl Input {
-    fn side(&self) -> Side {
+    pub fn side(&self) -> Side {
         match self {
             Input::Peer { .. }
             | Input::Clock { .. }
@@ -112,6 +119,13 @@ pub struct Process {
     last_ran: [MachineTime; 2],
     /// What the gateway's thread takes for the time after it read its input.
     gateway_read_at: MachineTime,
+    /// When that thread last began to advance.
+    gateway_advanced_at: Duration,
+    /// The latest time that it has been given. On a finite node that runs ahead within a stage.
+    gateway_clock: Duration,
+    /// Absent unless the node is finite.
+    pub(super) cpu: Option<Cpu>,
+    backlog: Backlog,
     /// States to fetch, each with its shard.
     pub fetches: Vec<(usize, Fetch)>,
     launched: Duration,
@@ -189,6 +203,10 @@ impl Node {
             stall: None,
             last_ran: [now; 2],
             gateway_read_at: now,
+            gateway_advanced_at: now.mono,
+            gateway_clock: now.mono,
+            cpu: net.capacity(node).map(|_| Cpu::default()),
+            backlog: Backlog::default(),
             fetches: Vec::new(),
             launched: net.now,
             mono_shift: 0,
@@ -221,7 +239,7 @@ impl Node {
             &settings.clock(life(node, boot)),
             now,
         );
-        process.gateway_side.revise(now.mono, settings);
+        process.gateway_side.revise(process.gateway_time(now), settings);
         process.file = file.clone();
         process.wake_at(net.now, net);
     }
@@ -319,31 +337,32 @@ impl Process {
     pub fn leave(&mut self, net: &Network) {
         let now = self.clocks(net);
         self.last_ran[Side::Gateway as usize] = now;
-        self.gateway_side.leave(now.mono);
+        self.gateway_side.leave(self.gateway_time(now));
     }
 
     /// One turn of both threads. A pause can come between any two of its steps; what the state
-    /// machines had to say by then goes out late.
+    /// machines had to say by then goes out late. On a finite node each thread goes on from where it
+    /// was, for as long as its work takes no time.
     pub fn turn(&mut self, net: &mut Network) {
         type Step = fn(&mut Process, MachineTime, &mut Network);
-        const STEPS: [(Option<Side>, Step); 6] = [
+        const STEPS: [(Option<(Side, Stage)>, Step); 6] = [
             (None, Process::take_input),
-            (Some(Side::Gateway), Process::advance_gateway),
-            (Some(Side::Gateway), Process::follow_gateway),
-            (Some(Side::Replicas), Process::advance_replicas),
-            (Some(Side::Replicas), Process::follow_replicas),
+            (Some((Side::Gateway, Stage::Advance)), Process::advance_gateway),
+            (Some((Side::Gateway, Stage::Send)), Process::follow_gateway),
+            (Some((Side::Replicas, Stage::Advance)), Process::advance_replicas),
+            (Some((Side::Replicas, Stage::Send)), Process::follow_replicas),
             (None, Process::finish_turn),
         ];
         let now = self.clocks(net);
         self.next_turn = Duration::MAX;
         self.stall.take_if(|(_, until)| *until <= net.now);
-        for (side, step) in STEPS {
+        for (stage, step) in STEPS {
             if let Some((_, length)) = self.coming_pause.take_if(|(steps, _)| *steps == 0) {
                 self.paused_until = net.now + length;
                 return self.wake_at(net.now, net);
             }
             self.coming_pause.iter_mut().for_each(|(steps, _)| *steps -= 1);
-            if side.is_none_or(|side| self.runs(side)) {
+            if stage.is_none_or(|(side, stage)| self.begin(side, stage, now, net)) {
                 step(self, now, net);
             }
         }
@@ -353,9 +372,81 @@ impl Process {
         self.stall.is_none_or(|(stalled, _)| stalled != side)
     }
 
+    /// Whether the thread takes this stage now.
+    fn begin(&mut self, side: Side, stage: Stage, now: MachineTime, net: &Network) -> bool {
+        self.runs(side)
+            && self.cpu.as_mut().is_none_or(|cpu| cpu.begin(side, stage, net.now, now.mono))
+    }
+
+    /// When the thread will have done the work that it has begun.
+    pub fn free_at(&self, side: Side) -> Duration {
+        self.cpu.as_ref().map_or(Duration::ZERO, |cpu| cpu.free_at(side))
+    }
+
+    fn spend(&mut self, side: Side, work: Work, net: &mut Network) {
+        if let Some((cpu, capacity)) = self.cpu.as_mut().zip(net.capacity(self.id.node)) {
+            cpu.spend(net.now, side, work, &capacity, &mut net.dice);
+        }
+    }
+
+    fn spend_on_link(
+        &mut self,
+        side: Side,
+        index: usize,
+        (weight, bytes): (Weight, usize),
+        net: &mut Network,
+    ) {
+        let channel =
+            if net.links[index].is_local() { Channel::Mailbox } else { Channel::Link(index) };
+        self.spend(side, Work::Message(channel, weight, bytes), net);
+    }
+
+    fn spend_on_clients(&mut self, began: Duration, calls: SocketCalls, net: &mut Network) {
+        if let Some(capacity) = net.capacity(self.id.node) {
+            self.gateway_clock = began + calls.time(&capacity);
+            self.spend(Side::Gateway, Work::Clients(calls), net);
+        }
+    }
+
+    /// Takes a step on one thread, which pays for all that the replicas do in it.
+    fn with_replicas(
+        &mut self,
+        side: Side,
+        net: &mut Network,
+        step: impl FnOnce(&mut Process, &mut Network),
+    ) {
+        let effort = |it: &Process| -> replica::Effort {
+            it.replica_side.hosted().iter().map(|hosted| hosted.replica.effort()).sum()
+        };
+        let before = effort(self);
+        step(self, net);
+        self.spend(side, Work::Replicas(effort(self).since(before)), net);
+    }
+
+    fn gateway_time(&self, now: MachineTime) -> Duration {
+        now.mono.max(self.gateway_clock)
+    }
+
+    /// Leaves the other nodes' requests in their sockets, but for one turn's worth.
+    fn ration(&mut self, inputs: VecDeque<Input>, net: &Network) -> VecDeque<Input> {
+        let Some(capacity) = net.capacity(self.id.node) else { return inputs };
+        let mut taken = VecDeque::new();
+        for input in inputs {
+            match input {
+                Input::Link(index, _, frame) if !net.links[index].is_local() => {
+                    self.backlog.push(index, frame);
+                }
+                input => taken.push_back(input),
+            }
+        }
+        let requests = self.backlog.take(&capacity).into_iter();
+        taken.extend(requests.map(|(index, frame)| Input::Link(index, End::Replica, frame)));
+        taken
+    }
+
     fn take_input(&mut self, now: MachineTime, net: &mut Network) {
         for side in [Side::Replicas, Side::Gateway] {
-            if !self.runs(side) {
+            if !self.begin(side, Stage::Read, now, net) {
                 continue;
             }
             let (inputs, others) = self.inbox.drain(..).partition(|input| input.side() == side);
@@ -365,13 +456,16 @@ impl Process {
             match side {
                 Side::Replicas => {
                     self.note_hidden_jump();
-                    self.feed_replicas(arrived, inputs, net);
+                    let inputs = self.ration(inputs, net);
+                    self.with_replicas(side, net, |it, net| it.feed_replicas(arrived, inputs, net));
                     self.follow_clock(now, net);
                 }
                 Side::Gateway => {
                     self.gateway_read_at = arrived;
-                    self.feed_gateway(now.mono, inputs, net);
-                    self.sockets.read(now.mono, self.gateway_side.gateway_mut(), net);
+                    let now = self.gateway_time(now);
+                    self.feed_gateway(now, inputs, net);
+                    let calls = self.sockets.read(now, self.gateway_side.gateway_mut(), net);
+                    self.spend_on_clients(now, calls, net);
                 }
             }
         }
@@ -399,15 +493,26 @@ impl Process {
                     net.send(index, End::Gateway, Frame::Close);
                     continue;
                 }
-                Input::Peer { shard, lane, bytes } => ReplicaInput::Peer {
-                    from: ReplicaId { shard: ShardId(shard), lane: Lane(lane) },
-                    socket: 0,
-                    bytes,
-                },
+                Input::Peer { shard, lane, bytes } => {
+                    let work =
+                        Work::Message(Channel::Peer { shard, lane }, Weight::Upkeep, bytes.len());
+                    self.spend(Side::Replicas, work, net);
+                    let from = ReplicaId { shard: ShardId(shard), lane: Lane(lane) };
+                    ReplicaInput::Peer { from, socket: 0, bytes }
+                }
                 Input::Link(index, _, frame) => {
-                    ReplicaInput::Link(Link::Socket(index as u64), self.decode(index, frame, net))
+                    let (bytes, message) = (frame.bytes(), self.decode(index, frame, net));
+                    self.spend_on_link(
+                        Side::Replicas,
+                        index,
+                        (weigh_request(&message), bytes),
+                        net,
+                    );
+                    ReplicaInput::Link(Link::Socket(index as u64), message)
                 }
                 Input::Clock { from, bytes } => {
+                    let work = Work::Message(Channel::Clock(from), Weight::Upkeep, bytes.len());
+                    self.spend(Side::Replicas, work, net);
                     // The rule that `stamps_early` breaks is about requests.
                     let input = ReplicaInput::Clock { from: NodeId(from), socket: 0, bytes };
                     let now = self.clocks(net);
@@ -441,6 +546,8 @@ impl Process {
         }
         self.replica_side.advance_clock(now);
         while let Some((to, bytes)) = self.replica_side.poll_clock_message() {
+            let work = Work::Message(Channel::Clock(to.0), Weight::Upkeep, bytes.len());
+            self.spend(Side::Replicas, work, net);
             net.send_to_clock(self.id.node, to.0, bytes.into());
         }
     }
@@ -490,16 +597,31 @@ impl Process {
         }
     }
 
-    fn advance_gateway(&mut self, _: MachineTime, _: &mut Network) {
-        let read_local =
-            &mut |shard, question: Question| self.replica_side.read_local(shard, question);
-        self.gateway_side.advance(read_local, || self.gateway_read_at);
-        self.gateway_side.gateway().check_invariants();
+    fn advance_gateway(&mut self, now: MachineTime, net: &mut Network) {
+        let now = MachineTime { mono: self.gateway_time(now), ..now };
+        let now = if net.plan.stamps_early() { self.gateway_read_at } else { now };
+        self.gateway_advanced_at = now.mono;
+        let is_locked = self.cpu.as_ref().is_some_and(|it| it.holds_replicas(net.now + LOCK_WAIT));
+        let before = self.gateway_side.gateway().stats().commands;
+        self.with_replicas(Side::Gateway, net, |it, _| {
+            let read_local = &mut |shard, question: Question| match is_locked {
+                true => None,
+                false => it.replica_side.read_local(shard, question),
+            };
+            it.gateway_side.advance(read_local, || now);
+        });
+        let commands = self.gateway_side.gateway().stats().commands - before;
+        self.spend(Side::Gateway, Work::Commands(commands), net);
+        // The check takes time by the commands that wait, and an overloaded node has many.
+        if self.cpu.is_none() || net.dice.chance(0.02) {
+            self.gateway_side.gateway().check_invariants();
+        }
     }
 
     fn hear_replica(&mut self, now: Duration, index: usize, frame: Frame, net: &mut Network) {
         self.dialling.remove(&index);
         let Some((&link, _)) = self.dialled.iter().find(|(_, it)| **it == index) else { return };
+        let bytes = frame.bytes();
         let message = match frame {
             Frame::Open => ToGateway::Opened,
             Frame::Data(bytes) => {
@@ -512,6 +634,7 @@ impl Process {
         };
         let ReplicaId { shard, lane } = net.links[index].replica;
         net.trace(|| format!("  n{} < s{shard}.{lane} {message:?}", self.id.node));
+        self.spend_on_link(Side::Gateway, index, (weigh_response(&message), bytes), net);
         self.gateway_side.handle_messages(&mut vec![(link, message)], || now);
     }
 
@@ -519,7 +642,12 @@ impl Process {
         while let Some(output) = self.gateway_side.poll_output() {
             match output {
                 GatewayOutput::Client(event) => {
-                    self.sockets.follow(now.mono, event, self.gateway_side.gateway_mut(), net);
+                    self.sockets.follow(
+                        self.gateway_time(now),
+                        event,
+                        self.gateway_side.gateway_mut(),
+                        net,
+                    );
                 }
                 GatewayOutput::CheckPassword(_) => unreachable!("no simulated client logs in"),
                 GatewayOutput::Link(_, ToReplica::Bulletin(bulletin)) => {
@@ -540,6 +668,7 @@ impl Process {
         let Some(&index) = self.dialled.get(&link) else { return };
         let ReplicaId { shard, lane } = net.links[index].replica;
         net.trace(|| format!("  n{} > s{shard}.{lane} {message:?}", self.id.node));
+        let weight = weigh_request(&message);
         match message {
             ToReplica::Open { .. } => {
                 self.dialling.insert(index);
@@ -549,6 +678,7 @@ impl Process {
             ToReplica::Request(request) => {
                 let mut bytes = Vec::new();
                 request.encode(&mut bytes);
+                self.spend_on_link(Side::Gateway, index, (weight, bytes.len()), net);
                 net.send(index, End::Replica, Frame::Data(bytes.into()));
             }
             ToReplica::Close => {
@@ -561,7 +691,7 @@ impl Process {
 
     fn advance_replicas(&mut self, now: MachineTime, net: &mut Network) {
         self.replica_side.hosted_mut().iter_mut().for_each(|hosted| hosted.limit_log(net));
-        self.replica_side.advance(now.mono);
+        self.with_replicas(Side::Replicas, net, |it, _| it.replica_side.advance(now.mono));
     }
 
     fn follow_replicas(&mut self, now: MachineTime, net: &mut Network) {
@@ -583,6 +713,9 @@ impl Process {
                     self.send_to_gateway(index as usize, message, net);
                 }
                 ReplicaOutput::Peer { shard, message } => {
+                    let channel = Channel::Peer { shard: shard.0, lane: message.to };
+                    let work = Work::Message(channel, Weight::Upkeep, message.bytes.len());
+                    self.spend(Side::Replicas, work, net);
                     net.send_to_peer(node, net.plan.host(shard.0, message.to), shard.0, message);
                 }
                 ReplicaOutput::Reject { why, .. } => panic!("a node broke the protocol: {why}"),
@@ -591,6 +724,7 @@ impl Process {
     }
 
     fn send_to_gateway(&mut self, index: usize, message: ToGateway, net: &mut Network) {
+        let weight = weigh_response(&message);
         let frame = match message {
             ToGateway::Opened => Frame::Open,
             ToGateway::Response(response) => {
@@ -604,23 +738,55 @@ impl Process {
             }
             ToGateway::Digest(_) => unreachable!("it takes no link"),
         };
+        self.spend_on_link(Side::Replicas, index, (weight, frame.bytes()), net);
         net.send(index, End::Gateway, frame);
     }
 
     fn finish_turn(&mut self, now: MachineTime, net: &mut Network) {
-        let mut wake = self
-            .stall
-            .map_or(Duration::MAX, |(_, until)| self.mono_at(until) + Duration::from_nanos(1));
-        if self.runs(Side::Gateway) {
-            self.sockets.write(now.mono, self.gateway_side.gateway_mut(), net);
+        if self.begin(Side::Gateway, Stage::Reply, now, net) {
+            let (began, gateway) = (self.gateway_time(now), self.gateway_side.gateway_mut());
+            let calls = self.sockets.write(self.gateway_advanced_at, began, gateway, net);
+            self.spend_on_clients(began, calls, net);
             // Writing can itself release a client's next commands, or end a connection.
             self.follow_gateway(now, net);
-            wake =
-                wake.min(self.gateway_side.next_wake()).min(self.sockets.next_wake(now.mono, net));
         }
-        if self.runs(Side::Replicas) {
-            wake = wake.min(self.replica_side.next_wake());
-        }
-        self.wake_at(self.time_of(wake.max(now.mono + Duration::from_micros(10))), net);
+        self.begin(Side::Replicas, Stage::Reply, now, net);
+        let wake =
+            self.next_wake(Side::Gateway, now, net).min(self.next_wake(Side::Replicas, now, net));
+        self.wake_at(wake, net);
+    }
+
+    /// The true time at which the thread must run next, if no more input comes.
+    fn next_wake(&self, side: Side, now: MachineTime, net: &Network) -> Duration {
+        let has_work = self.cpu.as_ref().is_some_and(|cpu| cpu.is_in_turn(side))
+            || self.inbox.iter().any(|input| input.side() == side);
+        let mono = match (self.stall, side) {
+            (Some((stalled, until)), _) if stalled == side => {
+                self.mono_at(until) + Duration::from_nanos(1)
+            }
+            _ if has_work => now.mono,
+            (_, Side::Gateway) => {
+                self.gateway_side.next_wake().min(self.sockets.next_wake(now.mono, net))
+            }
+            (_, Side::Replicas) if self.backlog.is_empty() => self.replica_side.next_wake(),
+            (_, Side::Replicas) => now.mono,
+        };
+        let mono = mono.clamp(now.mono + Duration::from_micros(10), now.mono + LONGEST_SLEEP);
+        self.time_of(mono).max(self.free_at(side))
+    }
+}
+
+fn weigh_request(message: &ToReplica) -> Weight {
+    match message {
+        ToReplica::Request(Request::Read(_) | Request::Submit(_)) => Weight::Load,
+        _ => Weight::Upkeep,
+    }
+}
+
+fn weigh_response(message: &ToGateway) -> Weight {
+    use Response::{Answer, Outcomes, Unanswerable};
+    match message {
+        ToGateway::Response(Answer(_) | Unanswerable(_) | Outcomes(_)) => Weight::Load,
+        _ => Weight::Upkeep,
     }
 }

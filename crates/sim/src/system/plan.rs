@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::{Database, ShardId};
 use gateway::UploadSizes;
 
-use super::{Feature, Features};
+use super::{Capacity, Feature, Features};
 use crate::bandwidth::Bandwidth;
 use crate::dice::Dice;
 
@@ -42,6 +42,8 @@ pub struct Plan {
     pub jitter: Duration,
     /// By region, a limit on each connection that enters or leaves it. Empty if there is none.
     pub bandwidths: Vec<Option<Bandwidth>>,
+    /// What each node can do. Without it, work takes no time.
+    pub capacity: Option<Capacity>,
     pub sync_time: Duration,
     /// Nodes with less than eight cores batch for longer, and send fewer heartbeats.
     pub batch_interval: Duration,
@@ -112,6 +114,7 @@ impl Plan {
             distance: 1.0,
             jitter: Duration::ZERO,
             bandwidths: Vec::new(),
+            capacity: None,
             sync_time: Duration::from_millis(1),
             batch_interval: Duration::from_millis(1),
             drifts: Vec::new(),
@@ -144,6 +147,16 @@ impl Plan {
             #[cfg(feature = "mutations")]
             trusts_wall_clocks: false,
             without_session_restarts: false,
+        }
+    }
+
+    /// Nodes that can be overloaded, with the settings of three-core machines.
+    pub fn finite(shards: usize, regions: usize) -> Plan {
+        Plan {
+            capacity: Some(Capacity::VM),
+            batch_interval: Duration::from_millis(8) / 3,
+            retained_bytes: 128 << 20,
+            ..Plan::new(shards, regions)
         }
     }
 

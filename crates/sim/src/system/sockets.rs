@@ -1,8 +1,10 @@
 //! A node's end of its clients' TCP connections, as its kernel shows them to `host::Clients`.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use gateway::{ClientId, Entrance, Gateway};
 use host::{ClientSocket, Clients, Connection};
 
 use super::clients::Down;
+use super::finite::SocketCalls;
 use super::network::{Event, Network};
 use crate::dice::Dice;
 
@@ -45,9 +48,14 @@ struct Socket {
     acknowledged: u64,
     dice: Dice,
     wire: mpsc::Sender<(usize, Down)>,
+    calls: Rc<Cell<SocketCalls>>,
 }
 
 impl Socket {
+    fn count_call(&self, bytes: usize) {
+        self.calls.update(|it| SocketCalls { count: it.count + 1, bytes: it.bytes + bytes });
+    }
+
     fn send(&self, down: Down) {
         self.wire.send((self.connection, down)).expect("the node outlives its sockets");
     }
@@ -100,6 +108,7 @@ impl ClientSocket for Socket {
         _: impl FnMut(Option<&str>),
     ) -> io::Result<&'a [u8]> {
         *buffer = self.unread.drain(..self.unread.len().min(READ_BYTES)).collect();
+        self.count_call(buffer.len());
         if buffer.is_empty() && self.incoming == Incoming::Finished {
             self.incoming = Incoming::Ended;
         }
@@ -113,6 +122,7 @@ impl ClientSocket for Socket {
         let is_partial = self.dice.chance(0.1);
         let length = if is_partial { 1 + self.dice.below(bytes.len()) } else { bytes.len() };
         self.send(Down::Bytes(bytes[..length].to_vec()));
+        self.count_call(length);
         self.written += length as u64;
         Ok(length)
     }
@@ -133,12 +143,15 @@ pub struct Sockets {
     wire: mpsc::Sender<(usize, Down)>,
     /// What they have sent, on its way to the network.
     sent: mpsc::Receiver<(usize, Down)>,
+    /// Their reads and writes, since the last [`Sockets::read`] or [`Sockets::write`] returned.
+    calls: Rc<Cell<SocketCalls>>,
 }
 
 impl Sockets {
     pub fn new(node: usize) -> Sockets {
         let (wire, sent) = mpsc::channel();
-        Sockets { node, clients: Clients::default(), open: BTreeMap::new(), wire, sent }
+        let (clients, open, calls) = Default::default();
+        Sockets { node, clients, open, wire, sent, calls }
     }
 
     pub fn connections(&self) -> impl Iterator<Item = usize> {
@@ -181,13 +194,14 @@ impl Sockets {
             acknowledged: 0,
             dice,
             wire: self.wire.clone(),
+            calls: self.calls.clone(),
         };
         self.clients.add(client, socket);
         self.open.insert(connection, Polled { client, is_full: false });
     }
 
     /// Ends a poll, in which everything that had arrived has been handled, and reads.
-    pub fn read(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) {
+    pub fn read(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) -> SocketCalls {
         for (&connection, polled) in &mut self.open {
             let is_full = !full_for(self.node, connection, net).is_zero();
             if std::mem::replace(&mut polled.is_full, is_full) != is_full {
@@ -195,8 +209,9 @@ impl Sockets {
             }
         }
         self.clients.note_poll(now, true);
-        self.clients.read(gateway, &mut Vec::new(), || now);
+        self.clients.read(gateway, &mut Vec::new(), self.running_clock(now, net));
         self.transmit(net);
+        self.calls.take()
     }
 
     pub fn follow(
@@ -210,10 +225,24 @@ impl Sockets {
         self.transmit(net);
     }
 
-    pub fn write(&mut self, now: Duration, gateway: &mut Gateway, net: &mut Network) {
-        self.clients.write(now, gateway, || now);
-        self.clients.look(gateway, || now);
+    /// Ends a turn that began to advance at `advanced`.
+    pub fn write(
+        &mut self,
+        advanced: Duration,
+        now: Duration,
+        gateway: &mut Gateway,
+        net: &mut Network,
+    ) -> SocketCalls {
+        self.clients.write(advanced, gateway, self.running_clock(now, net));
+        self.clients.look(gateway, self.running_clock(now, net));
         self.transmit(net);
+        self.calls.take()
+    }
+
+    /// On a finite node, time passes with each call.
+    fn running_clock(&self, now: Duration, net: &Network) -> impl Fn() -> Duration + use<> {
+        let (calls, capacity) = (self.calls.clone(), net.capacity(self.node));
+        move || now + capacity.map_or(Duration::ZERO, |capacity| calls.get().time(&capacity))
     }
 
     pub fn next_wake(&self, now: Duration, net: &Network) -> Duration {

@@ -11,6 +11,7 @@ use replica::checkpoint::{self, Capture, Checkpointer};
 use replica::{Backup, Replica, Snapshot, transfer};
 use store::{Log, Options, SimulatedDisk};
 
+use super::finite::{File, Flow};
 use super::network::{Event, Network, ProcessId};
 use super::node::Input;
 use super::{Plan, World};
@@ -103,10 +104,13 @@ impl Hosted {
         let least_gap = net.plan.checkpoint_gap;
         let config = host::storage::Config { least_log_bytes: 0, least_gap, ..settings.storage() };
         let policy = StoragePolicy::new(config, &restarted);
+        let config = settings.replica(ShardId(shard));
         let config = replica::Config {
+            ops_per_turn: (net.plan.capacity)
+                .map_or(config.ops_per_turn, |it| it.scale_down(config.ops_per_turn)),
             excused_shards: net.excuses.get(&settings.node().0).cloned().unwrap_or_default(),
             max_outbox_bytes: net.plan.max_outbox_bytes,
-            ..settings.replica(ShardId(shard))
+            ..config
         };
         let mut replica = Replica::new(config, restarted.order, restarted.state);
         replica.take_trail();
@@ -139,15 +143,22 @@ impl Hosted {
     pub fn submit(&mut self, now: Now, me: ProcessId, net: &mut Network) -> Option<Fetch> {
         self.loans.advance(now.mono, &mut self.replica);
         let start = net.now.max(net.disk_stalls[me.node]);
+        let written = |file, bytes, net: &mut Network| {
+            net.hardware.get_mut(me.node).map_or(start, |it| it.write(start, file, bytes))
+        };
         loop {
             let (end, done) = match self.policy.poll_task(now, &mut self.replica)? {
                 Task::Append(write) => {
+                    let bytes = write.records.iter().map(|record| record.len()).sum();
+                    let written = written(File::Log(self.shard), bytes, net);
                     self.writing = Some(write);
                     let time = net.plan.sync_time + net.dice.up_to(net.plan.sync_time);
-                    (start + time + Duration::from_micros(50), Done::Synced)
+                    (written + time + Duration::from_micros(50), Done::Synced)
                 }
                 Task::Save(capture) => {
-                    let end = start + net.dice.millis(&[1, 30, 300]);
+                    let written =
+                        written(File::Checkpoint(self.shard), self.replica.used_bytes(), net);
+                    let end = written + net.dice.millis(&[1, 30, 300]);
                     self.saving = Some(Saving { capture: *capture, span: start..end });
                     (end, Done::Saved)
                 }
@@ -241,7 +252,9 @@ impl World {
         let mut time = 2 * self.plan().delay(source, id.node) + self.net.dice.millis(&[5, 50, 200]);
         let state = lent.and_then(|(lender, Lent { loan, bytes, state })| {
             self.transfers += 1;
-            time += self.plan().time_on_wire(source, id.node, bytes);
+            let flow = Flow::Transfer { to: id.node, shard };
+            let queued = self.net.departure(source, flow, bytes) - now;
+            time += self.plan().time_on_wire(source, id.node, bytes).max(queued);
             let process = self.nodes[machine].process.as_mut()?;
             process.replica_side.shard_mut(ShardId(shard)).lender = Some((lender, loan));
             state

@@ -18,7 +18,7 @@ use super::network::{End, Event, Frame, Network, ProcessId};
 use super::node::{Crash, Input, Node, Process, Side, wall};
 use super::rollback::Services;
 use super::timekeeping::{NOTICED_JUMP, Timekeeping};
-use super::{History, Plan, Verdict, promise, sockets};
+use super::{Capacity, History, Plan, Verdict, promise, sockets};
 use crate::dice::Dice;
 
 /// The most time that a node takes to notice its input.
@@ -253,6 +253,20 @@ impl World {
                 now + length,
             )));
         }
+    }
+
+    /// Changes what a finite node can do, but not its scale. That is no fault, so it excuses no error.
+    pub fn set_capacity(&mut self, node: usize, capacity: Capacity) {
+        self.net.trace(|| format!("n{node} has {capacity:?}"));
+        let hardware = &mut self.net.hardware[node];
+        assert_eq!(hardware.capacity.scale, capacity.scale);
+        hardware.capacity = capacity;
+    }
+
+    /// For how long one thread of a finite node has been busy since the node started.
+    pub fn cpu_time(&self, node: usize, side: Side) -> Duration {
+        let cpu = self.nodes[node].process.as_ref().and_then(|process| process.cpu.as_ref());
+        cpu.map_or(Duration::ZERO, |cpu| cpu.used(side))
     }
 
     /// Silently loses what one node sends to another. Cuts add up.
@@ -538,8 +552,9 @@ impl World {
         let node = &mut self.nodes[machine];
         match (node.process.as_mut().filter(|process| process.id == id), input) {
             (Some(process), input) => {
+                let noticed = self.net.now + self.net.dice.up_to(REACTION);
+                process.wake_at(noticed.max(process.free_at(input.side())), &mut self.net);
                 process.inbox.push_back(input);
-                process.wake_at(self.net.now + self.net.dice.up_to(REACTION), &mut self.net);
             }
             (None, Input::Link(link, end, Frame::Open | Frame::Data(_))) if node.has_power => {
                 self.net.send(link, end.other(), Frame::Close);

@@ -25,9 +25,6 @@ use crate::poller::Source;
 
 /// The most accepted links that may be waiting for their hello. One more closes the oldest.
 pub const STRANGERS_MAX: usize = 256;
-/// The most requests that one turn takes from all gateways together, so that a flood of them cannot
-/// delay the heartbeats.
-const REQUESTS_MAX: usize = 1024;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 const COMPLAINTS_MAX: usize = 64;
 
@@ -203,7 +200,7 @@ impl Table {
             let id = self.reads[index];
             let Some(link) = self.links.get_mut(&id) else { continue };
             let brings_requests = link.carries_responses();
-            if brings_requests && requests >= REQUESTS_MAX {
+            if brings_requests && requests >= host::REQUESTS_PER_TURN {
                 self.reads[put_off] = id;
                 put_off += 1;
                 continue;

@@ -159,7 +159,7 @@ fn a_flood_from_gateways_is_read_over_several_turns_and_holds_up_no_peer() {
     rig.run_until(|rig| is_up(&rig.a) && is_up(&rig.b));
     rig.b.events.clear();
     for &id in &ids {
-        for _ in 0..REQUESTS_MAX {
+        for _ in 0..host::REQUESTS_PER_TURN {
             rig.a.links.send(Duration::ZERO, id, |outbox| outbox.push(|out| out.push(1)));
         }
     }
@@ -170,8 +170,8 @@ fn a_flood_from_gateways_is_read_over_several_turns_and_holds_up_no_peer() {
             |it: &&Event| matches!(it, Event::Frame(end, _) if end.channel.kind == kind);
         rig.b.events.iter().filter(is_of_kind).count()
     };
-    assert_eq!([count(Kind::Gateway), count(Kind::Live)], [REQUESTS_MAX; 2]);
-    rig.run_until(|rig| rig.b.events.len() == ids.len() * REQUESTS_MAX);
+    assert_eq!([count(Kind::Gateway), count(Kind::Live)], [host::REQUESTS_PER_TURN; 2]);
+    rig.run_until(|rig| rig.b.events.len() == ids.len() * host::REQUESTS_PER_TURN);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod contract;
 mod jobs;
 mod messages;
 mod model;
+pub mod overload;
 mod ownership;
 mod real_time;
 mod redirects;
