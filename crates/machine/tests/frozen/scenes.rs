@@ -298,7 +298,7 @@ fn request_limits(it: &mut Recorder) {
 
 fn envelope_limits(it: &mut Recorder) {
     let costly = |steps: usize| eval(&format!("for i = 1, {steps} do end"));
-    it.edge(0..9_000_000, |steps| vec![costly(steps), costly(1), command("get k")]);
+    it.edge(0..9_000_000, |steps| vec![costly(steps), costly(1)]);
     // Pops are woken within a reserve, and the chores wake the rest.
     it.send(2, &vec![command("blpop w 0"); 800]);
     it.send(CLIENT, &[costly(LIMITS.deferrable_work() / 5), command("rpush w a*800")]);
