@@ -4,10 +4,15 @@
 //! prints a line or a table. The generators are processes of their own, so that their CPU time is
 //! counted apart and no one process has to hold every connection.
 
+mod compare;
 mod cost;
+mod cpu;
+mod fleet;
+mod large;
 mod lossy;
 mod rig;
 mod rows;
+mod storage;
 mod summary;
 
 use anyhow::Result;
@@ -18,14 +23,31 @@ use crate::system::Interrupt;
 pub enum Scenario {
     Local(rows::Rows),
     Lossy(lossy::Lossy),
+    Compare(compare::Compare),
+    Fleet(fleet::Fleet),
+    Scaling(cpu::Scaling),
+    ReadCpu(cpu::ReadCpu),
+    Restart(storage::Restart),
+    Checkpoints(storage::Checkpoints),
+    Churn(storage::Churn),
+    Large(large::Large),
 }
 
 impl Scenario {
     pub fn run(self) -> Result<()> {
-        let interrupt = &Interrupt::on_signals()?;
+        // Ctrl-C must not leave a local cluster behind.
+        let interrupt = Interrupt::on_signals;
         match self {
-            Scenario::Local(it) => it.run(interrupt),
-            Scenario::Lossy(it) => it.run(interrupt),
+            Scenario::Local(it) => it.run(&interrupt()?),
+            Scenario::Lossy(it) => it.run(&interrupt()?),
+            Scenario::Compare(it) => it.run(&interrupt()?),
+            Scenario::Fleet(it) => it.run(),
+            Scenario::Scaling(it) => it.run(&interrupt()?),
+            Scenario::ReadCpu(it) => it.run(&interrupt()?),
+            Scenario::Restart(it) => it.run(&interrupt()?),
+            Scenario::Checkpoints(it) => it.run(&interrupt()?),
+            Scenario::Churn(it) => it.run(&interrupt()?),
+            Scenario::Large(it) => it.run(&interrupt()?),
         }
     }
 }

@@ -47,6 +47,11 @@ pub(super) struct Rig {
 }
 
 impl Rig {
+    /// The same for another server, which gets none of the user's settings.
+    pub fn running(&self, program: Option<PathBuf>) -> Rig {
+        Rig { program, set: Vec::new(), ..self.clone() }
+    }
+
     /// Starts a cluster with these options of `local up`, and with the user's.
     pub fn up<'a>(&'a self, options: &str, interrupt: &'a Interrupt) -> Result<Trial<'a>> {
         let folder = tempfile::tempdir_in(self.dir.clone().unwrap_or_else(env::temp_dir))?;
