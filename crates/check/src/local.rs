@@ -54,6 +54,8 @@ pub struct Local {
     pub tour: bool,
     /// The clients' slots keep moving between the shards.
     pub moves: bool,
+    /// `FLUSHALL` runs all the time, so few of the other promises are judged.
+    pub flushes: bool,
     pub redis: Option<Redis>,
     pub interrupt: Interrupt,
 }
@@ -99,6 +101,7 @@ impl Local {
             hang_ups: !kinds.is_empty(),
             resends: self.redis != Some(Redis::Primary),
             knows_faults: true,
+            flushes: self.flushes,
         };
         let injector = Injector::new(&cluster, &load, shim.as_ref(), self.rtt, &self.interrupt);
         let deadline = (!self.tour).then(|| Instant::now() + self.duration);
@@ -139,6 +142,9 @@ impl Local {
             return (kinds, None);
         }
         skip(&|kind| kind == Kind::Failover, "Waybill has no primary".into());
+        if self.flushes {
+            skip(&|kind| kind == Kind::MemoryLimit, "FLUSHALL would take its ballast".into());
+        }
         if Command::new("taskset").arg("--version").output().is_err() {
             skip(&|kind| kind == Kind::Starve, "there is no taskset".into());
         }

@@ -19,6 +19,8 @@ use crate::keys::{self, Keys};
 pub type Micros = u64;
 pub const MILLISECOND: Micros = 1000;
 pub const SECOND: Micros = 1000 * MILLISECOND;
+/// How long the clients that send `WB.HOLD` let their writes wait.
+pub const HOLD: Micros = 40 * SECOND;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,6 +28,7 @@ pub enum Entry {
     /// Opens one recorder's batches. Their client and node numbers are its own.
     Header(Header),
     Batch(Batch),
+    Story(Story),
     Fault(Window),
     /// It is recorded before it is asked for, and may then fail.
     Move(Move),
@@ -59,11 +62,41 @@ pub struct Batch {
     pub tie: Tie,
     pub mode: Mode,
     pub via: Via,
+    /// Whether it left the client in pieces, with pauses between them.
+    #[serde(default)]
+    pub is_dripped: bool,
     /// A time just before the connection was dialled.
     pub opened: Micros,
     /// A time just before the first byte was sent.
     pub sent: Micros,
     pub calls: Vec<Call>,
+}
+
+/// All that happened to a few keys which nothing else uses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Story {
+    pub plot: Plot,
+    /// Each connection's batches are in the order sent.
+    pub batches: Vec<Batch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Plot {
+    /// Several clients send commands of many kinds to one string or list.
+    SmallKey,
+    /// A key is given a short life, and is read until after its end.
+    Expiry,
+    /// Keys are set and then scanned, in one walk or in one at each master.
+    Scan { walks: usize },
+    /// A blocking pop times out, its connection writes on, and an item comes.
+    LatePop,
+    /// A pop's client hangs up, and its item is requeued or dropped.
+    LostPop,
+    /// A pipeline has a `FLUSHALL` among its writes.
+    Flush,
+    /// Large values fill the logs.
+    Ballast,
 }
 
 /// A request, its reply, and when the client had the reply or gave up.
@@ -91,6 +124,14 @@ pub enum Mode {
     Plain,
     ReadOnly,
     Held,
+    /// Held, and each pipeline begins with `WB.WRITES STRICT`.
+    Strict,
+}
+
+impl Mode {
+    pub fn holds(self) -> bool {
+        matches!(self, Mode::Held | Mode::Strict)
+    }
 }
 
 /// How a pipeline came to its node.

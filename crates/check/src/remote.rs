@@ -47,6 +47,7 @@ impl Remote {
             hang_ups: true,
             resends: true,
             knows_faults: false,
+            flushes: false,
         };
         load.run(|| {
             wait_until(Instant::now() + duration, interrupt);

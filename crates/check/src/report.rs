@@ -28,11 +28,12 @@ impl Report {
         let judgement = judge::judge(history, slack);
         let verdicts = judgement.verdicts;
         let failing = [Status::Broken, Status::Untested];
+        let told = history.stories.iter().flat_map(|(story, _)| &story.batches);
         Report {
             passed: failing.iter().all(|&status| verdicts.with_status(status).is_empty()),
             seconds: history.seconds(history.ended),
             clients: history.clients,
-            operations: history.ops.len(),
+            operations: history.ops.len() + told.map(|batch| batch.calls.len()).sum::<usize>(),
             verdicts,
             pushes: judgement.tally,
             timings: timing::measure(history),
@@ -73,7 +74,9 @@ impl Display for Verdict {
             Status::Held => "held",
             Status::Broken => "BROKEN",
             Status::Untested => "UNTESTED",
-            Status::NotJudged => return writeln!(f, "{:9}{name:14}no cut is on record", "-"),
+            Status::NotJudged => {
+                return writeln!(f, "{:9}{name:14}nothing on record bears on it", "-");
+            }
         };
         let evidence = self.evidence.iter().map(|seen| match seen.count < seen.needed {
             true => format!("{} {} (needs {})", seen.count, seen.what, seen.needed),

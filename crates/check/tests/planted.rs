@@ -4,7 +4,8 @@
 //! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. `*` marks the
 //! cluster address, and `+` the same after a redirect. Other lines give a
 //! key's `final` state, an `incident`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
-//! between the regions, or `chaos`.
+//! between the regions, or `chaos`. `%` marks a held connection, `$` a strict one, and `.` and `:`
+//! a plain and a strict pipeline that came in pieces. The pipelines after a `story` line are that story's.
 
 use waybill_check::Report;
 use waybill_check::history::History;
@@ -12,18 +13,24 @@ use waybill_check::judge::Promise::{self, *};
 use waybill_check::judge::Status;
 use waybill_check::keys::Keys;
 use waybill_check::record::{
-    Answer, Ask, Batch, Call, Entry, Final, Header, Mode, Tie, Via, Window, WrongClocks,
+    Answer, Ask, Batch, Call, Entry, Final, Header, Mode, Plot, Story, Tie, Via, Window,
+    WrongClocks,
 };
 
 /// With two shards, `{a}` is in the second and `{b}` in the first.
-const REGIONS: [&str; 2] = ["east", "west"];
+const REGIONS: [&str; 4] = ["east", "west", "north", "south"];
 
 fn reply(text: &str) -> Answer {
     match text.trim() {
         "nil" => Answer::Nil,
         "?" => Answer::Lost,
         list if list.starts_with('[') => {
-            Answer::List(list.trim_matches(['[', ']']).split_whitespace().map(reply).collect())
+            let mut depth = 0;
+            let items = list[1..list.len() - 1].split(|letter| {
+                depth += i32::from(letter == '[') - i32::from(letter == ']');
+                letter == ' ' && depth == 0
+            });
+            Answer::List(items.filter(|item| !item.is_empty()).map(reply).collect())
         }
         error if error.starts_with('-') => Answer::Error(error[1..].into()),
         word => word.parse().map_or_else(|_| Answer::Text(word.into()), Answer::Number),
@@ -45,6 +52,18 @@ fn entry(line: &str) -> Entry {
     };
     match first {
         "incident" => Entry::Incident(line.into()),
+        "story" => {
+            let plot = match second {
+                "small" => Plot::SmallKey,
+                "expiry" => Plot::Expiry,
+                "scan" => Plot::Scan { walks: rest.parse().unwrap() },
+                "late" => Plot::LatePop,
+                "lost" => Plot::LostPop,
+                _ => Plot::Flush,
+            };
+            Entry::Story(Story { plot, batches: Vec::new() })
+        }
+        "stop" => Entry::Fault(Window { kind: first.into(), nodes: vec![rest.into()], ..window() }),
         "cut" => Entry::Fault(Window { isolated: vec![rest.into()], ..window() }),
         "skew" => {
             Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Minority(5000)), ..window() })
@@ -71,6 +90,8 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
         "^" | "*" | "+" => (Tie::Reconnect, Mode::Plain),
         "~" => (Tie::Fresh, Mode::ReadOnly),
         "!" => (Tie::Same, Mode::ReadOnly),
+        "%" => (Tie::Same, Mode::Held),
+        "$" | ":" => (Tie::Same, Mode::Strict),
         _ => (Tie::Same, Mode::Plain),
     };
     let call = |call: &str| {
@@ -80,7 +101,10 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
                 guard: None,
                 commands: body.split(", ").map(String::from).collect(),
             },
-            None => command.to_owned().into(),
+            None => match command.strip_prefix("WB.UNCLAIMED ") {
+                Some(queue) => Ask::Unclaimed(queue.into()),
+                None => command.to_owned().into(),
+            },
         };
         Call(ask, reply(got), answered)
     };
@@ -94,6 +118,7 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
             "+" => Via::Redirect,
             _ => Via::Gateway,
         },
+        is_dripped: [".", ":"].contains(&&client[1..]),
         opened: if tie == Tie::Same { 0 } else { sent },
         sent,
         calls: calls.split("; ").map(call).collect(),
@@ -104,8 +129,14 @@ fn judge(script: &str, slack_ms: u64) -> Report {
     let nodes = REGIONS.map(|name| (name.to_owned(), name.to_owned())).into();
     let header = Header { keys: Keys { run: "test".into(), shards: 2 }, nodes, knows_faults: true };
     let mut history = History::default();
-    let lines = script.lines().map(str::trim).filter(|line| !line.is_empty()).map(entry);
-    for (entry, line) in [Entry::Header(header)].into_iter().chain(lines).zip(0..) {
+    let mut entries = vec![Entry::Header(header)];
+    for line in script.lines().map(str::trim).filter(|line| !line.is_empty()) {
+        match (entry(line), entries.last_mut()) {
+            (Entry::Batch(batch), Some(Entry::Story(story))) => story.batches.push(batch),
+            (entry, _) => entries.push(entry),
+        }
+    }
+    for (entry, line) in entries.into_iter().zip(0..) {
         history.add(entry, line).unwrap();
     }
     Report::new(&history, 1000 * slack_ms)
@@ -152,7 +183,7 @@ fn a_lost_write() {
 #[test]
 fn an_item_handed_out_twice_or_made_up() {
     let pushed = "1 0-1 RPUSH {a}queue x = 1 \n 2 2-9 LPOP {a}queue = x \n";
-    plant(&[PoppedOnce], &format!("{pushed} 3@west 2-9 BLPOP {{a}}queue 1 = <nil|[q x]>"));
+    plant(&[PoppedOnce], &format!("{pushed} 3@west 2-9 BLPOP {{a}}queue 0.007 = <nil|[q x]>"));
     plant(&[PoppedOnce], &format!("{pushed} 3 2-9 LPOP {{a}}queue = <nil|y>"));
     plant(&[PoppedOnce], &format!("{pushed} final {{a}}queue [<|x>]"));
     // An entry in doubt may have been delivered; one marked undelivered may not.
@@ -294,7 +325,10 @@ fn mostly_wrong_clocks_excuse_nothing_on_one_connection_among_writes_or_afterwar
 
 #[test]
 fn a_pipeline_with_a_hole_or_out_of_order() {
-    plant(&[Pipelines], "1 0-1 INCR {a}counter = -TRYAGAIN; RPUSH {<b|a>}log x = 1");
+    plant(
+        &[Pipelines],
+        "1 0-1 GET {a}counter = nil; INCR {a}counter = -TRYAGAIN; RPUSH {<b|a>}log x = 1",
+    );
     plant(&[Pipelines], "1 0-1 RPUSH {a}log x = ?; RPUSH {a}log y = ? \n final {a}log [<x|y>]");
     plant(
         &[Pipelines],
@@ -362,6 +396,182 @@ fn a_minority_that_acts_alone() {
     plant(
         &[CutOffReads],
         &format!("cut 10-20 west \n {refusals} <1~@west 13-14 GET {{b}}counter = nil|>"),
+    );
+}
+
+#[test]
+fn two_regions_that_write_while_the_others_are_cut_off() {
+    plant(&[Minority], "cut 10-20 north \n cut <14|10>-20 south \n 1 11-13 INCR {a}counter = 1");
+}
+
+#[test]
+fn a_move_that_copies_or_loses_its_item() {
+    let moved = "1 0-1 RPUSH {a}queue x = 1 \n 2 2-3 LMOVE {a}queue {a}work LEFT RIGHT =";
+    plant(
+        &[PoppedOnce],
+        &format!("{moved} -UNKNOWN \n final {{a}}queue [<|x>] \n final {{a}}work [x]"),
+    );
+    plant(&[Atomic], &format!("{moved} x \n final {{a}}queue [] \n final {{a}}work [<x|>]"));
+}
+
+#[test]
+fn a_torn_read_of_two_keys() {
+    plant(
+        &[SerialOrder, Causal],
+        "1 0-9 INCR {a}counter = 1; INCR {b}counter = 1
+         2 1-2 MGET {a}counter {b}counter = [<1|nil> 1]",
+    );
+}
+
+#[test]
+fn a_write_in_doubt_that_follows_a_later_one_of_its_connection() {
+    let broken = [SerialOrder, Causal];
+    plant(&broken, "1 0-9 RPUSH {a}log x = ?; RPUSH {a}log y = ? \n final {a}log [<x y|y x>]");
+    plant(
+        &broken,
+        "1 0-9 RPUSH {a}log x = ?; WB.ONCE id RPUSH {a}log y = ? \n final {a}log [<x y|y x>]",
+    );
+    plant(
+        &broken,
+        "1 0-3 RPUSH {a}log x = -UNKNOWN \n 1<^|> 4-5 RPUSH {a}log y = 1 \n final {a}log [y x]",
+    );
+}
+
+#[test]
+fn pipelined_pushes_that_are_popped_out_of_order() {
+    plant(
+        &[Pipelines],
+        "1 0-9 RPUSH {a}queue x = 1; RPUSH {a}queue y = 2
+         2 0-9 LPOP {a}queue = <x|y>; LPOP {a}queue = <y|x>",
+    );
+}
+
+#[test]
+fn a_repeated_pop_that_gets_another_item() {
+    plant(
+        &[Once],
+        "1 0-1 RPUSH {a}queue x = 1; RPUSH {a}queue y = 2
+         2 2-3 WB.ONCE id LPOP {a}queue = x
+         2 4-5 WB.ONCE id LPOP {a}queue = <x|y>",
+    );
+}
+
+#[test]
+fn a_redirected_push_that_applied() {
+    plant(&[PoppedOnce], "1* 0-1 RPUSH {a}log x = -MOVED 1 h:1 \n final {a}log [<|x>]");
+}
+
+#[test]
+fn a_strict_pipeline_with_a_hole() {
+    let refused = "0-41000 GET {a}counter = nil; INCR {a}counter = -TRYAGAIN";
+    plant(&[Pipelines], &format!("1<%|$> {refused}; INCR {{b}}counter = 1"));
+    plant(&[Pipelines], &format!("1<.|:> {refused}; INCR {{a}}counter = 1"));
+}
+
+#[test]
+fn a_first_reply_that_invites_a_resend() {
+    plant(&[Pipelines], "1 0-1 INCR {a}counter = <-UNKNOWN|-TRYAGAIN>; INCR {b}counter = 1");
+    plant(&[Pipelines], "1 0-1 GET {a}counter = <-UNKNOWN|-TRYAGAIN>; INCR {b}counter = 1");
+}
+
+#[test]
+fn a_wait_that_ends_early() {
+    let [first, second] = ["INCR {a}counter = -TRYAGAIN", "INCR {b}counter = -TRYAGAIN"];
+    plant(&[Hold], &format!("1% 0-<41000|3000> {first}"));
+    plant(&[Hold], &format!("stop 0-9 <east|west> \n 1% 0-3000 {first}"));
+    plant(&[Hold], &format!("1<%|$> 0-3000 {first}; {second}"));
+    plant(&[Hold], &format!("1<%|$> 0-41000 {first} \n 1<%|$> 42000-43000 {first}"));
+    plant(&[Linearizable], "1 0-<500|100> BLPOP {a}queue 0.5 = nil");
+}
+
+#[test]
+fn a_ledger_that_misleads() {
+    let pushed = "1 0-1 RPUSH {a}queue x = 1; RPUSH {a}queue y = 2 \n 2 2-3 LPOP {a}queue = x";
+    let list = "3 4-5 WB.UNCLAIMED {a}queue = ";
+    plant(&[Ledger], &format!("{pushed} \n {list} [[1 x 0 east <in-doubt|undelivered>]]"));
+    plant(
+        &[Ledger],
+        &format!("{pushed} \n {list} [[1 x 0 east in-doubt] [<2|1> y 0 east in-doubt]]"),
+    );
+}
+
+#[test]
+fn an_entry_that_is_not_settled_once() {
+    let lost = "story lost - \n 1 0-1 RPUSH k x = 1 \n 1 2-3 WB.ONCE id LPOP k = ?";
+    let plant = |broken, rest: &str| plant(broken, &format!("{lost} \n 1 4-5 {rest}"));
+    plant(&[Ledger], "WB.REQUEUE k 1 = 1; WB.UNCLAIMED k = [<|[1 x 0 east in-doubt]>]");
+    plant(&[Ledger], "WB.REQUEUE k 1 = 1; LRANGE k 0 -1 = [<x|>]");
+    plant(&[Ledger], "WB.DROP k 1 = 1; LRANGE k 0 -1 = [<|x>]");
+    plant(&[Ledger], "WB.REQUEUE k 1 = 1; WB.ONCE id LPOP k = <-ERR requeued or dropped|x>");
+    plant(&[Errors], "WB.REQUEUE k 1 = <1|0>; WB.ONCE id LPOP k = -ERR requeued or dropped");
+}
+
+#[test]
+fn a_small_key_that_no_order_explains() {
+    plant(&[Linearizable], "story small - \n 1 0-2 SETNX k x = 1 \n 2 1-3 SETNX k y = <0|1>");
+    plant(
+        &[Linearizable],
+        "story small -
+         1 0-1 RPUSH k x = 1
+         1 2-3 <LPUSH|RPUSH> k y = -UNKNOWN
+         2 4-5 LPOP k = y
+         2 6-7 LRANGE k 0 -1 = [x]",
+    );
+    plant(&[Errors], "story small - \n 1 0-1 <SET k x|GETDEL k> = -OOM");
+}
+
+#[test]
+fn a_blocking_pop_that_acts_after_it_has_ended() {
+    let plant = |rest: &str| plant(&[Pipelines], &format!("story late - \n {rest}"));
+    let taken = "1 20-21 LRANGE k 0 -1 = []";
+    plant(&format!(
+        "1 0-3 BLPOP k 1 = -UNKNOWN \n 1 4-6 SET j 1 \n 2 <5|7>-8 RPUSH k x = 1 \n {taken}"
+    ));
+    plant(&format!(
+        "1 0-3 BLMOVE k moved LEFT RIGHT 1 = -UNKNOWN; SET j 1
+         1 4-5 LLEN moved = <1|0>
+         2 0-8 RPUSH k x = 1
+         {taken}"
+    ));
+    plant("1 0-3 BLPOP k 1 = nil \n 2 4-5 RPUSH k x = 1 \n 1 6-7 LRANGE k 0 -1 = [<x|>]");
+}
+
+#[test]
+fn a_key_that_expires_at_the_wrong_time() {
+    let plant = |rest: &str| {
+        plant(&[Expiry], &format!("story expiry - \n 1 0-100 SET k x PX 500 \n {rest}"))
+    };
+    plant("1 300-<500|400> GET k = nil");
+    plant("1 <600|700>-800 GET k = x");
+    plant("1 400-550 GET k = nil; GET k = <nil|x>");
+    plant("1 300-400 GET k = nil \n <chaos|cut> 0-200 west");
+}
+
+#[test]
+fn a_scan_that_repeats_or_misses_a_key() {
+    let plant = |walks, rest: &str| {
+        plant(&[Scan], &format!("story scan {walks} \n 1 0-1 SET j 1; SET k 1 \n {rest}"))
+    };
+    plant(1, "1 2-3 SCAN 0 = [7 [j]] \n 1 4-5 SCAN 7 = [0 [k <|j>]]");
+    plant(1, "1 2-3 SCAN 0 = [7 [j]] \n 1 4-5 SCAN 7 = [0 [<k|>]]");
+    plant(2, "1* 2-3 SCAN 0 = [0 [j]] \n 1* 4-5 SCAN 0 = <-ERR|[0 []]>");
+}
+
+#[test]
+fn a_flush_that_is_out_of_place() {
+    let flush = |rest: &str| plant(&[Flush], &format!("story flush - \n 1 0-1 {rest}"));
+    flush("SET k 1; FLUSHALL = <-UNKNOWN|OK> \n 1 2-3 MGET k = [1]");
+    flush("FLUSHALL = -UNKNOWN; SET k 1 \n 1 2-3 MGET k = [<1|nil>]");
+    flush("SET k 1; FLUSHALL = <-UNKNOWN|-TRYAGAIN> \n 1 2-3 MGET k = [nil]");
+    // It runs twice.
+    plant(
+        &[Linearizable],
+        "story flush -
+         2 2-9 FLUSHALL
+         story small -
+         1 0-1 SET k x
+         1 3-4 SETNX k y = 1
+         1 5-6 GET k = <y|nil>",
     );
 }
 

@@ -126,6 +126,14 @@ impl Client {
     }
 
     /// The next reply, which may be an error reply.
+    /// Sends only the first so many bytes of the pipeline.
+    pub fn flush_part(&mut self, bytes: usize) -> io::Result<()> {
+        let rest = self.output.split_off(bytes.min(self.output.len()));
+        let outcome = self.flush();
+        self.output = rest;
+        outcome
+    }
+
     pub fn receive(&mut self) -> io::Result<Reply> {
         self.flush()?;
         self.read_reply(0)

@@ -59,6 +59,9 @@ struct Whole {
     /// Leave every slot where it is
     #[arg(long, conflicts_with = "moves")]
     no_moves: bool,
+    /// Run FLUSHALL all the time, with the only clients that can be judged beside it
+    #[arg(long, conflicts_with_all = ["redis", "moves"])]
+    flush: bool,
     #[arg(long, default_value_t = 3)]
     shards: usize,
     /// Clients of 23 kinds; a quarter as many again only pop, for the timings
@@ -160,7 +163,7 @@ impl Whole {
         };
         eprintln!("Seed {seed}, in {}", dir.display());
         // A tour times each fault alone, and a move would add its own waits.
-        let can_move = self.shards > 1 && self.redis.is_none() && !self.tour;
+        let can_move = self.shards > 1 && self.redis.is_none() && !self.tour && !self.flush;
         let check = Local {
             dir: dir.clone(),
             program: env::current_exe()?,
@@ -176,6 +179,7 @@ impl Whole {
             faults: if self.calm { Some(Vec::new()) } else { self.faults },
             tour: self.tour,
             moves: self.moves || can_move && !self.no_moves,
+            flushes: self.flush,
             redis: self.redis,
             interrupt: Interrupt::on_signals()?,
         };

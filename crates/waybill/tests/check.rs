@@ -30,6 +30,7 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
         faults: None,
         tour: false,
         moves: false,
+        flushes: false,
         redis: None,
         interrupt: Default::default(),
     };
@@ -93,6 +94,24 @@ fn so_it_does_for_clients_on_both_routes() {
     });
     assert!(report.passed);
     assert!(report.to_string().contains(" redirects"));
+}
+
+#[test]
+fn so_it_does_when_replicas_are_struck_at_delicate_steps() {
+    use Kind::*;
+    let report = run(|check| {
+        check.duration = Duration::from_secs(12);
+        check.faults = Some(vec![AtSeal, AtStart, AtRejoin, AtInstall]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
+fn a_flush_runs_once_and_at_its_place() {
+    let report = run(|check| {
+        (check.flushes, check.faults) = (true, Some(vec![Kind::Kill, Kind::CutRegion]));
+    });
+    assert!(report.passed && report.verdicts.with_status(Status::Held).contains(&Flush));
 }
 
 /// This loses data if a node acknowledges a write before its sync. A plain power loss seldom does.

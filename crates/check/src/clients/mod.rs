@@ -3,12 +3,14 @@
 
 mod maps;
 mod session;
+mod stories;
 mod work;
 
 use std::net::SocketAddr;
 use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::thread::{self, Scope};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lab::{Login, Node};
@@ -46,6 +48,32 @@ const CAST: [(Style, Work); 23] = [
     (Style::Steady, Work::Read),
 ];
 
+/// The clients that need Waybill's own commands, and how many of each there are for two casts.
+const SPECIALISTS: [(Style, Work, usize); 10] = [
+    (Style::Strict, Work::Weave, 1),
+    (Style::StrictDripping, Work::Weave, 1),
+    (Style::Dripping, Work::Weave, 1),
+    (Style::Steady, Work::Weave, 1),
+    (Style::Roaming, Work::ListLedger, 1),
+    (Style::Hopping, Work::SmallKey, 1),
+    (Style::Hopping, Work::Expiry, 2),
+    (Style::Roaming, Work::Scan, 1),
+    (Style::Steady, Work::LatePop, 10),
+    (Style::Roaming, Work::LostPop, 2),
+];
+
+/// A visitor takes three steps and leaves. The others are soon all stuck in an outage, and visitors
+/// keep new commands arriving at every stage of it.
+const VISITORS: [(Style, Work); 5] = [
+    (Style::Steady, Work::Mix),
+    (Style::Roaming, Work::Consume),
+    (Style::Held, Work::Mix),
+    (Style::ReadOnly, Work::Read),
+    (Style::Steady, Work::Weave),
+];
+/// One visitor comes in this time for each of the load's clients.
+const VISIT_INTERVAL: Duration = Duration::from_secs(6);
+
 /// How the clients reach their keys.
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum Route {
@@ -82,6 +110,8 @@ pub struct Load<'a> {
     /// Whether some clients send a write again after it has been answered.
     pub resends: bool,
     pub knows_faults: bool,
+    /// Whether `FLUSHALL` runs all the time, with the only clients that can be judged beside it.
+    pub flushes: bool,
 }
 
 /// What the threads of one load share.
@@ -105,6 +135,29 @@ impl Endpoints {
     }
 }
 
+impl Stage<'_> {
+    fn is_over(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+
+    /// Starts a client that takes so many steps at most.
+    fn spawn<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        (client, home): (u32, usize),
+        (style, work): (Style, Work),
+        steps: usize,
+    ) -> Result<()> {
+        let is_direct = self.load.is_direct(client as usize, style, work);
+        let run = move || {
+            let mut session = Session::new(self, client, home, style, is_direct);
+            (0..steps).take_while(|_| !self.is_over()).for_each(|_| work.step(&mut session));
+        };
+        thread::Builder::new().stack_size(256 << 10).spawn_scoped(scope, run)?;
+        Ok(())
+    }
+}
+
 impl Load<'_> {
     /// Runs the clients until `meanwhile` returns, and lets each finish its last pipeline.
     pub fn run(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -122,29 +175,47 @@ impl Load<'_> {
         };
         let groups = self.keys.groups();
         let stage = &Stage { load: self, groups, maps, name, fuses, stop: false.into() };
-        let cast = (0..self.clients).map(|client| CAST[client % CAST.len()]);
-        let probes = (0..self.clients / 4).map(|_| (Style::Homebound, Work::Probe));
+        let cast = self.cast();
         thread::scope(|scope| {
-            let spawned = cast.chain(probes).zip(0..).try_for_each(|((style, work), client)| {
-                let home = homes[client as usize % homes.len()];
-                let is_direct = self.is_direct(client as usize, style);
-                let run = move || {
-                    let mut session = Session::new(stage, client, home, style, is_direct);
-                    while !stage.stop.load(Ordering::Relaxed) {
-                        work.step(&mut session);
+            let mut clients = (0..).map(|client| (client, homes[client as usize % homes.len()]));
+            let spawned = (cast.into_iter().zip(&mut clients))
+                .try_for_each(|(role, client)| stage.spawn(scope, client, role, usize::MAX));
+            if self.is_waybill && self.hang_ups && !self.flushes {
+                scope.spawn(move || {
+                    let visitors = VISITORS.into_iter().cycle().zip(clients);
+                    for (role, client) in visitors.take_while(|_| !stage.is_over()) {
+                        // A visitor for whom there is no thread stays away.
+                        drop(stage.spawn(scope, client, role, 3));
+                        thread::sleep(VISIT_INTERVAL / self.clients.max(1) as u32);
                     }
-                };
-                thread::Builder::new().stack_size(256 << 10).spawn_scoped(scope, run).map(drop)
-            });
-            let outcome = spawned.map_err(Into::into).and_then(|()| meanwhile());
+                });
+            }
+            let outcome = spawned.and_then(|()| meanwhile());
             stage.stop.store(true, Ordering::Relaxed);
             outcome
         })
     }
 
-    fn is_direct(&self, client: usize, style: Style) -> bool {
+    fn cast(&self) -> Vec<(Style, Work)> {
+        if self.flushes {
+            let others = [(Style::Roaming, Work::Flush), (Style::Steady, Work::Ballast)];
+            let small_keys =
+                vec![(Style::Hopping, Work::SmallKey); self.clients.div_ceil(CAST.len())];
+            return [&small_keys[..], &others].concat();
+        }
+        let mut cast = Vec::from_iter(CAST.into_iter().cycle().take(self.clients));
+        cast.extend(vec![(Style::Homebound, Work::Probe); self.clients / 4]);
+        for (style, work, count) in SPECIALISTS {
+            if self.is_waybill && (self.hang_ups || !matches!(work, Work::LostPop)) {
+                cast.extend(vec![(style, work); count * self.clients.div_ceil(2 * CAST.len())]);
+            }
+        }
+        cast
+    }
+
+    fn is_direct(&self, client: usize, style: Style, work: Work) -> bool {
         match self.route {
-            _ if style == Style::ReadOnly => false,
+            _ if style == Style::ReadOnly || style.drips() || work.is_story() => false,
             Route::Gateway => false,
             Route::Direct => true,
             // Whole casts take turns, so that each kind of client takes both routes.

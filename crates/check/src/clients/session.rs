@@ -19,13 +19,15 @@ use crate::record::{self, Answer, Ask, Batch, Call, Entry, Micros, Mode, SECOND,
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than a node takes to refuse a write, and shorter than some pauses.
 const PATIENCE: Duration = Duration::from_secs(5);
-const HOLD: Duration = Duration::from_secs(40);
+const HOLD: Duration = Duration::from_micros(record::HOLD);
 /// How long a client that had to leave its home node stays away.
 const EXILE: Micros = 3 * SECOND;
 /// The most connections that a hopping or direct client keeps open.
 const HOPS_KEPT: usize = 16;
 /// A direct client sends one pipeline in so many to any node, as one with a stale map would.
 const ASTRAY_ONE_IN: u32 = 12;
+/// How many of its unique names a session sets aside for each helper.
+const HELPERS_NAMES: u64 = 10_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Style {
@@ -42,6 +44,17 @@ pub(super) enum Style {
     /// Often opens a new connection, which says `READONLY`.
     ReadOnly,
     Held,
+    /// Held, with strict pipelines.
+    Strict,
+    /// Sends a pipeline a little at a time, so that commands arrive while those ahead are at any stage.
+    Dripping,
+    StrictDripping,
+}
+
+impl Style {
+    pub fn drips(self) -> bool {
+        matches!(self, Style::Dripping | Style::StrictDripping)
+    }
 }
 
 struct Connection {
@@ -81,6 +94,8 @@ pub(super) struct Session<'a> {
     /// The first of the few shards that it uses, so that clients meet even in a large cluster.
     pub first_shard: usize,
     pub is_direct: bool,
+    /// While it tells a story, its batches gather here.
+    pub story: Option<Vec<Batch>>,
     home: usize,
     style: Style,
     /// The first is in use. If one breaks, all are replaced.
@@ -107,12 +122,22 @@ impl<'a> Session<'a> {
             client,
             first_shard,
             is_direct,
+            story: None,
             home,
             style,
             connections,
             tie,
             names: 0,
         }
+    }
+
+    /// Another session that has a part in this one's story.
+    pub fn helper(&mut self, style: Style, is_direct: bool) -> Session<'a> {
+        let mut helper = Session::new(self.stage, self.client, self.home, style, is_direct);
+        helper.random = ChaCha8Rng::from_rng(&mut self.random);
+        (helper.story, helper.names) = (Some(Vec::new()), self.names);
+        self.names += HELPERS_NAMES;
+        helper
     }
 
     /// A name that no other client or recorder uses.
@@ -139,6 +164,14 @@ impl<'a> Session<'a> {
     pub fn send_on_same(&mut self, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
         let replies = self.exchange(commands, self.usual_via(), true);
         self.back_off(replies)
+    }
+
+    /// Sends a pipeline to one node. Nothing is sent if that cannot be reached.
+    pub fn send_to(&mut self, node: usize, commands: Vec<impl Into<Ask>>) -> Vec<Answer> {
+        if self.switch_to(node).is_none() {
+            self.disconnect();
+        }
+        self.send_on_same(commands)
     }
 
     /// Sends a pipeline and hangs up at once, if this load allows that.
@@ -305,11 +338,12 @@ impl<'a> Session<'a> {
     fn greet(&mut self, connection: Connection) -> Option<()> {
         self.connections.insert(0, connection);
         let mut greeting = vec![format!("CLIENT SETNAME {}", self.unique())];
+        greeting.extend((self.stage.load.is_waybill && self.one_in(2)).then(|| "HELLO 3".into()));
         greeting.extend(match self.mode() {
             _ if !self.stage.load.is_waybill => None,
             Mode::Plain => None,
             Mode::ReadOnly => Some("READONLY".into()),
-            Mode::Held => Some(format!("WB.HOLD {}", HOLD.as_millis())),
+            Mode::Held | Mode::Strict => Some(format!("WB.HOLD {}", HOLD.as_millis())),
         });
         self.exchange(greeting, self.usual_via(), true).iter().all(Answer::is_success).then_some(())
     }
@@ -317,7 +351,7 @@ impl<'a> Session<'a> {
     fn dial(&self, node: usize) -> Option<Connection> {
         let load = self.stage.load;
         let (endpoints, opened) = (load.endpoints.read().unwrap()[node], load.recorder.now());
-        let is_held = self.style == Style::Held && load.is_waybill;
+        let is_held = self.mode().holds() && load.is_waybill;
         let open = |addr| {
             let mut client = Client::connect_within(addr, &load.login, DIAL_TIMEOUT).ok()?;
             client.set_timeout(if is_held { HOLD + PATIENCE } else { PATIENCE }).ok()?;
@@ -337,6 +371,7 @@ impl<'a> Session<'a> {
         match self.style {
             Style::ReadOnly => Mode::ReadOnly,
             Style::Held => Mode::Held,
+            Style::Strict | Style::StrictDripping => Mode::Strict,
             _ => Mode::Plain,
         }
     }
@@ -346,17 +381,33 @@ impl<'a> Session<'a> {
         let Some(connection) = self.connections.first_mut() else {
             return vec![Answer::Lost; commands.len()];
         };
-        let asks: Vec<Ask> = commands.into_iter().map(Into::into).collect();
+        let opening = (mode == Mode::Strict).then(Ask::begin_strict_pipeline);
+        let count = commands.len();
+        let asks: Vec<Ask> =
+            opening.into_iter().chain(commands.into_iter().map(Into::into)).collect();
         let socket = match &mut connection.reads {
             Some(replica) if asks.iter().all(|ask| matches!(ask, Ask::Read(_))) => replica,
             _ => &mut connection.writes,
         };
+        let (is_dripped, mut began_to_drip) = (self.style.drips(), None);
+        // The pauses are on the scale of a trip inside a region, of a node's turn, or of a commit.
+        let scale =
+            if is_dripped { [1000, 10_000, 150_000][self.random.random_range(0..3)] } else { 0 };
         for command in asks.iter().flat_map(Ask::commands) {
             // A stock client that talks to Redis simply sends the command again.
             let skipped = if !load.is_waybill && command.starts_with("WB.ONCE") { 2 } else { 0 };
             socket.queue(&Vec::from_iter(command.split(' ').skip(skipped).map(keys::expand)));
+            // A socket that breaks here fails the last flush or the first read too.
+            for bytes in [20, usize::MAX].into_iter().filter(|_| is_dripped) {
+                began_to_drip.get_or_insert_with(|| load.recorder.now());
+                if socket.flush_part(bytes).is_ok()
+                    && (bytes == usize::MAX || self.random.random_ratio(1, 4))
+                {
+                    thread::sleep(Duration::from_micros(self.random.random_range(0..scale)));
+                }
+            }
         }
-        let sent = load.recorder.now();
+        let sent = began_to_drip.unwrap_or_else(|| load.recorder.now());
         let mut is_open = socket.flush().is_ok() && waits;
         let receive = |ask: Ask| {
             let next = |_| {
@@ -376,18 +427,13 @@ impl<'a> Session<'a> {
         if !is_open {
             self.disconnect();
         }
-        let replies = calls.iter().map(|call| call.1.clone()).collect();
+        let replies = calls[calls.len() - count..].iter().map(|call| call.1.clone()).collect();
         let (client, tie) = (self.client, std::mem::take(&mut self.tie));
-        load.recorder.add(&Entry::Batch(Batch {
-            client,
-            node,
-            tie,
-            mode,
-            via,
-            opened,
-            sent,
-            calls,
-        }));
+        let batch = Batch { client, node, tie, mode, via, is_dripped, opened, sent, calls };
+        match &mut self.story {
+            Some(story) => story.push(batch),
+            None => load.recorder.add(&Entry::Batch(batch)),
+        }
         replies
     }
 }

@@ -30,9 +30,26 @@ pub(super) enum Work {
     Once,
     /// Sets a key for the readers to watch, and deletes it or lets it expire.
     Burn,
+    /// Pipelines across shards that also hold transactions and `WB.ONCE`.
+    Weave,
+    /// Lists a queue's unclaimed ledger.
+    ListLedger,
+    // The stories.
+    SmallKey,
+    Expiry,
+    Scan,
+    LatePop,
+    LostPop,
+    Flush,
+    Ballast,
 }
 
 impl Work {
+    pub fn is_story(self) -> bool {
+        use Work::*;
+        matches!(self, SmallKey | Expiry | Scan | LatePop | LostPop | Flush | Ballast)
+    }
+
     pub fn step(self, session: &mut Session) {
         match self {
             Work::Probe => session.probe(),
@@ -45,6 +62,15 @@ impl Work {
             Work::Once if session.stage.load.resends => session.once(),
             Work::Once => session.mix(),
             Work::Burn => session.burn(),
+            Work::Weave => session.weave(),
+            Work::ListLedger => session.list_ledger(),
+            Work::SmallKey => session.tell(Session::share_small_key),
+            Work::Expiry => session.tell(Session::watch_expiry),
+            Work::Scan => session.tell(Session::scan),
+            Work::LatePop => session.tell(Session::give_up_waiting),
+            Work::LostPop => session.tell(Session::settle_lost_pop),
+            Work::Flush => session.tell(Session::flush),
+            Work::Ballast => session.tell(Session::add_ballast),
         }
         session.rest(30);
     }
@@ -175,6 +201,35 @@ impl<'a> Session<'a> {
         self.read_some();
     }
 
+    fn weave(&mut self) {
+        let count = self.random.random_range(2..24);
+        let ask = |_| {
+            let group = self.group();
+            match self.random.random_range(0..12) {
+                0 => self.raise_twins(group),
+                // An id in the key's slot takes another path than one in any other.
+                1 => Ask::Once(format!("{group}{}", self.unique()), self.write(group)),
+                2 => Ask::Once(self.unique(), self.write(group)),
+                3 | 4 => self.read(group).into(),
+                _ => self.write(group).into(),
+            }
+        };
+        let asks: Vec<_> = (0..count).map(ask).collect();
+        self.send(asks);
+    }
+
+    fn list_ledger(&mut self) {
+        let group = self.group();
+        self.send(vec![Ask::Unclaimed(format!("{group}{QUEUE}"))]);
+        self.rest(1000);
+    }
+
+    fn raise_twins(&mut self, group: &str) -> Ask {
+        let [left, right] = TWINS.map(|twin| format!("INCR {group}{twin}"));
+        let log = format!("RPUSH {group}{LOG} {}", self.unique());
+        Ask::Transaction { guard: None, commands: vec![left, log, right] }
+    }
+
     fn read_some(&mut self) {
         let count = self.random.random_range(1..6);
         let read = |_| {
@@ -189,8 +244,7 @@ impl<'a> Session<'a> {
         let group = self.group();
         let atomically = |commands| vec![Ask::Transaction { guard: None, commands }];
         let [left, right] = TWINS.map(|twin| format!("{group}{twin}"));
-        let log = format!("RPUSH {group}{LOG} {}", self.unique());
-        let raise = atomically(vec![format!("INCR {left}"), log, format!("INCR {right}")]);
+        let raise = vec![self.raise_twins(group)];
         match self.random.random_range(0..4) {
             0 => drop(self.send(raise)),
             1 => drop(self.send(atomically(vec![format!("GET {left}"), format!("GET {right}")]))),

@@ -131,6 +131,24 @@ impl Act<'_> {
         self.tamper(|_| Ok(fs::remove_dir_all(&disk).and_then(|()| fs::rename(&copy, &disk))?))
     }
 
+    /// No system could survive this.
+    pub(super) fn roll_back(&mut self) -> Result<()> {
+        let replicas = lab::local::REGIONS.map(|region| format!("{region}-{}", self.strike.shard));
+        let (disks, target) =
+            (replicas.each_ref().map(|it| self.cluster.data_dir(it)), replicas.join(","));
+        self.aim_at(&target);
+        self.cluster.pause(&target)?;
+        disks.iter().try_for_each(|disk| copy_folder(disk, &disk.with_extension("old")))?;
+        self.cluster.resume(&target)?;
+        self.hold();
+        self.cluster.kill(&target)?;
+        for disk in disks {
+            fs::remove_dir_all(&disk)?;
+            fs::rename(disk.with_extension("old"), disk)?;
+        }
+        self.revive()
+    }
+
     pub(super) fn flip_bits(&mut self) -> Result<()> {
         self.cluster.kill(self.node)?;
         self.hold();

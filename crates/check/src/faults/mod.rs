@@ -3,6 +3,7 @@
 //! Each fault is one function that breaks something, calls [`Act::hold`], and mends it. The faults
 //! of an episode run on threads of their own.
 
+mod ambushes;
 mod clocks;
 mod disks;
 mod network;
@@ -22,6 +23,7 @@ use lab::system::Interrupt;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::ambushes::Step;
 use self::schedule::{Episode, Strike};
 pub use self::schedule::{Kind, Schedule};
 use self::shim::Disk;
@@ -139,6 +141,18 @@ impl Act<'_> {
             Kind::Restart => self.restart(),
             Kind::SlowNode => self.slow_node(),
             Kind::Stutter => self.stutter(),
+            Kind::StopRegion => self.take_down(region, Cluster::stop),
+            Kind::KillTwo => self.take_down(&self.two_replicas(), Cluster::kill),
+            Kind::PauseTwo => self.pause(&self.two_replicas()),
+            Kind::KillSome => self.take_down(&self.some_neighbours(), Cluster::kill),
+            Kind::PauseSome => self.pause(&self.some_neighbours()),
+            Kind::StutterSome => self.stutter_unevenly(&self.some_neighbours()),
+            Kind::AtSeal => self.ambush(Step::Seal),
+            Kind::AtStart => self.ambush(Step::Start),
+            Kind::AtRejoin => self.ambush(Step::Rejoin),
+            Kind::AtCatchUp => self.ambush(Step::CatchUp),
+            Kind::AtInstall => self.ambush(Step::Install),
+            Kind::AtCheckpoint => self.ambush(Step::Checkpoint),
             Kind::Replace => self.replace(),
             Kind::ClockDayAhead => self.skew_node(DAY_MILLIS),
             Kind::ClockDayBehind => self.skew_node(-DAY_MILLIS),
@@ -150,7 +164,9 @@ impl Act<'_> {
             Kind::ClockShard => self.skew_shard(),
             Kind::ClockStep => self.step_all(),
             Kind::ClockMonotonic => self.jump_monotonic(),
-            Kind::CutRegion => self.cut_region(),
+            Kind::CutRegion | Kind::LongCut => self.cut_region(),
+            Kind::RovingCut => self.rove(),
+            Kind::Line => self.form_line(),
             Kind::CutLink => self.cut_link(),
             Kind::CutOutbound => self.cut_outbound(),
             Kind::CutInbound => self.cut_inbound(),
@@ -166,6 +182,7 @@ impl Act<'_> {
             Kind::Brownout => self.brown_out(),
             Kind::FlippedBits => self.flip_bits(),
             Kind::OldDisk => self.old_disk(),
+            Kind::RollBack => self.roll_back(),
             Kind::EmptyDisk => self.empty_disk(),
             Kind::MemoryLimit => self.fill_memory(),
             Kind::Overload => self.overload(),
@@ -173,13 +190,25 @@ impl Act<'_> {
         }
     }
 
-    /// Says in the record that the fault strikes a node, a region or `all`.
+    /// Says in the record that the fault strikes some nodes, a region or `all`.
     fn aim_at(&mut self, target: &str) {
         let nodes = self.injector.load.nodes.iter();
-        let nodes = nodes.filter(|node| ["all", &node.name, &node.region].contains(&target));
+        let nodes = nodes.filter(|node| {
+            target.split(',').any(|it| ["all", &node.name, &node.region].contains(&it))
+        });
         self.window.nodes = nodes.map(|node| node.name.clone()).collect();
         self.window.shard = (target == self.node).then_some(self.strike.shard);
         self.window.target = target.to_owned();
+    }
+
+    fn two_replicas(&self) -> String {
+        format!("{},{}-{}", self.node, REGIONS[self.strike.other], self.strike.shard)
+    }
+
+    fn some_neighbours(&self) -> String {
+        let shards = self.cluster.shards();
+        let name = |next| format!("{}-{}", self.region, (self.strike.shard + next) % shards);
+        Vec::from_iter((0..shards.div_ceil(3)).map(name)).join(",")
     }
 
     /// The fault is in force: waits out its length.

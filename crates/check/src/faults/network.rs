@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use lab::local::{Fault, Impairment, REGIONS};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::Act;
 
@@ -68,6 +69,25 @@ impl Act<'_> {
         self.hold_links(&Vec::from_iter(cuts))
     }
 
+    pub(super) fn form_line(&mut self) -> Result<()> {
+        let mut line = REGIONS;
+        line.shuffle(&mut self.random);
+        self.aim_at(&line.join("/"));
+        self.hold_links(&[[0, 2], [0, 3], [1, 3]].map(|[a, b]| cut(line[a], Some(line[b]), false)))
+    }
+
+    pub(super) fn rove(&mut self) -> Result<()> {
+        self.aim_at("all");
+        self.repeat(|act| {
+            let region = REGIONS[act.random.random_range(0..REGIONS.len())];
+            act.set_links(&[cut(region, None, false)])?;
+            act.sleep(150..900);
+            act.set_links(&[])?;
+            act.sleep(0..400);
+            Ok(())
+        })
+    }
+
     pub(super) fn flap(&mut self) -> Result<()> {
         self.aim_at(self.region);
         let other = self.random.random::<bool>().then(|| self.aim_at_link());
@@ -83,9 +103,9 @@ impl Act<'_> {
     pub(super) fn slow_links(&mut self) -> Result<()> {
         self.aim_at(self.region);
         let how = Impairment {
-            delay_ms: self.random.random_range(0..400),
+            delay_ms: self.random.random_range(0..1000),
             jitter_ms: self.random.random_range(0..150),
-            loss_percent: self.random.random_range(0..3).into(),
+            loss_percent: self.random.random_range(0..=5).into(),
             ..Impairment::default()
         };
         self.window.remark = format!(

@@ -85,6 +85,19 @@ impl Act<'_> {
         })
     }
 
+    /// The pauses are about as long as a gateway waits before it tries another replica, so what the
+    /// nodes held arrives just before or after its second copy.
+    pub(super) fn stutter_unevenly(&mut self, target: &str) -> Result<()> {
+        self.aim_at(target);
+        self.repeat(|act| {
+            act.cluster.pause(target)?;
+            act.sleep(10..300);
+            act.cluster.resume(target)?;
+            act.sleep(50..400);
+            Ok(())
+        })
+    }
+
     /// Clients go on using the old process. Afterwards the double is replaced in its turn, by an
     /// empty disk at the first address.
     pub(super) fn replace(&mut self) -> Result<()> {

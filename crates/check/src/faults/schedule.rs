@@ -21,7 +21,33 @@ pub enum Kind {
     SlowNode,
     /// A node is stopped for 150 ms in every 200
     Stutter,
+    StopRegion,
+    /// Two replicas of one shard, at once
+    KillTwo,
+    PauseTwo,
+    /// A third of a region's nodes, at once
+    KillSome,
+    PauseSome,
+    StutterSome,
+    /// A replica is killed or paused within 200 ms of beginning a seal, or one of its peers is
+    AtSeal,
+    /// The same as it starts
+    AtStart,
+    /// The same as it asks to rejoin
+    AtRejoin,
+    /// The same as it finds, on an empty disk, that it needs a checkpoint
+    AtCatchUp,
+    /// The same as it has installed that checkpoint
+    AtInstall,
+    /// A replica is killed or paused while it writes a checkpoint
+    AtCheckpoint,
     CutRegion,
+    /// A region is cut off for 6 to 12 s
+    LongCut,
+    /// A cut goes from region to region, and moves on before the last has rejoined
+    RovingCut,
+    /// The regions form a line, in which only the middle two reach a majority directly
+    Line,
     CutLink,
     /// A region hears the others, but is not heard
     CutOutbound,
@@ -76,6 +102,8 @@ pub enum Kind {
     Starve,
     /// Redis only: a cut-off region promotes its replica, and demotes it after the heal
     Failover,
+    /// Only if asked for, to see the check fail: all disks of a shard go back in time
+    RollBack,
 }
 
 impl Kind {
@@ -84,7 +112,11 @@ impl Kind {
     }
 
     pub fn for_waybill() -> Vec<Kind> {
-        Kind::value_variants().iter().copied().filter(|&kind| kind != Kind::Failover).collect()
+        Kind::value_variants()
+            .iter()
+            .copied()
+            .filter(|kind| !matches!(kind, Kind::Failover | Kind::RollBack))
+            .collect()
     }
 
     pub fn needs_shim(self) -> bool {
@@ -107,7 +139,11 @@ impl Kind {
 
     /// The promises allow a shard one such disk at a time.
     fn loses_disk(self) -> bool {
-        matches!(self, Kind::FlippedBits | Kind::OldDisk | Kind::EmptyDisk | Kind::Replace)
+        use Kind::*;
+        matches!(
+            self,
+            FlippedBits | OldDisk | EmptyDisk | Replace | AtCatchUp | AtInstall | RollBack
+        )
     }
 
     fn may_overlap(self, other: Kind) -> bool {
@@ -183,13 +219,14 @@ impl Schedule {
         // Short faults end while the cluster is still reacting; long ones outlast its timeouts.
         let lengths = [100..1000, 3000..4500, 3000..4500, 5500..7500];
         let length = if self.is_tour { 1 } else { self.random.random_range(0..lengths.len()) };
+        let millis = if kind == Kind::LongCut { 6000..12_000 } else { lengths[length].clone() };
         Strike {
             kind,
             region,
             other: (region + self.random.random_range(1..4)) % 4,
             shard,
             delay: Duration::from_millis(delay_ms),
-            length: Duration::from_millis(self.random.random_range(lengths[length].clone())),
+            length: Duration::from_millis(self.random.random_range(millis)),
             seed: self.random.random(),
         }
     }

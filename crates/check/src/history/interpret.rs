@@ -56,9 +56,15 @@ impl History {
                     let commands = [parse(text)?];
                     let op = self.open_op(batch, line, &commands);
                     self.close_op(op, line, call, &commands, std::slice::from_ref(&call.1));
+                    self.ops[op].invites_resend = std::ptr::eq(call, &batch.calls[0])
+                        && call.1.code() == Some("TRYAGAIN")
+                        && !call.1.is_disguised_refusal();
                     if matches!(batch.calls[0].0, Ask::Watch(_)) && self.ops[op].is_done() {
                         self.memory.watched.insert(batch.client, op);
                     }
+                }
+                Ask::Unclaimed(queue) if call.1.is_success() => {
+                    self.add_ledger(queue, &call.1, line)
                 }
                 // These change nothing that the judge follows.
                 _ => _ = self.judge_error(call, line),
@@ -72,6 +78,24 @@ impl History {
             self.oddities.push((Oddity::Reply, format!("{ask:?} got {got:?}, line {line}")));
             Outcome::Unknown
         })
+    }
+
+    fn add_ledger(&mut self, queue: &str, entries: &Answer, line: u32) {
+        let key = self.key_id(queue);
+        for entry in entries.items() {
+            let [Answer::Number(id), Answer::Text(name), .., Answer::Text(status)] = entry.items()
+            else {
+                return self
+                    .oddities
+                    .push((Oddity::Reply, format!("{entry} is no entry, line {line}")));
+            };
+            let item = self.item_id(name);
+            self.items[item].was_undelivered |= status == "undelivered";
+            if self.ledger_entries.insert((key, *id), item).is_some_and(|other| other != item) {
+                let text = format!("id {id} of {queue} named another item before line {line}");
+                self.oddities.push((Oddity::Ledger, text));
+            }
+        }
     }
 
     fn add_transaction(
@@ -160,7 +184,7 @@ impl History {
                 _ => (self.items[id].added_by, self.items[id].key) = (Some(op), key),
             }
         }
-        let Batch { client, node, mode, opened, sent, .. } = *batch;
+        let Batch { client, node, mode, via, is_dripped, opened, sent, .. } = *batch;
         let key = self.key_id(commands[0].keys[0]);
         self.ops.push(Op {
             kind: kind(&commands[0]),
@@ -169,6 +193,8 @@ impl History {
             node,
             tie: self.memory.ties.remove(&client).unwrap_or_default(),
             mode,
+            via,
+            is_dripped,
             line,
             opened,
             sent,
@@ -178,6 +204,8 @@ impl History {
             value: 0,
             item,
             most: commands[0].count,
+            timeout_micros: commands[0].timeout.map_or(0, |it| it.as_micros() as u32),
+            invites_resend: false,
             is_alone: batch.calls.len() == 1,
             is_once: false,
             got_no_reply: false,

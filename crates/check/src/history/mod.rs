@@ -10,7 +10,7 @@ pub use history::Outcome;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::keys::Keys;
-use crate::record::{self, Answer, Entry, Final, Micros, Mode, SECOND, Tie, Window};
+use crate::record::{self, Answer, Entry, Final, Micros, Mode, SECOND, Story, Tie, Via, Window};
 
 /// An index into [`History::ops`].
 pub type OpId = usize;
@@ -41,6 +41,8 @@ pub struct Op {
     pub node: u32,
     pub tie: Tie,
     pub mode: Mode,
+    pub via: Via,
+    pub is_dripped: bool,
     /// Its line in the record. With the client, that also names its pipeline.
     pub line: u32,
     pub opened: Micros,
@@ -55,6 +57,10 @@ pub struct Op {
     pub item: Option<u32>,
     /// The most items that it may take.
     pub most: u8,
+    /// How long it may block, or zero.
+    pub timeout_micros: u32,
+    /// Whether it opens its pipeline and got `TRYAGAIN`, on which go-redis sends it all again.
+    pub invites_resend: bool,
     pub is_alone: bool,
     pub is_once: bool,
     pub got_no_reply: bool,
@@ -89,6 +95,8 @@ pub struct Item {
     pub listed: Vec<(KeyId, u32)>,
     /// Its ledger entries at the end, and whether each says "undelivered".
     pub unclaimed: Vec<bool>,
+    /// Whether a listing during the run called it "undelivered".
+    pub was_undelivered: bool,
 }
 
 /// Things that are wrong on their face, found while reading.
@@ -103,6 +111,8 @@ pub enum Oddity {
     Pipeline,
     /// A key that was set, and is gone without a `DEL` or an expiry.
     Vanished,
+    /// An id in a ledger that named two items.
+    Ledger,
     Incident,
 }
 
@@ -114,6 +124,10 @@ pub struct History {
     pub items: Vec<Item>,
     /// Each item that a pop or a move returned; for each client in the order returned.
     pub takes: Vec<(OpId, ItemId)>,
+    /// Each story, and its line in the record.
+    pub stories: Vec<(Story, u32)>,
+    /// The item that each id in each queue's ledger was seen to name.
+    pub ledger_entries: FxHashMap<(KeyId, i64), ItemId>,
     /// Names and regions.
     pub nodes: Vec<(String, String)>,
     pub layout: Option<Keys>,
@@ -156,6 +170,10 @@ impl Op {
     pub fn shares_pipeline_with(&self, other: &Op) -> bool {
         (self.client, self.line) == (other.client, other.line)
     }
+
+    pub fn connection(&self) -> (u32, u32, Micros) {
+        (self.client, self.node, self.opened)
+    }
 }
 
 impl History {
@@ -181,10 +199,15 @@ impl History {
                 batch.client += self.offsets.0;
                 batch.node += self.offsets.1;
                 self.nodes.get(batch.node as usize).context("no header lists this node")?;
-                self.clients = self.clients.max(batch.client + 1);
-                self.began = if self.ended == 0 { batch.sent } else { self.began.min(batch.sent) };
-                self.ended = self.ended.max(batch.calls.last().map_or(0, |call| call.2));
+                self.include(&batch);
                 self.interpret(&batch, line)?;
+            }
+            Entry::Story(mut story) => {
+                for batch in &mut story.batches {
+                    batch.client += self.offsets.0;
+                    self.include(batch);
+                }
+                self.stories.push((story, line));
             }
             Entry::Fault(window) => self.faults.push(window),
             Entry::Move(it) => {
@@ -198,6 +221,13 @@ impl History {
             Entry::Note(_) => {}
         }
         Ok(())
+    }
+
+    /// Widens the run's time and its count of clients.
+    fn include(&mut self, batch: &record::Batch) {
+        self.clients = self.clients.max(batch.client + 1);
+        self.began = if self.ended == 0 { batch.sent } else { self.began.min(batch.sent) };
+        self.ended = self.ended.max(batch.calls.last().map_or(0, |call| call.2));
     }
 
     fn add_final(&mut self, end: Final) {

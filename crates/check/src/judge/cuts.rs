@@ -26,7 +26,7 @@ impl Judge<'_> {
                     || format!("{} during {} {}", history.describe(id), cut.kind, cut.target);
                 if op.writes() {
                     writes += 1;
-                    held += usize::from(op.mode == Mode::Held && op.is_done());
+                    held += usize::from(op.mode.holds() && op.is_done());
                     if is_done {
                         self.verdicts.breach(Promise::Minority, describe);
                     }
@@ -41,6 +41,9 @@ impl Judge<'_> {
             }
             self.read_only_reads_on(cut, &inside);
         }
+        for (index, cut) in cuts.iter().enumerate() {
+            cuts[..index].iter().for_each(|other| self.two_cuts(cut, other));
+        }
         if !cuts.is_empty() {
             let is_telling =
                 |cut: &&Window| !cut.is_outbound && cut.until > cut.from + 2 * LAST_WORD;
@@ -49,6 +52,28 @@ impl Judge<'_> {
             self.verdicts.saw(Promise::Minority, held, "held and applied after the heal", 0);
             self.verdicts.saw(Promise::CutOffReads, read_only, "reads under READONLY", 1);
             self.verdicts.saw(Promise::CutOffReads, refused, "that had to wait or fail", needed);
+        }
+    }
+
+    /// While two of four regions are each cut off, the other two are no majority either.
+    fn two_cuts(&mut self, cut: &Window, other: &Window) {
+        let history = self.history;
+        let (from, until) = (cut.from.max(other.from) + self.slack, cut.until.min(other.until));
+        if from >= until || cut.isolated == other.isolated || history.regions().len() > 4 {
+            return;
+        }
+        for (id, op) in history.ops.iter().enumerate() {
+            let is_inside = from <= op.sent && op.answered + self.slack < until;
+            if is_inside && op.writes() && op.is_done() && !op.is_once {
+                self.verdicts.breach(Promise::Minority, || {
+                    format!(
+                        "{} while {} and {} were cut off",
+                        history.describe(id),
+                        cut.target,
+                        other.target
+                    )
+                });
+            }
         }
     }
 

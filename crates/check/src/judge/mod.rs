@@ -7,7 +7,8 @@
 //! - `queues`: each item by name, and the four ways in which a queue can fail to be linearizable.
 //! - `order`: all keys together, as one graph of what must precede what.
 //! - `real_time`: which operations must follow the answers that came before they were sent.
-//! - `pipelines` and `cuts`: what is promised about failures.
+//! - `pipelines`, `cuts` and `waits`: what is promised about failures.
+//! - `stories`: what needs keys of its own, such as expiry and `SCAN`. Only `small_keys` searches.
 //!
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
 
@@ -16,9 +17,12 @@ mod order;
 mod pipelines;
 mod queues;
 mod real_time;
+mod small_keys;
+mod stories;
 pub mod timing;
 mod verdict;
 mod versions;
+mod waits;
 
 pub use queues::Tally;
 pub use verdict::{Promise, Status, Verdict, Verdicts};
@@ -26,7 +30,10 @@ pub use verdict::{Promise, Status, Verdict, Verdicts};
 use self::real_time::RealTime;
 use crate::history::{History, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys;
-use crate::record::Micros;
+use crate::record::{MILLISECOND, Micros, Plot, Window};
+
+/// Servers count lives and timeouts in whole milliseconds.
+const ROUNDING: Micros = 2 * MILLISECOND;
 
 pub struct Judgement {
     pub verdicts: Verdicts,
@@ -54,7 +61,16 @@ pub fn judge(history: &History, slack: Micros) -> Judgement {
     judge.order(&versions);
     judge.pipelines();
     judge.cuts();
+    judge.blocking_pops();
+    judge.holds();
     judge.coverage();
+    if history.stories.iter().any(|(story, _)| story.plot == Plot::Flush) {
+        // Such a run has nothing but stories, and is not meant to test the rest.
+        for verdict in &mut judge.verdicts.0 {
+            verdict.evidence.retain(|seen| verdict.promise == Promise::Recovery && seen.count > 0);
+        }
+    }
+    judge.stories();
     Judgement { verdicts: judge.verdicts, tally }
 }
 
@@ -75,6 +91,11 @@ impl Judge<'_> {
         }
     }
 
+    /// Whether such a fault may have had an effect between the two times.
+    fn overlaps(&self, from: Micros, until: Micros, matches: impl Fn(&Window) -> bool) -> bool {
+        self.history.faults.iter().any(|it| it.began <= until && from <= it.ended && matches(it))
+    }
+
     fn count(&self, matches: impl Fn(&Op) -> bool) -> usize {
         self.history.ops.iter().filter(|op| matches(op)).count()
     }
@@ -88,6 +109,7 @@ impl Judge<'_> {
                 Oddity::Once => Promise::Once,
                 Oddity::Pipeline => Promise::Pipelines,
                 Oddity::Vanished => Promise::Saved,
+                Oddity::Ledger => Promise::Ledger,
                 Oddity::Incident => Promise::Recovery,
             };
             self.verdicts.breach(promise, || text.clone());

@@ -5,6 +5,7 @@
 //! only if the graph has no cycle. A read is causal if no later version of its key lies in its past.
 
 use history::graph::{Constraints, Edge, Graph, Moment, Reason, Timeline};
+use rustc_hash::FxHashMap;
 
 use super::{Judge, Promise};
 use crate::history::{Access, OpId};
@@ -46,8 +47,6 @@ enum Audience {
 #[derive(Clone, Default)]
 struct Chain {
     last_done: Option<OpId>,
-    /// A later write that went unanswered, but took effect.
-    last_in_doubt: Option<OpId>,
     tie: Tie,
 }
 
@@ -76,6 +75,8 @@ impl Judge<'_> {
     fn link_sessions(&self, draft: &mut Constraints) {
         let history = self.history;
         let mut chains = vec![Chain::default(); history.clients as usize];
+        // By connection: its last write that went unanswered, but took effect.
+        let mut in_doubt = FxHashMap::default();
         for (id, op) in history.ops.iter().enumerate() {
             let chain = &mut chains[op.client as usize];
             if op.tie == Tie::Fresh {
@@ -90,13 +91,9 @@ impl Judge<'_> {
                 }
             }
             if self.took_effect(op) == Some(true) && op.writes() {
-                // A write in doubt may come after its client's later ones, but not its pipeline's.
-                let in_doubt =
-                    std::mem::replace(&mut chain.last_in_doubt, (!op.is_done()).then_some(id));
-                if let Some(last) = in_doubt.filter(|&at| history.ops[at].shares_pipeline_with(op))
-                {
-                    draft.link(last, id, Reason::Session);
-                }
+                // A write in doubt may come after its client's later ones, but not its connection's.
+                draft.link(in_doubt.remove(&op.connection()), id, Reason::Session);
+                in_doubt.extend((!op.is_done()).then_some((op.connection(), id)));
             }
             if op.is_done() {
                 (chain.last_done, chain.tie) = (Some(id), Tie::Same);

@@ -83,6 +83,9 @@ impl Judge<'_> {
         self.verdicts.saw(Promise::Accounted, tally.pushed, "pushes", 100);
         self.verdicts.saw(Promise::Linearizable, nils, "nil pops", 3);
         self.verdicts.saw(Promise::Atomic, moves, "moves", 3);
+        if !self.history.ledger_entries.is_empty() {
+            self.verdicts.saw(Promise::Ledger, self.history.ledger_entries.len(), "entries", 0);
+        }
     }
 
     fn account_for(&mut self, id: ItemId, tally: &mut Tally) {
@@ -107,6 +110,9 @@ impl Judge<'_> {
             let what =
                 format!("is also listed {} and unclaimed {unclaimed} times", item.listed.len());
             breach(Promise::PoppedOnce, &what);
+        }
+        if item.was_undelivered && is_popped && !is_moved {
+            breach(Promise::Ledger, "was called undelivered");
         }
         let is_read = history.keys[item.key].end.is_some();
         let finish = item.finished_by.map(|op| &history.ops[op]);

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::history::{History, Op, Outcome};
-use crate::record::{MILLISECOND, Micros, Mode, SECOND, Window};
+use crate::record::{MILLISECOND, Micros, SECOND, Window};
 
 /// A write that cannot commit is to be answered within this.
 pub const ANSWER_LIMIT: Micros = 1500 * MILLISECOND;
@@ -76,7 +76,7 @@ pub fn measure(history: &History) -> Timings {
                 && touches(op, fault)
         };
         op.answered - op.sent > ANSWER_LIMIT
-            && (op.writes() && op.mode != Mode::Held && !op.is_once && !op.verb.starts_with("BL"))
+            && (op.writes() && !op.mode.holds() && !op.is_once && !op.verb.starts_with("BL"))
             && (op.is_alone || op.outcome != Outcome::Done)
             && !history.faults.iter().any(is_stopped)
     };
@@ -84,7 +84,7 @@ pub fn measure(history: &History) -> Timings {
     let latest = late.iter().max_by_key(|&&id| history.ops[id].answered - history.ops[id].sent);
     let mut faults: Vec<_> = history.faults.iter().map(|f| time_fault(history, &pops, f)).collect();
     faults.sort_by(|a, b| a.at_seconds.total_cmp(&b.at_seconds));
-    let held = history.ops.iter().filter(|op| op.writes() && op.mode == Mode::Held);
+    let held = history.ops.iter().filter(|op| op.writes() && op.mode.holds());
     let has_failed =
         |op: &&Op| !op.got_no_reply && matches!(op.outcome, Outcome::Refused | Outcome::Unknown);
     Timings {

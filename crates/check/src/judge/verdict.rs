@@ -21,11 +21,16 @@ pub enum Promise {
     Errors,
     Minority,
     CutOffReads,
+    Ledger,
+    Hold,
+    Expiry,
+    Scan,
+    Flush,
     Recovery,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 14] = {
+    pub const ALL: [Promise; 19] = {
         use Promise::*;
         [
             Saved,
@@ -41,6 +46,11 @@ impl Promise {
             Errors,
             Minority,
             CutOffReads,
+            Ledger,
+            Hold,
+            Expiry,
+            Scan,
+            Flush,
             Recovery,
         ]
     };
@@ -63,6 +73,11 @@ impl Promise {
             Promise::CutOffReads => {
                 ("cut-off-reads", "READONLY connections read on; no other does")
             }
+            Promise::Ledger => ("ledger", "\"undelivered\" is true, and an entry is settled once"),
+            Promise::Hold => ("hold", "a held write waits through an outage"),
+            Promise::Expiry => ("expiry", "a key expires neither early nor late, and stays gone"),
+            Promise::Scan => ("scan", "SCAN returns each lasting key once"),
+            Promise::Flush => ("flush", "FLUSHALL runs once, at its place in the pipeline"),
             Promise::Recovery => ("recovery", "all nodes come back, agree, and never crash"),
         }
     }
@@ -75,7 +90,7 @@ pub enum Status {
     Broken,
     /// No breach, but the run did too little for that to mean anything. This does not pass.
     Untested,
-    /// It is about a fault that the record does not list.
+    /// It is about a fault or a command that the record does not have.
     NotJudged,
 }
 

@@ -101,7 +101,7 @@ impl Options {
 
 /// A handle on the cluster in one folder. Threads and processes may act on it at the same time.
 ///
-/// A `target` is a node's name, a region's name, or `all`.
+/// A `target` is a node's name, a region's name, `all`, or several with commas between.
 pub struct Cluster {
     dir: PathBuf,
     /// The layout as it was when this handle was made.
@@ -256,7 +256,8 @@ impl Cluster {
     fn select(&self, target: &str) -> Result<Vec<usize>> {
         let layout = self.layout();
         let is_named = |&node: &usize| {
-            ["all", REGIONS[layout.region(node)], &layout.name(node)].contains(&target)
+            let names = ["all", REGIONS[layout.region(node)], &layout.name(node)];
+            target.split(',').any(|name| names.contains(&name))
         };
         let nodes: Vec<usize> = layout.nodes().filter(is_named).collect();
         ensure!(

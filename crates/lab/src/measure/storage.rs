@@ -163,7 +163,7 @@ fn sizes(trial: &Trial) -> Result<[f64; 5]> {
             prefixes.iter().any(|prefix| file.file_name().to_string_lossy().starts_with(prefix))
         };
         let found = files.iter().filter(is_named).filter_map(|file| file.metadata().ok());
-        found.map(|file| 512.0 * file.blocks() as f64).sum()
+        found.map(|file| 512 * file.blocks()).sum::<u64>() as f64
     };
     let memory = trial.pids("us-east-0")?.into_iter().map(resident_bytes).sum();
     let data = info(trial, "used_memory_dataset")?;

@@ -1,0 +1,77 @@
+//! Commands that must not give up early: blocking pops, and writes under `WB.HOLD`.
+
+use super::timing::ANSWER_LIMIT;
+use super::{Judge, Promise, ROUNDING};
+use crate::Kind;
+use crate::history::{Op, Outcome};
+use crate::record::{HOLD, Micros, Mode, Via, Window};
+
+/// The faults under which a node may refuse a held write: it is stopping or holds too much, or its
+/// clock says that the time is up.
+const ENDS_HOLDS: [Kind; 7] = {
+    use Kind::*;
+    [Stop, StopRegion, Replace, FullDisk, FailingDisk, Overload, ClockMonotonic]
+};
+
+impl Judge<'_> {
+    pub(super) fn blocking_pops(&mut self) {
+        let history = self.history;
+        let jumps = |fault: &Window| fault.kind == Kind::ClockMonotonic.name();
+        for (id, op) in history.ops.iter().enumerate() {
+            let is_nil = op.is_done() && op.value == 0 && !op.is_once;
+            let is_early = op.answered + ROUNDING < op.sent + Micros::from(op.timeout_micros);
+            if is_nil && is_early && !self.overlaps(op.sent, op.answered, jumps) {
+                let describe = || format!("{} did not wait for its timeout", history.describe(id));
+                self.verdicts.breach(Promise::Linearizable, describe);
+            }
+        }
+    }
+
+    /// A fault may cut a held pipeline short only if it spans slots and is not strict.
+    pub(super) fn holds(&mut self) {
+        let history = self.history;
+        if !history.knows_faults || history.ops.iter().all(|op| !op.mode.holds()) {
+            return;
+        }
+        // By client: whether its last pipeline failed, which also refuses what closely follows.
+        let mut has_failed = vec![false; history.clients as usize];
+        let (mut next, mut waited) = (0, 0);
+        for ops in history.ops.chunk_by(|a, b| a.shares_pipeline_with(b)) {
+            let (first, id) = (&ops[0], next);
+            next += ops.len();
+            let failure = ops.iter().position(|op| op.writes() && !op.is_done());
+            let follows_failure =
+                std::mem::replace(&mut has_failed[first.client as usize], failure.is_some());
+            let is_in_one_slot =
+                ops.iter().all(|op| history.keys[op.key].slot == history.keys[first.key].slot);
+            let must_wait = match first.mode {
+                Mode::Held => is_in_one_slot && !follows_failure && first.via == Via::Gateway,
+                mode => mode == Mode::Strict,
+            };
+            match failure.filter(|_| must_wait) {
+                Some(at) if self.gave_up_early(&ops[at]) => {
+                    self.verdicts.breach(Promise::Hold, || {
+                        format!("{} failed before its hold was over", history.describe(id + at))
+                    })
+                }
+                None if must_wait && first.writes() && first.timeout_micros == 0 => {
+                    waited +=
+                        usize::from(first.is_done() && first.answered - first.sent > ANSWER_LIMIT);
+                }
+                _ => {}
+            }
+        }
+        self.verdicts.saw(Promise::Hold, waited, "pipelines that waited over 1.5 s", 0);
+    }
+
+    fn gave_up_early(&self, op: &Op) -> bool {
+        let is_excuse = |fault: &Window| {
+            fault.nodes.contains(self.history.node(op))
+                && ENDS_HOLDS.iter().any(|kind| kind.name() == fault.kind)
+        };
+        !op.got_no_reply
+            && op.outcome != Outcome::Full
+            && op.answered - op.sent < HOLD
+            && !self.overlaps(op.sent, op.answered, is_excuse)
+    }
+}
