@@ -117,6 +117,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [tracing-a-sweep.md](tracing-a-sweep.md): the failing seeds of a large sweep, and whether the system or the judge was wrong
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
+- [one-checker.md](one-checker.md): moving the audit's checks into `waybill check`, and the measuring scripts into the lab
 - [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster
 - [timing-reads.md](timing-reads.md): what linearizable reads cost, and spinning only for forwarded ones
