@@ -477,7 +477,7 @@ fn a_first_reply_that_invites_a_resend() {
 #[test]
 fn a_wait_that_ends_early() {
     let [first, second] = ["INCR {a}counter = -TRYAGAIN", "INCR {b}counter = -TRYAGAIN"];
-    plant(&[Hold], &format!("1% 0-<41000|3000> {first}"));
+    plant(&[Hold], &format!("1% 0-<39600|39599> {first}"));
     plant(&[Hold], &format!("stop 0-9 <east|west> \n 1% 0-3000 {first}"));
     plant(&[Hold], &format!("1<%|$> 0-3000 {first}; {second}"));
     plant(&[Hold], &format!("1<%|$> 0-41000 {first} \n 1<%|$> 42000-43000 {first}"));

@@ -4,7 +4,10 @@ use super::timing::ANSWER_LIMIT;
 use super::{Judge, Promise, ROUNDING};
 use crate::Kind;
 use crate::history::{Op, Outcome};
-use crate::record::{HOLD, Micros, Mode, Via, Window};
+use crate::record::{HOLD, MILLISECOND, Micros, Mode, Via, Window};
+
+/// A write that could not be sent until this long before the end of its hold is refused.
+const LAST_COMMIT: Micros = 400 * MILLISECOND;
 
 /// The faults under which a node may refuse a held write: it is stopping or holds too much, or its
 /// clock says that the time is up.
@@ -69,9 +72,10 @@ impl Judge<'_> {
             fault.nodes.contains(self.history.node(op))
                 && ENDS_HOLDS.iter().any(|kind| kind.name() == fault.kind)
         };
+        let spared = if op.outcome == Outcome::Refused { LAST_COMMIT } else { 0 };
         !op.got_no_reply
             && op.outcome != Outcome::Full
-            && op.answered - op.sent < HOLD
+            && op.answered - op.sent + spared < HOLD
             && !self.overlaps(op.sent, op.answered, is_excuse)
     }
 }
