@@ -44,6 +44,9 @@ The audit's ambushes waited for other faults to cause a seal or a catch-up. Thes
 
 The new rules condemned the sound twins of two older planted histories, rightly: a `BLPOP` of 1 s that gave nil after 7 ms, and a write behind a first `TRYAGAIN`.
 
+Its first long outage showed two more things. A held write that cannot be sent is refused 0.4 s before its hold ends, by design, which no document had said: the audit's holds of 90 s never ran out.
+And the outage was the lab's own. It kept its folder locked while a node stopped, the node waited for its strict pipeline, and that waited for a heal which needed the lock.
+
 ## The scenarios
 
 We expected them to be shorter than the scripts, and were wrong: they take 2,290 lines, the new `lossy` included. What they gain is one set of options for the links and the

@@ -90,7 +90,9 @@ impl Act<'_> {
         }
         let pauses = self.random.random_ratio(1, 4);
         if pauses { self.cluster.pause(victim) } else { self.cluster.kill(victim) }?;
-        self.aim_at(&format!("{victim},{}", self.node));
+        if victim != self.node {
+            self.aim_at(&format!("{},{victim}", self.node));
+        }
         self.window.remark = format!("{} {victim}", if pauses { "paused" } else { "killed" });
         self.hold_while(|act| act.sleep(0..1500));
         self.cluster.resume(victim)?;

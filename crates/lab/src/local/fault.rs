@@ -110,8 +110,10 @@ impl Cluster {
         self.change(|state| process::end(&self.running(state, target)?, Duration::ZERO))
     }
 
+    /// A node may wait for an outage to end before it leaves, so the folder is not locked meanwhile.
     pub fn stop(&self, target: &str) -> Result<()> {
-        self.change(|state| process::end(&self.running(state, target)?, GRACE))
+        process::end(&self.change(|state| self.running(state, target))?, GRACE)?;
+        self.refresh().map(drop)
     }
 
     /// Returns once every thread has stopped, which on a busy machine is well after the signal.
