@@ -11,6 +11,10 @@ fn cut(region: &str, other: Option<&str>, one_way: bool) -> Fault {
     Fault::Cut { region: region.to_owned(), other: other.map(str::to_owned), one_way }
 }
 
+fn impair(region: &str, other: Option<&str>, how: Impairment) -> Fault {
+    Fault::Slow { region: region.to_owned(), other: other.map(str::to_owned), how }
+}
+
 impl Act<'_> {
     /// Replaces this act's faults, and leaves those of others in force.
     fn set_links(&self, faults: &[Fault]) -> Result<()> {
@@ -100,19 +104,60 @@ impl Act<'_> {
         })
     }
 
-    pub(super) fn slow_links(&mut self) -> Result<()> {
+    fn impair_region(&mut self, how: Impairment, remark: String) -> Result<()> {
         self.aim_at(self.region);
+        self.window.remark = remark;
+        self.hold_links(&[impair(self.region, None, how)])
+    }
+
+    pub(super) fn slow_links(&mut self) -> Result<()> {
         let how = Impairment {
             delay_ms: self.random.random_range(0..1000),
             jitter_ms: self.random.random_range(0..150),
             loss_percent: self.random.random_range(0..=5).into(),
             ..Impairment::default()
         };
-        self.window.remark = format!(
+        let remark = format!(
             "+{} ms, jitter {} ms, {}% loss",
             how.delay_ms, how.jitter_ms, how.loss_percent
         );
-        self.hold_links(&[Fault::Slow { region: self.region.to_owned(), other: None, how }])
+        self.impair_region(how, remark)
+    }
+
+    pub(super) fn lose_packets(&mut self) -> Result<()> {
+        let loss_percent = [0.1, 1.0, 3.0, 10.0][self.random.random_range(0..4)];
+        let burst_ms = [0, 10, 50, 200][self.random.random_range(0..4)];
+        let how = Impairment { loss_percent, burst_ms, ..Impairment::default() };
+        self.impair_region(how, format!("{loss_percent}% loss, bursts of {burst_ms} ms"))
+    }
+
+    pub(super) fn block_udp(&mut self) -> Result<()> {
+        self.aim_at(self.region);
+        let other = self.random.random::<bool>().then(|| self.aim_at_link());
+        let how = Impairment { block_udp: true, ..Impairment::default() };
+        let firewall = [impair(self.region, other, how)];
+        if self.random.random() {
+            return self.hold_links(&firewall);
+        }
+        self.window.remark = "on and off".into();
+        self.repeat(|act| {
+            act.set_links(&firewall)?;
+            act.sleep(50..800);
+            act.set_links(&[])?;
+            act.sleep(50..1500);
+            Ok(())
+        })
+    }
+
+    pub(super) fn shrink_packets(&mut self) -> Result<()> {
+        let bytes = [600, 1280, 1400][self.random.random_range(0..3)];
+        let how = Impairment { largest_packet: Some(bytes), ..Impairment::default() };
+        self.impair_region(how, format!("{bytes} bytes"))
+    }
+
+    pub(super) fn forge_packets(&mut self) -> Result<()> {
+        let how = Impairment { forge_udp: true, ..Impairment::default() };
+        self.impair_region(how, String::new())
     }
 
     /// What a region must do to go on writing to Redis while it cannot reach the primary.

@@ -59,6 +59,14 @@ pub enum Kind {
     Flap,
     /// Delay, jitter and loss on a region's links
     SlowLinks,
+    /// A region's links lose up to a tenth of their packets, some of them in bursts
+    LossyLinks,
+    /// A firewall drops the UDP of a link or of a region, throughout or on and off
+    BlockUdp,
+    /// A region's links silently drop packets above a size between 600 and 1,400 bytes
+    SmallPackets,
+    /// A region's links repeat old UDP packets, half of them altered
+    ForgedPackets,
     SlowDisk,
     FullDisk,
     /// Writes are dropped and syncs fail

@@ -87,6 +87,9 @@ pub struct Impairment {
     /// Drop all UDP, as a firewall would
     #[arg(long)]
     pub block_udp: bool,
+    /// Repeat old UDP packets, and alter half of the copies
+    #[arg(long)]
+    pub forge_udp: bool,
     /// Silently drop packets that are larger
     #[arg(long, value_name = "BYTES")]
     pub largest_packet: Option<usize>,
@@ -127,6 +130,7 @@ impl Faults {
             bytes_per_second: impaired.bytes_per_second,
             burst: Duration::from_millis(impaired.burst_ms.max(wan.burst_ms).into()),
             blocks_udp: impaired.block_udp,
+            forges_udp: impaired.forge_udp,
             largest_packet: impaired.largest_packet,
         })
     }

@@ -25,6 +25,8 @@ pub struct Conditions {
     /// For this long, about every two seconds, all packets are lost.
     pub burst: Duration,
     pub blocks_udp: bool,
+    /// Each UDP packet is followed by a copy of an earlier one, which may have been altered.
+    pub forges_udp: bool,
     /// Larger packets are dropped, and their sender is not told.
     pub largest_packet: Option<usize>,
 }

@@ -13,7 +13,7 @@ use socket2::SockRef;
 
 use super::Route;
 use super::packets::Ports;
-use super::path::Header;
+use super::path::{Header, Packet};
 
 /// The IP and UDP headers.
 const HEADER_BYTES: usize = 28;
@@ -37,10 +37,17 @@ struct Socket {
     dialler: Option<SocketAddr>,
 }
 
+#[derive(Clone)]
 pub(super) struct Datagram {
     from_port: u16,
     to: SocketAddr,
     payload: Vec<u8>,
+}
+
+impl Packet for Datagram {
+    fn payload_mut(&mut self) -> &mut [u8] {
+        &mut self.payload
+    }
 }
 
 impl Datagrams {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use mio::{Events, Poll, Registry, Token};
 
-use super::path::{Header, Path};
+use super::path::{Header, Packet, Path};
 use super::{Conditions, Route};
 use crate::system::poll_precisely;
 
@@ -17,7 +17,7 @@ const IDLE: Duration = Duration::from_secs(1);
 
 /// Where packets enter and leave the link.
 pub(super) trait Ports: Send + 'static {
-    type Packet: Send;
+    type Packet: Packet;
 
     fn set_routes(&mut self, routes: &[Route]) -> Result<()>;
 

@@ -12,6 +12,8 @@ use super::Conditions;
 const QUEUE: Duration = Duration::from_millis(50);
 /// The time from the start of one burst to the next is drawn from this range.
 const BURST_GAP_MS: std::ops::Range<u64> = 1000..3000;
+/// A forger chooses among this many packets that it has overheard.
+const OVERHEARD_MAX: usize = 1000;
 
 /// What a router or a firewall sees of a packet.
 #[derive(Clone, Copy)]
@@ -19,6 +21,11 @@ pub(super) struct Header {
     /// The packet's whole size, with its IP header.
     pub bytes: usize,
     pub is_udp: bool,
+}
+
+pub(super) trait Packet: Clone + Send {
+    /// The contents of a UDP packet. If they are changed, the receiver's system still takes it.
+    fn payload_mut(&mut self) -> &mut [u8];
 }
 
 pub(super) struct Path<P> {
@@ -29,12 +36,14 @@ pub(super) struct Path<P> {
     idle_at: Instant,
     /// When the present or the next burst begins.
     burst_at: Instant,
+    overheard: Vec<P>,
     random: SmallRng,
 }
 
-impl<P> Path<P> {
+impl<P: Packet> Path<P> {
     pub fn new(conditions: Conditions, now: Instant, random: SmallRng) -> Path<P> {
-        Path { conditions, in_flight: VecDeque::new(), idle_at: now, burst_at: now, random }
+        let (in_flight, overheard) = (VecDeque::new(), Vec::new());
+        Path { conditions, in_flight, overheard, idle_at: now, burst_at: now, random }
     }
 
     pub fn send(&mut self, now: Instant, header: Header, packet: P) {
@@ -50,7 +59,24 @@ impl<P> Path<P> {
             return;
         }
         let due = self.idle_at + link.delay + link.jitter.mul_f64(self.random.random());
+        let forgery = (header.is_udp && link.forges_udp).then(|| self.forge(&packet));
         self.in_flight.push_back((due, packet));
+        self.in_flight.extend(forgery.map(|forgery| (due, forgery)));
+    }
+
+    fn forge(&mut self, latest: &P) -> P {
+        if self.overheard.len() == OVERHEARD_MAX {
+            self.overheard.swap_remove(self.random.random_range(0..OVERHEARD_MAX));
+        }
+        self.overheard.push(latest.clone());
+        let mut copy = self.overheard[self.random.random_range(0..self.overheard.len())].clone();
+        let payload = copy.payload_mut();
+        if self.random.random() && !payload.is_empty() {
+            // The headers are at the front, and deserve most of the damage.
+            let reach = self.random.random_range(1..=payload.len());
+            payload[self.random.random_range(0..reach)] ^= self.random.random_range(1..=u8::MAX);
+        }
+        copy
     }
 
     fn is_in_burst(&mut self, now: Instant) -> bool {
@@ -79,16 +105,23 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
     const UDP: Header = Header { bytes: 1000, is_udp: true };
 
+    impl Packet for [u8; 4] {
+        fn payload_mut(&mut self) -> &mut [u8] {
+            self
+        }
+    }
+
     /// Sends a packet in each millisecond. Returns the number and the delay of each that arrives.
     fn run(conditions: Conditions, header: Header, count: u32) -> Vec<(u32, Duration)> {
         let start = Instant::now();
         let mut path = Path::new(conditions, start, SmallRng::seed_from_u64(1));
-        (0..count).for_each(|number| path.send(start + number * MS, header, number));
+        (0..count).for_each(|number| path.send(start + number * MS, header, number.to_le_bytes()));
         let mut arrived = Vec::new();
         while let Some(due) = path.next_arrival() {
             assert!(path.arrive(due - MS).is_none());
-            let number = path.arrive(due).unwrap();
-            arrived.push((number, due - (start + number * MS)));
+            while let Some(number) = path.arrive(due).map(u32::from_le_bytes) {
+                arrived.push((number, due - (start + number * MS)));
+            }
         }
         arrived
     }
@@ -114,6 +147,15 @@ mod tests {
         let arrived = run(half, UDP, 10_000);
         assert!((5000..5050).contains(&arrived.len()), "{}", arrived.len());
         assert_eq!(arrived.iter().map(|(_, delay)| *delay).max(), Some(QUEUE + 2 * MS));
+    }
+
+    #[test]
+    fn a_forger_adds_old_and_altered_copies() {
+        let arrived = run(Conditions { forges_udp: true, ..Default::default() }, UDP, 200);
+        let pairs = Vec::from_iter(arrived.chunks(2).map(|pair| (pair[0].0, pair[1].0)));
+        assert!(pairs.iter().map(|(real, _)| *real).eq(0..200));
+        assert!(pairs.iter().any(|(real, copy)| copy < real));
+        assert!(pairs.iter().any(|(_, copy)| *copy >= 200));
     }
 
     #[test]

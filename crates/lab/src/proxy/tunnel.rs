@@ -16,7 +16,7 @@ use mio::{Interest, Registry, Token};
 
 use super::Route;
 use super::packets::Ports;
-use super::path::Header;
+use super::path::{Header, Packet};
 
 /// All the addresses are from 198.18.0.0/15, which is set aside for benchmarks.
 pub const HOST: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
@@ -100,6 +100,16 @@ fn create_device(name: &str) -> io::Result<File> {
 #[cfg(not(target_os = "linux"))]
 fn create_device(_: &str) -> io::Result<File> {
     Err(io::ErrorKind::Unsupported.into())
+}
+
+/// An IP packet.
+impl Packet for Vec<u8> {
+    fn payload_mut(&mut self) -> &mut [u8] {
+        let udp = usize::from(self[0] & 15) * 4;
+        // A checksum of zero says that there is none.
+        self[udp + 6..udp + 8].fill(0);
+        &mut self[udp + 8..]
+    }
 }
 
 impl Ports for Tunnel {
