@@ -581,7 +581,7 @@ impl Clock {
             Ok(Found::Former) => search.take_former().expect("it was just judged"),
             Ok(Found::Anew { time, others, offset }) => {
                 (self.offset, self.walls_ahead) = (offset, None);
-                if may_contradict_region {
+                if may_contradict_region && Rule::FormerVotesUnsettle.is_kept() {
                     self.region.doubt_own_vote(self.now + overlap);
                 }
                 Steady::new(self.now, time, others, overlap)
@@ -654,7 +654,8 @@ impl Clock {
                 }
             });
             // A node that has lost the time may start a new clock, which an old `earliest` would outrun.
-            let former = if own.voter.is_some() { shard.proof } else { Proof::default() };
+            let is_kept = own.voter.is_some() || !Rule::LostTimeEndsProof.is_kept();
+            let former = if is_kept { shard.proof } else { Proof::default() };
             // Writes are stamped above `latest`, and a shard's time can never be set back.
             shard.proof = former.renewed(self.now, votes.filter(|it| it.width() <= FAR));
         }

@@ -134,6 +134,26 @@ enum Rule {
     DisksAreConfirmed,
     /// A one-way trip is taken for half of the least RTT ever measured or stated.
     LeastRoundTripEver,
+    /// A proof gives no `latest`, and its `earliest` stands still, once the monotonic clock has outrun it.
+    ProofsExpire,
+    /// A node that has lost the time keeps no `earliest`.
+    LostTimeEndsProof,
+    /// An overlap of two measurements that is suddenly narrower than both is dropped.
+    NarrowOverlapsAreDropped,
+    /// A node that may contradict its former votes in a shard waits until they have expired.
+    FormerVotesExpireFirst,
+    /// In its region it unsettles the roster instead.
+    FormerVotesUnsettle,
+    /// A joining node waits a while for an answer that no pause has held up.
+    JoinersAwaitClearAnswers,
+    /// It takes the voters' calendar with their time.
+    JoinersTakeCalendar,
+    /// A cold start waits while the wall clocks that make up a majority are far behind the others.
+    WallsMustAgree,
+    /// A peer's list of wall clocks is weighed by its length, if that is more than this node's file says.
+    WallListsCountWhole,
+    /// Voters that trail the wall clocks do not refute a clock that has skipped to just where those are.
+    TimelyClocksStand,
     /// The one rule that the invariant must survive without.
     Steering,
 }

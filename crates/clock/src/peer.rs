@@ -91,6 +91,7 @@ impl Contact {
         // overlap that is suddenly narrower than both spans.
         let measured = measure(now, asked, &pong);
         let narrowest = measured.width().min(self.offset.width()) - GLITCH;
+        let narrowest = if Rule::NarrowOverlapsAreDropped.is_kept() { narrowest } else { 0 };
         let overlap = self.offset_at(now).overlap(measured).filter(|it| it.width() >= narrowest);
         let is_timed = self.asked > self.stood_until;
         let is_comparable = self.is_current && is_timed && pong.life == self.pong.life;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::span::Span;
-use crate::{MILLISECOND, Nanos, Time, nanos, to_nanos, to_time};
+use crate::{MILLISECOND, Nanos, Rule, Time, nanos, to_nanos, to_time};
 
 /// A proof runs on for this long after it was made. The node renews it well before, so a monotonic
 /// clock that reads later than that has skipped, and cannot be believed.
@@ -77,7 +77,8 @@ impl Proof {
 
 /// `None` if the proof has run out.
 fn age(made: Nanos, mono: Duration) -> Option<Nanos> {
-    Some((nanos(mono) - made).max(0)).filter(|&age| age <= PROOF_LIFE)
+    Some((nanos(mono) - made).max(0))
+        .filter(|&age| age <= PROOF_LIFE || !Rule::ProofsExpire.is_kept())
 }
 
 /// Every steady clock gains at least this much in the given time, whatever it is doing.

@@ -215,7 +215,8 @@ impl Search {
         if !around.hears_majority() || !has_listened {
             return Err(Wait::Peers);
         }
-        let have_expired = around.now - self.began > VOTES_EXPIRE;
+        let have_expired =
+            around.now - self.began > VOTES_EXPIRE || !Rule::FormerVotesExpireFirst.is_kept();
         if !have_expired && around.shards.iter().any(|shard| self.may_contradict(shard)) {
             return Err(Wait::Peers);
         }
@@ -284,6 +285,7 @@ impl Search {
             former.time().saturating_add(offset).abs_diff(date) <= WITNESSED_WITHIN as u64
         };
         self.former.as_ref().zip(around.offset).zip(around.replicas.date).is_some_and(is_timely)
+            && Rule::TimelyClocksStand.is_kept()
             && around.hears_voter()
             && around.timely_clocks().next().is_none()
     }
@@ -375,7 +377,7 @@ impl Search {
         let most =
             order_time(around.replicas.wall_of_majority().or_else(half).ok_or(Wait::Walls)?.high);
         let heard = order_time(around.replicas.wall_of_those_heard().cautious_guess(around.wall));
-        if heard > most.max(saved) + WALLS_AGREE_WITHIN {
+        if heard > most.max(saved) + WALLS_AGREE_WITHIN && Rule::WallsMustAgree.is_kept() {
             return Err(Wait::Walls);
         }
         let time = heard.min(most);
@@ -467,12 +469,15 @@ fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, W
     let clearest = around.timely_clocks().min_by_key(rank).or_else(|| clocks.min_by_key(rank));
     let clearest = clearest.unwrap_or(others);
     // The answer may have waited out a pause, and the next will then be clearer.
-    if (clearest.width() > CLEAR_WITHIN || around.has_old_readings) && listened < VOTES_EXPIRE {
+    let is_unclear = clearest.width() > CLEAR_WITHIN && Rule::JoinersAwaitClearAnswers.is_kept();
+    if (is_unclear || around.has_old_readings) && listened < VOTES_EXPIRE {
         return Err(Wait::Peers);
     }
     let guess = clearest.cautious_guess(wall);
     // Without a calendar, this node could neither be seen to trail nor stand firm against one that does.
-    let of_voters = |group: &Group| group.greatest_offset(|it| it.voter?.offset);
+    let of_voters = |group: &Group| {
+        group.greatest_offset(|it| it.voter?.offset).filter(|_| Rule::JoinersTakeCalendar.is_kept())
+    };
     let offset = around.offset.or(of_voters(&around.replicas)).or(of_voters(&around.region));
     Ok(Found::Anew { time: others.nearest(guess), others: Some(others), offset })
 }

@@ -244,7 +244,8 @@ impl Group<'_> {
         let walls = members.flat_map(|(member, shift)| {
             // By its cluster file, the member's region may have more nodes than by ours.
             let walls = &member.reading.pong.region_walls;
-            let weight = REGION_WEIGHT / shares(member).max(walls.len()).max(1) as u64;
+            let listed = if Rule::WallListsCountWhole.is_kept() { walls.len() } else { 0 };
+            let weight = REGION_WEIGHT / shares(member).max(listed).max(1) as u64;
             walls.iter().map(move |&wall| (Span::point(wall).plus(shift), weight))
         });
         walls.collect()

@@ -233,11 +233,13 @@ fn a_node_that_restarts_cut_off_from_most_starts_no_clock() -> Verdict {
 
 /// Five wall clocks of twelve are wrong, and three of the nine that will stay.
 #[test]
-fn a_node_with_a_newer_cluster_file_does_not_take_a_minority_of_walls_for_most() -> Verdict {
-    let mut world = running(3, 4)?;
-    [0, 5, 6, 8, 9].into_iter().for_each(|node| world.nodes[node].wall_error = 5 * SECOND);
-    world.revise(7, 1..4);
-    world.run(2 * SECOND)
+fn a_node_with_a_newer_cluster_file_does_not_take_a_minority_of_walls_for_most() {
+    assert_needs(Rule::WallListsCountWhole, "ahead of the right date", || {
+        let mut world = running(3, 4)?;
+        [0, 5, 6, 8, 9].into_iter().for_each(|node| world.nodes[node].wall_error = 5 * SECOND);
+        world.revise(7, 1..4);
+        world.run(2 * SECOND)
+    });
 }
 
 #[test]
@@ -585,5 +587,132 @@ fn a_region_whose_median_has_jumped_wins_no_tie_by_the_word_of_its_sound_node() 
             take_turns(&mut world, 5 * SECOND)?;
         }
         Ok(())
+    });
+}
+
+fn expect(is_so: bool, objection: &str) -> Verdict {
+    if is_so { Ok(()) } else { Err(objection.into()) }
+}
+
+fn status_of(world: &World, node: usize) -> crate::Status {
+    world.nodes[node].clock.as_ref().unwrap().status()
+}
+
+#[test]
+fn a_long_jump_does_not_run_an_old_proof_on() {
+    assert_needs(Rule::ProofsExpire, "below an `earliest`", || {
+        let mut world = running(3, 1)?;
+        world.nodes[0].paused_until = world.now + SECOND;
+        world.jump_monotonic(0, DAY);
+        world.run(3 * SECOND)
+    });
+}
+
+/// Seed 562. The others may start a new clock, which its old `earliest` would outrun.
+#[test]
+fn a_node_that_has_lost_the_time_keeps_no_bound() {
+    assert_needs(Rule::LostTimeEndsProof, "runs on", || {
+        let mut world = running(3, 1)?;
+        (world.nodes[0].side, world.nodes[0].paused_until) = (1, world.now + SECOND);
+        world.run(2 * SECOND)?;
+        expect(world.bounds(0) == crate::Bounds::default(), "its `earliest` runs on")
+    });
+}
+
+/// Cluster seed 2247. The jump is shorter than the RTTs, so the new measurements overlap the old.
+#[test]
+fn a_short_jump_leaves_no_narrow_and_wrong_offset() {
+    assert_needs(Rule::NarrowOverlapsAreDropped, "ahead of the right time", || {
+        let mut world = running(3, 1)?;
+        world.is_judged = |_| false;
+        jump_unseen(&mut world, &[0], 60 * MILLISECOND)?;
+        world.run(10 * SECOND)?;
+        let lead = world.ahead(0).unwrap() - world.ahead(1).unwrap();
+        expect(lead.abs() < 2 * MILLISECOND, "node 0 stays ahead of the right time")
+    });
+}
+
+/// Node 2 is cut off, and may still be using the votes that nodes 0 and 1 have forgotten.
+#[test]
+fn restarted_nodes_cast_no_vote_while_their_former_ones_may_be_in_use() {
+    assert_needs(Rule::FormerVotesExpireFirst, "votes again", || {
+        let mut world = running(3, 3)?;
+        world.nodes[6].side = 1;
+        [0, 3].into_iter().for_each(|node| world.start(node));
+        world.run(2200 * MILLISECOND)?;
+        expect(world.ahead(0).is_none(), "node 0 votes again")?;
+        world.run(2 * SECOND)?;
+        widest(&mut world, [0, 3].into_iter()).map(drop)
+    });
+}
+
+/// Seed 503. The same in a region, where node 2 is the one that is cut off.
+#[test]
+fn nor_do_they_count_as_a_majority_of_their_region() {
+    assert_needs(Rule::FormerVotesUnsettle, "counts a majority", || {
+        let mut world = running(3, 3)?;
+        world.nodes[2].side = 1;
+        [0, 1].into_iter().for_each(|node| world.start(node));
+        world.run(2 * SECOND)?;
+        assert!(world.width(0).is_some());
+        expect(!status_of(&world, 0).has_region, "node 0 counts a majority")?;
+        world.run(10 * SECOND)?;
+        expect(status_of(&world, 0).has_region, "the roster stays unsettled")
+    });
+}
+
+/// Cluster seed 20321.
+#[test]
+fn a_starting_node_does_not_take_the_time_from_an_answer_that_was_held_up() {
+    assert_needs(Rule::JoinersAwaitClearAnswers, "fallen behind", || {
+        let mut world = running(3, 1)?;
+        (1..3).for_each(|node| world.nodes[node].slowness = 400 * MILLISECOND);
+        world.nodes[0].wall_error = -DAY;
+        world.start(0);
+        keep_time(&mut world, &[0], 1200 * MILLISECOND)?;
+        (1..3).for_each(|node| world.nodes[node].slowness = 0);
+        keep_time(&mut world, &[0], 3 * SECOND)?;
+        widest(&mut world, 0..3).map(drop)
+    });
+}
+
+/// Cluster seed 3001705. Without one it could not stand firm against a voter that was suspended.
+#[test]
+fn a_joining_node_has_a_calendar_before_its_replica_does() {
+    assert_needs(Rule::JoinersTakeCalendar, "has no calendar", || {
+        let mut world = running(3, 1)?;
+        // So its replica never catches up.
+        world.nodes[0].is_stray = true;
+        world.start(0);
+        world.run(2 * SECOND)?;
+        expect(status_of(&world, 0).ahead_of_wall.is_some(), "node 0 has no calendar")
+    });
+}
+
+/// Three wall clocks of five are heard, and one of those is a minute behind.
+#[test]
+fn a_cold_start_does_not_go_by_a_wall_clock_that_is_far_behind() {
+    assert_needs(Rule::WallsMustAgree, "fallen behind", || {
+        let mut world = running(5, 1)?;
+        world.nodes.iter_mut().for_each(|node| node.clock = None);
+        world.run(600 * SECOND)?;
+        world.nodes[0].wall_error = -60 * SECOND;
+        (0..3).for_each(|node| world.start(node));
+        keep_time(&mut world, &[0, 1, 2], 5 * SECOND)?;
+        world.start(3);
+        keep_time(&mut world, &[0, 1, 2, 3], 5 * SECOND)?;
+        widest(&mut world, 0..4).map(drop)
+    });
+}
+
+#[test]
+fn a_node_that_was_paused_keeps_its_clock_though_the_only_voter_was_suspended() {
+    assert_needs(Rule::TimelyClocksStand, "has no time", || {
+        let mut world = running(3, 1)?;
+        world.is_judged = |node| node != 0;
+        suspend(&mut world, 0, 2 * SECOND);
+        (1..3).for_each(|node| world.nodes[node].paused_until = world.now + 3 * SECOND);
+        keep_time(&mut world, &[1, 2], 4 * SECOND)?;
+        expect(world.ahead(1).is_some(), "node 1 has no time")
     });
 }
