@@ -58,7 +58,7 @@ A suspended machine's monotonic clock stands still, so it took a late reply for 
 
 ## Another cluster's backup
 
-A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. We reasoned this, and did not try it.
+A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. On real processes, a key with an hour to live was gone at once after such a restore, from a cluster that had begun with its wall clocks two hours behind.
 Shifting the times is wrong for a backup of the same cluster from before a step, and a backup does not say which cluster it is from. So `restore` refuses when the calendars differ, until the operator says that it is the same one.
 
 ## The judge

@@ -144,7 +144,7 @@ fn check_calendars(saved: Calendar, running: Calendar) -> Result<()> {
     ensure!(
         apart <= CALENDARS_AGREE_WITHIN_MS,
         "the backup's calendar is {} s away from that of the running shards. If the backup is of \
-         another cluster, its keys would expire that much too {}: restore a whole cluster from \
+         another cluster, its keys may expire that much too {}: restore a whole cluster from \
          it while no node runs, or use `waybill export` and `waybill import`. If it is of this \
          cluster, whose wall clocks have stepped since, add --same-cluster",
         apart / 1000,
@@ -160,4 +160,19 @@ fn stage(folder: &DataFolder, backup: Backup) -> Result<()> {
     let replicas = folder.config().hosts(ShardId(shard)).len();
     checkpointer.save(backup.into_founding(replicas, rand::random(), log.end())?, |_| {})?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_with_another_calendar_is_refused() {
+        let check =
+            |saved| check_calendars(Calendar::from_millis(saved), Calendar::from_millis(50));
+        assert!(check(-400).is_ok());
+        let why = |saved| check(saved).unwrap_err().to_string();
+        assert!(why(7_200_050).contains("7200 s away") && why(7_200_050).contains("too early"));
+        assert!(why(-5000).contains("too late"));
+    }
 }
