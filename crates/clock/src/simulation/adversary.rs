@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::world::{EPOCH, Shape, Verdict, World};
-use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Wait};
 
 const DAY: Nanos = 86_400 * SECOND;
 const FAULTS: usize = 14;
@@ -13,7 +13,6 @@ const FAULTS: usize = 14;
 const AHEAD_MAX: Nanos = 100 * MILLISECOND;
 /// A node must have a proof after this long without a new fault. It may first wait out its disk.
 const PROOF_WITHIN: Nanos = 4 * SECOND;
-
 struct Adversary {
     world: World,
     /// The nodes whose clocks may do anything: one region, or a few nodes.
@@ -55,10 +54,7 @@ impl Adversary {
         for _ in 0..FAULTS {
             self.strike()?;
             let calm = self.pick(&[0, 50, 300, 1_000, 2_500, 5_000]) * MILLISECOND;
-            self.world.run(calm)?;
-            if calm >= PROOF_WITHIN {
-                self.check_proofs()?;
-            }
+            if calm >= PROOF_WITHIN { self.await_proofs(calm)? } else { self.world.run(calm)? }
         }
         if crate::Rule::Steering.is_kept() { self.heal() } else { Ok(()) }
     }
@@ -181,6 +177,19 @@ impl Adversary {
                 self.world.start(node);
             }
         }
+    }
+
+    /// Lets the time pass, and then expects proofs. A cold start that was still waiting for its disks a second
+    /// before has longer, since it would otherwise have to leap to them.
+    fn await_proofs(&mut self, calm: Nanos) -> Verdict {
+        self.world.run(calm - SECOND)?;
+        let mut clocks = self.world.nodes.iter().filter_map(|it| it.clock.as_ref());
+        let awaits_disks = clocks.any(|it| it.status().wait == Some(Wait::Disks));
+        self.world.run(SECOND)?;
+        if awaits_disks && self.check_proofs().is_err() {
+            self.world.run(SECOND)?;
+        }
+        self.check_proofs()
     }
 
     fn check_proofs(&self) -> Verdict {

@@ -37,6 +37,11 @@ fn random_faults_break_nothing() {
 }
 
 #[test]
+fn seeds_that_once_failed_pass() -> Verdict {
+    [626, 907].into_iter().try_for_each(run)
+}
+
+#[test]
 fn taking_out_any_rule_is_caught() {
     use Rule::*;
     let rules = [
