@@ -75,6 +75,8 @@ pub struct Suspensions {
     /// When a replica last told the time, and the furthest that any had got by then.
     order_time: Option<(Duration, Time)>,
     relearns_until: Duration,
+    /// What the wall clock has shown and order time has not yet, and when the last of that was. It counts once.
+    shown_by_wall: (Duration, Duration),
     confirmed: VecDeque<Confirmed>,
 }
 
@@ -86,6 +88,7 @@ impl Suspensions {
         if gain > LEAP_BEYOND {
             let (length, is_open) = (Duration::from_nanos(gain as u64), gain > EXPLAINED_WITHIN);
             self.add(Leap { from, to: now, length, is_open });
+            self.shown_by_wall = (self.shown_by_wall.0.saturating_add(length), now);
         }
         if gain.abs() > EXPLAINED_WITHIN {
             let nanos = self.unexplained.as_ref().map_or(0, |it| it.nanos);
@@ -115,8 +118,13 @@ impl Suspensions {
         let elapsed = now.saturating_sub(heard);
         let (expected, drift) = (former + elapsed, elapsed / DRIFT_ONE_IN);
         self.order_time = Some((now, time.max(expected - drift)));
-        let shown_by_wall = self.lost(heard.saturating_sub(CALENDAR_FOLLOWS_WITHIN), now);
-        let length = time.since(expected).saturating_sub(shown_by_wall);
+        let (shown, at) = &mut self.shown_by_wall;
+        if heard > *at + CALENDAR_FOLLOWS_WITHIN {
+            *shown = Duration::ZERO;
+        }
+        let gain = time.since(expected);
+        let length = gain.saturating_sub(*shown);
+        *shown = shown.saturating_sub(gain);
         if length <= ORDER_LEAP_BEYOND + drift || now < self.relearns_until {
             return Vec::new();
         }
@@ -178,6 +186,7 @@ impl Suspensions {
         if unexplained.nanos.abs() <= EXPLAINED_WITHIN {
             self.unexplained = None;
             self.leaps.retain(|leap| !leap.is_open);
+            self.shown_by_wall.0 = Duration::ZERO;
         }
     }
 }

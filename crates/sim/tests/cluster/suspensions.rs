@@ -93,3 +93,20 @@ fn a_jump_of_the_monotonic_clock_does_not_hide_a_client_that_is_dying() {
     script.jump_monotonic(0, millis(300));
     assert_eq!(script.end().unclaimed, 1);
 }
+
+/// Seed 7100100, with `--clocks`. The first suspension, which the wall clock did show, used to hide the second.
+#[test]
+fn a_reply_is_late_after_a_suspension_that_closely_follows_another() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (client, tag) = (script.client(0), script.tag(1));
+    script.suspend(0, millis(3000));
+    script.wait(4200);
+    assert_eq!(script.ask(client, write(format!("RPUSH {tag}q i1"))), "1");
+    let pop = script.send(client, vec![write(format!("LPOP {tag}q"))]);
+    script.wait(20);
+    script.suspend(0, millis(2500));
+    script.skew(0, -2500);
+    script.finish(pop);
+    script.wait(4000);
+    assert_eq!(script.end().unclaimed, 1);
+}
