@@ -12,7 +12,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 ## Wrong answers
 
 - **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas or the only voter in touch.
-  [That entry](one-clocks-word.md#what-is-still-known) has the rest. Seed 626 of the clock's own simulator fails, beyond the 100 that CI runs.
+  [That entry](one-clocks-word.md#what-is-still-known) has the rest.
+- **A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused**, so it can run again after a repeat through another node.
 - **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
 
 ## Errors with no fault, and stalls

@@ -31,6 +31,7 @@ The simulator never drew the most likely fault. On Linux both clocks come from o
 | **Go no further than a majority's own clocks, plus the time that their next message may take** | Built. Every message already carried its sender's clock. The allowance is the RTT to the majority, a heartbeat interval and 8 ms, so a message may be a one-way trip late before a sound replica waits. |
 
 The error that is left is about as long as the head start, by which each life began later than its command was sent. So over the default links a client that counts from its sending sees no lease taken early, which a scene checks.
+It cost no time in the simulator: 1,000 writes in four regions had the same p50 and p99 with and without it, to 0.01 ms. That was 141.9 and 155.6 ms on the default links, and 5.5 and 8.7 ms on links a fiftieth as long, and so it was with 10 and 40 ms of jitter.
 
 We had hoped that this rule would replace the watch on the wall clock. It cannot: a whole shard is a minority of a large cluster, and a shard may have one replica. So the watch stays, and is now exact. It runs in every turn, and a
 jump that it shows is taken out of the clock. That replaced the patch for seed 3017. Running in every turn also ended a false alarm. A wall clock that went back by less than the gap between two pings looked like a jump, and cost every
@@ -56,6 +57,8 @@ A suspended machine's monotonic clock stands still, so it took a late reply for 
 | **Count the wall clock, unless the calendar follows it within 3 s** | Built first. One seed of 400 still lost a job: in 50339 the wall clock was set back during the suspension. |
 | **Also count what order time gains** | Built. It needs no clock of that machine, but sees only gaps of over 0.6 s, and only after the reply may have been confirmed. The shard rejects that batch for its old deadline, so the gateway can still take the confirmation back. |
 
+A gap that both clocks show must count once. At first any recent leap of the wall clock was taken off, so one suspension hid the next (seed 7100100, `--clocks`).
+
 ## Another cluster's backup
 
 A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. On real processes, a key with an hour to live was gone at once after such a restore, from a cluster that had begun with its wall clocks two hours behind.
@@ -67,6 +70,7 @@ Shifting the times is wrong for a backup of the same cluster from before a step,
 - A node whose jump was hidden may itself be ahead by a one-way trip and a heartbeat interval, or by the jump if most of the shard's replicas are unsound. No other node may.
 - A cold start is excused only while most calendars have yet to follow the wall clocks ahead, or one has yet to follow them back. Before, one step of the wall clocks excused every later one.
 - A jump of both clocks is excused while half of the wall clocks are ahead of the calendar, and a suspension while half are behind it (50339, with the new draws).
+- The clock's own simulator gives a cold start one more second if it was still waiting for its disks. In seed 626 the nodes rightly waited 5 s, and were judged while their first pings were out.
 
 ## What is still known
 
@@ -74,4 +78,5 @@ Shifting the times is wrong for a backup of the same cluster from before a step,
 - A hidden jump of most of a shard's replicas ends its lives early by up to half a second. So does one of the only voter in touch, since starting nodes take its time.
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
 - If most of the cluster is suspended at once, the calendar steps, and late replies are missed. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
+- Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.
 - A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused.

@@ -183,8 +183,7 @@ Short jumps have since got [an entry of their own](one-clocks-word.md), which al
 - A node can leave and rejoin for ever if it and a voter far ahead have different calendars, because it takes sides by its own and steers by the voter's. Cluster seed 52134
   (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong.
 - If both clocks of *most* nodes jump alike, that passes for a pause, even against a sound voter, which then seems to have been suspended. Keys age by the jump.
-- In clock seed 626 a cold start waits 5 s for its disks, and the simulator allows 4. Of that simulator's first 1,000 seeds, 626 and 907 fail. Before the work on suspensions, 313 and 907 did.
-  Seed 605, where half of a cluster started 190 ms behind, has passed since starting votes cover late answers. It was not traced, so that may be luck.
+- Clock seed 605, where half of a cluster started 190 ms behind, has passed since starting votes cover late answers. It was not traced, so that may be luck.
 - Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts
   that far ahead.
 - Wall clocks that are mostly set ahead while more than half of the cluster is down cannot be told from a longer stop, if the rest stops before those nodes are back.
