@@ -34,6 +34,17 @@ about 30 commands.
 
 The audit's ambushes waited for other faults to cause a seal or a catch-up. These cause their own, so they also work alone and on a tour.
 
+## Can they fail?
+
+Each new rule has a planted history. These were tried on real processes, once each. The other five ambushes have sprung, but no bug was planted for them.
+
+| Planted in the server | Run | Broken |
+|---|---|---|
+| A `SCAN` cursor skips an entry | `--calm`, 5 s | `scan` |
+| One shard ignores `FLUSHALL` | `--calm --flush`, 6 s | `flush` |
+| A checkpoint deletes the old packs as it begins its first new one | `--faults at-checkpoint --seed 5 --shards 1`, a log of 4 MiB, 35 s | `recovery`, 7 times in 14 faults. With `--faults kill` it passed, and so did the sound server under the ambush. |
+| Nothing, but all of a shard's disks go back in time | `--faults roll-back`, 6 s | 12 verdicts, `ledger` and `expiry` among them |
+
 ## What is different
 
 - **No stock client.** `check` has its own, which re-sends nothing. go-redis still runs under faults in `scripts/examples`.
