@@ -297,13 +297,15 @@ fn an_oom_that_only_the_shard_can_foresee_cuts_its_pipeline() {
     let mut client = cluster.client("eu");
     call(&mut client, "wb.hold 60000");
     call(&mut client, "rpush {t}q a");
-    // The shard is not full, but a copy of this would take it far past its limit.
+    // The shard is not full, but 25 copies of this list would take it far past its limit.
     call(&mut client, "setrange {t}part 1000000 x");
     let part = text(&call(&mut client, "get {t}part"));
-    for _ in 0..46 {
+    for _ in 0..8 {
         assert!(!client.call(&["rpush", "{t}large", &part]).unwrap().is_error());
     }
-    for command in ["copy {t}large {t}other", "lpop {t}q", "rpush {t}q b"] {
+    call(&mut client, "multi");
+    (0..25).for_each(|copy| _ = call(&mut client, &format!("copy {{t}}large {{t}}{copy}")));
+    for command in ["exec", "lpop {t}q", "rpush {t}q b"] {
         client.queue(&Vec::from_iter(command.split(' ')));
     }
     client.flush().unwrap();
