@@ -35,7 +35,7 @@ use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use cluster::{Database, ShardId, SlotSet};
-use keyspace::{Effects, Keyspace};
+use keyspace::{Effects, Keyspace, Taken};
 use level::Level;
 use prost::Message;
 use timestamp::Time;
@@ -88,6 +88,7 @@ pub struct State {
     pub shard: ShardId,
     /// Empty buffers, which one batch leaves for the next.
     spare_outcomes: OutcomesBuilder,
+    spare_taken: Taken,
     /// The limits and the work of the envelope that is being applied.
     budget: Budget,
     oversight: Oversight,
@@ -117,6 +118,7 @@ impl State {
             tables,
             shard: ShardId(0),
             spare_outcomes: OutcomesBuilder::default(),
+            spare_taken: Taken::default(),
             budget: Budget::new(Level::FIRST, &Payload::default()),
             oversight: Oversight::default(),
             last_script: None,
@@ -151,6 +153,7 @@ impl State {
                 .tables
                 .counting_debt
                 .after(time.since(self.tables.stamp), self.limits()),
+            taken: std::mem::take(&mut self.spare_taken),
             ..Effects::default()
         };
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
@@ -176,7 +179,8 @@ impl State {
         });
         let responses = responses.collect();
         self.tables.count_receipts();
-        debug_assert!(effects.is_drained());
+        assert!(effects.is_drained(), "every op's effects have been acted on");
+        self.spare_taken = std::mem::take(&mut effects.taken);
         self.tables.counting_debt = effects.counting_debt;
         self.grown_streams = std::mem::take(&mut effects.grown_streams);
         responses
