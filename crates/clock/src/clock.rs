@@ -578,7 +578,9 @@ impl Clock {
         let Keeping::Searching(search) = &mut self.keeping else { return };
         self.keeping = Keeping::Running(match found {
             Err(wait) => return search.note(self.now, progress, wait),
-            Ok(Found::Former) => search.take_former().expect("it was just judged"),
+            Ok(Found::Former { reached }) => {
+                search.take_former(reached).expect("it was just judged")
+            }
             Ok(Found::Anew { time, others, offset }) => {
                 (self.offset, self.walls_ahead) = (offset, None);
                 if may_contradict_region && Rule::FormerVotesUnsettle.is_kept() {

@@ -65,8 +65,8 @@ pub struct Surroundings<'a> {
 }
 
 pub enum Found {
-    /// The clock that skipped is right after all.
-    Former,
+    /// The clock that skipped is right after all. The voters, if there are any, have reached this time.
+    Former { reached: Option<Nanos> },
     /// A new clock starts at `time`. Its vote must cover what the `others` vote, or may be about to.
     Anew { time: Nanos, others: Option<Span>, offset: Option<Nanos> },
 }
@@ -166,8 +166,14 @@ impl Search {
         }
     }
 
-    pub fn take_former(&mut self) -> Option<Steady> {
-        self.former.take()
+    /// If the voters have `reached` a later time that its vote covers, the jump was the wall clock's mistake.
+    pub fn take_former(&mut self, reached: Option<Nanos>) -> Option<Steady> {
+        let mut former = self.former.take()?;
+        let time = reached.map(|reached| reached.min(former.vote().high));
+        if let Some(time) = time.filter(|&time| time > former.time()) {
+            former.move_to(time);
+        }
+        Some(former)
     }
 
     pub fn wait(&self) -> Wait {
@@ -200,7 +206,7 @@ impl Search {
         let bounds = groups.filter_map(|it| it.tally(|voter| voter.vote).first_vote(it.members));
         let others = bounds.reduce(Span::cover);
         if self.is_former_the_only_timely_clock(around) {
-            return Ok(Found::Former);
+            return Ok(Found::Former { reached: None });
         }
         if others.is_some_and(|others| others.width() > FAR) {
             return self.take_sides(around).ok_or(Wait::Agreement);
@@ -208,7 +214,7 @@ impl Search {
         let listened = self.listening_since.map_or(0, |since| around.now - since);
         let has_listened = around.is_alone || listened >= LISTEN;
         match self.judge_former(around, others, listened) {
-            Verdict::Right => return Ok(Found::Former),
+            Verdict::Right => return Ok(Found::Former { reached: others.map(|it| it.low) }),
             Verdict::Likely => return Err(Wait::Walls),
             Verdict::Unfounded => {}
         }

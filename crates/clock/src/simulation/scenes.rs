@@ -716,3 +716,20 @@ fn a_node_that_was_paused_keeps_its_clock_though_the_only_voter_was_suspended() 
         expect(world.ahead(1).is_some(), "node 1 has no time")
     });
 }
+
+/// Cluster seed 7100247, with `--clocks`. The node takes the step for a jump, and used to pull the other back.
+#[test]
+fn wall_clocks_that_step_back_during_a_pause_set_no_clock_back() -> Verdict {
+    let mut world = running(1, 2)?;
+    let before = world.ahead(0).unwrap();
+    world.nodes[1].paused_until = world.now + SECOND;
+    world.run(SECOND - MILLISECOND)?;
+    world.nodes.iter_mut().for_each(|node| node.wall_error -= 150 * MILLISECOND);
+    world.date_ahead_max = Nanos::MAX;
+    for _ in 0..2000 {
+        world.run(MILLISECOND)?;
+        let is_behind = |node| world.ahead(node).is_some_and(|it| it < before - 10 * MILLISECOND);
+        expect(!is_behind(0) && !is_behind(1), "a node has fallen behind")?;
+    }
+    Ok(())
+}
