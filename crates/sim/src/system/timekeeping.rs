@@ -33,7 +33,7 @@ pub struct Timekeeping {
     were_walls_mostly_wrong: bool,
     /// By node, the least and the greatest offset of its replicas' calendars, in milliseconds.
     calendars: BTreeMap<usize, (i64, i64)>,
-    /// The nodes that have not had the time since both their clocks jumped.
+    /// The nodes that have not been in step since both their clocks jumped.
     jumped_both: BTreeSet<usize>,
     /// The nodes that have not caught up since they were suspended.
     slept: BTreeSet<usize>,
@@ -173,7 +173,9 @@ impl World {
         self.timekeeping.is_excused |= self.median_skew().1 > calendar + FOLLOWED_WITHIN_MS;
         let has_run =
             self.nodes[machine].process.as_ref().is_none_or(|it| it.is_running(self.now()));
-        if has_run && self.time_on(machine).is_some() {
+        let hindmost = self.members().filter_map(|node| self.time_on(node)).min();
+        let is_in_step = |time| hindmost.is_none_or(|hindmost| time <= hindmost + GAIN_MAX);
+        if has_run && self.time_on(machine).is_some_and(is_in_step) {
             self.timekeeping.jumped_both.remove(&machine);
         }
     }
