@@ -37,6 +37,8 @@ We had hoped that this rule would replace the watch on the wall clock. It cannot
 jump that it shows is taken out of the clock. That replaced the patch for seed 3017. Running in every turn also ended a false alarm. A wall clock that went back by less than the gap between two pings looked like a jump, and cost every
 node its proof with no fault (seeds 3002263, 3001990, 5002155 and 5006915).
 
+The wall clock can be the one at fault, as when all of them step back during a node's pause. That node then pulled its neighbour back by 100 ms (seed 7100247, `--clocks`). It now goes forward again as far as the voters have got.
+
 ## Ties and cold starts
 
 The first 500 stormy seeds with short jumps of both clocks failed 9 times, and the next 500 failed 6 times. Seven of those were the new judge's own. The rest showed the same flaw in other places.
@@ -69,7 +71,7 @@ Shifting the times is wrong for a backup of the same cluster from before a step,
 - It judges `reached`, the time that a replica uses, where it judged the proof.
 - A node whose jump was hidden may itself be ahead by a one-way trip and a heartbeat interval, or by the jump if most of the shard's replicas are unsound. No other node may.
 - A cold start is excused only while most calendars have yet to follow the wall clocks ahead, or one has yet to follow them back. Before, one step of the wall clocks excused every later one.
-- A jump of both clocks is excused while half of the wall clocks are ahead of the calendar, and a suspension while half are behind it (50339, with the new draws).
+- A jump of both clocks is excused while half of the wall clocks are ahead of the calendar, and a suspension while half are behind it (50339, with the new draws). Each excuse lasts until that node is in step again (7100310, `--clocks`).
 - The clock's own simulator gives a cold start one more second if it was still waiting for its disks. In seed 626 the nodes rightly waited 5 s, and were judged while their first pings were out.
 
 ## What is still known
