@@ -357,6 +357,8 @@ pub fn write_waits_for_a_former_owner(plan: Plan) -> Verdict {
     }
     scene.world.crash(node, Crash::Kill);
     scene.world.start(node);
+    // Its replica may wait for a second before it starts, which is all the time that a write has.
+    scene.world.run_for(SECOND / 5)?;
     scene.expect(1, "RPUSH LIST c", "2")?;
     scene.end("2")
 }

@@ -199,11 +199,12 @@ fn a_jump_of_one_monotonic_clock_delays_writes_elsewhere_by_under_a_second_and_f
 }
 
 /// Jumps one node's monotonic clock while a write through it is in doubt, and writes on.
-fn write_through_a_jump(plan: Plan) -> bool {
+fn write_through_a_jump(plan: Plan, lead: u64) -> bool {
     let mut script = Script::new(plan);
     let (client, tag) = (script.client(0), script.tag(1));
     let once = Ask::Once(format!("{tag}1"), format!("APPEND {tag}a 1,"));
     script.ask(client, once.clone());
+    script.wait(lead);
     script.jump_monotonic(0, millis(DAY));
     (3..6).for_each(|node| script.stall_disk(node, millis(2500)));
     script.ask(client, write(format!("APPEND {tag}b 2,")));
@@ -219,11 +220,14 @@ fn write_through_a_jump(plan: Plan) -> bool {
 
 #[test]
 fn a_jump_of_one_monotonic_clock_ends_no_record_and_leaves_no_floor_in_the_future() {
-    assert!(write_through_a_jump(Plan::new(2, 3)));
+    // The write races with a ping, whose answer would tell the gateway the time again.
+    let leads = || (0..4).map(|it| 300 * it);
+    assert!(leads().all(|lead| write_through_a_jump(Plan::new(2, 3), lead)));
     #[cfg(feature = "mutations")]
     {
         let gateway_without = Some(gateway::Rule::SkipsOutdateStatuses);
-        assert!(!write_through_a_jump(Plan { gateway_without, ..Plan::new(2, 3) }));
+        let plan = || Plan { gateway_without, ..Plan::new(2, 3) };
+        assert!(!leads().all(|lead| write_through_a_jump(plan(), lead)));
     }
 }
 
