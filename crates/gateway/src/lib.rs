@@ -233,6 +233,12 @@ impl Gateway {
             self.with_client(follower, |client, _| client.pipeline.note_growth());
         }
         let Shared { shards, suspensions, .. } = &mut self.shared;
+        if let Response::Status(status) = &response
+            && status.serving
+            && Rule::StepsMakeNoReplyLate.is_kept()
+        {
+            suspensions.note_calendar(replica.shard, status.calendar);
+        }
         if let Response::Status(status) | Response::Pong(status) = &response
             && status.term.is_some()
             && Rule::OrderTimeShowsSuspensions.is_kept()
@@ -291,13 +297,6 @@ impl Gateway {
     pub fn handle_clocks(&mut self, now: Duration, wall: wire::Time) {
         if Rule::WallShowsSuspensions.is_kept() {
             self.shared.suspensions.note_clocks(now, wall);
-        }
-    }
-
-    /// A replica on this node has this calendar.
-    pub fn handle_calendar(&mut self, calendar: wire::Calendar) {
-        if Rule::StepsMakeNoReplyLate.is_kept() {
-            self.shared.suspensions.note_calendar(calendar);
         }
     }
 

@@ -9,7 +9,7 @@
 //!   is soon enough, because a shard rejects a batch whose deadline was worked out before the gap. The
 //!   confirmations in it are then taken back before they are sent again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cluster::ShardId;
@@ -51,6 +51,8 @@ struct Leap {
 struct Unexplained {
     nanos: i128,
     until: Duration,
+    /// Each shard's calendar before it moved.
+    calendars: BTreeMap<ShardId, Calendar>,
 }
 
 /// A reply that was judged to be in time.
@@ -66,7 +68,7 @@ struct Confirmed {
 pub struct Suspensions {
     /// The monotonic and the wall clock, at the last turn.
     last: Option<(Duration, Time)>,
-    calendar: Option<Calendar>,
+    calendars: BTreeMap<ShardId, Calendar>,
     unexplained: Option<Unexplained>,
     /// Oldest first.
     leaps: VecDeque<Leap>,
@@ -91,19 +93,25 @@ impl Suspensions {
             self.shown_by_wall = (self.shown_by_wall.0.saturating_add(length), now);
         }
         if gain.abs() > EXPLAINED_WITHIN {
-            let nanos = self.unexplained.as_ref().map_or(0, |it| it.nanos);
-            self.unexplained = Some(Unexplained { nanos, until: now + CALENDAR_FOLLOWS_WITHIN });
-            self.explain(-gain);
+            let new = || Unexplained { nanos: 0, until: now, calendars: self.calendars.clone() };
+            let unexplained = self.unexplained.get_or_insert_with(new);
+            unexplained.nanos += gain;
+            unexplained.until = now + CALENDAR_FOLLOWS_WITHIN;
+            self.explain();
         }
         if self.unexplained.take_if(|it| now >= it.until).is_some() {
             self.leaps.iter_mut().for_each(|leap| leap.is_open = false);
         }
     }
 
-    /// A replica on this node has this calendar.
-    pub fn note_calendar(&mut self, calendar: Calendar) {
-        if let Some(former) = self.calendar.replace(calendar) {
-            self.explain((i128::from(calendar.millis()) - i128::from(former.millis())) * 1_000_000);
+    /// A replica that serves has this calendar. Any shard's will do, since this node's own may be joining,
+    /// closed or gone.
+    pub fn note_calendar(&mut self, shard: ShardId, calendar: Calendar) {
+        if self.calendars.insert(shard, calendar) != Some(calendar) {
+            self.unexplained
+                .iter_mut()
+                .for_each(|it| _ = it.calendars.entry(shard).or_insert(calendar));
+            self.explain();
         }
     }
 
@@ -180,10 +188,13 @@ impl Suspensions {
         self.leaps.push_back(leap);
     }
 
-    fn explain(&mut self, nanos: i128) {
-        let Some(unexplained) = &mut self.unexplained else { return };
-        unexplained.nanos -= nanos;
-        if unexplained.nanos.abs() <= EXPLAINED_WITHIN {
+    fn explain(&mut self) {
+        let Some(Unexplained { nanos, calendars, .. }) = &self.unexplained else { return };
+        let millis = |calendar: &Calendar| i128::from(calendar.millis());
+        let steps =
+            calendars.iter().map(|(shard, former)| millis(&self.calendars[shard]) - millis(former));
+        let mut steps = steps.chain(calendars.is_empty().then_some(0));
+        if steps.any(|step| (nanos - step * 1_000_000).abs() <= EXPLAINED_WITHIN) {
             self.unexplained = None;
             self.leaps.retain(|leap| !leap.is_open);
             self.shown_by_wall.0 = Duration::ZERO;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use cluster::NodeId;
 use gateway::{Attempt, Event, Gateway, ReadLocal, ReplicaId};
 use rustc_hash::FxHashMap;
-use wire::Response;
 
 use crate::{LEAVE_TIMEOUT, Link, MachineTime, Settings, ToGateway, ToReplica};
 
@@ -109,9 +108,6 @@ impl GatewaySide {
                     self.gateway.handle_link_up(now, replica);
                 }
                 (ToGateway::Response(response), Some(replica)) => {
-                    if let (Link::Local(_), Response::Status(status)) = (link, &response) {
-                        self.gateway.handle_calendar(status.calendar);
-                    }
                     self.gateway.handle_response(now, replica, response);
                 }
                 (ToGateway::Closed, Some(replica)) => {

@@ -2,7 +2,7 @@
 //! clocks makes none late.
 
 use waybill_sim::system::judge::{Tally, judge};
-use waybill_sim::system::{Plan, Verdict, World};
+use waybill_sim::system::{Crash, Plan, Verdict, World};
 
 use crate::script::{Script, millis, write};
 
@@ -79,6 +79,16 @@ fn nor_does_a_step_of_the_wall_clocks() {
     assert_eq!(pop_through(Plan::new(2, 3), 20, step).unwrap().unclaimed, 0);
     #[cfg(feature = "mutations")]
     assert_needs(gateway::Rule::StepsMakeNoReplyLate, "in doubt for no reason", step);
+}
+
+/// Default seeds 7000570, 7001609 and 7001795 among others. Only the node's own replica was asked for the calendar.
+#[test]
+fn nor_does_a_step_at_a_node_whose_own_shard_is_down() {
+    let step = |world: &mut World| {
+        (1..3).for_each(|node| world.crash(node, Crash::Kill));
+        world.step_all_walls(60_000);
+    };
+    assert_eq!(pop_through(Plan::new(3, 3), 20, step).unwrap().unclaimed, 0);
 }
 
 /// Seeds 61337 and 61390, with `--only --clocks --weather stormy`.
