@@ -120,6 +120,8 @@ pub struct Network {
     pub boots: Vec<u64>,
     /// By node, the shards that its next start need not hear from.
     pub excuses: BTreeMap<usize, Vec<cluster::ShardId>>,
+    /// No checkpoint takes longer than this, beside the time that its bytes need.
+    pub longest_checkpoint: Duration,
     /// How many checkpoints have been written.
     pub checkpoints: u64,
     pub is_traced: bool,
@@ -147,6 +149,7 @@ impl Network {
             connection_stalls: BTreeMap::new(),
             boots: vec![0; nodes],
             excuses: BTreeMap::new(),
+            longest_checkpoint: Duration::MAX,
             checkpoints: 0,
             is_traced: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],

@@ -158,7 +158,7 @@ impl Hosted {
                 Task::Save(capture) => {
                     let written =
                         written(File::Checkpoint(self.shard), self.replica.used_bytes(), net);
-                    let end = written + net.dice.millis(&[1, 30, 300]);
+                    let end = written + net.dice.millis(&[1, 30, 300]).min(net.longest_checkpoint);
                     self.saving = Some(Saving { capture: *capture, span: start..end });
                     (end, Done::Saved)
                 }

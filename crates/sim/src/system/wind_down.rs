@@ -76,10 +76,14 @@ impl World {
         self.finish_calls()?;
         self.expect_right_calendar()?;
         self.expect_drained()?;
+        // Beside the smallest logs, a slow checkpoint stalls a lane like any stalled disk. Progress has
+        // been shown in spite of that. What follows allows no error, so this fault must end too.
+        self.net.longest_checkpoint = Duration::from_millis(1);
         self.audit()?;
         if self.history.connections.iter().any(|connection| connection.is_cluster) {
             self.expect_homes_advertised()?;
         }
+        self.net.longest_checkpoint = Duration::MAX;
         self.compare_states()?;
         self.expect_drained()
     }

@@ -351,3 +351,16 @@ fn a_late_batch_is_sent_again_if_its_replica_installs_a_checkpoint_in_place_of_r
     assert!(script.transfers > 0 && script.all_succeeded(late));
     script.end();
 }
+
+/// Default seeds 7000244 and 7003720 among others: the audit's own writes filled a log, and a slow
+/// checkpoint then got its lane sealed.
+#[test]
+fn the_audit_meets_no_fault_though_the_logs_are_tiny() {
+    for distance in [0.02, 0.1, 0.3] {
+        let upload_sizes = gateway::UploadSizes { whole_bytes_max: 30, fragment_bytes: 16 };
+        let plan = Plan { log_size: 16 << 10, has_scripts: true, upload_sizes, ..Plan::new(3, 5) };
+        let mut script = Script::new(Plan { distance, ..plan });
+        script.history.has_faults = true;
+        script.end();
+    }
+}
