@@ -44,6 +44,19 @@ the wall clocks are from one *node's* clock, which is not its region's. So that 
 | 5011907 | It allowed for one large write that keeps a socket unread, and not for a chain of them |
 | 5008923 | It excused a call that was sent before a jump of the clock, and not one that the node first saw in the same turn as the jump |
 
+## The next sweep
+
+At `a3349f07`, 31 of 7,860 seeds failed. Five were early expiries, and most of the rest came from two changes that were then an hour old.
+
+- **Eighteen listed a job as in doubt with no fault**, such as 7000570. A gateway takes a leap of its wall clock for a suspension unless the calendar follows it, and it asked only its own
+  node's replicas for the calendar. Those of a node that is stopping, starting or gaining a shard do not show the step. Now any serving replica's will do, each shard's
+  against its own earlier value. The fourteen seeds that we replayed pass with that change alone.
+- **Six got an error in the audit**, such as 7000244 and 7003720. All drew a `log_size` of 16 KB. The audit's own writes filled such a log, a checkpoint of 300 ms stalled the lane, and it was
+  sealed. That is the documented effect of a log that is too small for its disk, so the simulator had left a fault running where it allows no error. Checkpoints are now quick during
+  the audit. We did not lift the limit itself, which would hide a log that never gets room again.
+- **Seed 7007271 still fails.** A held `FLUSHALL` ran in two shards, and after a failover in the third. Slots were given away 50 ms later, and the gateway heard of that before it had the third
+  answer. It cannot tell when a slot changed hands, so it said `UNKNOWN` where `OK` was true. The judge excuses that only for a *give* between the parts, and we did not widen the excuse.
+
 ## What a seed costs
 
 A profile of 30 seeds is flat: copying took 8%, the hash that compares replicas' states 3%, and nothing else over 2.5%. The judge does not show. The slowest seeds have large values, and one
