@@ -178,7 +178,8 @@ fn longest_follow_up(history: &History, removal: &Call, items: usize) -> Duratio
     waits.fold(BEAT, Duration::max) * (BEATS + BEATS_PER_ITEM * items as u32)
 }
 
-/// Whether the push went to another node than the removal, in a way that left the cluster no trace of it.
+/// Whether the push went to another node than the removal, in one of the two ways in which a job is known
+/// to be lost unlisted. `journal/known-bugs.md` has both.
 fn went_unseen(history: &History, follow_up: &FollowUp) -> bool {
     let Some(push) = follow_up.push.map(|push| &history.calls[push]) else { return false };
     let removal = &history.calls[follow_up.removal];
@@ -200,14 +201,17 @@ fn went_unseen(history: &History, follow_up: &FollowUp) -> bool {
             && (it.opened + ANNOUNCED_WITHIN..push.sent).contains(&call.sent)
     });
     // Otherwise the removal's node goes by what the removal's connection has pushed since.
-    let seems_done = history.calls[follow_up.removal + 1..].iter().any(|call| {
-        call.connection == removal.connection && call.success().is_some() && grows_list(call)
-    });
-    has_stopped && push.answer.is_none() || !was_announced && seems_done
+    let items = history.follow_ups.iter().filter(|it| it.removal == follow_up.removal).count();
+    let end = removal.answered() + longest_follow_up(history, removal, items);
+    let later = history.calls[follow_up.removal + 1..].iter();
+    let later = later.filter(|call| call.connection == removal.connection && call.sent <= end);
+    let later = later.filter(|call| call.success().is_some());
+    let seems_done = later.map(pushes_in).sum::<usize>() >= items;
+    has_stopped && push.answer.is_none() || history.has_faults && !was_announced && seems_done
 }
 
-fn grows_list(call: &Call) -> bool {
-    call.ask.writes().iter().any(|it| it.starts_with("RPUSH") || it.starts_with("ZADD"))
+fn pushes_in(call: &Call) -> usize {
+    call.ask.writes().iter().filter(|it| it.starts_with("RPUSH") || it.starts_with("ZADD")).count()
 }
 
 /// False if the client stood still for a second or more, and so may have seemed to be done.
