@@ -313,6 +313,7 @@ fn jobs_are_listed_if_a_push_to_another_node_may_have_failed() {
 fn news_of_a_failed_push_reaches_a_node_of_another_shard_in_any_region() {
     assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(3, 3)), Ok(()));
     assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(3, 2)), Ok(()));
+    assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(4, 3)), Ok(()));
 }
 
 #[test]
