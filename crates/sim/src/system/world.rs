@@ -111,6 +111,11 @@ impl World {
         self.net.now
     }
 
+    /// How many checkpoints all nodes have written.
+    pub fn checkpoints(&self) -> u64 {
+        self.net.checkpoints
+    }
+
     pub fn plan(&self) -> &Plan {
         &self.net.plan
     }

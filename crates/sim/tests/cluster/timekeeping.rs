@@ -69,12 +69,17 @@ fn dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_revives_a_key() {
 #[test]
 fn a_cold_start_counts_the_stop_and_not_the_error_that_the_calendar_has_taken_up() {
     // The step is only in the log, and then also in a checkpoint.
-    for checkpoint_gap in [millis(3_600_000), millis(500)] {
+    for (checkpoint_gap, has_checkpoint) in [(millis(3_600_000), false), (millis(500), true)] {
         let mut script = Script::new(Plan { checkpoint_gap, ..Plan::new(1, 3) });
         let client = script.client(0);
         ask(&mut script, client, "SET key 1 EX 3600");
         script.step_all_walls(DAY as i64);
         script.wait(2000);
+        let before = script.checkpoints();
+        // A checkpoint is due only once the log has outgrown the last one.
+        ask(&mut script, client, "SET filler 1*100000* PX 1");
+        script.wait(1000);
+        assert_eq!(script.checkpoints() >= before + 3, has_checkpoint);
         restart_all(&mut script, 100_000);
         await_lanes(&mut script);
         let client = script.client(0);
