@@ -545,6 +545,7 @@ fn a_key_that_expires_at_the_wrong_time() {
     plant("1 <600|700>-800 GET k = x");
     plant("1 400-550 GET k = nil; GET k = <nil|x>");
     plant("1 300-400 GET k = nil \n <chaos|cut> 0-200 west");
+    plant("1 300-400 GET k = nil \n <chaos|skew> 0-200 west");
 }
 
 #[test]

@@ -5,7 +5,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{Judge, Promise, ROUNDING, small_keys};
 use crate::Kind;
 use crate::history::Outcome;
-use crate::record::{Answer, Batch, Call, MILLISECOND, Micros, Plot, SECOND, Story, Via, Window};
+use crate::record::{
+    Answer, Batch, Call, MILLISECOND, Micros, Plot, SECOND, Story, Via, Window, WrongClocks,
+};
 
 /// How long after its error a `FLUSHALL` in doubt may still run. The documents set no limit, but
 /// without one the first such flush would excuse every later loss.
@@ -129,10 +131,10 @@ impl Judge<'_> {
     }
 
     /// The promise holds unless most wall clocks are wrong in different ways, or nodes start by wrong ones.
+    /// If those are a minority, a key may go late, but never early.
     fn expiry(&self, steps: &[Step], found: &mut Findings) {
         let Some(set) = steps.iter().find(|it| it.is("SET") && it.is_done()) else { return };
         let life = set.words.get(4).and_then(|ms| ms.parse().ok()).unwrap_or(0) * MILLISECOND;
-        let is_excuse = |it: &Window| it.wrong_clocks.is_some() || it.kind == Kind::ClockAll.name();
         let (slack, mut is_gone) = (ROUNDING + self.slack, false);
         for read in steps.iter().filter(|it| it.is("GET") && it.is_done()) {
             let is_there = *read.got != Answer::Nil;
@@ -146,6 +148,11 @@ impl Judge<'_> {
                 (true, false) => format!("{key} was read {ms} ms after its time"),
                 (false, false) => format!("{key} went {ms} ms before its time"),
                 (false, true) => continue,
+            };
+            let is_excuse = |it: &Window| match it.wrong_clocks {
+                Some(WrongClocks::Majority) => true,
+                Some(WrongClocks::Minority(_)) => is_there,
+                None => it.kind == Kind::ClockAll.name(),
             };
             let is_untimely = error > slack && !self.overlaps(set.sent, read.answered, is_excuse);
             found.test(is_untimely || is_there && is_gone, Promise::Expiry, what);
