@@ -78,7 +78,9 @@ impl World {
         self.expect_drained()?;
         // Beside the smallest logs, a slow checkpoint stalls a lane like any stalled disk. Progress has
         // been shown in spite of that. What follows allows no error, so this fault must end too.
-        self.net.longest_checkpoint = Duration::from_millis(1);
+        if self.plan().log_size < cluster::Storage::default().log_size {
+            self.net.longest_checkpoint = Duration::from_millis(1);
+        }
         self.audit()?;
         if self.history.connections.iter().any(|connection| connection.is_cluster) {
             self.expect_homes_advertised()?;
