@@ -1,9 +1,11 @@
 # An audit from the documents alone
 
+> **Replaced: [`waybill check` has taken over](one-checker.md).** The audit's code is in `audit/` up to the parent of the commit "Remove the audit, whose checks are all in waybill check".
+
 > **All but [the last section](#linearizable-reads-and-the-cluster-address) judged an earlier contract.** [Linearizable reads](visible-time.md) have since replaced tokens, pools and connection ages; see [judging-real-time.md](judging-real-time.md).
 
 The simulators and `waybill check` were written beside the system, and could share its authors' blind
-spots. So [the audit](../audit/README.md) was written in another language, with a stock client, by
+spots. So the audit was written in another language, with a stock client, by
 someone who had read only the documents. The code was opened only to explain a finding.
 
 The latest evidence for each promise is in [the last section](#linearizable-reads-and-the-cluster-address).
@@ -23,7 +25,7 @@ made that 23,000 to 73,000 in 150 s.
 
 These are three runs at commit cc90a62, before its last rebase: seeds 41 to 43, 20 minutes, 3 and 4
 shards, 489 faults, 9.1 million commands, on a 32-core machine at a load of over 100. Nothing broke.
-[The audit's page](../audit/README.md) defines each check, and lists what it leaves out.
+The audit's page, `audit/README.md`, defines each check, and lists what it leaves out.
 
 | Promise | Evidence |
 |---|---|
@@ -282,7 +284,7 @@ The audit cannot tell a worker that was rightly passed over from one that lost i
   none was there after the heal. The stop took 4.1 s.
 
 These runs say nothing of power loss, wrong clocks, the size of the disk, or the rest that
-[the audit's page](../audit/README.md) leaves out.
+the audit's page leaves out.
 
 The last section's own changes to tests got their second look.
 
