@@ -573,3 +573,42 @@ p99 in ms. The host was unsteady, so these show no slowdown and cannot rule out 
 | `peak`, pops | 929, 866, 182; the first two refused some | 281, 658, 180 |
 | `mixed`, reads | 11, 33, 11 | 48, 12, 3.1 |
 | `mixed`, cores that the host withheld | 3.8, 4.4, 3.7 | 8.3, 0.2, 0.5 |
+
+## Tests that changed with witnesses, pools and the simulated host
+
+An independent check read the changes to judges, workloads and fault tests since `c475b46`. Most are as strict or stricter, or mend a judge that was wrong.
+
+### Excuses for faults that remain
+
+| Excuse | Verdict |
+|---|---|
+| A scheduler's push to another node "left no trace" | It covers two real losses, and [the argument](pools-across-nodes.md#what-nothing-can-tell) covers neither: the node knows that a peer has stopped or is lost. To list every follow-up then would cost entries at each clean restart, and for each busy scheduler in an outage. Both are now known bugs |
+| A hidden jump may put its own node ahead | It covers an early expiry by a minority's clock, against the promise. The entry says rightly that an exact rule exists and what it would cost. It was a known bug already |
+| A jump of both clocks, or a suspension, while half of the wall clocks are off the calendar | That is no minority, so it is outside the promise. But a step of all wall clocks by 100 ms is enough, and the excuse then ends the check of expiry for the run. It is now a known bug, and has not been narrowed |
+
+The arguments that no node can find [the end of a pipeline](cutting-one-pipeline.md#a-connection-that-never-pauses), or tell [a cluster that has gone back as a whole](asking-every-shard.md#what-no-system-could-tell)
+from one that lost power, are right. The promise of one owner names an operator's mistakes, though, so the second is now listed too.
+
+### Tests that had become weaker, and are strict again
+
+| Before | Now |
+|---|---|
+| One push of any age on the removal's connection excused all its unlisted jobs, even with no fault | It takes a fault, and as many pushes as items while the follow-up can have lasted |
+| The scene of a failed push had gone from four shards to three | It plays on both |
+| A scene that wants a calendar's step in a checkpoint relied on a timer that had gone | It fills the log, and demands the checkpoints |
+| Checkpoints were made quick in every run's last reads | They are only beside a small log |
+| `waybill check` excused an early expiry when nodes started by a minority of wrong clocks, which the audit did not | It excuses only a late one |
+
+Two changes of timing were accepted. A cold start that waits 5 s for its disks by design has a second more. A write that races a restart is sent 200 ms later, since its `TRYAGAIN` was allowed, and that scene still fails without its rule.
+
+## Before the audit was removed
+
+An independent check compared the audit's 64 planted histories with those of `waybill check`. Each breach has a counterpart that is caught, and whose sound twin passes. The audit had also caught three plants in real runs:
+
+| Planted | `waybill check` |
+|---|---|
+| The server at `5a3a151`, built again and recorded for 15 s with no fault | `linearizable`, `serial-order`, `session`, `causal`, `ledger` and `expiry` broke. Reads in a cut and invited resends need faults, and were shown only by planted histories |
+| All disks of a shard go back in time | Ten verdicts broke, `saved` and `accounted` among them |
+| All wall clocks jump ahead | Not repeated, since that no longer ends a key. `clock-step` injects it, and excuses no expiry |
+
+One rule did not move, though no planted bug needed it: a write that is acknowledged while two of four replicas are killed or paused is no breach in itself. `waybill check` judges a minority only under cuts.

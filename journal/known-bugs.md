@@ -8,12 +8,18 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - **A late reply is missed if most of the cluster was suspended at once**, or if a machine's wall clock stood still too and its shard's order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known).
 - **Doubt about a lost node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
   So can one whose push never reaches any node, which [no design could see](pools-across-nodes.md#what-nothing-can-tell).
+- **A scheduler whose pool spans nodes can lose a job in two more ways**, which the simulator's judge excuses. Its push goes to a node that has stopped in good order, which needs no fault. Or its push fails at a
+  lost node that had not yet named that client, while the removal's connection pushes as many other items. A node could list both, [at the price of many needless entries](audit.md#excuses-for-faults-that-remain).
 
 ## Wrong answers
 
 - **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas or the only voter in touch.
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.
 - **A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused**, so it can run again after a repeat through another node.
+- **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.
+  The simulator then judges no expiry for the rest of the run.
+- **A slot can have two owners** if an operator excuses the very shard that has it, or puts every earlier shard and its cluster file back to before that shard was added, and leaves it running.
+  [That entry](asking-every-shard.md#what-no-system-could-tell) says why.
 - **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
 
 ## Errors with no fault, and stalls

@@ -57,7 +57,8 @@ The same argument settles lone pops. The contract accounts for a job up to its d
 `LMOVE` covers that. Keeping each pop's receipt for a follow-up would add to the hottest path, and a crash would list seconds of jobs that had run.
 
 The simulator's judge excuses two cases, in `went_unseen`, and only for a push to another node than the removal's. That node had been stopped in good order, and the push got no
-reply. Or it had not yet been able to name the host, and the removal's connection then pushed something else.
+reply. Or it had not yet been able to name the host, and the removal's connection then pushed as many other items.
+Unlike the cases above, these two are a choice. The node knows that a peer has stopped or is lost, and could list every follow-up then. They are [known bugs](known-bugs.md).
 
 ## Wrong guesses
 
