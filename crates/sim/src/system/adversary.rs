@@ -10,6 +10,7 @@ use store::SimulatedDisk;
 
 use super::clock_faults::ClockFaults;
 use super::judge::{self, Tally};
+use super::pressure::Pressure;
 use super::rebalancer::Rebalancer;
 use super::resizer::Resizer;
 use super::restorer;
@@ -198,6 +199,8 @@ pub fn play_altered(
         world.plan().moves_slots.then(|| Rebalancer::new(Dice::new(extras.bits())));
     let has_clock_faults = world.plan().features.contains(Feature::Clocks);
     let mut clocks = has_clock_faults.then(|| ClockFaults::new(&world, seed, weather == Stormy));
+    let is_overloaded = world.plan().features.contains(Feature::Overload) && weather == Stormy;
+    let mut pressure = is_overloaded.then(|| Pressure::new(&world, seed));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     let is_resized = world.plan().spare_shards > 0;
     let mut resizer = is_resized.then(|| Resizer::new(Feature::Resizing.dice(seed)));
@@ -209,6 +212,7 @@ pub fn play_altered(
         rebalancer.iter_mut().for_each(|rebalancer| rebalancer.poll(&mut world));
         broadcasters.poll(&mut world);
         clocks.iter_mut().for_each(|clocks| clocks.poll(&mut world));
+        pressure.as_mut().map_or(Ok(()), |pressure| pressure.poll(&mut world))?;
         match weather {
             Calm | Ticking => {}
             Rolling => adversary.roll(&mut world)?,
@@ -219,6 +223,7 @@ pub fn play_altered(
             world.compare_states()?;
         }
     }
+    pressure.into_iter().for_each(|pressure| pressure.finish(&mut world));
     broadcasters.finish(&mut world);
     resizer.map_or(Ok(()), |resizer| resizer.finish(&mut world))?;
     world.wind_down()?;

@@ -45,6 +45,8 @@ pub enum Feature {
     Clocks,
     /// Send all but the shortest writes in fragments
     Uploads,
+    /// Make the nodes finite; in storms, let them run short of CPU, network or disk under a surge of load
+    Overload,
 }
 
 impl Feature {
@@ -72,6 +74,7 @@ impl Feature {
             Feature::Streams => {}
             Feature::LargeValues => plan.upload_sizes = Default::default(),
             Feature::Uploads => plan.shrink_uploads(),
+            Feature::Overload => plan.capacity = Some(super::pressure::CAPACITY),
         }
     }
 
@@ -92,6 +95,7 @@ impl Feature {
             Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
             Feature::Streams => has_answered(world, "XREAD BLOCK"),
             Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),
+            Feature::Overload => world.shortages > 0,
             Feature::Uploads => {
                 has_run(world, |op| op.len() > world.plan().upload_sizes.whole_bytes_max)
             }

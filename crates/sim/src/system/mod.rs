@@ -25,6 +25,7 @@ mod network;
 mod node;
 pub mod operator;
 pub mod plan;
+mod pressure;
 mod rebalancer;
 mod resizer;
 mod restorer;

@@ -181,14 +181,25 @@ impl Network {
         self.hardware.get(node).map(|it| it.capacity)
     }
 
+    /// The limit on a connection between two nodes, if there is one.
+    fn bandwidth(&self, from: usize, to: usize) -> Option<Bandwidth> {
+        let is_far = self.plan.region(from) != self.plan.region(to);
+        let inbound = self.capacity(to).filter(|_| is_far).map(|it| it.inbound);
+        let limits = self.plan.bandwidth(from, to).into_iter().chain(inbound);
+        limits.min_by_key(|limit| limit.bytes_per_second)
+    }
+
+    /// How long `bytes` take to leave one node for another.
+    pub fn time_on_wire(&self, from: usize, to: usize, bytes: usize) -> Duration {
+        self.bandwidth(from, to).map_or(Duration::ZERO, |limit| limit.time_for(bytes))
+    }
+
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
         self.cuts[from][to] > 0
     }
 
     pub fn send_to_peer(&mut self, from: usize, to: usize, shard: usize, message: Outgoing) {
-        let limit = self.plan.bandwidth(from, to);
-        let limit = limit.or(self.plan.capacity.map(|_| Bandwidth::UNLIMITED));
-        let Some(bandwidth) = limit.filter(|_| !self.is_cut(from, to)) else {
+        let Some(bandwidth) = self.bandwidth(from, to).filter(|_| !self.is_cut(from, to)) else {
             self.connections.remove(&(from, to, shard));
             return self.transmit(from, to, shard, message.bytes);
         };
@@ -259,8 +270,9 @@ impl Network {
             true => self.now,
             false => self.departure(from_node, Flow::Link(link), bytes),
         };
+        let on_wire = self.time_on_wire(from_node, to_node, bytes);
         let free_at = &mut self.links[link].free_at[to as usize];
-        *free_at = self.now.max(*free_at) + self.plan.time_on_wire(from_node, to_node, bytes);
+        *free_at = self.now.max(*free_at) + on_wire;
         let arrival = departure.max(*free_at) + self.delay(from_node, to_node);
         let queue = &mut self.links[link].bound_for[to as usize];
         queue.push_back((arrival, frame));

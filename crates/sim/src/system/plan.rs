@@ -298,11 +298,6 @@ impl Plan {
         limits.min_by_key(|limit| limit.bytes_per_second).filter(|_| regions[0] != regions[1])
     }
 
-    /// How long `bytes` take to leave one node for another.
-    pub fn time_on_wire(&self, from: usize, to: usize, bytes: usize) -> Duration {
-        self.bandwidth(from, to).map_or(Duration::ZERO, |limit| limit.time_for(bytes))
-    }
-
     pub fn nearest_lanes(&self, node: usize) -> Vec<usize> {
         let mut lanes: Vec<usize> = (0..self.regions).collect();
         lanes.sort_by_key(|&lane| ROUND_TRIPS[self.region(node)][lane]);

@@ -254,7 +254,7 @@ impl World {
             self.transfers += 1;
             let flow = Flow::Transfer { to: id.node, shard };
             let queued = self.net.departure(source, flow, bytes) - now;
-            time += self.plan().time_on_wire(source, id.node, bytes).max(queued);
+            time += self.net.time_on_wire(source, id.node, bytes).max(queued);
             let process = self.nodes[machine].process.as_mut()?;
             process.replica_side.shard_mut(ShardId(shard)).lender = Some((lender, loan));
             state

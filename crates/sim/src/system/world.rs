@@ -53,6 +53,8 @@ pub struct World {
     pub(super) timekeeping: Timekeeping,
     /// How often all wall clocks have stepped, or a monotonic one has jumped or stood still.
     pub clock_jumps: u64,
+    /// How often a finite node has been starved.
+    pub shortages: u64,
     pub transfers: u64,
     pub retirements: u64,
     pub(super) traffic: Traffic,
@@ -93,6 +95,7 @@ impl World {
             strays: BTreeSet::new(),
             timekeeping: Timekeeping::default(),
             clock_jumps: 0,
+            shortages: 0,
             transfers: 0,
             retirements: 0,
             traffic: Traffic::default(),
@@ -261,11 +264,28 @@ impl World {
     }
 
     /// Changes what a finite node can do, but not its scale. That is no fault, so it excuses no error.
+    /// Bytes that already wait for its network or disk keep the pace at which they were queued.
     pub fn set_capacity(&mut self, node: usize, capacity: Capacity) {
         self.net.trace(|| format!("n{node} has {capacity:?}"));
         let hardware = &mut self.net.hardware[node];
         assert_eq!(hardware.capacity.scale, capacity.scale);
-        hardware.capacity = capacity;
+        let (old, now) = (std::mem::replace(&mut hardware.capacity, capacity), self.net.now);
+        if let Some(process) = &mut self.nodes[node].process {
+            process.cpu.iter_mut().for_each(|cpu| cpu.change_pace(now, &old, &capacity));
+            process.wake_at(now, &mut self.net);
+        }
+    }
+
+    /// As [`World::set_capacity`], but it is a fault. A gateway that is short of CPU takes its commands
+    /// up late, so it counts as standing still `until` the caller gives it back its cores.
+    pub fn starve(&mut self, node: usize, capacity: Capacity, until: Duration) {
+        self.fault(|| format!("n{node} is starved until {until:?}"));
+        self.shortages += 1;
+        self.set_capacity(node, capacity);
+        if capacity.gateway_cores < 1.0 {
+            self.history.pauses.push((node, self.now(), until));
+            self.history.slow_gateways.push((node, self.now(), until));
+        }
     }
 
     /// For how long one thread of a finite node has been busy since the node started.

@@ -1,10 +1,11 @@
 //! Finite nodes under more load than they can carry.
 
+use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::judge::overload::{
     check_goodput, check_lanes_stay_open, check_recovery, check_unnoticed,
 };
 use waybill_sim::system::load::{Command, Traffic};
-use waybill_sim::system::{Capacity, Plan};
+use waybill_sim::system::{Capacity, Crash, Plan};
 
 use crate::scene::Scene;
 
@@ -37,4 +38,49 @@ fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
     check_recovery(load, history, is_hot, before, &after).unwrap();
     check_lanes_stay_open(history, &(before.start..after.end)).unwrap();
     scene.end();
+}
+
+#[test]
+fn each_judge_can_say_no() {
+    let mut scene = Scene::new(Plan::finite(1, 3));
+    scene.add(Traffic::new(0, 0, Command::Get(10), 100.0));
+    let before = scene.run(500);
+    scene.set_capacity(0, Capacity { gateway_cores: 0.005, ..Capacity::VM });
+    scene.crash(2, Crash::Kill);
+    let after = scene.run(5500);
+
+    let (load, history, all) = (&scene.load, &scene.history, |_: &Traffic| true);
+    let verdicts = [
+        check_unnoticed(load, all, &before, &after),
+        check_goodput(load, all, &[before.clone(), after.clone()]),
+        check_recovery(load, history, all, &before, &after),
+        check_lanes_stay_open(history, &after),
+    ];
+    let broken = verdicts.map(|verdict| verdict.unwrap_err().promise);
+    assert_eq!(broken, ["isolation", "goodput", "recovery", "steady lanes"]);
+}
+
+/// The load is 1 MB a second, and each limit in turn allows half of that at most.
+#[test]
+fn each_limit_binds() {
+    let goodput = |capacity| {
+        let mut scene = Scene::new(Plan::finite(1, 2));
+        (0..2).for_each(|node| scene.set_capacity(node, capacity));
+        scene.add(Traffic::new(0, 0, Command::Set(10), 100.0));
+        scene.run(1000);
+        let span = scene.run(1000);
+        scene.load.measure(&span, |_| true).goodput
+    };
+    let vm = Capacity::VM;
+    assert!(goodput(vm) > 80.0);
+    for capacity in [
+        Capacity { gateway_cores: 0.01, ..vm },
+        Capacity { replica_cores: 0.002, ..vm },
+        Capacity { packets_per_second: 350.0, ..vm },
+        Capacity { network_bytes_per_second: 500e3, ..vm },
+        Capacity { inbound: Bandwidth { bytes_per_second: 500_000, ..vm.inbound }, ..vm },
+        Capacity { disk_bytes_per_second: 500e3, ..vm },
+    ] {
+        assert!(goodput(capacity) < 65.0, "{capacity:?}");
+    }
 }

@@ -145,6 +145,16 @@ impl Cpu {
         self.0[side as usize].used
     }
 
+    /// Has each thread finish what it has begun at a new pace.
+    pub fn change_pace(&mut self, now: Duration, old: &Capacity, new: &Capacity) {
+        for side in [Side::Gateway, Side::Replicas] {
+            let thread = &mut self.0[side as usize];
+            let left = thread.free_at.saturating_sub(now);
+            let new_left = left.mul_f64(old.cores(side) / new.cores(side));
+            (thread.free_at, thread.used) = (now + new_left, thread.used - left + new_left);
+        }
+    }
+
     pub fn spend(
         &mut self,
         now: Duration,

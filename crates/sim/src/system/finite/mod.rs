@@ -17,12 +17,13 @@ pub(super) use cpu::{Channel, Cpu, SocketCalls, Stage, Weight, Work};
 use pipe::Pipe;
 
 use super::Side;
+use crate::bandwidth::Bandwidth;
 
 /// The payload of a full packet.
 const PACKET_BYTES: usize = 1448;
 
 /// What one machine can do.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Capacity {
     /// How many real commands a simulated one stands for.
     pub scale: u32,
@@ -35,6 +36,8 @@ pub struct Capacity {
     /// What it can send to other nodes.
     pub packets_per_second: f64,
     pub network_bytes_per_second: f64,
+    /// What each connection from another region can bring it, as when its congestion window is small.
+    pub inbound: Bandwidth,
     pub disk_bytes_per_second: f64,
 }
 
@@ -48,6 +51,7 @@ impl Capacity {
         longest_wait_for_core: Duration::ZERO,
         packets_per_second: 300e3,
         network_bytes_per_second: 250e6,
+        inbound: Bandwidth::UNLIMITED,
         disk_bytes_per_second: 200e6,
     };
 

@@ -36,6 +36,8 @@ pub enum Command {
     /// These two use one of this many strings, at random.
     Get(usize),
     Set(usize),
+    /// Sets one of this many strings, which are spread over all shards.
+    SetAnywhere(usize),
     /// Any text, in which `{}` stands for the hash tag of the shard.
     Other(String),
 }
@@ -155,10 +157,14 @@ impl Load {
             promise!("progress", world.now() < deadline, "the load never gets its answers");
             self.run_for(world, STEP * 10)?;
         }
+        self.hang_up(world);
+        Ok(())
+    }
+
+    pub fn hang_up(&mut self, world: &mut World) {
         for line in self.sources.iter_mut().flat_map(|source| source.lines.drain(..)) {
             world.hang_up(line.connection, false);
         }
-        Ok(())
     }
 
     /// Collects replies, and sends the calls that are due.
@@ -247,6 +253,10 @@ impl Source {
             Command::Set(keys) => {
                 let value = dice.below(1_000_000_000);
                 format!("SET {tag}{} {value:0JOB_DIGITS$}{padding}", dice.below(*keys))
+            }
+            Command::SetAnywhere(keys) => {
+                let value = dice.below(1_000_000_000);
+                format!("SET load{} {value:0JOB_DIGITS$}{padding}", dice.below(*keys))
             }
             Command::Other(text) => text.replace("{}", tag),
         }
