@@ -15,6 +15,10 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 /// Bytes sent this long before an error arrived had reached the node before the error left it.
 const CROSSING: Duration = Duration::from_millis(12);
 
+/// A node notices no delay of under 20 ms between its poll and its advance, nor between that and its
+/// write. Only on a node that is short of CPU do those take any time.
+const SLOW_CROSSING: Duration = CROSSING.saturating_add(Duration::from_millis(40));
+
 /// A node may take up no more commands behind this much of unanswered writes, less their small parts.
 const BACKPRESSURE_BYTES: usize = 2_000_000;
 
@@ -180,7 +184,7 @@ fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallI
         matches!(earlier.error_code(), Some("OOM") | None) || model.is_starved(earlier_id);
     let may_pass = !grows && was_full;
     let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
-    let is_fine = !is_pipelined(earlier, call)
+    let is_fine = !is_pipelined(history, earlier, call)
         || is_unsure
         || may_pass
         || has_lapsed(history, earlier_id, call);
@@ -189,8 +193,9 @@ fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallI
 }
 
 /// Whether `later` reached the node before the answer to `earlier` can have left it.
-pub fn is_pipelined(earlier: &Call, later: &Call) -> bool {
-    earlier.pipeline == later.pipeline || later.sent + CROSSING < earlier.answered()
+pub fn is_pipelined(history: &History, earlier: &Call, later: &Call) -> bool {
+    let crossing = if history.had_slow_gateway(later) { SLOW_CROSSING } else { CROSSING };
+    earlier.pipeline == later.pipeline || later.sent + crossing < earlier.answered()
 }
 
 /// A connection that never pauses is not refused for ever: a cut ends a second after its cause.
