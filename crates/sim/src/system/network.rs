@@ -177,6 +177,12 @@ impl Network {
         next.map(|next| next.remove())
     }
 
+    /// Whether a state machine is checked after this step. That takes time by what is queued in it, and
+    /// an overloaded node has long queues and many steps.
+    pub fn checks_invariants(&mut self) -> bool {
+        self.hardware.is_empty() || self.dice.chance(0.03)
+    }
+
     pub fn capacity(&self, node: usize) -> Option<Capacity> {
         self.hardware.get(node).map(|it| it.capacity)
     }

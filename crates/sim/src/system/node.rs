@@ -612,8 +612,7 @@ impl Process {
         });
         let commands = self.gateway_side.gateway().stats().commands - before;
         self.spend(Side::Gateway, Work::Commands(commands), net);
-        // The check takes time by the commands that wait, and an overloaded node has many.
-        if self.cpu.is_none() || net.dice.chance(0.02) {
+        if net.checks_invariants() {
             self.gateway_side.gateway().check_invariants();
         }
     }

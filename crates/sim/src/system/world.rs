@@ -617,8 +617,10 @@ impl World {
                 node.rebuilding.remove(&hosted.shard);
             }
             let order = hosted.replica.order();
-            order.check_invariants();
-            hosted.replica.check_invariants();
+            if self.net.checks_invariants() {
+                order.check_invariants();
+                hosted.replica.check_invariants();
+            }
             self.services.observe(id, hosted.shard, &hosted.replica);
             let is_stray = self.strays.contains(&machine);
             let may_retire = machine != id.node || is_stray;
