@@ -13,6 +13,7 @@ mod lossy;
 mod rig;
 mod rows;
 mod storage;
+mod streamed;
 mod summary;
 
 use anyhow::Result;
@@ -23,6 +24,7 @@ use crate::system::Interrupt;
 pub enum Scenario {
     Local(rows::Rows),
     Lossy(lossy::Lossy),
+    Streamed(streamed::Streamed),
     Compare(compare::Compare),
     Fleet(fleet::Fleet),
     Scaling(cpu::Scaling),
@@ -40,6 +42,7 @@ impl Scenario {
         match self {
             Scenario::Local(it) => it.run(&interrupt()?),
             Scenario::Lossy(it) => it.run(&interrupt()?),
+            Scenario::Streamed(it) => it.run(&interrupt()?),
             Scenario::Compare(it) => it.run(&interrupt()?),
             Scenario::Fleet(it) => it.run(),
             Scenario::Scaling(it) => it.run(&interrupt()?),
