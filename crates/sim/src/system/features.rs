@@ -47,6 +47,8 @@ pub enum Feature {
     Uploads,
     /// Make the nodes finite; in storms, let them run short of CPU, network or disk under a surge of load
     Overload,
+    /// Add a client that streams reads of hot keys, and delay the requests to some replicas
+    StreamedReads,
 }
 
 impl Feature {
@@ -75,6 +77,7 @@ impl Feature {
             Feature::LargeValues => plan.upload_sizes = Default::default(),
             Feature::Uploads => plan.shrink_uploads(),
             Feature::Overload => plan.capacity = Some(super::pressure::CAPACITY),
+            Feature::StreamedReads => {}
         }
     }
 
@@ -94,6 +97,7 @@ impl Feature {
             Feature::Clocks => world.clock_jumps > 0,
             Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
             Feature::Streams => has_answered(world, "XREAD BLOCK"),
+            Feature::StreamedReads => world.replicas().any(|(_, it)| it.read_waits().answered > 0),
             Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),
             Feature::Overload => world.shortages > 0,
             Feature::Uploads => {

@@ -108,6 +108,8 @@ pub struct Network {
     pub cuts: Vec<Vec<u32>>,
     /// The delay added to all that each node receives from its replicas' peers.
     pub lags: Vec<Duration>,
+    /// By node, how much longer gateways' requests take to reach its replicas.
+    pub request_delays: Vec<Duration>,
     /// Added to every clock message besides.
     pub clock_lag: Duration,
     /// No write to a node's disk completes before this.
@@ -143,6 +145,7 @@ impl Network {
             links: Vec::new(),
             cuts: vec![vec![0; nodes]; nodes],
             lags: vec![Duration::ZERO; nodes],
+            request_delays: vec![Duration::ZERO; nodes],
             clock_lag: Duration::ZERO,
             disk_stalls: vec![Duration::ZERO; nodes],
             socket_stalls: vec![Duration::ZERO; nodes],
@@ -279,7 +282,10 @@ impl Network {
         let on_wire = self.time_on_wire(from_node, to_node, bytes);
         let free_at = &mut self.links[link].free_at[to as usize];
         *free_at = self.now.max(*free_at) + on_wire;
-        let arrival = departure.max(*free_at) + self.delay(from_node, to_node);
+        let mut arrival = departure.max(*free_at) + self.delay(from_node, to_node);
+        if matches!(to, End::Replica) {
+            arrival += self.request_delays[to_node];
+        }
         let queue = &mut self.links[link].bound_for[to as usize];
         queue.push_back((arrival, frame));
         if queue.len() == 1 {

@@ -351,6 +351,12 @@ impl World {
         self.history.longest_lag = self.history.longest_lag.max(lag);
     }
 
+    /// Delays all that gateways send to the node's replicas, as a busy machine does.
+    pub fn delay_requests(&mut self, node: usize, delay: Duration) {
+        self.net.trace(|| format!("requests reach n{node} {delay:?} late"));
+        self.net.request_delays[node] = delay;
+    }
+
     /// Delays only the clocks' messages, which widens every node's bounds.
     pub fn lag_clock_messages(&mut self, lag: Duration) {
         self.fault(|| format!("clock messages lag by {lag:?}"));

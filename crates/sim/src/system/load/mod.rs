@@ -40,6 +40,8 @@ pub enum Command {
     SetAnywhere(usize),
     /// Any text, in which `{}` stands for the hash tag of the shard.
     Other(String),
+    /// One of these texts, at random.
+    Any(Vec<String>),
 }
 
 /// Some clients of one node that all send the same kind of command to one shard.
@@ -259,6 +261,7 @@ impl Source {
                 format!("SET load{} {value:0JOB_DIGITS$}{padding}", dice.below(*keys))
             }
             Command::Other(text) => text.replace("{}", tag),
+            Command::Any(texts) => texts[dice.below(texts.len())].clone(),
         }
     }
 }

@@ -10,6 +10,7 @@ pub mod members;
 mod routers;
 mod schedulers;
 pub mod scripted;
+mod streamers;
 pub mod streams;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use self::large::LargeValues;
 use self::routers::Router;
 use self::schedulers::Scheduler;
+use self::streamers::Streamer;
 use super::history::{Ask, CallId, ConnectionId, Reads};
 use super::{Feature, World};
 use crate::dice::Dice;
@@ -81,6 +83,7 @@ pub struct Workload {
     hoppers: Vec<Hopper>,
     routers: Vec<Router>,
     schedulers: Vec<Scheduler>,
+    streamer: Option<Streamer>,
     /// Those of the client whose turn it is.
     keys: Keys,
     /// Those of the other kind of client, if plain and cluster clients are in different databases.
@@ -125,6 +128,7 @@ impl Workload {
             schedulers,
             large_values: has(Feature::LargeValues)
                 .then(|| LargeValues::new(Dice::new(dice.bits()))),
+            streamer: has(Feature::StreamedReads).then(|| Streamer::new(Dice::new(dice.bits()))),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
@@ -172,6 +176,10 @@ impl Workload {
         let mut schedulers = std::mem::take(&mut self.schedulers);
         schedulers.iter_mut().for_each(|scheduler| self.schedule(scheduler, world));
         self.schedulers = schedulers;
+        if let Some(mut streamer) = self.streamer.take() {
+            self.stream(&mut streamer, world);
+            self.streamer = Some(streamer);
+        }
         let mut routers = std::mem::take(&mut self.routers);
         self.swap_keys();
         routers.iter_mut().for_each(|router| self.route(router, world));
