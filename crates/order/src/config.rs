@@ -28,6 +28,8 @@ pub enum Rule {
     FoundingIdentity,
     /// No message passes between replicas whose times are far apart.
     Fencing,
+    /// The time that witnesses bear out rests on no RTT that only this replica has measured.
+    ConfirmedRtts,
     /// A large envelope travels in pieces, and a fetch's deadline stretches on a slow link.
     /// Without this rule a shard stays safe, but can stop.
     Pieces,

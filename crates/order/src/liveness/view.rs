@@ -9,7 +9,7 @@ use crate::safety::Core;
 use crate::safety::commit::Progress;
 use crate::safety::lane::Lane;
 use crate::safety::peer::Peer;
-use crate::{Config, MAX_REPLICAS, Now, nth_highest};
+use crate::{Config, MAX_REPLICAS, Now, Rule, nth_highest};
 
 /// Losing the majority turns clients away, so that takes this much more silence than suspecting a
 /// lane does.
@@ -142,6 +142,14 @@ impl<'a> View<'a> {
         }
         let nearness = rtts.into_iter().map(|rtt| rtt.map(Reverse));
         Some(nth_highest(nearness, self.config.majority())?.0)
+    }
+
+    /// The lesser of my RTT to a peer and its RTT to me, once both are known. A jump of my clock lengthens my own
+    /// measurement, and not the peer's.
+    pub fn confirmed_rtt(&self, peer: usize) -> Option<Duration> {
+        let own = self.rtt_between(self.config.me, peer);
+        let theirs = self.rtt_between(peer, self.config.me);
+        if Rule::ConfirmedRtts.is_kept() { own.min(theirs) } else { own }
     }
 
     /// The RTT to the farthest peer that is present.

@@ -223,14 +223,17 @@ impl Order {
     /// sound clock back, and no minority can put it ahead by more than a one-way trip and a heartbeat interval.
     pub fn witnessed_time(&self, now: Now) -> Time {
         let (config, view) = (self.config(), self.view());
-        let of = |lane: usize| match lane == config.me {
-            true => Time::MAX,
-            false => plausible(self.network.gossip()[lane].cluster_time),
-        };
-        let heard = crate::nth_highest((0..config.replicas).map(of), config.majority());
-        let rtt = view.majority_rtt(config.me).unwrap_or_default();
+        let to_majority = view.majority_rtt(config.me);
         let interval = self.network.heartbeat_interval(config, now.mono + config.active_heartbeat);
-        heard + (rtt + interval + config.commit_margin)
+        let of = |lane: usize| {
+            if lane == config.me {
+                return Time::MAX;
+            }
+            let rtt = view.confirmed_rtt(lane).min(to_majority).unwrap_or_default();
+            let allowance = rtt + interval + config.commit_margin;
+            plausible(self.network.gossip()[lane].cluster_time) + allowance
+        };
+        crate::nth_highest((0..config.replicas).map(of), config.majority())
     }
 
     /// Says that a read here has had to wait for a write to its key.

@@ -461,3 +461,24 @@ fn a_short_jump_of_both_clocks_of_one_node_ends_no_lease_early() {
         assert!(is_lease_taken_early_after_a_hidden_jump(plan, 300, ["SETNX lease 2", "1"]));
     }
 }
+
+/// Seed 7007803. Node 0 measures a new shard's first RTTs across a jump, and must not allow its witnesses that long.
+#[test]
+fn a_jump_during_the_first_round_trip_ends_no_life_early() {
+    let play = |plan: Plan| {
+        (0..8).try_for_each(|turn| {
+            let mut script = Script::new(Plan { spare_shards: 1, ..plan.clone() });
+            script.add_shard(vec![0, 1, 2]);
+            (0..3).for_each(|node| _ = script.reload(node));
+            script.wait(turn * 40);
+            script.jump_both(0, millis(280));
+            script.run_until(millis(1000), |_| false).map(drop)
+        })
+    };
+    play(Plan::new(1, 3)).unwrap();
+    #[cfg(feature = "mutations")]
+    {
+        let plan = Plan { without: Some(order::Rule::ConfirmedRtts), ..Plan::new(1, 3) };
+        assert!(play(plan).unwrap_err().to_string().contains("early"));
+    }
+}
