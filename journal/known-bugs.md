@@ -13,7 +13,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## Wrong answers
 
-- **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas or the only voter in touch.
+- **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas.
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.
 - **A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused**, so it can run again after a repeat through another node.
 - **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.

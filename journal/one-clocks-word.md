@@ -74,10 +74,26 @@ Shifting the times is wrong for a backup of the same cluster from before a step,
 - A jump of both clocks is excused while half of the wall clocks are ahead of the calendar, and a suspension while half are behind it (50339, with the new draws). Each excuse lasts until that node is in step again (7100310, `--clocks`).
 - The clock's own simulator gives a cold start one more second if it was still waiting for its disks. In seed 626 the nodes rightly waited 5 s, and were judged while their first pings were out.
 
+## The next sweep
+
+At `a3349f07`, 5 of 7,860 default seeds still broke `expiry`. Each had wrong clocks on a minority of the nodes, so each was the system's fault, and the judge is unchanged. With the fixes applied to that commit,
+each seed has the same history up to its fault, and passes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 7007803, 279 ms early | The witnesses' allowance includes an RTT. A new shard measured its first across the jump, so the allowance grew by the jump | An RTT counts only as far as the peer has measured it too |
+| 7003095, 227 ms early | The only voter jumped, and two starting nodes took its time, though their wall clocks were most | A voter reports the gaps that no majority has borne out. A starting node goes by the wall clocks if those gaps explain the difference |
+| 7001558, 77 ms early | The wall clock went back 20 ms as the monotonic one jumped. It read less than in the last turn, so it was ignored | A wall clock that goes back by up to 25 ms still shows a jump |
+| 7005177, calendar 61 ms ahead | Regions count equally. With regions of five nodes and one, two wrong wall clocks of six were most | Half of the nodes must agree too |
+| 7003075, calendar 1.3 s ahead | Two of a shard's three replicas woke from a suspension, and the third, alone in its region, followed them back for a moment. Its wall clock then seemed to have stepped, and theirs were ahead | The same, and a clock that was just set back measures no wall clock |
+
+A starting node could go by the wall clocks whenever the voters are few and ahead of them. We did not build that, since a step back of the wall clocks would then split a sound cluster.
+Our first fix for 7001558 heeded a wall clock that had gone back after any gap of 20 ms. Wall clocks that wobbled by 40 ms then raised false alarms, and one left a node without a proof for 5 s (seed 58 of the clock's simulator). The gap must now be over 40 ms.
+
 ## What is still known
 
 - Over links of under 50 ms the head start is shorter than the heartbeat interval, so a hidden jump can end a life up to 35 ms early, and more with a longer `batch_interval`.
-- A hidden jump of most of a shard's replicas ends its lives early by up to half a second. So does one of the only voter in touch, since starting nodes take its time.
+- A hidden jump of most of a shard's replicas ends its lives early by up to half a second.
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
 - If most of the cluster is suspended at once, the calendar steps, and late replies are missed. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
 - Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.

@@ -301,6 +301,7 @@ impl Clock {
         self.run_to(mono, wall);
         self.read_walls();
         self.verify_gaps();
+        self.seek_witnesses();
         self.search();
         if self.steady().is_some() && Rule::Steering.is_kept() {
             self.steer();
@@ -460,6 +461,7 @@ impl Clock {
                 walls_ahead: self.walls_ahead,
                 offset: self.offset,
                 may_have_slept: false,
+                unwitnessed: self.gaps.unwitnessed(),
             }
         });
         let alone = Pong {
@@ -479,7 +481,10 @@ impl Clock {
             let region_time = region.median(|it| Span::point(it.time)).expect("we vote");
             let (bounds, has_region) = self.region_bounds(&region);
             let bounds = if Rule::VoteCoversRegion.is_kept() { bounds } else { own.vote };
-            let may_have_slept = region.clocks().any(|it| it.low > region_time.high + STEP_BEYOND)
+            let unmoved = self.steady().map(|it| it.unmoved_time(REST_BEFORE_MOVING_BACK));
+            let unmoved = unmoved.filter(|_| Rule::SetBackClocksStepNoCalendar.is_kept());
+            let mut clocks = region.clocks().map(|it| it.low).chain(unmoved);
+            let may_have_slept = clocks.any(|it| it > region_time.high + STEP_BEYOND)
                 && Rule::SleepersStepNoCalendar.is_kept();
             let shard_vote = own.vote.cover(bounds);
             Voter { region_time, shard_vote, has_region, may_have_slept, ..own }
@@ -511,7 +516,14 @@ impl Clock {
             Some(Member { reading, region_size: peer.region_size })
         };
         let date = self.date_less_mono.map(|it| it + self.now);
-        Group { members: nodes.len(), heard: nodes.iter().filter_map(member).collect(), date }
+        let own_size = self.region.nodes().len();
+        let region_size = |node| self.peers.get(node).map_or(own_size, |it| it.region_size);
+        Group {
+            members: nodes.len(),
+            nodes_in_regions: nodes.iter().map(region_size).sum(),
+            heard: nodes.iter().filter_map(member).collect(),
+            date,
+        }
     }
 
     /// The longest time between two pings of this peer, or `None` if the node is no peer.
@@ -550,6 +562,18 @@ impl Clock {
             peer.contact.as_ref().filter(|it| it.read(self.now, life, peer.route).is_some())
         });
         self.gaps.verify(contacts.map(Contact::asked).min().unwrap_or(self.now));
+    }
+
+    fn seek_witnesses(&mut self) {
+        if self.gaps.unwitnessed() == 0 || self.gaps.doubt() > 0 {
+            return;
+        }
+        let own = self.pong();
+        let Some(Voter { time, .. }) = own.voter else { return };
+        let mut shards = self.shards.values().map(|it| self.shard(&it.hosts, &own));
+        if self.region(&own).bears_out(time) && shards.all(|shard| shard.bears_out(time)) {
+            self.gaps.note_witnesses();
+        }
     }
 
     fn read_walls(&mut self) {

@@ -3,18 +3,22 @@
 //! A node brings its peers' answers up to date by its own monotonic clock. If both its clocks jump, it thus finds
 //! that every wall clock agrees with it, and nothing but the gap between two of its turns shows otherwise. A stall
 //! leaves the same gap, so the node keeps its proof. It only stops vouching for the wall clocks, until they have
-//! answered again.
+//! answered again. And until a majority has borne its clock out, it tells starting nodes how far ahead that may be.
 
-use crate::{MILLISECOND, Nanos, Rule};
+use crate::{MILLISECOND, Nanos, Rule, SECOND};
 
 /// A node that is not stalled takes a turn more often than this.
 const GAP_BEYOND: Nanos = 50 * MILLISECOND;
+/// A longer gap is a skip, after which the clock needs witnesses anyway. This leaves room for two short ones.
+pub const UNWITNESSED_MAX: Nanos = SECOND;
 
 #[derive(Default)]
 pub struct Gaps {
     last_turn: Option<Nanos>,
     /// When the last gap ended, and the longest since the peers last bore this node out.
     unverified: Option<(Nanos, Nanos)>,
+    /// See [`Gaps::unwitnessed`].
+    unwitnessed: Nanos,
 }
 
 impl Gaps {
@@ -32,7 +36,18 @@ impl Gaps {
             return 0;
         }
         self.unverified = Some((now, gap.max(self.doubt())));
+        self.unwitnessed = (self.unwitnessed + gap).min(UNWITNESSED_MAX);
         gap
+    }
+
+    /// A majority's clocks have got as far as this node's, by answers that are newer than every gap.
+    pub fn note_witnesses(&mut self) {
+        self.unwitnessed = 0;
+    }
+
+    /// The sum of the gaps since then, which is how far this node's clock may have jumped.
+    pub fn unwitnessed(&self) -> Nanos {
+        self.unwitnessed
     }
 
     /// Every answer in use is to a ping that left at `asked` or later.

@@ -104,6 +104,8 @@ enum Rule {
     GapsVouchForNoWalls,
     /// No wall clock is measured against the median of a node that may have just been suspended.
     SleepersStepNoCalendar,
+    /// Nor against that of a node that has just been set back, as it may have followed such nodes.
+    SetBackClocksStepNoCalendar,
     /// A ping that may have been under way through a suspension measures no RTT.
     SuspensionsSpoilPings,
     /// Half of the clocks that are ahead are followed only if the wall clocks side with them.
@@ -131,6 +133,8 @@ enum Rule {
     HalfStartsIfCleared,
     /// While only half of the wall clocks are heard, the calendar follows those.
     CalendarFollowsHalf,
+    /// The calendar follows most regions' wall clocks only if half of the nodes' agree.
+    CalendarCountsNodes,
     DisksAreConfirmed,
     /// A one-way trip is taken for half of the least RTT ever measured or stated.
     LeastRoundTripEver,
@@ -146,6 +150,8 @@ enum Rule {
     FormerVotesUnsettle,
     /// A joining node waits a while for an answer that no pause has held up.
     JoinersAwaitClearAnswers,
+    /// It takes no jump from voters that no majority has borne out, if the wall clocks show the jump.
+    JoinersTakeNoJump,
     /// It takes the voters' calendar with their time.
     JoinersTakeCalendar,
     /// A cold start waits while the wall clocks that make up a majority are far behind the others.

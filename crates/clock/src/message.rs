@@ -3,6 +3,7 @@
 use prost::Message as _;
 
 use crate::Nanos;
+use crate::gaps::UNWITNESSED_MAX;
 use crate::span::Span;
 
 /// Later times than this, in the year 2189, are taken as this. It keeps all sums from overflowing.
@@ -127,9 +128,13 @@ pub struct Voter {
     #[prost(sint64, optional, tag = "7")]
     pub offset: Option<Nanos>,
     /// A neighbour's clock is well ahead of `region_time`. After a suspension, this node's clock and its old
-    /// readings make up that median, and the wall clocks would seem to have stepped.
+    /// readings make up that median, and the wall clocks would seem to have stepped. So they would if it has just
+    /// followed such nodes back.
     #[prost(bool, tag = "8")]
     pub may_have_slept: bool,
+    /// How far its clock may have jumped since a majority last bore it out.
+    #[prost(int64, tag = "9")]
+    pub unwitnessed: Nanos,
 }
 
 impl Message {
@@ -148,6 +153,7 @@ impl Pong {
         let is_voter = |it: Voter| {
             [Span::point(it.time), it.vote, it.region_time, it.shard_vote].iter().all(is_span)
                 && it.offset.as_ref().is_none_or(is_offset)
+                && (0..=UNWITNESSED_MAX).contains(&it.unwitnessed)
         };
         is_mono(self.mono)
             && self.least_rtt.is_none_or(is_mono)

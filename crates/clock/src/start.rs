@@ -10,7 +10,7 @@ use crate::message::{START_MAX, Saved};
 use crate::proof::PROOF_LIFE;
 use crate::span::Span;
 use crate::steady::Steady;
-use crate::view::{Group, UNHEARD_WITHIN};
+use crate::view::{BORNE_OUT_WITHIN, Group, UNHEARD_WITHIN};
 use crate::{FAR, MILLISECOND, Nanos, Rule, SECOND};
 
 /// Once it hears a majority of a shard, a starting node listens this long for its other peers.
@@ -485,7 +485,21 @@ fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, W
         group.greatest_offset(|it| it.voter?.offset).filter(|_| Rule::JoinersTakeCalendar.is_kept())
     };
     let offset = around.offset.or(of_voters(&around.replicas)).or(of_voters(&around.region));
-    Ok(Found::Anew { time: others.nearest(guess), others: Some(others), offset })
+    let time = others.nearest(guess);
+    let time = offset.and_then(|offset| before_jump(around, time, offset)).unwrap_or(time);
+    Ok(Found::Anew { time, others: Some(others), offset })
+}
+
+/// Where to start in place of the voters' `time`, if they may have jumped and the wall clocks show as much. Only
+/// the voters' own gaps can explain that, so no wall clock sets a start back by more than those.
+fn before_jump(around: &Surroundings, time: Nanos, offset: Nanos) -> Option<Nanos> {
+    let replicas = &around.replicas;
+    let walls = replicas.wall_of_majority().unwrap_or_else(|| replicas.wall_of_those_heard());
+    let by_walls = walls.high.saturating_sub(offset);
+    let witnessed = around.region.witnessed_clocks().chain(replicas.witnessed_clocks()).max()?;
+    let start = by_walls.max(witnessed);
+    let has_jumped = start < time - BORNE_OUT_WITHIN && by_walls >= witnessed - WITNESSED_WITHIN;
+    (has_jumped && Rule::JoinersTakeNoJump.is_kept()).then_some(start)
 }
 
 fn is_about_to_pass(time: Nanos, disk: Nanos) -> bool {

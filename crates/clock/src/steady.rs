@@ -83,6 +83,13 @@ impl Steady {
         self.former.back().is_some_and(|&(_, until)| until - self.overlap + period > self.now)
     }
 
+    /// The furthest that it would read, had it not been moved within this long.
+    pub fn unmoved_time(&self, period: Nanos) -> Nanos {
+        let recent =
+            self.former.iter().filter(|(_, until)| until - self.overlap + period > self.now);
+        self.base + recent.map(|&(offset, _)| offset).fold(self.offset, Nanos::max)
+    }
+
     pub fn move_to(&mut self, time: Nanos) {
         if Rule::Overlap.is_kept() {
             self.former.push_back((self.offset, self.now + self.overlap));

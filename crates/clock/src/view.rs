@@ -10,12 +10,16 @@ pub const UNHEARD_WITHIN: Nanos = MILLISECOND;
 /// A voter *trails* if its date is further than this behind most of the wall clocks. Either it has been
 /// suspended, or they have stepped and its calendar has yet to follow.
 const TRAILS_BEYOND: Nanos = 100 * MILLISECOND;
+/// A clock that is no further than this behind another bears it out.
+pub const BORNE_OUT_WITHIN: Nanos = 20 * MILLISECOND;
 /// What one replica's region weighs among wall clocks. Any small count of nodes divides it.
 const REGION_WEIGHT: u64 = 720_720;
 
 /// The members of a region or a shard that are in touch, this node included.
 pub struct Group<'a> {
     pub members: usize,
+    /// The sum of the sizes of the members' regions.
+    pub nodes_in_regions: usize,
     pub heard: Vec<Member<'a>>,
     /// A date that most of the cluster's wall clocks have reached, if enough of them are heard.
     pub date: Option<Nanos>,
@@ -80,6 +84,19 @@ impl Group<'_> {
     /// The steady clock of each member that votes.
     pub fn clocks(&self) -> impl Iterator<Item = Span> {
         self.readings().filter_map(|it| Some(Span::point(it.pong.voter?.time).plus(it.gained)))
+    }
+
+    /// Whether the clocks of a majority have got to `time`.
+    pub fn bears_out(&self, time: Nanos) -> bool {
+        self.clocks().filter(|it| it.high >= time - BORNE_OUT_WITHIN).count() > self.members / 2
+    }
+
+    /// Each voter's clock, less all that it may have jumped.
+    pub fn witnessed_clocks(&self) -> impl Iterator<Item = Nanos> {
+        self.readings().filter_map(|it| {
+            let voter = it.pong.voter?;
+            Some(voter.time + it.gained.middle() - voter.unwitnessed)
+        })
     }
 
     /// The voters' clocks, without those that trail the wall clocks.
@@ -208,6 +225,9 @@ impl Group<'_> {
     ///
     /// If only half are heard, it spans them all, and so includes a sound one. A step of the wall
     /// clocks that no calendar has taken up would count as time at the next cold start.
+    ///
+    /// Regions count equally, so a few nodes in small ones can be most. So it also covers the offset that half of
+    /// the nodes have reached, and the one that half have not passed.
     pub fn wall_offsets(&self) -> Option<Span> {
         let less_its_time = |it: Reading| {
             Some(it.pong.voter.filter(|it| !it.may_have_slept)?.region_time.negated())
@@ -220,8 +240,22 @@ impl Group<'_> {
             Some(Span { low, high: high.max(low) })
         };
         let half_will_do = self.is_majority_heard() && Rule::CalendarFollowsHalf.is_kept();
-        span(self.half_of_walls())
-            .or_else(|| span(self.just_under_half(&offsets)).filter(|_| half_will_do))
+        let by_region = span(self.half_of_walls())
+            .or_else(|| span(self.just_under_half(&offsets)).filter(|_| half_will_do))?;
+        if !Rule::CalendarCountsNodes.is_kept() {
+            return Some(by_region);
+        }
+        let by_node = self.reached_by_half_of_nodes(offsets.iter().map(|(it, _)| it.low))?;
+        let passed = self.reached_by_half_of_nodes(offsets.iter().map(|(it, _)| -it.high))?;
+        Some(Span { low: by_region.low.min(by_node), high: by_region.high.max(-passed) })
+    }
+
+    /// The last value that half of the nodes in the members' regions have reached, or all that are heard if
+    /// those are fewer.
+    fn reached_by_half_of_nodes(&self, values: impl Iterator<Item = Nanos>) -> Option<Nanos> {
+        let mut values = Vec::from_iter(values);
+        values.sort_unstable();
+        values.get(values.len().saturating_sub(self.nodes_in_regions.div_ceil(2))).copied()
     }
 
     /// A region's shares are rounded down, so they can fall short of its weight by one each.

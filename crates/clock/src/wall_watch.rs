@@ -5,6 +5,9 @@ use crate::{MILLISECOND, Nanos, Rule};
 
 /// A monotonic clock that gains less than this on the wall clock may just have been read later.
 const JUMP_BEYOND: Nanos = 20 * MILLISECOND;
+/// A wall clock that goes back by no more than this still shows a jump, if the two turns were further apart
+/// than an idle node's are. Otherwise a false alarm would follow every step back.
+const WITNESS_UNLESS_BACK: Nanos = 25 * MILLISECOND;
 /// The wall clock's pace is judged over periods of at least this length.
 const PERIOD: Nanos = 100 * MILLISECOND;
 /// A wall clock that loses a twentieth in this many periods in a row is slow, or has stopped.
@@ -49,18 +52,19 @@ impl WallWatch {
     pub fn read(&mut self, mono: Nanos, wall: Nanos) -> Option<Slip> {
         let gain = Readings { mono, wall }.gain_since(self.last);
         let slip = match self.shows_jump(mono, wall) {
-            true => Some(Slip::Jumped(gain)),
+            true => Some(Slip::Jumped(gain.min(mono - self.last.mono))),
             false => (gain < -JUMP_BEYOND).then_some(Slip::MayHaveStood),
         };
         self.note(mono, wall);
         slip
     }
 
-    /// A wall clock that has gone back says nothing, and a slow one is judged by its
+    /// A wall clock that has gone far back says nothing, and a slow one is judged by its
     /// recent pace, so that a wrong one cannot keep its node from having a proof.
     fn shows_jump(&self, mono: Nanos, wall: Nanos) -> bool {
-        let is_witness = wall >= self.last.wall;
-        let gain = Readings { mono, wall }.gain_since(self.last);
+        let is_long = mono - self.last.mono > 2 * JUMP_BEYOND;
+        let is_witness = wall >= self.last.wall - if is_long { WITNESS_UNLESS_BACK } else { 0 };
+        let gain = Readings { mono, wall }.gain_since(self.last).min(mono - self.last.mono);
         let has_gained =
             gain > JUMP_BEYOND && gain - JUMP_BEYOND > self.usual_gain(mono - self.last.mono);
         is_witness && has_gained && Rule::WallRevealsJumps.is_kept()
@@ -102,6 +106,18 @@ mod tests {
         assert!(shows(90, 10, 259));
         assert!(shows(90, 10, 35));
         assert!(shows(50, 10, 259));
+    }
+
+    /// Cluster seed 7001558.
+    #[test]
+    fn a_wall_clock_that_goes_back_a_little_shows_a_jump_and_makes_up_none() {
+        let shown = |elapsed_ms: Nanos, back_ms: Nanos| {
+            let slip = WallWatch::new(0, 0).read(elapsed_ms * MILLISECOND, -back_ms * MILLISECOND);
+            if let Some(Slip::Jumped(by)) = slip { by / MILLISECOND } else { 0 }
+        };
+        assert_eq!(shown(90, 10), 90);
+        assert_eq!(shown(25, 10), 0);
+        assert_eq!(shown(72, 28), 0);
     }
 
     #[test]

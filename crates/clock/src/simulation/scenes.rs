@@ -348,7 +348,7 @@ fn disks_and_wall_clocks_outweigh_the_only_voter_after_a_long_suspension() {
 
 #[test]
 fn two_voters_of_five_that_were_suspended_do_not_outvote_one_that_was_not() {
-    assert_needs(Rule::MinoritiesSetNothingBack, "ahead of the right date", || {
+    assert_needs(Rule::MinoritiesSetNothingBack, "fallen behind", || {
         let mut world = running(5, 2)?;
         world.is_judged = |node| node >= 4;
         (0..4).for_each(|node| suspend(&mut world, node, 2 * SECOND));
@@ -585,6 +585,75 @@ fn a_region_whose_median_has_jumped_wins_no_tie_by_the_word_of_its_sound_node() 
             [3, 4].into_iter().for_each(|node| world.nodes[node].clock = None);
             jump_both(&mut world, &[0, 1], 190 * MILLISECOND);
             take_turns(&mut world, 5 * SECOND)?;
+        }
+        Ok(())
+    });
+}
+
+/// Cluster seed 7003095. The only voter has jumped, and the others start beside it.
+#[test]
+fn starting_nodes_take_no_jump_from_the_only_voter() {
+    for starting in [&[1][..], &[1, 2]] {
+        switch::take_out::<Rule>([]);
+        assert_needs(Rule::JoinersTakeNoJump, "has taken the jump", || {
+            let mut world = running(3, 1)?;
+            (world.is_judged, world.ahead_max) = (|node| node != 0, SECOND);
+            world.date_ahead_max = SECOND;
+            [1, 2].into_iter().for_each(|node| world.nodes[node].clock = None);
+            take_turns(&mut world, 4 * SECOND)?;
+            jump_both(&mut world, &[0], 236 * MILLISECOND);
+            take_turns(&mut world, 4 * SECOND)?;
+            starting.iter().for_each(|&node| world.start(node));
+            for _ in 0..1000 {
+                take_turns(&mut world, 10 * MILLISECOND)?;
+                let is_sound = |&node: &usize| world.ahead(node) < Some(60 * MILLISECOND);
+                expect(starting.iter().all(is_sound), "a node has taken the jump")?;
+            }
+            expect(starting.iter().all(|&node| world.width(node).is_some()), "no proof")
+        });
+    }
+}
+
+/// Regions of three, three and one. Shard 0 is on nodes 0, 3 and 6.
+fn unequal_regions() -> Result<World, String> {
+    let mut world = machines(3, 3);
+    world.is_listed = |node| node < 7;
+    world.start_all()?;
+    world.run(6 * SECOND)?;
+    Ok(world)
+}
+
+fn keep_calendar(world: &mut World, span: Nanos) -> Verdict {
+    (0..span / MILLISECOND).try_for_each(|_| {
+        world.run(MILLISECOND)?;
+        expect(world.calendars[0].millis() == 0, "shard 0 is ahead of the right date")
+    })
+}
+
+/// Cluster seed 7005177. By region, these three of the seven wall clocks are most.
+#[test]
+fn a_minority_of_the_nodes_steps_no_calendar_however_small_their_regions() {
+    assert_needs(Rule::CalendarCountsNodes, "ahead of the right date", || {
+        let mut world = unequal_regions()?;
+        [1, 4, 6].into_iter().for_each(|node| world.nodes[node].wall_error = 700 * MILLISECOND);
+        keep_calendar(&mut world, 3 * SECOND)?;
+        set_walls(&mut world, DAY);
+        world.run(2 * SECOND)?;
+        expect((world.date_ahead(6).unwrap() - DAY).abs() < 60 * MILLISECOND, "no step")
+    });
+}
+
+/// Cluster seed 7003075. Node 6 follows the two that wake, and its sound wall clock then seems to have stepped.
+#[test]
+fn nor_does_a_node_that_its_waking_peers_have_set_back() {
+    assert_needs(Rule::SetBackClocksStepNoCalendar, "ahead of the right date", || {
+        for (turn, wrong) in (0..10).zip([&[0, 3][..], &[0, 1, 3]].into_iter().cycle()) {
+            let mut world = unequal_regions()?;
+            world.is_judged = |node| node % 3 != 0;
+            wrong.iter().for_each(|&node| world.nodes[node].wall_error = 5 * SECOND);
+            world.run(SECOND + turn * 27 * MILLISECOND)?;
+            [0, 3].into_iter().for_each(|node| suspend(&mut world, node, 1444 * MILLISECOND));
+            keep_calendar(&mut world, 4 * SECOND)?;
         }
         Ok(())
     });

@@ -92,6 +92,8 @@ pub struct World {
     pub date_ahead_max: Nanos,
     /// Whether a node's monotonic clock keeps the assumptions, so that the invariant must hold for it.
     pub is_judged: fn(usize) -> bool,
+    /// Whether the cluster file has this node. Leaving some out makes the regions unequal.
+    pub is_listed: fn(usize) -> bool,
     /// Each shard's calendar.
     pub calendars: Vec<Calendar>,
     trips: Vec<Vec<Nanos>>,
@@ -147,6 +149,7 @@ impl World {
             ahead_max: 100 * MILLISECOND,
             date_ahead_max: 100 * MILLISECOND,
             is_judged: |_| true,
+            is_listed: |_| true,
             calendars: vec![Calendar::default(); shape.shards],
             events: BTreeMap::new(),
             last_event: 0,
@@ -201,8 +204,9 @@ impl World {
 
     fn config(&mut self, me: usize) -> Config {
         let Shape { regions, shards, .. } = self.shape;
+        let nodes = |shard| (0..regions).map(move |region| region * shards + shard);
         let hosts = |shard| match self.nodes[me].known_shards.contains(&shard) {
-            true => (0..regions).map(|region| region * shards + shard).collect(),
+            true => nodes(shard).filter(|&node| (self.is_listed)(node)).collect(),
             false => Vec::new(),
         };
         let stated = |region: usize| {
@@ -221,7 +225,8 @@ impl World {
 
     pub fn start_all(&mut self) -> Verdict {
         let gap = 100 * MILLISECOND / self.nodes.len() as Nanos;
-        (0..self.nodes.len()).try_for_each(|node| {
+        let is_listed = self.is_listed;
+        (0..self.nodes.len()).filter(|&node| is_listed(node)).try_for_each(|node| {
             self.start(node);
             self.run(gap)
         })
