@@ -11,6 +11,7 @@ const PACKET_BYTES: usize = 1448;
 const LOSS_DETECTION: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Conditions {
     pub cut: bool,
     /// One way.
