@@ -15,7 +15,6 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 - **A jump of under half a second that no wall clock shows can still end a life early**: by 35 ms over short links, and by its length if it strikes most of a shard's replicas.
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.
-- **A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused**, so it can run again after a repeat through another node.
 - **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.
   The simulator then judges no expiry for the rest of the run.
 - **A slot can have two owners** if an operator excuses the very shard that has it, or puts every earlier shard and its cluster file back to before that shard was added, and leaves it running.

@@ -61,6 +61,9 @@ A suspended machine's monotonic clock stands still, so it took a late reply for 
 
 A gap that both clocks show must count once. At first any recent leap of the wall clock was taken off, so one suspension hid the next (seed 7100100, `--clocks`).
 
+A `WB.ONCE` that waited through a suspension of five minutes ran again after its repeat had been forgotten. Its wait now includes what order time has gained. It leaves the wall clock out, because ids age by order time alone, and a step of the
+wall clocks would refuse every `WB.ONCE` in flight. The first copy after the gap still goes out, but its shard rejects it for its old deadline.
+
 ## Another cluster's backup
 
 A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. On real processes, a key with an hour to live was gone at once after such a restore, from a cluster that had begun with its wall clocks two hours behind.
@@ -97,4 +100,3 @@ Our first fix for 7001558 heeded a wall clock that had gone back after any gap o
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
 - If most of the cluster is suspended at once, the calendar steps, and late replies are missed. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
 - Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.
-- A `WB.ONCE` that waits in a node through a suspension of five minutes is not refused.

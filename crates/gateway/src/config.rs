@@ -95,7 +95,9 @@ pub enum Rule {
     OrderTimeShowsSuspensions,
     /// So does what the wall clock gains.
     WallShowsSuspensions,
-    /// A leap of the wall clock that the calendar follows does not.
+    /// What order time gains also counts towards how long a `WB.ONCE` has waited.
+    SuspensionsAgeIds,
+    /// A leap of the wall clock that the calendar follows counts towards nothing.
     StepsMakeNoReplyLate,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,

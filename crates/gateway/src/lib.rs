@@ -604,9 +604,11 @@ impl Gateway {
         if let Some(tickets) = shards.steer(now, shard) {
             server.stats.resends += u64::from(!tickets.is_empty());
             let ops = tickets.into_iter().map(|ticket| match ticket {
-                Ticket::Command { client, number, purpose } => {
-                    self.clients.get_mut(&client)?.pipeline.op_to_resend(now, number, purpose)
-                }
+                Ticket::Command { client, number, purpose } => self
+                    .clients
+                    .get_mut(&client)?
+                    .pipeline
+                    .op_to_resend(now, number, purpose, shards),
                 Ticket::Errand(number) => self.courier.op_to_resend(number),
                 // A blank comes back void, and the census then starts over.
                 Ticket::Census(_) => None,

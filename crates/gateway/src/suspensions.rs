@@ -25,13 +25,13 @@ const EXPLAINED_WITHIN: i128 = 300_000_000;
 /// How long the calendar may take to follow a step.
 const CALENDAR_FOLLOWS_WITHIN: Duration = Duration::from_secs(3);
 /// Input that is read this soon after a leap may have waited in its socket all through it.
-const BACKLOG: Duration = Duration::from_millis(250);
+pub const BACKLOG: Duration = Duration::from_millis(250);
 /// A replica's time may gain this much without a suspension, as its head start grows.
-const ORDER_LEAP_BEYOND: Duration = Duration::from_millis(600);
+pub const ORDER_LEAP_BEYOND: Duration = Duration::from_millis(600);
 /// A monotonic clock drifts from order time by less than one part in this many.
-const DRIFT_ONE_IN: u32 = 2500;
+pub const DRIFT_ONE_IN: u32 = 2500;
 /// Replicas have told the time again this long after a skip of the monotonic clock.
-const RELEARN_FOR: Duration = Duration::from_secs(1);
+pub const RELEARN_FOR: Duration = Duration::from_secs(1);
 /// A confirmation can be taken back until a reply that came this much later is confirmed.
 const RETRACTABLE_FOR: Duration = Duration::from_secs(1);
 /// Beyond this, the oldest leaps are merged.

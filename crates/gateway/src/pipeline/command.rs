@@ -29,7 +29,7 @@ use wire::{ONCE_WINDOW, Submit, Time, WAITER_LEASE};
 use super::failure::Failure;
 use super::following::Following;
 use crate::plan::{Plan, Work};
-use crate::shards::{Answer, COPY_LIFE, Handle, Purpose, ShardResult};
+use crate::shards::{Answer, COPY_LIFE, Handle, Purpose, ShardResult, Shards};
 
 /// How long a command may go unanswered. Stock clients send a command again after two seconds of
 /// silence, so 1.5 s is promised. The rest is for an error to wait for the end of its pipeline.
@@ -337,9 +337,9 @@ impl Command {
     }
 
     /// Whether a copy sent now could be applied when a repeat through another node has been forgotten.
-    pub fn may_outlive_its_id(&self, now: Duration) -> bool {
+    pub fn may_outlive_its_id(&self, now: Duration, shards: &Shards) -> bool {
         let since = || self.blocking.as_ref().map_or(self.waiting_since, |it| it.repeatable_since);
-        self.plan.is_once() && now + COPY_LIFE > since() + ONCE_WINDOW
+        self.plan.is_once() && shards.time_since(since(), now) > ONCE_WINDOW - COPY_LIFE
     }
 
     /// When a blocking pop that has been sent must be cancelled.

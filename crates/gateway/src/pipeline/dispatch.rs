@@ -278,7 +278,7 @@ impl Pipeline {
             && targets().any(|shard| shards.get(shard).is_full())
         {
             Some(Failure::Full)
-        } else if command.may_outlive_its_id(now) {
+        } else if command.may_outlive_its_id(now, shards) {
             Some(Failure::OutlivedId)
         } else {
             let is_too_late = number == self.queue.head() && self.is_late(now, command);

@@ -336,7 +336,13 @@ impl Pipeline {
     }
 
     /// The op to put in a new copy of its batch, or `None` for a blank.
-    pub fn op_to_resend(&mut self, now: Duration, number: u64, purpose: Purpose) -> Option<Bytes> {
+    pub fn op_to_resend(
+        &mut self,
+        now: Duration,
+        number: u64,
+        purpose: Purpose,
+        shards: &Shards,
+    ) -> Option<Bytes> {
         let awaiting = self.queue.get(number).filter(|it| it.awaits(purpose));
         let (command, part) = match purpose {
             Purpose::Part(part) => (awaiting?, part as usize),
@@ -347,7 +353,7 @@ impl Pipeline {
         };
         // A later copy could still be valid when its client is told `UNKNOWN`.
         let is_in_time = self.deadline(command).is_none_or(|deadline| now + COPY_LIFE <= deadline)
-            && !command.may_outlive_its_id(now);
+            && !command.may_outlive_its_id(now, shards);
         let reference = command.is_large().then(|| self.reference(number));
         let op = reference.or_else(|| command.plan().work.op(part).cloned());
         // The copy will say that the `OOM` was seen, so the shard would no longer void the op.

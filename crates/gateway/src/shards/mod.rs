@@ -32,6 +32,7 @@ mod round;
 mod session;
 mod shard;
 mod spread;
+mod standstills;
 mod ticket;
 mod time_bounds;
 mod time_limits;
@@ -47,7 +48,7 @@ use bytes::Bytes;
 use cluster::{Directory, Lane, ShardId, SlotMap};
 use wire::{Holdings, MapExchange, Read, Request, Response, Time};
 
-use crate::config::Config;
+use crate::config::{Config, Rule};
 use crate::event::{Event, ReplicaId};
 use brakes::Brakes;
 pub use home::Health;
@@ -58,6 +59,7 @@ use session::Session;
 pub use session::{Chain, Write};
 pub use shard::Shard;
 pub use spread::{SpreadScripts, Spreading};
+use standstills::Standstills;
 pub use ticket::{Answer, Completion, Handle, Purpose, ShardResult, Ticket};
 pub use time_limits::COPY_LIFE;
 pub use upload_turns::Applicant;
@@ -74,6 +76,7 @@ pub struct Shards {
     changed: Vec<ShardId>,
     is_changed: Vec<bool>,
     floor: Time,
+    standstills: Standstills,
     last_rank: u64,
     scripts: SpreadScripts,
 }
@@ -90,6 +93,7 @@ impl Shards {
             changed: Vec::new(),
             is_changed: Vec::new(),
             floor: Time::ZERO,
+            standstills: Standstills::default(),
             last_rank: 0,
             scripts: SpreadScripts::default(),
         };
@@ -227,6 +231,15 @@ impl Shards {
         self.floor
     }
 
+    /// How long ago that instant may have been by order time, which runs on while this machine is suspended.
+    pub fn time_since(&self, since: Duration, now: Duration) -> Duration {
+        let lost = match Rule::SuspensionsAgeIds.is_kept() {
+            true => self.standstills.lost(since, now, self.floor),
+            false => Duration::ZERO,
+        };
+        now.saturating_sub(since).saturating_add(lost)
+    }
+
     pub fn raise_floor(&mut self, time: Time) {
         self.floor = self.floor.max(time);
     }
@@ -280,6 +293,9 @@ impl Shards {
     ) {
         match &response {
             Response::Reserved(reservation) => self.rounds.note(replica.shard, reservation),
+            Response::Status(status) | Response::Pong(status) if status.term.is_some() => {
+                self.standstills.note_time(now, status.clock);
+            }
             // That replica is behind the map, so the map would only send the read to it again.
             Response::Elsewhere(it) if self.owners.knows_later(replica.shard, it.as_of) => {
                 response = Response::Unanswerable(it.id);
@@ -305,6 +321,7 @@ impl Shards {
 
     /// The monotonic clock has skipped, so every estimate of a replica's time may be far ahead.
     pub fn ask_time_again(&mut self, now: Duration) {
+        self.standstills.note_skip(now);
         for id in self.ids() {
             let (shard, outbox) = self.change(id);
             shard.ask_time_again(now, outbox);

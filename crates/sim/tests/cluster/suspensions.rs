@@ -1,6 +1,7 @@
 //! A reply is late by the true time, though its node's monotonic clock stood still. A step of the wall
 //! clocks makes none late.
 
+use waybill_sim::system::history::Ask;
 use waybill_sim::system::judge::{Tally, judge};
 use waybill_sim::system::{Crash, Plan, Verdict, World};
 
@@ -119,4 +120,37 @@ fn a_reply_is_late_after_a_suspension_that_closely_follows_another() {
     script.finish(pop);
     script.wait(4000);
     assert_eq!(script.end().unclaimed, 1);
+}
+
+/// Sends a `WB.ONCE` through node 0, which is suspended before it can pass that on. The client repeats it
+/// through another node. Returns how often it ran.
+fn runs_of_a_once(plan: Plan, hold: u64, suspension: u64, has_wall_stood: bool) -> String {
+    let mut script = Script::new(plan);
+    let ([first, second], tag) = ([0, 4].map(|node| script.client(node)), script.tag(1));
+    let once = || Ask::Setting(format!("WB.ONCE {tag}id INCR {tag}runs"));
+    script.ask(first, Ask::Setting(format!("WB.HOLD {hold}")));
+    let call = script.send(first, vec![once()]);
+    script.suspend(0, millis(suspension));
+    if has_wall_stood {
+        script.skew(0, -(suspension as i64));
+    }
+    script.wait(2000);
+    assert_eq!(script.ask(second, once()), "1");
+    script.wait(suspension);
+    script.finish(call.clone());
+    assert!(suspension > 300_000 || script.all_succeeded(call));
+    script.ask(second, Ask::Setting(format!("GET {tag}runs")))
+}
+
+#[test]
+fn a_once_that_waits_through_a_suspension_until_its_repeat_is_forgotten_does_not_run() {
+    let plan = || Plan::new(2, 3);
+    assert_eq!(runs_of_a_once(plan(), 0, 310_000, false), "1");
+    assert_eq!(runs_of_a_once(plan(), 60_000, 310_000, true), "1");
+    assert_eq!(runs_of_a_once(plan(), 60_000, 5000, false), "1");
+    #[cfg(feature = "mutations")]
+    {
+        let plan = Plan { gateway_without: Some(gateway::Rule::SuspensionsAgeIds), ..plan() };
+        assert_eq!(runs_of_a_once(plan, 60_000, 310_000, false), "2");
+    }
 }
