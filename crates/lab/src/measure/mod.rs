@@ -10,6 +10,7 @@ mod cpu;
 mod fleet;
 mod large;
 mod lossy;
+mod returning;
 mod rig;
 mod rows;
 mod storage;
@@ -29,6 +30,8 @@ pub enum Scenario {
     Fleet(fleet::Fleet),
     Scaling(cpu::Scaling),
     ReadCpu(cpu::ReadCpu),
+    Heal(returning::Heal),
+    Rebuild(returning::Rebuild),
     Restart(storage::Restart),
     Checkpoints(storage::Checkpoints),
     Churn(storage::Churn),
@@ -47,6 +50,8 @@ impl Scenario {
             Scenario::Fleet(it) => it.run(),
             Scenario::Scaling(it) => it.run(&interrupt()?),
             Scenario::ReadCpu(it) => it.run(&interrupt()?),
+            Scenario::Heal(it) => it.run(&interrupt()?),
+            Scenario::Rebuild(it) => it.run(&interrupt()?),
             Scenario::Restart(it) => it.run(&interrupt()?),
             Scenario::Checkpoints(it) => it.run(&interrupt()?),
             Scenario::Churn(it) => it.run(&interrupt()?),
