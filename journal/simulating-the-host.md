@@ -55,7 +55,7 @@ simulator could catch none of these, since it did not contain the code.
 | Later replies are not delayed for a client that is leaving | 0 | The judge excuses doubt on a torn connection. A scene in `promises.rs` catches it |
 | A checkpoint cuts the log one append too late | 15 | `progress` 11, `agreement` 2, `waiters` 1, and one failed assertion |
 | Unapplied envelopes may take the log's whole budget | 10 | `progress` |
-| A fetched state is saved although the log has overtaken it | 0 | Not caught. We did not find out whether these seeds reach that case |
+| A fetched state is saved although the log has overtaken it | 0 | The case needs a peer that turns up during the fetch with a longer log than the lender's. The scene in `overtaken_fetch.rs` has one, and every run now checks that no checkpoint takes a disk back |
 
 Those seeds found no bug in the code that ships. They did show that three scenes had passed by the luck of their draws, and those were mended.
 

@@ -14,6 +14,8 @@ pub enum Rule {
     ReturnedItemsGetReceipts,
     /// One that it also stores elsewhere gets none.
     MovedItemsGetNoReceipt,
+    /// A peer's state is saved only if it is still ahead of the replica's own when it has arrived.
+    FetchedStateIsAhead,
     /// A session restarts when its shard has gone back to an earlier state.
     SessionsRestart,
     /// A stop of scripts is applied only once every replica has accepted it.

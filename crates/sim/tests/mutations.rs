@@ -13,6 +13,8 @@ mod late_write;
 #[path = "cluster/old_disks.rs"]
 #[allow(dead_code, reason = "`cluster/owners.rs` uses the rest")]
 mod old_disks;
+#[path = "cluster/overtaken_fetch.rs"]
+mod overtaken_fetch;
 #[path = "cluster/resized_feeds.rs"]
 mod resized_feeds;
 #[path = "cluster/script_behind_oom.rs"]
@@ -191,6 +193,14 @@ fn a_scheduler_breaks_a_promise_without_the_rule_that_it_needs() {
     ];
     println!("{verdicts:#?}");
     assert!(verdicts.iter().all(Result::is_err));
+}
+
+#[test]
+fn a_disk_goes_back_if_a_fetched_state_is_saved_although_the_log_overtook_it() {
+    let without = Some(replica::Rule::FetchedStateIsAhead);
+    let verdict =
+        overtaken_fetch::play(Plan { replica_without: without, ..overtaken_fetch::plan() });
+    assert_eq!(verdict.map_err(|it| it.promise), Err("durability"));
 }
 
 #[test]

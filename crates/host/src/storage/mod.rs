@@ -31,7 +31,7 @@ use keyspace::Keyspace;
 use order::{LogRoom, Now, Synced, Write};
 use replica::checkpoint::Capture;
 use replica::transfer::Receiver;
-use replica::{Replica, Snapshot, Tables};
+use replica::{Replica, Rule, Snapshot, Tables};
 use store::Position;
 
 use self::budget::Budget;
@@ -173,7 +173,7 @@ impl StoragePolicy {
         }
         self.leftovers.receivers.extend(fetch.into_received());
         // A state that is not ahead lacks envelopes that the order has dropped.
-        if !replica.order().is_behind(&snapshot.cut) {
+        if !replica.order().is_behind(&snapshot.cut) && Rule::FetchedStateIsAhead.is_kept() {
             self.discard(snapshot);
             return AfterFetch::Overtaken;
         }

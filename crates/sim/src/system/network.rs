@@ -114,6 +114,8 @@ pub struct Network {
     pub clock_lag: Duration,
     /// No write to a node's disk completes before this.
     pub disk_stalls: Vec<Duration>,
+    /// No state that a node fetches arrives before this.
+    pub transfer_stalls: Vec<Duration>,
     /// A node's sockets to its clients take nothing before this.
     pub socket_stalls: Vec<Duration>,
     /// A single connection takes nothing before this.
@@ -148,6 +150,7 @@ impl Network {
             request_delays: vec![Duration::ZERO; nodes],
             clock_lag: Duration::ZERO,
             disk_stalls: vec![Duration::ZERO; nodes],
+            transfer_stalls: vec![Duration::ZERO; nodes],
             socket_stalls: vec![Duration::ZERO; nodes],
             connection_stalls: BTreeMap::new(),
             boots: vec![0; nodes],

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::ShardId;
 use host::storage::{AfterFetch, Fetch, LoanId, Loans, Restarted, StoragePolicy, Task};
 use host::{HostedReplica, Settings};
-use order::{LogRoom, Now, Write};
+use order::{Cut, LogRoom, Now, Write};
 use replica::checkpoint::{self, Capture, Checkpointer};
 use replica::{Backup, Replica, Snapshot, transfer};
 use store::{Log, Options, SimulatedDisk};
@@ -65,11 +65,16 @@ pub struct Hosted {
     pub replica: Replica,
     /// A limit on the log beside the policy's own, as when its checkpoints fall behind.
     pub log_cap: LogRoom,
+    /// A checkpoint has been begun that would replace the log with an earlier state than it led to.
+    pub goes_back: bool,
     policy: StoragePolicy,
     loans: Loans,
     log: Log,
     checkpointer: Checkpointer,
-    writing: Option<Write>,
+    /// The append that is under way, and how far the replica had applied when it began.
+    writing: Option<(Write, Cut)>,
+    /// The same for the last append that was synced. The disk holds all up to there.
+    synced: Cut,
     saving: Option<Saving>,
     /// The peer from which it fetches, while the link is open.
     lender: Option<(ProcessId, LoanId)>,
@@ -116,8 +121,10 @@ impl Hosted {
         replica.take_trail();
         Hosted {
             shard,
+            synced: replica.order().cut(),
             replica,
             log_cap: LogRoom::default(),
+            goes_back: false,
             policy,
             loans: Loans::new(net.plan.log_size),
             log: restarted.log,
@@ -151,11 +158,12 @@ impl Hosted {
                 Task::Append(write) => {
                     let bytes = write.records.iter().map(|record| record.len()).sum();
                     let written = written(File::Log(self.shard), bytes, net);
-                    self.writing = Some(write);
+                    self.writing = Some((write, self.replica.order().cut()));
                     let time = net.plan.sync_time + net.dice.up_to(net.plan.sync_time);
                     (written + time + Duration::from_micros(50), Done::Synced)
                 }
                 Task::Save(capture) => {
+                    self.goes_back |= self.synced.is_past(&capture.snapshot.cut);
                     let written =
                         written(File::Checkpoint(self.shard), self.replica.used_bytes(), net);
                     let end = written + net.dice.millis(&[1, 30, 300]).min(net.longest_checkpoint);
@@ -171,7 +179,8 @@ impl Hosted {
     pub fn collect(&mut self, now: Now, done: Done, net: &mut Network) {
         match done {
             Done::Synced => {
-                let write = self.writing.take().expect("one write at a time");
+                let (write, applied) = self.writing.take().expect("one write at a time");
+                self.synced = applied;
                 let synced = write.persist(|records| self.log.append(records)).expect(DISK);
                 self.policy.handle_synced(now, &mut self.replica, synced, self.log.end());
             }
@@ -198,7 +207,7 @@ impl Hosted {
     pub fn interrupt(mut self, disk: &SimulatedDisk, net: &mut Network) {
         self.hang_up(net);
         disk.fail_after(Some(net.dice.below(8) as u64));
-        if let Some(write) = self.writing {
+        if let Some((write, _)) = self.writing {
             let _ = self.log.append(&write.records);
         }
         if let Some(saving) = self.saving {
@@ -260,6 +269,7 @@ impl World {
             state
         });
         let done = Done::Fetched(Box::new((fetch, state)));
-        self.net.schedule(now + time, Event::Input(id, Input::Disk(shard, done)));
+        let end = (now + time).max(self.net.transfer_stalls[id.node]);
+        self.net.schedule(end, Event::Input(id, Input::Disk(shard, done)));
     }
 }

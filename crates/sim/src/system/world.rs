@@ -323,6 +323,7 @@ impl World {
     /// Holds up one direction of some links between a gateway and its replicas, as a lost packet
     /// does. Copies of one batch then race each other through several lanes.
     pub fn stall_links(&mut self, node: usize, length: Duration) {
+        self.net.transfer_stalls[node] = self.net.now + length;
         self.fault(|| format!("n{node}'s links stall for up to {length:?}"));
         let Network { links, dice, now, .. } = &mut self.net;
         for link in links.iter_mut().filter(|link| link.ends[End::Gateway as usize].node == node) {
@@ -632,6 +633,11 @@ impl World {
             let may_retire = machine != id.node || is_stray;
             promise!("replacing", !order.is_retired() || may_retire, "n{machine} retires");
             promise!("founding", !is_stray || !order.is_started(), "n{machine}'s old disk votes");
+            promise!(
+                "durability",
+                !hosted.goes_back,
+                "n{machine}'s checkpoint takes its disk back"
+            );
             let is_open = is_staying && order.open_term().is_some();
             self.history.note_lane(hosted.shard, id.node, now, is_open);
             // A replica whose node does not know the time takes no writes.

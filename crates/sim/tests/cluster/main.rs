@@ -14,6 +14,7 @@ mod late_write;
 mod moves;
 mod old_disks;
 mod overload;
+mod overtaken_fetch;
 mod owners;
 mod pipelines;
 mod planted;
