@@ -93,10 +93,27 @@ each seed has the same history up to its fault, and passes.
 A starting node could go by the wall clocks whenever the voters are few and ahead of them. We did not build that, since a step back of the wall clocks would then split a sound cluster.
 Our first fix for 7001558 heeded a wall clock that had gone back after any gap of 20 ms. Wall clocks that wobbled by 40 ms then raised false alarms, and one left a node without a proof for 5 s (seed 58 of the clock's simulator). The gap must now be over 40 ms.
 
+## Short links
+
+Over links of under 50 ms the head start was shorter than the witnesses' allowance. We let one node's two clocks jump in each of the last 49 ms of a lease, and asked that node for it. The table has the most by which the lease was taken early,
+counted from its sending, in three and four regions. It also has the p50 of a lone write over links of about 0.15 ms, in a region without a majority, whose stamps exceed the head start.
+
+| Option | Early by | That write | |
+|---|---|---|---|
+| As it was | 31 ms | 2.6 ms | |
+| Every life lasts 35 ms longer | | | A key that was set for 100 ms would be there after 101, which Redis's tests forbid. Not built. |
+| Allow no more than the head start, or 8 ms | 5 ms | 2.6 ms | Tried. |
+| Allow no more than the head start | 0 | 11.1 ms | Tried. The write waited for the next heartbeat. |
+| **The same, and ask for a heartbeat when a write waits** | 0, measured without the asking | 2.6 ms | Built. |
+
+The cap also passes the scene of seed 7007803, as the head start takes the lesser of both ends' RTTs. The rule for that seed stays, since the head start uses one end's while the other has none. No scene shows that, so the two share a switch.
+
+The cap alone changed no p50 or p99 of lone writes and reads, in 13 layouts with links from the default down to a five-hundredth of it, and with up to 40 ms of jitter.
+
 ## What is still known
 
-- Over links of under 50 ms the head start is shorter than the heartbeat interval, so a hidden jump can end a life up to 35 ms early, and more with a longer `batch_interval`.
-- A hidden jump of most of a shard's replicas ends its lives early by up to half a second.
+- Jitter can raise one replica's head start above another's. A hidden jump of the first can then end the second's lives early, by the difference less a one-way trip, and within the old allowance. We have not tried to bring that about.
+- A hidden jump of most of a shard's replicas ends its lives early by up to half a second. To those replicas it is a stall, so only lives that all lasted half a second longer would close this.
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
 - If most of the cluster is suspended at once, the calendar steps, and late replies are missed. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
 - Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.

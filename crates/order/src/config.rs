@@ -28,8 +28,9 @@ pub enum Rule {
     FoundingIdentity,
     /// No message passes between replicas whose times are far apart.
     Fencing,
-    /// The time that witnesses bear out rests on no RTT that only this replica has measured.
-    ConfirmedRtts,
+    /// A replica goes beyond what its witnesses have said by no more than its head start, and by no RTT that only it
+    /// has measured.
+    AllowanceIsCapped,
     /// A large envelope travels in pieces, and a fetch's deadline stretches on a slow link.
     /// Without this rule a shard stays safe, but can stop.
     Pieces,

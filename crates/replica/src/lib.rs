@@ -518,6 +518,10 @@ impl Replica {
     /// for.
     fn end_of_commit_wait(&mut self, now: Now) -> Duration {
         let earliest = self.clock.at(now.mono).earliest;
+        let awaits_witnesses = |time: &Time| self.reached < *time && *time <= earliest;
+        if let Some(time) = self.order.next_commit_time().filter(awaits_witnesses) {
+            self.order.await_witnesses(now, time);
+        }
         let times =
             [self.order.next_commit_time(), self.reads.next_due(), self.tail.next_due(earliest)];
         let next = times.into_iter().flatten().filter(|&time| time > earliest).min();

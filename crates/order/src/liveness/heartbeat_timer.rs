@@ -24,6 +24,8 @@ pub(crate) struct HeartbeatTimer {
     last_sent: Option<Duration>,
     /// When a heartbeat was last hurried for the sake of a barrier.
     hurried_for_barrier: Option<Duration>,
+    /// The cluster's clock when one was last hurried to have the peers bear that clock out.
+    hurried_for_witnesses: Time,
 }
 
 impl HeartbeatTimer {
@@ -48,6 +50,17 @@ impl HeartbeatTimer {
         let is_needed = self.hurried_for_barrier < Some(since);
         if is_needed {
             self.hurried_for_barrier = Some(now);
+            self.hurry();
+        }
+        is_needed
+    }
+
+    /// Hurries a heartbeat so that the peers bear `time` out, unless one has been since the clock passed that.
+    /// Returns whether it did.
+    pub fn hurry_for_witnesses(&mut self, clock: Time, time: Time) -> bool {
+        let is_needed = self.hurried_for_witnesses < time;
+        if is_needed {
+            self.hurried_for_witnesses = clock.max(time);
             self.hurry();
         }
         is_needed

@@ -149,7 +149,7 @@ impl<'a> View<'a> {
     pub fn confirmed_rtt(&self, peer: usize) -> Option<Duration> {
         let own = self.rtt_between(self.config.me, peer);
         let theirs = self.rtt_between(peer, self.config.me);
-        if Rule::ConfirmedRtts.is_kept() { own.min(theirs) } else { own }
+        if Rule::AllowanceIsCapped.is_kept() { own.min(theirs) } else { own }
     }
 
     /// The RTT to the farthest peer that is present.

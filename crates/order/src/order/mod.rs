@@ -219,8 +219,9 @@ impl Order {
 
     /// The furthest that the cluster's clock is believed to have got, by the clocks of a majority.
     ///
-    /// It is what they read in their last messages, plus the time that the next may take. So it seldom holds a
-    /// sound clock back, and no minority can put it ahead by more than a one-way trip and a heartbeat interval.
+    /// It is what they read in their last messages, plus the time that the next may take, so it seldom holds a
+    /// sound clock back. But it allows no more than the head start, by which each life began after its command was
+    /// sent. So no minority can end a life early for a client that counts from its sending.
     pub fn witnessed_time(&self, now: Now) -> Time {
         let (config, view) = (self.config(), self.view());
         let to_majority = view.majority_rtt(config.me);
@@ -231,9 +232,23 @@ impl Order {
             }
             let rtt = view.confirmed_rtt(lane).min(to_majority).unwrap_or_default();
             let allowance = rtt + interval + config.commit_margin;
+            let allowance = match crate::Rule::AllowanceIsCapped.is_kept() {
+                true => allowance.min(self.head_start()),
+                false => allowance,
+            };
             plausible(self.network.gossip()[lane].cluster_time) + allowance
         };
         crate::nth_highest((0..config.replicas).map(of), config.majority())
+    }
+
+    /// A committed envelope waits only for [`Order::witnessed_time`] to reach `time`, which the cluster's clock has
+    /// passed. Where RTTs are shorter than the heartbeat interval, the peers are asked for a heartbeat.
+    pub fn await_witnesses(&mut self, now: Now, time: Time) {
+        if !self.head_start.outlasts_heartbeat()
+            && self.heartbeat_timer.hurry_for_witnesses(now.cluster_time, time)
+        {
+            self.wake_now();
+        }
     }
 
     /// Says that a read here has had to wait for a write to its key.

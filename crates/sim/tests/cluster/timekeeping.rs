@@ -421,8 +421,7 @@ fn a_small_step_back_of_the_wall_clocks_costs_no_node_its_time() {
 fn is_lease_taken_early_after_a_hidden_jump(plan: Plan, left: u64, question: [&str; 2]) -> bool {
     let mut script = Script::new(plan);
     let [holder, rival] = [2, 0].map(|node| script.client(node));
-    // Over short links the head start is less than the heartbeat interval, and does not cover it.
-    let end = script.now() + millis(if script.plan().distance < 1.0 { 1965 } else { 2000 });
+    let end = script.now() + millis(2000);
     ask(&mut script, holder, "SET lease 1 PX 2000");
     script.wait((end - script.now()).as_millis() as u64 - left);
     script.jump_both(0, millis(350));
@@ -445,7 +444,8 @@ fn is_lease_taken_early_after_a_hidden_jump(plan: Plan, left: u64, question: [&s
 
 #[test]
 fn a_short_jump_of_both_clocks_of_one_node_ends_no_lease_early() {
-    for (distance, left) in [(0.1, 300), (0.1, 60), (1.0, 300), (1.0, 180), (1.0, 30)] {
+    let short = [(0.002, 10), (0.02, 10), (0.1, 300), (0.1, 60), (0.1, 5)];
+    for (distance, left) in short.into_iter().chain([(1.0, 300), (1.0, 180), (1.0, 30)]) {
         for question in [["EXISTS lease", "0"], ["SETNX lease 2", "1"]] {
             let plan = Plan { distance, ..Plan::new(1, 3) };
             assert!(
@@ -459,6 +459,28 @@ fn a_short_jump_of_both_clocks_of_one_node_ends_no_lease_early() {
         let replica_without = Some(replica::Rule::TimeNeedsWitnesses);
         let plan = Plan { distance: 0.1, replica_without, ..Plan::new(1, 3) };
         assert!(is_lease_taken_early_after_a_hidden_jump(plan, 300, ["SETNX lease 2", "1"]));
+        let without = Some(order::Rule::AllowanceIsCapped);
+        let plan = Plan { distance: 0.02, without, ..Plan::new(1, 3) };
+        assert!(is_lease_taken_early_after_a_hidden_jump(plan, 10, ["EXISTS lease", "0"]));
+    }
+}
+
+/// Without a majority of its region, node 0 stamps a write further ahead than the head start.
+#[test]
+fn over_short_links_a_write_does_not_wait_for_the_next_heartbeat_to_bear_its_time_out() {
+    let (sync_time, batch_interval) = (Duration::from_micros(50), millis(1));
+    let plan = Plan { distance: 0.002, sync_time, batch_interval, ..Plan::new(2, 3) };
+    let mut script = Script::new(plan);
+    script.crash(3, Crash::Kill);
+    script.wait(5000);
+    let (client, command) = (script.connect_raw(0), format!("INCR {}counter", script.tag(0)));
+    for pause in 0..13 {
+        let sent = script.now();
+        script.send_raw(client, std::slice::from_ref(&command));
+        script.run_until(millis(1000), |it| it.unanswered(client) == 0).unwrap();
+        let took = script.take_raw(client)[0].0 - sent;
+        assert!(took < millis(5), "{took:?}");
+        script.wait(pause);
     }
 }
 
@@ -478,7 +500,7 @@ fn a_jump_during_the_first_round_trip_ends_no_life_early() {
     play(Plan::new(1, 3)).unwrap();
     #[cfg(feature = "mutations")]
     {
-        let plan = Plan { without: Some(order::Rule::ConfirmedRtts), ..Plan::new(1, 3) };
+        let plan = Plan { without: Some(order::Rule::AllowanceIsCapped), ..Plan::new(1, 3) };
         assert!(play(plan).unwrap_err().to_string().contains("early"));
     }
 }
