@@ -26,6 +26,9 @@ pub(super) trait Ports: Send + 'static {
 
     /// A packet that the system will not take is lost.
     fn deliver(&mut self, packet: Self::Packet);
+
+    /// Delivers any packets that have been held back to go together.
+    fn flush(&mut self) {}
 }
 
 /// What the proxy's control connection changes.
@@ -85,6 +88,7 @@ impl<P: Ports> Link<P> {
                 self.ports.deliver(packet);
             }
         }
+        self.ports.flush();
         self.paths.iter().filter_map(Path::next_arrival).min()
     }
 }
