@@ -4,6 +4,7 @@ use anstream::println;
 use anyhow::Result;
 
 use super::cost::{cpu_seconds, link_traffic};
+use super::neighbour::Neighbour;
 use super::rig::Rig;
 use super::summary::{by_region, failures, figure, verdict};
 use crate::bench::{ALL, Class};
@@ -25,6 +26,9 @@ pub struct Lossy {
     /// Pops a second
     #[arg(long, default_value_t = 25_000)]
     rate: u64,
+    /// Narrow the link between us-east and ap to this, and send a TCP flow through it too
+    #[arg(long, value_name = "BYTES-PER-SECOND")]
+    bottleneck: Option<u64>,
     /// Measure Redis with WAIT 2 instead
     #[arg(long, conflicts_with = "program")]
     redis: bool,
@@ -76,11 +80,19 @@ impl Lossy {
         let load = trial.load(&format!("{LOAD} --hot-queue {} {wait}", self.rate))?;
         interrupt.sleep_until(load.start)?;
         trial.cluster.slow("all", None, links)?;
+        let mut neighbour = None;
+        if let bytes_per_second @ Some(_) = self.bottleneck {
+            trial.cluster.slow("us-east", Some("ap"), Impairment { bytes_per_second, ..links })?;
+            neighbour = Some(Neighbour::start(trial.cluster.peer_addr("us-east", "ap")?.ip())?);
+        }
+        let neighbours_bytes = || neighbour.as_ref().map_or(0, Neighbour::received_bytes);
         interrupt.sleep_until(load.measured_from)?;
+        let neighbours_bytes_before = neighbours_bytes();
         let (nodes, seconds) = (trial.pids("all")?, load.duration.as_secs_f64());
         let (cpu_before, [bytes_before, packets_before]) = (cpu_seconds(&nodes), link_traffic());
         trial.sleep(load.duration)?;
         let (cpu, [bytes, packets]) = (cpu_seconds(&nodes) - cpu_before, link_traffic());
+        let neighbours_rate = (neighbours_bytes() - neighbours_bytes_before) as f64 / seconds;
         let (megabytes, packets) = ((bytes - bytes_before) / 1e6, packets - packets_before);
 
         let report = load.report()?;
@@ -101,6 +113,9 @@ impl Lossy {
             format!("nodes' cpu {cpu:.2} s in {seconds:.0} s"),
             verdict(&report),
         ]);
+        parts.extend(self.bottleneck.map(|rate| {
+            format!("the TCP flow got {:.0}% of the link", 100.0 * neighbours_rate / rate as f64)
+        }));
         println!("loss {loss}% bursts {burst} ms: {}", parts.join("; "));
         Ok(())
     }

@@ -10,6 +10,7 @@ mod cpu;
 mod fleet;
 mod large;
 mod lossy;
+mod neighbour;
 mod returning;
 mod rig;
 mod rows;
