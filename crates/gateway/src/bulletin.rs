@@ -85,10 +85,23 @@ impl BitOr for HostSet {
 /// What a gateway says of its own clients.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Bulletin {
-    /// The hosts that are connected. Absent once it has stopped in good order, and takes no more.
-    pub connected: Option<HostSet>,
+    /// The hosts that are connected.
+    pub connected: HostSet,
+    /// It is stopping, and has begun to close or refuse connections. A write may now fail unseen.
+    pub is_closing: bool,
     /// Those since its last bulletin.
     pub mishaps: Vec<Mishap>,
+}
+
+/// Whether a write can fail at another node without its saying so.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Others {
+    /// No other node is known.
+    #[default]
+    None,
+    Present,
+    /// One is lost, or has stopped. Any host may be sent to its address, whatever its last bulletin said.
+    Away,
 }
 
 /// What is known of the other nodes' clients.
@@ -96,10 +109,7 @@ pub struct Bulletin {
 pub struct Digest {
     /// The hosts that are connected to another node.
     pub connected: HostSet,
-    /// Those of them that were connected to a node which is now lost. It cannot say what it fails.
-    pub stranded: HostSet,
-    /// Some node is lost. A balancer may have sent any host to it since its last bulletin.
-    pub has_loss: bool,
+    pub others: Others,
     /// Those at other nodes, since the last digest.
     pub mishaps: Vec<Mishap>,
 }
@@ -111,8 +121,9 @@ pub struct Draft {
     last_period: HostSet,
     period_ends: Duration,
     mishaps: Vec<Mishap>,
-    /// What the last bulletin said.
-    connected: Option<HostSet>,
+    is_closing: bool,
+    /// What the last bulletin said of the hosts, and of closing.
+    published: Option<(HostSet, bool)>,
     next_due: Duration,
 }
 
@@ -126,6 +137,10 @@ impl Draft {
             let added = mishap.behind(self.mishaps.len());
             self.mishaps.extend(added.filter(|it| !self.mishaps.contains(it)));
         }
+    }
+
+    pub fn note_closing(&mut self) {
+        self.is_closing = true;
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
@@ -144,17 +159,13 @@ impl Draft {
             self.last_period = std::mem::take(&mut self.this_period);
             hosts.for_each(|host| self.this_period.insert(host));
         }
-        self.finish(Some(self.this_period | self.last_period))
-    }
-
-    /// Returns the bulletin of a gateway that has left, unless that is out already.
-    pub fn publish_last(&mut self) -> Option<Bulletin> {
-        self.finish(None)
-    }
-
-    fn finish(&mut self, connected: Option<HostSet>) -> Option<Bulletin> {
-        let has_changed = std::mem::replace(&mut self.connected, connected) != connected;
-        (has_changed || !self.mishaps.is_empty())
-            .then(|| Bulletin { connected, mishaps: std::mem::take(&mut self.mishaps) })
+        let (connected, is_closing) = (self.this_period | self.last_period, self.is_closing);
+        let said = (connected, is_closing);
+        let has_changed = self.published.replace(said) != Some(said);
+        (has_changed || !self.mishaps.is_empty()).then(|| Bulletin {
+            connected,
+            is_closing,
+            mishaps: std::mem::take(&mut self.mishaps),
+        })
     }
 }

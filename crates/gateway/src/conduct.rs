@@ -5,11 +5,12 @@ use std::time::Duration;
 use cluster::ShardId;
 use resp::Reply;
 
-use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Taken, Written, items_pushed};
+use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Taken, Written};
 use crate::grace::Signature;
 use crate::pipeline::{Command, Failure, Stage};
 use crate::plan::Plan;
 use crate::shards::{Answer, Shards};
+use crate::sightings::Unsighted;
 
 /// What a connection has done that the follow-ups may need to know.
 pub struct Conduct {
@@ -95,9 +96,9 @@ impl Conduct {
                 _ if follow_ups.is_empty() => return,
                 // The client will send the script's text next.
                 Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
-                _ if !follow_ups.is_taker(self.peer) => Written::Applied(0),
+                _ if !follow_ups.watches(self.peer) => Written::Applied(None),
                 Some(reply) if has_error(reply) => Written::Rejected,
-                _ => Written::Applied(command.plan().decode().as_ref().map_or(0, items_pushed)),
+                _ => Written::Applied(command.plan().decode()),
             },
             _ => Written::Failed,
         };
@@ -116,7 +117,8 @@ impl Conduct {
         if let Answer { receipt: Some(receipt), removed: items @ 1.., .. } = *answer
             && let Some(op) = command.plan().decode()
         {
-            let removal = Removal { shard, receipt, items, request: Signature::of(&op) };
+            let unsighted = Unsighted::of(&op, &answer.reply, items as usize);
+            let removal = Removal { shard, receipt, items, request: Signature::of(&op), unsighted };
             follow_ups.begin(now, self.peer, removal, shards);
         } else if command.plan().takes() {
             let taken = Taken::of((command.began(), now), &answer.reply, answer.receipt.is_some());

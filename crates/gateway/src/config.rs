@@ -75,10 +75,12 @@ pub enum Rule {
     BrokenConnectionsRaiseDoubt,
     /// And if another node fails a write from the same host.
     FailuresElsewhereRaiseDoubt,
-    /// And if another node is lost, to which that host was connected.
+    /// Unless the node has sighted the items in its writes, they also do while any node is lost.
     LossesRaiseDoubt,
-    /// Unless the node has seen the pushes, they also do while any node is lost.
-    AnyLossRaisesDoubt,
+    /// A stopping node counts as lost once it closes connections, though it may run for long after.
+    ClosingCountsAsLoss,
+    /// A follow-up lasts until news of a loss can have come, even if no other node has named its host.
+    FollowUpsAwaitNews,
     /// A host that is connected to another node too may be writing there, though it is quiet here.
     FollowUpsAllowForOtherNodes,
     /// Until then they stay out of the ledger, however long the writes take.

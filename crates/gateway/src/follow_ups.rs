@@ -7,7 +7,8 @@
 //! of waiting too long.
 //!
 //! The pool may also have connections to other nodes. Their [bulletins](crate::bulletin) say so, and
-//! say when they fail a write. A node that is lost may have failed any.
+//! say when they fail a write. A node that is lost or has stopped may have failed any, so
+//! while one is away only [sightings](crate::sightings) keep items out of doubt.
 //!
 //! Time is counted in *beats*. A beat does not end while a write from before it is unanswered, so no
 //! outage or pause uses up the time that a client is given.
@@ -20,11 +21,12 @@ use keyspace::Group;
 use resp::Args;
 use wire::{Op, ReceiptId};
 
-use crate::bulletin::{Digest, Draft, HostId, Mishap};
+use crate::bulletin::{Digest, Draft, HostId, Mishap, Others};
 use crate::config::Rule;
 use crate::event::ClientId;
 use crate::grace::{Grace, Signature};
 use crate::shards::Shards;
+use crate::sightings::{Unsighted, Words};
 
 /// The least length of a beat. Any write fits in two beats.
 const BEAT: Duration = Duration::from_millis(250);
@@ -43,17 +45,20 @@ const LAST_BEATS: u64 = 3;
 /// two writes to begin.
 const LAST_BEATS_AFTER_POP: u64 = 6;
 
-/// The follow-ups of a host that is connected elsewhere too last this much longer, so that news of a
-/// failure there has time to arrive.
+/// A follow-up lasts this much longer if there are other nodes, so that news of a failure there has time
+/// to arrive.
 const GOSSIP_BEATS: u64 = 6;
 
-/// While another node is lost, at most so many follow-ups of one connection are put in doubt for that.
+/// While another node is away, at most so many follow-ups of one connection are put in doubt for that.
 /// A consumer that pushes nothing would otherwise copy all its items to the ledger.
 const SUSPECTS_MAX: usize = 256;
 
 /// A connection that begins more follow-ups than this is taken to be done with its oldest. That bounds
 /// the receipts of a consumer whose requests all differ.
 const RUNNING_MAX: usize = 64;
+
+/// A stored value is compared with at most so many of its host's follow-ups.
+const COMPARED_MAX: usize = 128;
 
 /// A connection, and the host that it comes from.
 #[derive(Clone, Copy)]
@@ -68,6 +73,7 @@ pub struct Removal {
     pub receipt: ReceiptId,
     pub items: u32,
     pub request: Signature,
+    pub unsighted: Unsighted,
 }
 
 /// What a lone pop or `ZREM` has taken. Its receipt, if it has one, ends with its delivery, so only a
@@ -81,8 +87,8 @@ pub struct Taken {
 
 /// What became of a write that may store something.
 pub enum Written {
-    /// It pushed or added this many items.
-    Applied(u64),
+    /// It comes with its op if [`FollowUps::watches`] its connection.
+    Applied(Option<Op>),
     /// It got an error of its own making, which says nothing of other connections' writes.
     Rejected,
     /// The cluster refused it or left it in doubt.
@@ -100,14 +106,13 @@ pub enum Parting {
     MidWrite,
 }
 
-/// What a host may have suffered from the loss of another node.
-#[derive(Clone, Copy, PartialEq)]
-enum Loss {
-    None,
-    /// It was not known to use that node, but may have been sent to it since.
-    OfSomeNode,
-    /// It was connected to that node.
-    OfItsNode,
+/// What the other nodes mean for one host.
+#[derive(Clone, Copy)]
+struct Elsewhere {
+    /// It is connected to one of them.
+    spans_nodes: bool,
+    /// See [`GOSSIP_BEATS`].
+    awaits_news: bool,
 }
 
 /// What a stopping node waits for.
@@ -123,6 +128,8 @@ enum Awaited {
 pub struct FollowUps {
     /// Only hosts that have a follow-up are here.
     hosts: BTreeMap<HostId, Host>,
+    /// Connections that use their items themselves, and the request with which each has shown that.
+    consumers: BTreeMap<ClientId, Signature>,
     /// Present once the node is stopping.
     grace: Option<Grace>,
     /// The most that it waits for then, and when it last began to refuse pops.
@@ -143,6 +150,8 @@ struct Host {
     last_broken: Option<u64>,
     /// Counts its writes, or their items where those are known.
     written: u64,
+    /// Counts those that did not just repeat a removal.
+    other_writes: u64,
     /// For each connection with unanswered writes, when its oldest unanswered command arrived.
     waiting: BTreeMap<ClientId, Duration>,
     takers: BTreeMap<ClientId, Taker>,
@@ -159,6 +168,7 @@ struct Taker {
     ending: Vec<FollowUp>,
     /// See [`SUSPECTS_MAX`].
     suspects: usize,
+    is_gone: bool,
 }
 
 struct FollowUp {
@@ -168,8 +178,13 @@ struct FollowUp {
     request: Option<Signature>,
     awaited: Awaited,
     /// A write may have failed unseen: this node is stopping and may have closed other connections of
-    /// the host already, or another node is lost.
+    /// the host already.
     is_exposed: bool,
+    unsighted: Unsighted,
+    /// Another node has been away, so a write may have failed there.
+    is_suspect: bool,
+    /// [`Host::other_writes`] when it began, unless the host may have written elsewhere since.
+    written_before: Option<u64>,
     /// Its connection ended while it was running.
     is_orphan: bool,
     /// [`Taker::pushed`] when it began, and once as many items have been pushed as were removed.
@@ -184,6 +199,7 @@ impl Default for FollowUps {
     fn default() -> FollowUps {
         FollowUps {
             hosts: BTreeMap::new(),
+            consumers: BTreeMap::new(),
             grace: None,
             awaited: Awaited::Nothing,
             refuses_pops_since: Duration::ZERO,
@@ -240,6 +256,16 @@ impl FollowUps {
         self.hosts.get(&peer.host).is_some_and(|host| host.takers.contains_key(&peer.client))
     }
 
+    /// Whether a follow-up needs to know what this connection writes.
+    pub fn watches(&self, peer: Peer) -> bool {
+        let seeks_items = |host: &Host| {
+            let follow_ups =
+                host.takers.values().flat_map(|it| it.running.iter().chain(&it.ending));
+            follow_ups.take(COMPARED_MAX).any(FollowUp::seeks_items)
+        };
+        self.is_taker(peer) || self.hosts.get(&peer.host).is_some_and(seeks_items)
+    }
+
     pub fn begin_grace(&mut self, now: Duration) {
         let follow_ups = self.hosts.values_mut().flat_map(Host::follow_ups);
         self.grace = Some(Grace::new(now, follow_ups.filter_map(|it| it.request).collect()));
@@ -258,7 +284,7 @@ impl FollowUps {
 
     /// Call this when the reply goes to the connection's output.
     pub fn begin(&mut self, now: Duration, peer: Peer, removal: Removal, shards: &mut Shards) {
-        let Removal { shard, receipt, items, request } = removal;
+        let Removal { shard, receipt, items, request, unsighted } = removal;
         if !Rule::ReceiptsAwaitFollowUps.is_kept() {
             return;
         }
@@ -266,7 +292,10 @@ impl FollowUps {
         let is_awaited = self.grace.as_mut().is_none_or(|grace| grace.note_remover(request));
         let awaited = if is_awaited { Awaited::Removal } else { Awaited::Nothing };
         match self.add(now, peer, items.into(), awaited) {
-            Some(added) => (added.receipt, added.request) = (Some((shard, receipt)), Some(request)),
+            Some(added) => {
+                (added.receipt, added.request) = (Some((shard, receipt)), Some(request));
+                added.unsighted = unsighted;
+            }
             None => shards.get_mut(shard).end_follow_up(receipt, true),
         }
     }
@@ -291,10 +320,7 @@ impl FollowUps {
             while let Some(mut done) =
                 taker.running.pop_front_if(is_same).or_else(|| taker.running.pop_back_if(is_same))
             {
-                // With connections elsewhere, what it has pushed here may have been other items.
-                if taker.pushed >= done.pushed_after
-                    && !self.elsewhere.connected.contains(peer.host)
-                {
+                if done.unsighted.is_empty() {
                     done.settle(false, shards);
                 }
                 taker.end_soon(done, host.beat);
@@ -318,9 +344,22 @@ impl FollowUps {
         }
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
         host.last_active = host.beat;
+        let mut request = None;
+        if let Written::Applied(Some(op)) = &written {
+            host.sight_items(op);
+            request = Some(Signature::of(op));
+        }
+        let asks_for_more = request.is_some()
+            && (request.as_ref() == self.consumers.get(&peer.client)
+                || host.follow_ups().take(COMPARED_MAX).any(|it| it.request == request));
+        if !asks_for_more {
+            host.other_writes += 1;
+            self.consumers.remove(&peer.client);
+        }
         let taker = host.takers.get_mut(&peer.client);
         match written {
-            Written::Applied(items) => {
+            Written::Applied(op) => {
+                let items = op.as_ref().map_or(0, items_pushed);
                 host.written += items.max(1);
                 taker.into_iter().for_each(|it| it.pushed += items);
             }
@@ -372,8 +411,10 @@ impl FollowUps {
 
     /// Call this when a connection's socket is gone too.
     pub fn note_gone(&mut self, peer: Peer) {
+        self.consumers.remove(&peer.client);
         let Some(host) = self.hosts.get_mut(&peer.host) else { return };
         let Some(taker) = host.takers.get_mut(&peer.client) else { return };
+        taker.is_gone = true;
         while let Some(follow_up) = taker.running.pop_front() {
             taker.end_soon(follow_up, host.beat);
         }
@@ -387,18 +428,15 @@ impl FollowUps {
             }
         }
         self.hosts.retain(|&id, host| {
-            let elsewhere = &self.elsewhere;
-            let loss = if elsewhere.stranded.contains(id) && Rule::LossesRaiseDoubt.is_kept() {
-                Loss::OfItsNode
-            } else if elsewhere.has_loss && Rule::AnyLossRaisesDoubt.is_kept() {
-                Loss::OfSomeNode
-            } else {
-                Loss::None
-            };
-            host.takers.values_mut().for_each(|taker| taker.note_loss(loss, shards));
-            let spans_nodes =
-                elsewhere.connected.contains(id) && Rule::FollowUpsAllowForOtherNodes.is_kept();
-            host.tick(now, spans_nodes, shards);
+            let others = self.elsewhere.others;
+            let spans_nodes = self.elsewhere.connected.contains(id)
+                && Rule::FollowUpsAllowForOtherNodes.is_kept();
+            for (client, taker) in &mut host.takers {
+                taker.note_others(others, spans_nodes, self.consumers.get(client));
+            }
+            let awaits_news =
+                spans_nodes || others != Others::None && Rule::FollowUpsAwaitNews.is_kept();
+            host.tick(now, Elsewhere { spans_nodes, awaits_news }, &mut self.consumers, shards);
             !host.takers.is_empty()
         });
         if self.is_stopping() {
@@ -431,6 +469,9 @@ impl FollowUps {
             request: None,
             awaited,
             is_exposed: self.grace.as_ref().is_some_and(Grace::has_begun_closing),
+            unsighted: Unsighted::Unknown,
+            is_suspect: false,
+            written_before: Some(host.other_writes),
             is_orphan: false,
             pushed_before: taker.pushed,
             pushed_after: taker.pushed + items,
@@ -480,7 +521,20 @@ impl Host {
         self.takers.values_mut().flat_map(Taker::follow_ups)
     }
 
-    fn tick(&mut self, now: Duration, spans_nodes: bool, shards: &mut Shards) {
+    fn sight_items(&mut self, op: &Op) {
+        for value in Words::stored_by(op) {
+            let follow_ups = self.follow_ups().take(COMPARED_MAX);
+            follow_ups.filter(|it| it.seeks_items()).any(|it| it.unsighted.sight_in(&value));
+        }
+    }
+
+    fn tick(
+        &mut self,
+        now: Duration,
+        Elsewhere { spans_nodes, awaits_news }: Elsewhere,
+        consumers: &mut BTreeMap<ClientId, Signature>,
+        shards: &mut Shards,
+    ) {
         if now < self.beat_began + BEAT || self.waiting.values().any(|&it| it < self.beat_began) {
             return;
         }
@@ -488,16 +542,24 @@ impl Host {
         if !self.waiting.is_empty() {
             self.last_active = self.beat;
         }
-        self.takers.retain(|_, Taker { pushed, running, ending, .. }| {
+        self.takers.retain(|&client, Taker { pushed, running, ending, suspects, is_gone }| {
             let mut goes_on = |it: &mut FollowUp| {
-                let looks_elsewhere = spans_nodes && it.receipt.is_some();
-                let beat = self.beat.saturating_sub(if looks_elsewhere { GOSSIP_BEATS } else { 0 });
-                let may_write_elsewhere = looks_elsewhere && self.written < it.written_after;
+                let is_open = it.receipt.is_some() && !it.unsighted.is_empty();
+                let delay = if is_open && awaits_news { GOSSIP_BEATS } else { 0 };
+                let beat = self.beat.saturating_sub(delay);
+                // To wait for writes elsewhere would not clear a suspect.
+                let may_write_elsewhere =
+                    is_open && spans_nodes && !it.is_suspect && self.written < it.written_after;
                 let is_quiet = beat > self.last_active + QUIET_BEATS && !may_write_elsewhere;
                 let has_ended = is_quiet || beat >= it.last_beat;
                 if has_ended {
+                    let is_suspect = is_open && it.is_suspect && *suspects < SUSPECTS_MAX;
+                    *suspects += usize::from(is_suspect);
+                    if is_open && it.written_before == Some(self.other_writes) && !*is_gone {
+                        consumers.extend(it.request.map(|request| (client, request)));
+                    }
                     // A write that found its connection closed has failed without the node's knowledge.
-                    it.settle(it.is_exposed && *pushed < it.pushed_after, shards);
+                    it.settle(is_suspect || it.is_exposed && *pushed < it.pushed_after, shards);
                 }
                 !has_ended
             };
@@ -519,20 +581,15 @@ impl Taker {
         unfinished.for_each(|it| it.settle(true, shards));
     }
 
-    fn note_loss(&mut self, loss: Loss, shards: &mut Shards) {
-        if loss == Loss::None {
+    /// `consumes` is the request with which the connection has shown that it pushes nothing.
+    fn note_others(&mut self, others: Others, spans_nodes: bool, consumes: Option<&Signature>) {
+        let is_away = others == Others::Away && Rule::LossesRaiseDoubt.is_kept();
+        if !is_away && !self.follow_ups().any(|it| it.is_suspect) {
             self.suspects = 0;
-            return;
         }
-        for it in self.running.iter_mut().chain(&mut self.ending).filter(|it| it.receipt.is_some())
-        {
-            if !it.is_exposed && self.suspects < SUSPECTS_MAX {
-                self.suspects += 1;
-                it.is_exposed = true;
-            }
-            if it.is_exposed && loss == Loss::OfItsNode {
-                it.settle(true, shards);
-            }
+        for it in self.follow_ups().filter(|_| is_away || spans_nodes) {
+            it.written_before = None;
+            it.is_suspect |= is_away && (spans_nodes || it.request.as_ref() != consumes);
         }
     }
 
@@ -544,6 +601,10 @@ impl Taker {
 }
 
 impl FollowUp {
+    fn seeks_items(&self) -> bool {
+        self.receipt.is_some() && self.unsighted.can_be_sighted()
+    }
+
     fn settle(&mut self, is_in_doubt: bool, shards: &mut Shards) {
         if let Some((shard, receipt)) = self.receipt.take() {
             shards.get_mut(shard).end_follow_up(receipt, is_in_doubt);
@@ -553,7 +614,7 @@ impl FollowUp {
 
 /// How many items an op pushes or adds. A script counts as one. So does a transaction that pushes one
 /// job and adds its name to an index.
-pub fn items_pushed(op: &Op) -> u64 {
+fn items_pushed(op: &Op) -> u64 {
     let count = |args: &Args| match keyspace::lookup(&args[0]) {
         Some(command) if command.group == Group::Scripting => 1,
         Some(command) if matches!(command.group, Group::List | Group::Set | Group::SortedSet) => {

@@ -8,6 +8,7 @@
 //! pipeline, pubsub       one connection's commands, in order; this node's subscribers
 //! follow_ups, grace      the writes that follow a removal of items, and how a stopping node waits for them
 //! conduct                what one connection reports to those
+//! sightings              whether a write has an item that its client removed
 //! bulletin               what other nodes need to know for their follow-ups
 //! shards                 sessions and links to the replicas
 //! courier                beside the pipelines: the steps of a move, on a replica's behalf
@@ -39,6 +40,7 @@ mod scheduler;
 mod server;
 mod shards;
 mod share;
+mod sightings;
 mod slowlog;
 mod splice;
 mod suspensions;
@@ -55,7 +57,7 @@ use resp::Args;
 use rustc_hash::FxHashMap;
 use wire::{Request, Response};
 
-pub use bulletin::{Bulletin, Digest, HostId, HostSet, Mishap};
+pub use bulletin::{Bulletin, Digest, HostId, HostSet, Mishap, Others};
 use calls::CallCounts;
 pub use client::ReadLocal;
 use client::{Client, Served, Shared};
@@ -276,11 +278,12 @@ impl Gateway {
     /// What the other nodes must be told, if anything. Call it after each [`Gateway::advance`].
     #[inline]
     pub fn poll_bulletin(&mut self, now: Duration) -> Option<Bulletin> {
-        let has_left = self.has_left();
+        let is_closing = self.is_leaving && !self.is_in_grace();
         let draft = self.shared.follow_ups.draft();
-        if has_left {
-            return draft.publish_last();
-        } else if !draft.is_due(now) {
+        if is_closing && Rule::ClosingCountsAsLoss.is_kept() {
+            draft.note_closing();
+        }
+        if !draft.is_due(now) {
             return None;
         }
         // A write that is held through an outage may fail when its follow-up elsewhere has long ended.

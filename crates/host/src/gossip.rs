@@ -2,15 +2,16 @@
 //!
 //! It needs no packets of its own. Each clock message carries the bulletins that are fresh, so they
 //! cross a region and then a shard, and reach everyone in well under a second. A node that stops
-//! sending clock messages, and has not said that it is leaving, is *lost*. Whoever notices that marks
-//! its last bulletin, and the mark spreads in the same way.
+//! sending clock messages is *lost*. Whoever notices that marks its last bulletin, and the mark spreads
+//! in the same way. A stopping node marks its own once it closes connections, since a write that then
+//! goes to its address fails just as if it had crashed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::NodeId;
-use gateway::{Bulletin, Digest, HostId, HostSet, Mishap};
+use gateway::{Bulletin, Digest, HostId, HostSet, Mishap, Others};
 use prost::Message;
 
 /// An edition is passed on for this long, and a mishap stays in its node's editions for as long.
@@ -32,7 +33,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// What goes over a clock link.
 #[derive(Message)]
 struct Packet {
-    /// Empty in the packet with which a node takes its leave.
     #[prost(bytes = "bytes", tag = "1")]
     clock: Bytes,
     /// The sender's [`Edition::life`].
@@ -58,7 +58,7 @@ struct Edition {
     /// In milliseconds, when the packet left. So no node's clock has to be right.
     #[prost(uint32, tag = "5")]
     age: u32,
-    /// The words of a [`HostSet`], or none if the node has left.
+    /// The words of a [`HostSet`].
     #[prost(uint64, repeated, tag = "6")]
     connected: Vec<u64>,
     #[prost(message, repeated, tag = "7")]
@@ -121,14 +121,13 @@ struct Sender {
 pub struct Gossip {
     me: NodeId,
     life: u64,
-    own: Option<HostSet>,
+    own: HostSet,
+    is_closing: bool,
     own_mishaps: BTreeMap<Mishap, (u64, Duration)>,
     serial: u64,
     /// By life, with this node's own.
     known: BTreeMap<u64, Known>,
     senders: BTreeMap<NodeId, Sender>,
-    /// The nodes that are still to be told that this one has left.
-    farewells: Vec<NodeId>,
     /// The last digest, with the mishaps that have been heard of since.
     digest: Digest,
     is_digest_due: bool,
@@ -140,12 +139,12 @@ impl Gossip {
         Gossip {
             me,
             life,
-            own: None,
+            own: HostSet::default(),
+            is_closing: false,
             own_mishaps: BTreeMap::new(),
             serial: 0,
             known: BTreeMap::new(),
             senders: BTreeMap::new(),
-            farewells: Vec::new(),
             digest: Digest::default(),
             is_digest_due: false,
             next_review: Duration::ZERO,
@@ -153,27 +152,25 @@ impl Gossip {
     }
 
     /// Takes this node's own bulletin.
-    pub fn handle_bulletin(&mut self, now: Duration, Bulletin { connected, mishaps }: Bulletin) {
-        self.own = connected;
+    pub fn handle_bulletin(&mut self, now: Duration, bulletin: Bulletin) {
+        let Bulletin { connected, is_closing, mishaps } = bulletin;
+        (self.own, self.is_closing) = (connected, is_closing);
         self.own_mishaps.retain(|_, (_, at)| now < *at + FRESH_FOR);
         for mishap in mishaps {
             self.own_mishaps.remove(&mishap);
             let added = mishap.behind(self.own_mishaps.len());
             self.own_mishaps.extend(added.map(|it| (it, (self.serial + 1, now))));
         }
-        if connected.is_none() {
-            self.farewells = self.senders.keys().copied().collect();
-        }
         self.publish(now);
     }
 
-    /// Takes what came over a clock link. Returns the clock's own message, if there is one.
+    /// Takes what came over a clock link. Returns the clock's own message.
     pub fn unwrap(
         &mut self,
         now: Duration,
         from: NodeId,
         bytes: Bytes,
-    ) -> Result<Option<Bytes>, prost::DecodeError> {
+    ) -> Result<Bytes, prost::DecodeError> {
         let Packet { clock, life, editions } = Packet::decode(bytes)?;
         editions.into_iter().for_each(|edition| self.learn(now, edition));
         let before = self.senders.remove(&from);
@@ -184,7 +181,7 @@ impl Gossip {
             |it: Sender| it.life == life && !it.needs_all && now < it.heard + FRESH_FOR / 2;
         let needs_all = !before.is_some_and(is_informed);
         self.senders.insert(from, Sender { life, heard: now, needs_all });
-        Ok(Some(clock).filter(|it| !it.is_empty()))
+        Ok(clock)
     }
 
     /// Returns what to send over a clock link for this message of the clock's.
@@ -196,16 +193,6 @@ impl Gossip {
             |it: &Known| Edition { age: it.age(now).as_millis() as u32, ..it.edition.clone() };
         let editions = wanted.map(aged).collect();
         Packet { clock: clock.into(), life: self.life, editions }.encode_to_vec()
-    }
-
-    /// A node that has left may stop before its next clock message, so it sends one packet more.
-    pub fn poll_farewell(&mut self, now: Duration) -> Option<(NodeId, Vec<u8>)> {
-        let to = self.farewells.pop()?;
-        Some((to, self.wrap(now, to, Vec::new())))
-    }
-
-    pub fn has_farewells(&self) -> bool {
-        !self.farewells.is_empty()
     }
 
     /// Call it as often as the clock advances. `interval` is the time between two of a node's clock
@@ -232,10 +219,9 @@ impl Gossip {
         self.review_digest(now);
     }
 
-    /// A node that hosts no shard has no clock links either, so it is lost if it still has clients.
+    /// A node that hosts no shard has no clock links either, so it is lost.
     pub fn note_removed(&mut self, now: Duration, is_removed: impl Fn(NodeId) -> bool) {
-        let has_clients = |it: &&Edition| it.connected().is_some_and(|it| it != HostSet::default());
-        let editions = self.known.values().map(|it| &it.edition).filter(has_clients);
+        let editions = self.known.values().map(|it| &it.edition);
         let removed =
             editions.filter(|it| it.life != self.life && is_removed(NodeId(it.node as usize)));
         for life in Vec::from_iter(removed.map(|it| it.life)) {
@@ -259,9 +245,9 @@ impl Gossip {
             node: self.me.0 as u32,
             life: self.life,
             serial: self.serial,
-            is_lost: false,
+            is_lost: self.is_closing,
             age: 0,
-            connected: self.own.iter().flat_map(|it| it.0).collect(),
+            connected: self.own.0.to_vec(),
             mishaps: mishaps.map(|(&mishap, &(serial, _))| Listed::new(mishap, serial)).collect(),
         };
         self.known.insert(self.life, Known { edition, dated: now });
@@ -289,7 +275,6 @@ impl Gossip {
     fn mark_lost(&mut self, now: Duration, life: u64) {
         if let Some(Known { edition, dated }) = self.known.get_mut(&life)
             && !edition.is_lost
-            && edition.connected().is_some()
         {
             (edition.is_lost, edition.age, *dated) = (true, 0, now);
         }
@@ -307,8 +292,9 @@ impl Gossip {
                 if !is_recent && self.known.values().any(is_successor) {
                     continue;
                 }
-                digest.stranded = digest.stranded | hosts;
-                digest.has_loss = true;
+                digest.others = Others::Away;
+            } else if digest.others == Others::None {
+                digest.others = Others::Present;
             }
             digest.connected = digest.connected | hosts;
         }

@@ -264,11 +264,8 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     /// The next clock message, and the node to send it to if there is a connection.
     pub fn poll_clock_message(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        let now = self.now.mono;
-        match self.clock.poll_message() {
-            Some((to, bytes)) => Some((NodeId(to), self.gossip.wrap(now, NodeId(to), bytes))),
-            None => self.gossip.poll_farewell(now),
-        }
+        let (to, bytes) = self.clock.poll_message()?;
+        Some((NodeId(to), self.gossip.wrap(self.now.mono, NodeId(to), bytes)))
     }
 
     /// Gives each replica its current proof, and lets it append, apply and answer.
@@ -289,7 +286,6 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     pub fn next_wake(&self) -> Duration {
         let phase_ends = match self.phase {
-            _ if self.gossip.has_farewells() => Duration::ZERO,
             Phase::Leaving { deadline } => deadline,
             Phase::Lingering { until, .. } => until,
             Phase::Serving | Phase::Stopped(_) => Duration::MAX,
@@ -349,8 +345,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
         bytes: Bytes,
     ) -> Result<(), String> {
         let message = self.gossip.unwrap(mono, from, bytes).map_err(|it| it.to_string())?;
-        let handled = message.map(|it| self.clock.handle_message(mono, wall, from.0, &it));
-        handled.unwrap_or(Ok(())).map_err(|it| it.to_string())
+        self.clock.handle_message(mono, wall, from.0, &message).map_err(|it| it.to_string())
     }
 
     fn handle_link(&mut self, link: Link, message: ToReplica) {
