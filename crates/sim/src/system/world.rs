@@ -230,7 +230,6 @@ impl World {
     pub fn leave(&mut self, node: usize) {
         self.net.trace(|| format!("n{node} leaves"));
         self.history.leaves.push((node, self.net.now));
-        self.history.leaving_boots.push(self.net.boots[node]);
         if let Some(process) = self.nodes[node].process.as_mut()
             && process.gateway_side.is_serving()
             && process.paused_until <= self.net.now

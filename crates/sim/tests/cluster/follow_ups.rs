@@ -99,8 +99,8 @@ impl Scene {
     }
 
     fn send_push(&mut self, connection: ConnectionId) -> CallId {
-        let push = self.send(connection, |number| format!("RPUSH {{0}}r i{number}"));
         let job = self.held.pop_front().expect("it holds a job");
+        let push = self.send(connection, |number| format!("RPUSH {{0}}r i{number}.{}", job.item));
         self.world.history.follow_ups.push(FollowUp { push: Some(push), ..job });
         push
     }
@@ -108,6 +108,16 @@ impl Scene {
     fn push(&mut self, connection: ConnectionId) -> Verdict {
         let push = self.send_push(connection);
         self.finish(push)
+    }
+
+    /// Drops its one job at [`FAR`], and then does on its own connection all that it would do if it
+    /// had pushed the job there: it pushes an item, and asks for more.
+    fn drop_at_far_and_go_on(&mut self) -> Verdict {
+        let far = self.world.connect_like(self.own, FAR);
+        self.push(far)?;
+        let other = self.send(self.own, |number| format!("RPUSH {{0}}r i{number}"));
+        self.finish(other)?;
+        self.remove(1)
     }
 
     /// Demands that the ledger has this many jobs now.
@@ -300,6 +310,83 @@ pub fn balancer_sends_a_push_to_a_node_that_has_just_died(plan: Plan) -> Verdict
     scene.end(1)
 }
 
+/// No node has ever named the scheduler's host, and the loss is noticed only after its next removal.
+pub fn push_fails_at_a_lost_node_amid_other_pushes(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 1, 0)?;
+    scene.world.run_for(SECOND / 10)?;
+    scene.world.crash(FAR, Crash::Kill);
+    scene.drop_at_far_and_go_on()?;
+    scene.world.run_for(5 * SECOND)?;
+    scene.end(1)
+}
+
+/// The node refuses new connections, but stays for a client that does not read its replies.
+pub fn push_is_refused_by_a_node_that_is_slow_to_stop(plan: Plan) -> Verdict {
+    let mut scene = Scene::midway(plan, 1, 0)?;
+    let other = scene.world.connect(FAR, Reads::Linearizable, Duration::ZERO);
+    scene.world.stall_clients(FAR, 6 * SECOND);
+    scene.send(other, |number| format!("RPUSH {{0}}r i{number}"));
+    scene.world.run_for(SECOND / 10)?;
+    scene.world.leave(FAR);
+    scene.drop_at_far_and_go_on()?;
+    scene.world.run_for(7 * SECOND)?;
+    scene.end(1)
+}
+
+#[test]
+fn other_pushes_do_not_hide_one_that_failed_at_a_lost_node() {
+    assert_eq!(push_fails_at_a_lost_node_amid_other_pushes(plan()), Ok(()));
+}
+
+#[test]
+fn a_job_is_listed_if_its_push_goes_to_a_node_that_was_stopped_in_good_order() -> Verdict {
+    for wait in [SECOND / 10, 20 * SECOND] {
+        let mut scene = Scene::new(plan(), 1, Duration::ZERO)?;
+        scene.world.leave(FAR);
+        scene.world.run_for(wait)?;
+        scene.remove(1)?;
+        scene.drop_at_far_and_go_on()?;
+        scene.world.run_for(5 * SECOND)?;
+        scene.end(1)?;
+    }
+    push_is_refused_by_a_node_that_is_slow_to_stop(plan())
+}
+
+#[test]
+fn a_scheduler_that_pushes_through_its_own_node_leaves_no_entry_while_another_is_away() -> Verdict {
+    for is_polite in [true, false] {
+        let (mut scene, _) = Scene::split(plan(), 12)?;
+        let other = scene.world.connect_beside(scene.own);
+        match is_polite {
+            true => scene.world.leave(FAR),
+            false => scene.world.crash(FAR, Crash::Kill),
+        }
+        scene.world.run_for(2 * SECOND)?;
+        for (count, connection) in [(1, scene.own), (1, other), (10, other)] {
+            scene.remove(count)?;
+            (0..count).try_for_each(|_| scene.push(connection))?;
+        }
+        scene.world.run_for(6 * SECOND)?;
+        scene.end(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_script_that_is_known_to_consume_leaves_no_entry_while_another_node_is_stopped() -> Verdict {
+    let mut scene = Scene::new(plan(), 10, Duration::ZERO)?;
+    for job in 0..10 {
+        if job == 5 {
+            scene.world.leave(FAR);
+        }
+        scene.remove(1)?;
+        scene.held.clear();
+        scene.world.run_for(SECOND)?;
+    }
+    scene.world.run_for(5 * SECOND)?;
+    scene.end(0)
+}
+
 #[test]
 fn jobs_are_listed_if_a_push_to_another_node_may_have_failed() {
     assert_eq!(other_node_dies_between_pushes(plan()), Ok(()));
@@ -316,15 +403,20 @@ fn news_of_a_failed_push_reaches_a_node_of_another_shard_in_any_region() {
     assert_eq!(client_dies_in_a_push_to_another_node(Plan::new(4, 3)), Ok(()));
 }
 
+/// Node 0 cannot know that the pushes at the other node succeeded, if that stops before it is done.
 #[test]
-fn a_pool_that_spans_nodes_leaves_no_entry_even_if_the_other_node_then_stops() -> Verdict {
-    let (mut scene, far) = Scene::split(plan(), 10)?;
-    scene.remove(10)?;
-    (0..5).try_for_each(|_| scene.push(far))?;
-    scene.world.leave(FAR);
-    (0..5).try_for_each(|_| scene.push(scene.own))?;
-    scene.world.run_for(20 * SECOND)?;
-    scene.end(0)
+fn a_pool_that_spans_nodes_leaves_entries_only_if_a_node_stops_during_its_follow_up() -> Verdict {
+    for (pause, listed) in [(15 * SECOND, 0), (Duration::ZERO, 10)] {
+        let (mut scene, far) = Scene::split(plan(), 10)?;
+        scene.remove(10)?;
+        (0..5).try_for_each(|_| scene.push(far))?;
+        (0..5).try_for_each(|_| scene.push(scene.own))?;
+        scene.world.run_for(pause)?;
+        scene.world.leave(FAR);
+        scene.world.run_for(20 * SECOND)?;
+        scene.end(listed)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -467,7 +559,7 @@ fn a_client_whose_requests_all_differ_keeps_only_its_latest_receipts() -> Verdic
     };
     let last = scene.world.send(scene.own, (0..80).map(take).collect()).end - 1;
     scene.finish(last)?;
-    scene.world.run_for(SECOND * 7 / 4)?;
+    scene.world.run_for(SECOND * 11 / 4)?;
     scene.world.crash(0, Crash::Kill);
     scene.end(64 * 5)
 }

@@ -28,8 +28,8 @@ const GIVER_WAITS: Duration = Duration::from_secs(60);
 /// A client may pause for less than this in the middle of a follow-up, beside its own slowness.
 const STILL_FOR: Duration = Duration::from_secs(1);
 
-/// A node has sent a bulletin that names a new client by this time.
-const ANNOUNCED_WITHIN: Duration = Duration::from_millis(500);
+/// A node that has been stopped counts as away for at most this long after it is back.
+const AWAY_AFTER: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
 struct Item {
@@ -96,12 +96,12 @@ pub fn check(history: &History, model: &Model) -> Verdict<u64> {
         }
     }
     for follow_up @ FollowUp { removal, item, push, is_protected } in &history.follow_ups {
-        if push.is_some_and(|push| model.effect_of(push).is_some())
-            || went_unseen(history, follow_up)
-        {
+        if push.is_some_and(|push| model.effect_of(push).is_some()) {
             continue;
         }
-        let is_excused = history.has_faults || !is_protected;
+        // This excuses only the failed push. The item must still be in the ledger.
+        let is_excused =
+            history.has_faults || !is_protected || met_stopped_node(history, follow_up);
         promise!("grace", is_excused, "{item} was dropped, after {}", history.describe(*removal));
         // The receipt of a lone pop ends with its delivery.
         if !history.compounds.contains(removal) {
@@ -178,40 +178,36 @@ fn longest_follow_up(history: &History, removal: &Call, items: usize) -> Duratio
     waits.fold(BEAT, Duration::max) * (BEATS + BEATS_PER_ITEM * items as u32)
 }
 
-/// Whether the push went to another node than the removal, in one of the two ways in which a job is known
-/// to be lost unlisted. `journal/known-bugs.md` has both.
-fn went_unseen(history: &History, follow_up: &FollowUp) -> bool {
+/// Whether the push got no answer from another node than the removal's, which had been asked to stop.
+fn met_stopped_node(history: &History, follow_up: &FollowUp) -> bool {
     let Some(push) = follow_up.push.map(|push| &history.calls[push]) else { return false };
-    let removal = &history.calls[follow_up.removal];
-    let [own, used] = [removal, push].map(|call| &history.connections[call.connection]);
-    if used.node == own.node {
-        return false;
-    }
-    // That node had been stopped in good order, and no balancer kept the client from its address.
-    let has_stopped =
-        history.leaves.iter().zip(&history.leaving_boots).any(|(&(node, since), &boot)| {
-            (node, boot) == (used.node, used.boot) && used.ended.is_some_and(|ended| since <= ended)
-        });
-    // A node that commits a write is in touch with the others, and has told them of its older clients.
-    let was_announced = history.calls.iter().any(|call| {
-        let it = &history.connections[call.connection];
-        (it.host, it.node, it.boot) == (used.host, used.node, used.boot)
-            && !call.ask.writes().is_empty()
-            && call.success().is_some()
-            && (it.opened + ANNOUNCED_WITHIN..push.sent).contains(&call.sent)
-    });
-    // Otherwise the removal's node goes by what the removal's connection has pushed since.
-    let items = history.follow_ups.iter().filter(|it| it.removal == follow_up.removal).count();
-    let end = removal.answered() + longest_follow_up(history, removal, items);
-    let later = history.calls[follow_up.removal + 1..].iter();
-    let later = later.filter(|call| call.connection == removal.connection && call.sent <= end);
-    let later = later.filter(|call| call.success().is_some());
-    let seems_done = later.map(pushes_in).sum::<usize>() >= items;
-    has_stopped && push.answer.is_none() || history.has_faults && !was_announced && seems_done
+    let used = &history.connections[push.connection];
+    let has_stopped = |&(node, since): &(usize, Duration)| {
+        node == used.node && used.ended.is_some_and(|ended| since <= ended)
+    };
+    used.node != history.node_of(&history.calls[follow_up.removal])
+        && push.answer.is_none()
+        && history.leaves.iter().any(has_stopped)
 }
 
-fn pushes_in(call: &Call) -> usize {
-    call.ask.writes().iter().filter(|it| it.starts_with("RPUSH") || it.starts_with("ZADD")).count()
+/// Whether a node that had been asked to stop was away at some time between these two.
+fn was_node_away(history: &History, from: Duration, to: Duration) -> bool {
+    history.closures.iter().any(|(&(_, node), closures)| {
+        history.leaves.iter().any(|&(left, since)| left == node && since <= to)
+            && closures.iter().any(|it| it.0 <= to && from <= it.1.saturating_add(AWAY_AFTER))
+    })
+}
+
+/// Whether the removal's own node has stored each of its items again, in a form that it can recognise.
+fn were_all_sighted(history: &History, removal: &Call, items: usize) -> bool {
+    let is_sighted = |it: &&FollowUp| {
+        let Some(push) = it.push.map(|push| &history.calls[push]) else { return false };
+        std::ptr::eq(&history.calls[it.removal], removal)
+            && history.node_of(push) == history.node_of(removal)
+            && push.success().is_some()
+            && push.ask.writes().iter().any(|write| write.ends_with(&format!(".{}", it.item)))
+    };
+    history.follow_ups.iter().filter(is_sighted).count() == items
 }
 
 /// False if the client stood still for a second or more, and so may have seemed to be done.
@@ -251,7 +247,12 @@ fn may_be_unfinished(history: &History, removal: &Call, items: usize, length: Du
     });
     // A node that has lost its last shard can tell nobody of the writes that it fails.
     let was_node_removed = history.removals.iter().any(|&(_, at)| at <= end);
-    has_left_mid_write || has_failed || has_pushed_only_some || was_stopping || was_node_removed
+    has_left_mid_write
+        || has_failed
+        || has_pushed_only_some
+        || was_stopping
+        || was_node_removed
+        || was_node_away(history, removal.sent, end) && !were_all_sighted(history, removal, items)
 }
 
 /// Whether the call was answered more than `limit` after it was sent, beyond its connection's hold.
