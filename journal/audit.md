@@ -582,7 +582,7 @@ An independent check read the changes to judges, workloads and fault tests since
 
 | Excuse | Verdict |
 |---|---|
-| A scheduler's push to another node "left no trace" | It covers two real losses, and [the argument](pools-across-nodes.md#what-nothing-can-tell) covers neither: the node knows that a peer has stopped or is lost. To list every follow-up then would cost entries at each clean restart, and for each busy scheduler in an outage. Both are now known bugs |
+| A scheduler's push to another node "left no trace" | It covers two real losses, and [the argument](pools-across-nodes.md#what-nothing-can-tell) covers neither: the node knows that a peer has stopped or is lost. To list every follow-up then would cost entries at each clean restart, and for each busy scheduler in an outage. Both have since [been fixed](pools-across-nodes.md#a-stopped-node-is-a-lost-node), and the excuse is gone |
 | A hidden jump may put its own node ahead | It covers an early expiry by a minority's clock, against the promise. The entry says rightly that an exact rule exists and what it would cost. It was a known bug already |
 | A jump of both clocks, or a suspension, while half of the wall clocks are off the calendar | That is no minority, so it is outside the promise. But a step of all wall clocks by 100 ms is enough, and the excuse then ends the check of expiry for the run. It is now a known bug, and has not been narrowed |
 

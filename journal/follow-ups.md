@@ -40,7 +40,7 @@ None of the losers was built. The first three were ruled out by reading the two 
 
 Three refinements keep the ledger useful.
 
-- A connection that sends the same request again is done with the last. So a crash lists one or two of a busy Sidekiq's jobs, and not the last three seconds' worth.
+- A connection that sends the same request again is done with the last. So if it has [been seen to push](pools-across-nodes.md#a-stopped-node-is-a-lost-node) those items, a crash lists one or two of a busy Sidekiq's jobs, and not the last three seconds' worth.
 - A client that reads a list, deletes it and closes, as a web request does with flash messages, leaves no entry. Otherwise a calm cluster's ledger would grow for ever.
   The price is that a process which dies before it sends its first write is not noticed. That gap is as narrow as on Redis.
 - Settlements name these receipts apart, so they do not hold up the confirmation of pops behind them. They also renew them, or Huey's tasks would be listed after 5 s of a healthy run.

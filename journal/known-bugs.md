@@ -6,10 +6,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 ## A job can be lost without a ledger entry
 
 - **A late reply is missed if most of the cluster was suspended at once**, or if a machine's wall clock stood still too and its shard's order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known).
-- **Doubt about a lost node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
+- **Doubt about a lost or stopped node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
   So can one whose push never reaches any node, which [no design could see](pools-across-nodes.md#what-nothing-can-tell).
-- **A scheduler whose pool spans nodes can lose a job in two more ways**, which the simulator's judge excuses. Its push goes to a node that has stopped in good order, which needs no fault. Or its push fails at a
-  lost node that had not yet named that client, while the removal's connection pushes as many other items. A node could list both, [at the price of many needless entries](audit.md#excuses-for-faults-that-remain).
 
 ## Wrong answers
 
@@ -29,6 +27,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can its own, as in seed 91 with
   `--weather rolling --scripts`, which pops 7 MB in one commit. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A held `FLUSHALL` can get a needless `UNKNOWN` if a failover and a hand-over both meet it ([default seed 7007271](tracing-a-sweep.md#the-next-sweep) at `a3349f07`).
+- A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
 ## How often default seeds fail
