@@ -201,7 +201,9 @@ fn was_node_away(history: &History, from: Duration, to: Duration) -> bool {
 /// Whether the removal's own node has stored each of its items again, in a form that it can recognise.
 fn were_all_sighted(history: &History, removal: &Call, items: usize) -> bool {
     let is_sighted = |it: &&FollowUp| {
-        let Some(push) = it.push.map(|push| &history.calls[push]) else { return false };
+        // A node cannot know what a script stores.
+        let push = it.push.filter(|push| !history.compounds.contains(push));
+        let Some(push) = push.map(|push| &history.calls[push]) else { return false };
         std::ptr::eq(&history.calls[it.removal], removal)
             && history.node_of(push) == history.node_of(removal)
             && push.success().is_some()
