@@ -192,9 +192,10 @@ fn met_stopped_node(history: &History, follow_up: &FollowUp) -> bool {
 
 /// Whether a node that had been asked to stop was away at some time between these two.
 fn was_node_away(history: &History, from: Duration, to: Duration) -> bool {
-    history.closures.iter().any(|(&(_, node), closures)| {
-        history.leaves.iter().any(|&(left, since)| left == node && since <= to)
-            && closures.iter().any(|it| it.0 <= to && from <= it.1.saturating_add(AWAY_AFTER))
+    history.leaves.iter().any(|&(node, since)| {
+        let closures = history.closures.iter().filter(|((_, host), _)| *host == node);
+        let ends = closures.flat_map(|(_, it)| it).map(|it| it.1).filter(|&end| end > since);
+        since <= to && ends.min().is_none_or(|back| from <= back.saturating_add(AWAY_AFTER))
     })
 }
 

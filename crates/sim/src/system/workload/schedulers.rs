@@ -94,8 +94,9 @@ impl Workload {
             Step::Pushing(mut items, _) => match items.pop_front() {
                 None => Step::Idle,
                 Some(follow_up) => {
+                    let is_short = follow_up.item.len() < 16 && !follow_up.item.contains('*');
                     // Most keep the item in what they push. The others leave nothing to recognise.
-                    let keeps = follow_up.removal % 4 > 0 && follow_up.item.len() < 16;
+                    let keeps = follow_up.removal % 4 > 0 && is_short;
                     let kept = if keeps { format!(".{}", follow_up.item) } else { String::new() };
                     let push = format!("RPUSH {}r i{}{kept}", self.tag(), self.next_number());
                     let push = Some(scheduler.send(vec![Ask::Write(push)], world));
