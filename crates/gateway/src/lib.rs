@@ -287,7 +287,9 @@ impl Gateway {
             return None;
         }
         // A write that is held through an outage may fail when its follow-up elsewhere has long ended.
-        if self.shared.shards.iter().any(|shard| shard.is_out(now)) {
+        // No write waits for a shard without slots, such as a new one whose nodes have yet to start.
+        let shards = &self.shared.shards;
+        if shards.ids().any(|it| shards.get(it).is_out(now) && !shards.map().slots(it).is_empty()) {
             let waiting = self.clients.values().filter(|client| client.conduct.is_storing());
             waiting.for_each(|client| draft.note(Mishap::Failed(client.conduct.peer().host)));
         }
