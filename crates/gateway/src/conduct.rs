@@ -98,7 +98,7 @@ impl Conduct {
                 Some(reply) if reply.starts_with(b"-NOSCRIPT") => return,
                 _ if !follow_ups.watches(self.peer) => Written::Applied(None),
                 Some(reply) if has_error(reply) => Written::Rejected,
-                _ => Written::Applied(command.plan().decode()),
+                _ => Written::Applied(command.plan().decode().map(Box::new)),
             },
             _ => Written::Failed,
         };

@@ -88,7 +88,7 @@ pub struct Taken {
 /// What became of a write that may store something.
 pub enum Written {
     /// It comes with its op if [`FollowUps::watches`] its connection.
-    Applied(Option<Op>),
+    Applied(Option<Box<Op>>),
     /// It got an error of its own making, which says nothing of other connections' writes.
     Rejected,
     /// The cluster refused it or left it in doubt.
@@ -359,7 +359,7 @@ impl FollowUps {
         let taker = host.takers.get_mut(&peer.client);
         match written {
             Written::Applied(op) => {
-                let items = op.as_ref().map_or(0, items_pushed);
+                let items = op.as_deref().map_or(0, items_pushed);
                 host.written += items.max(1);
                 taker.into_iter().for_each(|it| it.pushed += items);
             }
