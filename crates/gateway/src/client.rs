@@ -13,7 +13,7 @@ use crate::commands::clients::Summary;
 use crate::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
 use crate::conduct::Conduct;
 use crate::config::Config;
-use crate::connection::{Fate, Input, Login, Output, PasswordCheck, Popped, Profile, late_after};
+use crate::connection::{Input, Login, Output, PasswordCheck, Profile, late_after};
 use crate::event::Event;
 use crate::follow_ups::{FollowUps, Peer};
 use crate::grace::Departure;
@@ -23,6 +23,7 @@ use crate::pipeline::{
     Wait,
 };
 use crate::plan::{Finish, Piece, Plan, Planned, Redirection, Work, WriteKind};
+use crate::popped::{Fate, Popped};
 use crate::pubsub::{Delivery, Loss, PubSub};
 use crate::server::{Server, Usage};
 use crate::shards::{Health, Shards};

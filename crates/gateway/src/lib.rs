@@ -35,6 +35,7 @@ mod latency;
 pub mod load;
 mod pipeline;
 mod plan;
+mod popped;
 mod pubsub;
 mod scheduler;
 mod server;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use cluster::ShardId;
 use wire::{Calendar, ReceiptId, Time};
 
-use crate::connection::{Fate, Popped};
+use crate::popped::{Fate, Popped};
 
 /// A wall clock that gains less than this in one turn may just have been read later.
 const LEAP_BEYOND: i128 = 20_000_000;

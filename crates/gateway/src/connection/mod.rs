@@ -16,6 +16,6 @@ mod transaction;
 
 pub use input::Input;
 pub use lateness::late_after;
-pub use output::{Fate, Output, Popped, SHARED_BYTES_MIN};
+pub use output::{Output, SHARED_BYTES_MIN};
 pub use profile::{Login, PasswordCheck, Profile, Verdict};
 pub use transaction::{Exec, Transaction};

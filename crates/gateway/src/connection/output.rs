@@ -6,11 +6,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use cluster::ShardId;
 use resp::{Protocol, Reply};
-use wire::ReceiptId;
 
 use crate::error_counts::ErrorCounts;
+use crate::popped::{Fate, Popped};
 
 /// A buffer that grew beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
@@ -20,26 +19,6 @@ const LARGE_BUFFER_BYTES: usize = 1 << 20;
 
 /// A published message of this size is not copied, since every subscriber would have a copy.
 pub const SHARED_BYTES_MIN: usize = 32 << 10;
-
-/// The popped items in one reply.
-pub struct Popped {
-    pub shard: ShardId,
-    pub receipt: ReceiptId,
-    /// The earliest time at which the command may have arrived.
-    pub sent: Duration,
-    /// If the reply has not reached the client by then, the client may discard it.
-    pub late_after: Duration,
-    /// The reply did not reach the client before then.
-    pub reached: Duration,
-}
-
-/// What became of popped items.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Fate {
-    Delivered,
-    InDoubt,
-    NeverSent,
-}
 
 struct Delivery {
     start: u64,
