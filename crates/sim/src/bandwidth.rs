@@ -64,6 +64,11 @@ impl Connections {
         Ticket { sent_at: queue.free_at, life: Rc::downgrade(&queue.life) }
     }
 
+    /// Notes that all that was queued has left.
+    pub fn flush(&mut self, now: Duration) {
+        (self.live.free_at, self.bulk.free_at) = (now, now);
+    }
+
     /// Drops both connections with all that they have queued, as a cut does.
     pub fn reset(&mut self) {
         *self = Connections::default();

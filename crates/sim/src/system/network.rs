@@ -16,6 +16,7 @@ use order::Outgoing;
 use super::clients::Down;
 use super::finite::{Flow, Hardware};
 use super::node::Input;
+use super::storage::Done;
 use super::{Capacity, Plan};
 use crate::bandwidth::{Bandwidth, Connections, Ticket};
 use crate::dice::Dice;
@@ -238,6 +239,37 @@ impl Network {
     pub fn drop_connections(&mut self, node: usize) {
         self.connections.retain(|&(from, to, _), _| from != node && to != node);
         self.hardware.get_mut(node).into_iter().for_each(Hardware::reset);
+    }
+
+    /// Lets all that waits for a node's network interface or disk, or for a connection into it, go now.
+    pub(super) fn flush_queues(&mut self, node: usize) {
+        let (now, plan) = (self.now, &self.plan);
+        let soon = |from, to| now + plan.delay(from, to) + plan.jitter;
+        self.hardware[node].reset();
+        for ((from, to, _), connections) in &mut self.connections {
+            if [*from, *to].contains(&node) {
+                connections.flush(now);
+            }
+        }
+        for link in self.links.iter_mut().filter(|it| it.ends.iter().any(|end| end.node == node)) {
+            let arrival = soon(link.ends[0].node, link.ends[1].node);
+            link.free_at = link.free_at.map(|free_at| free_at.min(now));
+            link.bound_for.iter_mut().flatten().for_each(|(at, _)| *at = arrival.min(*at));
+        }
+        let latest = |event: &Event| match *event {
+            Event::Sent { from, to, .. } if [from, to].contains(&node) => now,
+            Event::Pump(link, _) => match self.links[link].ends.map(|end| end.node) {
+                [from, to] if [from, to].contains(&node) => soon(from, to),
+                _ => Duration::MAX,
+            },
+            Event::Input(id, Input::Disk(_, Done::Synced | Done::Saved)) if id.node == node => {
+                now.max(self.disk_stalls[node]) + plan.sync_time * 2
+            }
+            _ => Duration::MAX,
+        };
+        let late = self.agenda.extract_if(.., |&(at, _), event| at > latest(event));
+        let late = Vec::from_iter(late.map(|(_, event)| (latest(&event), event)));
+        late.into_iter().for_each(|(at, event)| self.schedule(at, event));
     }
 
     /// Loses what a shard's replicas have sent each other. They must all be down.

@@ -81,7 +81,7 @@ impl Pressure {
         let shortage =
             self.dice.pick(&[GatewayCpu, ReplicaCpu, Cores, Packets, Outbound, Inbound, Disk]);
         let mut severity = self.dice.pick(&[1.0, 3.0, 10.0]);
-        // What is queued keeps its pace, so a large value would outlast the shortage by minutes.
+        // A transfer keeps the pace at which it began, and would outlast the shortage by minutes.
         if matches!(shortage, Packets | Outbound | Inbound | Disk)
             && plan.features.contains(Feature::LargeValues)
         {

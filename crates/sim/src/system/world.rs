@@ -263,12 +263,13 @@ impl World {
     }
 
     /// Changes what a finite node can do, but not its scale. That is no fault, so it excuses no error.
-    /// Bytes that already wait for its network or disk keep the pace at which they were queued.
+    /// Bytes that wait for its network or disk go at once, which is about right when a shortage ends.
     pub fn set_capacity(&mut self, node: usize, capacity: Capacity) {
         self.net.trace(|| format!("n{node} has {capacity:?}"));
         let hardware = &mut self.net.hardware[node];
         assert_eq!(hardware.capacity.scale, capacity.scale);
         let (old, now) = (std::mem::replace(&mut hardware.capacity, capacity), self.net.now);
+        self.net.flush_queues(node);
         if let Some(process) = &mut self.nodes[node].process {
             process.cpu.iter_mut().for_each(|cpu| cpu.change_pace(now, &old, &capacity));
             process.wake_at(now, &mut self.net);

@@ -60,6 +60,18 @@ fn each_judge_can_say_no() {
     assert_eq!(broken, ["isolation", "goodput", "recovery", "steady lanes"]);
 }
 
+/// Seeds 3058 and 8002702. The simulator used to send what was queued at the old pace, for minutes.
+#[test]
+fn a_backlog_ends_with_its_shortage() {
+    let mut scene = Scene::new(Plan::finite(1, 3));
+    scene.add_queue(0, 20.0);
+    scene.set_capacity(2, Capacity { network_bytes_per_second: 20e3, ..Capacity::VM });
+    scene.run(3000);
+    scene.set_capacity(2, Capacity::VM);
+    scene.run(5000);
+    assert!(scene.is_whole());
+}
+
 /// The load is 1 MB a second, and each limit in turn allows half of that at most.
 #[test]
 fn each_limit_binds() {
