@@ -4,6 +4,7 @@
 //! prints a line or a table. The generators are processes of their own, so that their CPU time is
 //! counted apart and no one process has to hold every connection.
 
+mod admission;
 mod compare;
 mod cost;
 mod cpu;
@@ -27,6 +28,9 @@ pub enum Scenario {
     Local(rows::Rows),
     Lossy(lossy::Lossy),
     Streamed(streamed::Streamed),
+    Loaders(admission::Loaders),
+    Overload(admission::Overload),
+    Room(admission::Room),
     Compare(compare::Compare),
     Fleet(fleet::Fleet),
     Scaling(cpu::Scaling),
@@ -47,6 +51,9 @@ impl Scenario {
             Scenario::Local(it) => it.run(&interrupt()?),
             Scenario::Lossy(it) => it.run(&interrupt()?),
             Scenario::Streamed(it) => it.run(&interrupt()?),
+            Scenario::Loaders(it) => it.run(&interrupt()?),
+            Scenario::Overload(it) => it.run(&interrupt()?),
+            Scenario::Room(it) => it.run(&interrupt()?),
             Scenario::Compare(it) => it.run(&interrupt()?),
             Scenario::Fleet(it) => it.run(),
             Scenario::Scaling(it) => it.run(&interrupt()?),

@@ -105,12 +105,28 @@ impl Trial<'_> {
     }
 
     pub fn launch(&self, options: &str) -> Result<Load> {
+        let [load] = self.launch_together([options.to_owned()])?;
+        Ok(load)
+    }
+
+    /// Starts loads whose warm-ups begin in the same second.
+    pub fn launch_together<const N: usize>(&self, options: [String; N]) -> Result<[Load; N]> {
+        let mut parts = 0;
+        for options in &options {
+            parts += self.bench(options)?.1.connections.div_ceil(CONNECTIONS_PER_GENERATOR);
+        }
+        let start_at = unix_time().as_secs() + 2 + self.rig.lead * u64::from(parts);
+        let launch = |(index, options): (usize, &String)| self.launch_at(options, start_at, index);
+        let loads = Result::<Vec<_>>::from_iter(options.iter().enumerate().map(launch))?;
+        Ok(loads.try_into().unwrap_or_else(|_| unreachable!("there is one for each")))
+    }
+
+    fn launch_at(&self, options: &str, start_at: u64, index: usize) -> Result<Load> {
         let plan = self.bench(options)?.1;
         let parts = plan.connections.div_ceil(CONNECTIONS_PER_GENERATOR);
-        let start_at = unix_time().as_secs() + 2 + self.rig.lead * u64::from(parts);
         let mut generators = Vec::new();
         for part in 0..parts {
-            let record = self.cluster.dir().join(format!("part-{part}.json"));
+            let record = self.cluster.dir().join(format!("load-{index}-part-{part}.json"));
             let mut bench = self.bench(options)?.0;
             let share = format!("--preload no --part {part}/{parts} --start-at {start_at}");
             bench.args(words(&share)?).arg("--record").arg(&record);
