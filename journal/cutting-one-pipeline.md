@@ -49,6 +49,16 @@ It has three choices, and only the last lets a safe retry ever succeed.
 
 A client that knows where its pipeline ends can say so, with `WB.WRITES STRICT`, and then has no hole whatever the timing.
 
+## A pause that was the node's own
+
+Default seeds 8000872 and 8007853 at `cfe8f316` had a real hole, and were the first to show it because their nodes were [finite](finite-nodes.md).
+A turn reads sockets for only 100 µs. After a stall it left most of them for later turns, but still failed the writes whose time was up. The gateway
+had heard nothing from such a client for 20 ms, took its pipeline to be over, and then applied the rest, which had been in the socket all along.
+Any node that is 20 ms behind with its sockets could do the same.
+
+The gateway is now told which sockets a turn has passed over, and such a client has not paused. One time for the whole node, up to which all input has been read, would
+have been simpler. But on a node that is always behind, it would go on refusing clients that really had paused.
+
 ## A polite restart
 
 A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty.

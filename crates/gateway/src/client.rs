@@ -819,8 +819,8 @@ impl Client {
 
     fn traffic(&self, now: Duration) -> Traffic {
         Traffic {
-            has_paused: self.input.is_empty() && now >= self.input.last_heard() + PAUSE,
-            has_unparsed: !self.input.is_empty(),
+            has_paused: !self.input.has_unparsed() && now >= self.input.last_heard() + PAUSE,
+            has_unparsed: self.input.has_unparsed(),
             has_backlog: self.input.is_stalled() || now < self.input.resumed() + PAUSE,
             is_in_transaction: self.profile.transaction.is_open(),
             written: self.output.written(),

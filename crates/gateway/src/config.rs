@@ -101,6 +101,8 @@ pub enum Rule {
     SuspensionsAgeIds,
     /// A leap of the wall clock that the calendar follows counts towards nothing.
     StepsMakeNoReplyLate,
+    /// A failed pipeline has not ended while more of it may be waiting in the socket.
+    UnreadInputIsNoPause,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

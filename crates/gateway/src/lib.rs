@@ -164,6 +164,13 @@ impl Gateway {
         self.with_client(id, |client, _| client.input.backdate(since));
     }
 
+    /// Says whether the client's socket has input that the node has not had time to read.
+    pub fn handle_passed_over(&mut self, id: ClientId, is_passed_over: bool) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.input.set_passed_over(is_passed_over && Rule::UnreadInputIsNoPause.is_kept());
+        }
+    }
+
     /// The client will send no more. Its blocked pop and held writes end, and the rest is answered.
     pub fn handle_eof(&mut self, now: Duration, id: ClientId) {
         self.with_client(id, |client, shared| client.end_input(now, &mut shared.shards));

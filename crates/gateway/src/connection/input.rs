@@ -35,6 +35,8 @@ pub struct Input {
     /// Parsing has stopped for another reason than a lack of input.
     is_stalled: bool,
     holdup: Holdup,
+    /// The socket has more, which the node has not had time to read.
+    is_passed_over: bool,
     /// [`Input::wants_more`] has been false since then, so the socket may have been left unread.
     socket_paused: Option<Duration>,
     /// The end of the last silence that was the client's own.
@@ -52,6 +54,7 @@ impl Input {
             deferred: None,
             is_stalled: false,
             holdup: Holdup::Never,
+            is_passed_over: false,
             socket_paused: None,
             last_heard: now,
             resumed: Duration::ZERO,
@@ -64,6 +67,15 @@ impl Input {
 
     pub fn is_empty(&self) -> bool {
         self.buffer.is_empty() && self.deferred.is_none()
+    }
+
+    /// Whether the client has sent something that has not been parsed, here or in the socket.
+    pub fn has_unparsed(&self) -> bool {
+        !self.is_empty() || self.is_passed_over
+    }
+
+    pub fn set_passed_over(&mut self, is_passed_over: bool) {
+        self.is_passed_over = is_passed_over;
     }
 
     pub fn is_stalled(&self) -> bool {

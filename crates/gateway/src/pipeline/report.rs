@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct Traffic {
     /// Nothing has come for a [`PAUSE`](super::PAUSE), and everything before that has been parsed.
     pub has_paused: bool,
-    /// Some input has been received but not parsed.
+    /// Some input has reached the machine, and has not been parsed.
     pub has_unparsed: bool,
     /// Input may have been waiting, in the node or in the socket, because the node was not taking it.
     pub has_backlog: bool,

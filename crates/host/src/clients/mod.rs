@@ -60,6 +60,8 @@ struct Client<S> {
     /// While input may be waiting: the earliest time at which it may have arrived.
     unread_since: Option<Duration>,
     in_reads: bool,
+    /// The gateway has been told that a turn left this socket unread.
+    is_passed_over: bool,
     in_writes: bool,
     in_looks: bool,
 }
@@ -120,6 +122,7 @@ impl<S: ClientSocket> Clients<S> {
             closing: None,
             unread_since: Some(self.accepted),
             in_reads: false,
+            is_passed_over: false,
             in_writes: false,
             in_looks: false,
         };
@@ -233,6 +236,15 @@ impl<S: ClientSocket> Clients<S> {
                 break;
             }
         }
+        // The gateway would take their silence for the end of a pipeline. Those that it has not been
+        // told of are the last in the queue.
+        for id in self.reads.iter().rev() {
+            let Some(client) = self.clients.get_mut(id) else { continue };
+            if mem::replace(&mut client.is_passed_over, true) {
+                break;
+            }
+            gateway.handle_passed_over(*id, true);
+        }
     }
 
     /// Reads once from one client. Returns the time after the read.
@@ -245,6 +257,9 @@ impl<S: ClientSocket> Clients<S> {
     ) -> io::Result<Duration> {
         let Some(client) = self.clients.get_mut(&id) else { return Ok(clock()) };
         client.in_reads = false;
+        if mem::take(&mut client.is_passed_over) {
+            gateway.handle_passed_over(id, false);
+        }
         // Input after a close is read and dropped. Left unread, it would turn our close into a
         // reset, which could cost the client its last replies.
         let is_open = client.closing.is_none();

@@ -205,3 +205,33 @@ fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
     assert!(calls[cause].success().is_none() && passed >= calls[cause].answered() + millis(1000));
     script.end();
 }
+
+/// Seeds 8000872 and 8007853. A turn reads only so many sockets. The gateway took one that it had not got
+/// to for silent, and so ended the refusals behind a write that had failed meanwhile.
+#[test]
+fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
+    let run = |plan| {
+        let mut script = Script::new(plan);
+        let (clients, tag) = ([0; 10].map(|node| script.client(node)), script.tag(0));
+        let (last, others) = clients.split_last().unwrap();
+        script.cut_off(0);
+        script.wait(600);
+        script.send(*last, vec![write(format!("APPEND {tag}a 1,"))]);
+        script.wait(10);
+        script.heal();
+        script.pause(0, 0, millis(1500));
+        script.wait(10);
+        others.iter().for_each(|&it| _ = script.send(it, vec![read(format!("GET {tag}b"))]));
+        script.wait(10);
+        let calls = script.send(*last, vec![write(format!("APPEND {tag}a 2,"))]);
+        script.finish(calls);
+        script.wind_down().and_then(|()| judge(&script))
+    };
+    run(Plan::finite(1, 3)).unwrap();
+    #[cfg(feature = "mutations")]
+    {
+        let gateway_without = Some(gateway::Rule::UnreadInputIsNoPause);
+        let broken = run(Plan { gateway_without, ..Plan::finite(1, 3) }).unwrap_err();
+        assert_eq!(broken.promise, "no holes");
+    }
+}
