@@ -5,7 +5,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## A job can be lost without a ledger entry
 
-- **A late reply is missed if most of the cluster was suspended at once**, or if a machine's wall clock stood still too and its shard's order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known).
+- **A late reply is missed if most of the cluster's VMs were frozen at once without their kernels' knowledge**, which [no node can tell from a step](one-clocks-word.md#a-suspension-that-looks-like-a-step) of the wall clocks.
+  It is also missed if a frozen machine's wall clock stood still too, and order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known) or had not been told to it yet.
 - **Doubt about a lost or stopped node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
   So can one whose push never reaches any node, which [no design could see](pools-across-nodes.md#what-nothing-can-tell).
 

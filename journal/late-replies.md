@@ -1,6 +1,7 @@
 # A late reply is in doubt
 
 > **The rule stands, with a new limit.** A reply is now late after 2 s, since a write is answered within 1.5 s, and the code is in `gateway/src/connection/lateness.rs`.
+> [A suspension of the machine counts too](one-clocks-word.md#late-replies).
 
 **Decision.** A pop's items go to the unclaimed ledger if its reply reaches the client's host more than 2.5 s
 after the request may have reached ours. `WB.HOLD` and a blocking pop's own timeout add to that time.

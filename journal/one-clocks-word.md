@@ -53,7 +53,7 @@ A suspended machine's monotonic clock stands still, so it took a late reply for 
 
 | Option | Why, or why not |
 |---|---|
-| Count `CLOCK_BOOTTIME` | It covers only what the kernel knows of, and not a VM that its host has frozen. Not built. |
+| Count `CLOCK_BOOTTIME` | It covers only what the kernel knows of, and not a VM that its host has frozen. Not built alone, but [added later](#a-suspension-that-looks-like-a-step). |
 | Count the wall clock | Every step of all wall clocks would put the pops in flight in the ledger. Not built alone. |
 | The shard refuses a confirmation that comes late | It cannot see a request that waited in a socket, and every failover would list delivered jobs. Not built. |
 | **Count the wall clock, unless the calendar follows it within 3 s** | Built first. One seed of 400 still lost a job: in 50339 the wall clock was set back during the suspension. |
@@ -63,6 +63,25 @@ A gap that both clocks show must count once. At first any recent leap of the wal
 
 A `WB.ONCE` that waited through a suspension of five minutes ran again after its repeat had been forgotten. Its wait now includes what order time has gained. It leaves the wall clock out, because ids age by order time alone, and a step of the
 wall clocks would refuse every `WB.ONCE` in flight. The first copy after the gap still goes out, but its shard rejects it for its old deadline.
+
+### A suspension that looks like a step
+
+Two default seeds at `cfe8f316` still had a late reply that was not listed.
+
+In 8006011 the whole cluster was suspended for 3.6 s. The simulator meant to strike a minority, but had counted five spare machines. Every wall clock leapt, order time did not, and the calendar followed.
+By those clocks that is exactly a step.
+
+| Option | Why, or why not |
+|---|---|
+| Count every leap of the wall clock | Tried, and it removed 70 lines. But a step of 2 s then lists every pop in flight, though its worker has the job. An operator who puts those back runs them twice, and steps are far more common. |
+| Excuse the seed | A laptop that runs a whole cluster does just this when its lid closes. |
+| **Also count what the kernel has slept**, which is `CLOCK_BOOTTIME` less `CLOCK_MONOTONIC` | Built. No step changes it, so it counts whatever the calendar does. |
+
+The simulator's suspensions are still unknown to the kernel, unless they strike half of the running nodes. The judge is unchanged. Most of a cluster that is frozen from outside remains a known bug.
+No test suspends a real kernel.
+
+In 8000756 a node was suspended just after its start, before any replica had told it the time, and its wall clock was set back by 20 s meanwhile. So neither clock showed the gap. Doubting every pop that
+arrives before the time is first told would list jobs at every restart. Such a pop is now doubted only if the wall clock has moved by over 0.3 s meanwhile, either way, and the calendar does not follow.
 
 ## Another cluster's backup
 
@@ -115,5 +134,5 @@ The cap alone changed no p50 or p99 of lone writes and reads, in 13 layouts with
 - Jitter can raise one replica's head start above another's. A hidden jump of the first can then end the second's lives early, by the difference less a one-way trip, and within the old allowance. We have not tried to bring that about.
 - A hidden jump of most of a shard's replicas ends its lives early by up to half a second. To those replicas it is a stall, so only lives that all lasted half a second longer would close this.
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
-- If most of the cluster is suspended at once, the calendar steps, and late replies are missed. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
+- If most of the cluster is suspended at once, the calendar steps, and late replies are missed unless the kernels know of it. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
 - Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.

@@ -97,6 +97,10 @@ pub enum Rule {
     OrderTimeShowsSuspensions,
     /// So does what the wall clock gains.
     WallShowsSuspensions,
+    /// So does the time for which the kernel has slept, whatever the calendar does.
+    KernelsShowSuspensions,
+    /// A wall clock that moves before any replica has told the time may hide a suspension of any length.
+    SetClocksMayHideGaps,
     /// What order time gains also counts towards how long a `WB.ONCE` has waited.
     SuspensionsAgeIds,
     /// A leap of the wall clock that the calendar follows counts towards nothing.

@@ -306,10 +306,10 @@ impl Gateway {
 
     // Time.
 
-    /// The machine's two clocks, read together. Call it in each turn, so that a suspension shows.
-    pub fn handle_clocks(&mut self, now: Duration, wall: wire::Time) {
+    /// The machine's two clocks, and how long it has slept in all. Call it in each turn, so that a suspension shows.
+    pub fn handle_clocks(&mut self, now: Duration, wall: wire::Time, slept: Duration) {
         if Rule::WallShowsSuspensions.is_kept() {
-            self.shared.suspensions.note_clocks(now, wall);
+            self.shared.suspensions.note_clocks(now, wall, slept);
         }
     }
 

@@ -1,8 +1,9 @@
 //! Counts the time for which this machine was suspended, so that it can tell which replies were late.
 //!
-//! A suspended machine's monotonic clock stands still. Two other clocks can show the gap, as a *leap*.
+//! A suspended machine's monotonic clock stands still. Three things can show the gap, as a *leap*.
 //!
-//! - **Its wall clock** shows it at once. But a step of the wall clocks looks the same at first, and must put no
+//! - **Its kernel** counts the time for which it has slept. It knows nothing of a VM that its host has frozen.
+//! - **Its wall clock** shows that at once. But a step of the wall clocks looks the same at first, and must put no
 //!   job in doubt. The calendar follows a step, and does not follow one machine's suspension. So a reply that
 //!   such a leap would make late is held, neither confirmed nor doubted, until the calendar has had its chance.
 //! - **Order time** shows it even if the wall clock stood still too, but only once a replica tells the time. That
@@ -15,6 +16,7 @@ use std::time::Duration;
 use cluster::ShardId;
 use wire::{Calendar, ReceiptId, Time};
 
+use crate::config::Rule;
 use crate::popped::{Fate, Popped};
 
 /// A wall clock that gains less than this in one turn may just have been read later.
@@ -68,6 +70,8 @@ struct Confirmed {
 pub struct Suspensions {
     /// The monotonic and the wall clock, at the last turn.
     last: Option<(Duration, Time)>,
+    /// How long the kernel has slept in all.
+    slept: Duration,
     calendars: BTreeMap<ShardId, Calendar>,
     unexplained: Option<Unexplained>,
     /// Oldest first.
@@ -83,9 +87,16 @@ pub struct Suspensions {
 }
 
 impl Suspensions {
-    pub fn note_clocks(&mut self, now: Duration, wall: Time) {
+    pub fn note_clocks(&mut self, now: Duration, wall: Time, slept: Duration) {
+        let sleep = slept.saturating_sub(self.slept);
+        self.slept += sleep;
         let Some((from, former)) = self.last.replace((now, wall)) else { return };
-        let elapsed = now.saturating_sub(from).as_nanos() as i128;
+        let mut elapsed = now.saturating_sub(from).as_nanos() as i128;
+        if sleep.as_nanos() as i128 > LEAP_BEYOND && Rule::KernelsShowSuspensions.is_kept() {
+            self.add(Leap { from, to: now, length: sleep, is_open: false });
+            self.shown_by_wall = (self.shown_by_wall.0.saturating_add(sleep), now);
+            elapsed += sleep.as_nanos() as i128;
+        }
         let gain = i128::from(wall.nanos()) - i128::from(former.nanos()) - elapsed;
         if gain > LEAP_BEYOND {
             let (length, is_open) = (Duration::from_nanos(gain as u64), gain > EXPLAINED_WITHIN);
@@ -93,6 +104,10 @@ impl Suspensions {
             self.shown_by_wall = (self.shown_by_wall.0.saturating_add(length), now);
         }
         if gain.abs() > EXPLAINED_WITHIN {
+            // Order time cannot show a gap before it is first told, and a wall clock that was set can hide any.
+            if self.order_time.is_none() && Rule::SetClocksMayHideGaps.is_kept() {
+                self.add(Leap { from, to: now, length: Duration::MAX, is_open: true });
+            }
             let new = || Unexplained { nanos: 0, until: now, calendars: self.calendars.clone() };
             let unexplained = self.unexplained.get_or_insert_with(new);
             unexplained.nanos += gain;

@@ -134,8 +134,8 @@ impl GatewaySide {
     /// Runs the commands that clients have sent so far. `read_local` should call
     /// [`crate::ReplicaSide::read_local`], or return `None` if that side is busy.
     pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> MachineTime) {
-        let MachineTime { mono: now, wall } = clock();
-        self.gateway.handle_clocks(now, wall);
+        let MachineTime { mono: now, wall, slept } = clock();
+        self.gateway.handle_clocks(now, wall, slept);
         self.must_advance = false;
         // The grace period comes first, and has a limit of its own.
         if let Phase::Leaving { deadline } = &mut self.phase

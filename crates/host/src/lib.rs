@@ -55,6 +55,8 @@ pub struct MachineTime {
     pub mono: Duration,
     /// The wall clock, in nanoseconds since the Unix epoch.
     pub wall: order::Time,
+    /// The least time for which the kernel knows that it has been suspended. `mono` leaves that out.
+    pub slept: Duration,
 }
 
 /// The time for a replica that reads its disk, when its node has heard from no one.

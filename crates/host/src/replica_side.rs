@@ -340,7 +340,7 @@ impl<H: HostedReplica> ReplicaSide<H> {
 
     fn handle_clock_message(
         &mut self,
-        MachineTime { mono, wall }: MachineTime,
+        MachineTime { mono, wall, .. }: MachineTime,
         from: NodeId,
         bytes: Bytes,
     ) -> Result<(), String> {

@@ -28,10 +28,25 @@ impl Clock {
 
     pub fn now(self) -> MachineTime {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        MachineTime { mono: self.mono(), wall: order::Time::ZERO + wall }
+        MachineTime { mono: self.mono(), wall: order::Time::ZERO + wall, slept: slept() }
     }
 }
 
 fn monotonic() -> Duration {
-    clock_gettime(MONOTONIC).try_into().expect("it is not negative")
+    read(MONOTONIC)
+}
+
+/// These two clocks differ only by suspensions. In this order, a delay between the readings cannot look like one.
+#[cfg(target_os = "linux")]
+fn slept() -> Duration {
+    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn slept() -> Duration {
+    Duration::ZERO
+}
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("it is not negative")
 }

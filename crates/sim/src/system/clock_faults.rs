@@ -79,6 +79,12 @@ impl ClockFaults {
         }
     }
 
+    /// The unsound nodes are a minority only if the spare ones and those that are down count too.
+    fn has_half_of_those_up(&self, world: &World) -> bool {
+        let up = (0..world.plan().nodes()).filter(|&node| world.is_up(node));
+        2 * up.clone().filter(|node| self.unsound.contains(node)).count() >= up.count()
+    }
+
     fn strike(&mut self, fault: Fault, world: &mut World) {
         let (now, nodes) = (world.now(), world.plan().nodes());
         let jump = self.dice.millis(&[700, 2000, 10_000, 3_600_000, DAY as u64]);
@@ -90,6 +96,10 @@ impl ClockFaults {
             Fault::JumpBoth => unsound.for_each(|node| world.jump_both(node, jump)),
             Fault::NudgeBoth => unsound.for_each(|node| world.jump_both(node, length / 10)),
             Fault::Nudge => unsound.for_each(|node| world.jump_monotonic(node, length / 10)),
+            // Without the kernel's word, no node could tell this from a step of the wall clocks.
+            Fault::Suspend if self.has_half_of_those_up(world) => {
+                unsound.for_each(|node| world.sleep(node, length));
+            }
             Fault::Suspend => unsound.for_each(|node| world.suspend(node, length)),
             Fault::Lopsided => {
                 let node = self.dice.below(nodes);

@@ -131,6 +131,8 @@ pub struct Process {
     launched: Duration,
     /// How far its monotonic clock has jumped, less the time that it has stood still, in nanoseconds.
     mono_shift: i128,
+    /// The length of the suspensions that its kernel knows of.
+    pub slept: Duration,
     /// `mono_shift` and `skew` at the last turn of the replicas' thread.
     last_errors: (i128, i64),
     /// The sum of the short jumps that came in one turn with a change of the wall clock, which hid them.
@@ -165,6 +167,7 @@ impl Node {
     pub fn launch(&mut self, node: usize, net: &mut Network) {
         net.boots[node] += 1;
         let now = MachineTime {
+            slept: Duration::ZERO,
             mono: Duration::ZERO,
             wall: wall(net.now + net.plan.drift(node), self.skew),
         };
@@ -210,6 +213,7 @@ impl Node {
             fetches: Vec::new(),
             launched: net.now,
             mono_shift: 0,
+            slept: Duration::ZERO,
             last_errors: (0, self.skew),
             hidden_jumps: Duration::ZERO,
             skew: self.skew,
@@ -300,7 +304,11 @@ impl Process {
 
     pub fn clocks(&self, net: &Network) -> MachineTime {
         let drifted = net.now + net.plan.drift(self.id.node);
-        MachineTime { mono: self.mono_at(net.now), wall: wall(drifted, self.skew) }
+        MachineTime {
+            mono: self.mono_at(net.now),
+            wall: wall(drifted, self.skew),
+            slept: self.slept,
+        }
     }
 
     fn mono_at(&self, time: Duration) -> Duration {

@@ -454,7 +454,14 @@ impl World {
         self.timekeeping.note_jump_of_both(node);
     }
 
-    /// Freezes the node, and its monotonic clock with it.
+    /// Suspends the node in a way that its kernel knows of.
+    pub fn sleep(&mut self, node: usize, length: Duration) {
+        let (now, process) = (self.net.now, self.nodes[node].process.as_mut());
+        process.filter(|it| it.paused_until <= now).into_iter().for_each(|it| it.slept += length);
+        self.suspend(node, length);
+    }
+
+    /// Freezes the node, and its monotonic clock with it. Its kernel does not know.
     pub fn suspend(&mut self, node: usize, length: Duration) {
         self.fault(|| format!("n{node} is suspended for {length:?}"));
         let (now, process) = (self.net.now, self.nodes[node].process.as_mut());

@@ -92,6 +92,51 @@ fn nor_does_a_step_at_a_node_whose_own_shard_is_down() {
     assert_eq!(pop_through(Plan::new(3, 3), 20, step).unwrap().unclaimed, 0);
 }
 
+/// Seed 8006011. By the clocks alone it is a step of the wall clocks, and the calendar follows it.
+#[test]
+fn a_reply_is_late_though_the_whole_cluster_slept() {
+    let sleep = |world: &mut World| (0..6).for_each(|node| world.sleep(node, millis(3600)));
+    assert_eq!(pop_through(Plan::new(2, 3), 20, sleep).unwrap().unclaimed, 1);
+    #[cfg(feature = "mutations")]
+    assert_needs(gateway::Rule::KernelsShowSuspensions, "came late, and is not in doubt", sleep);
+}
+
+#[test]
+fn a_sleep_that_every_clock_shows_counts_once() {
+    let tally = pop_through(Plan::new(2, 3), 20, |world| world.sleep(0, millis(1100)));
+    assert_eq!(tally.unwrap().unclaimed, 0);
+}
+
+/// Pops through a node that is suspended just after its start, while its wall clock is put right.
+fn pop_through_new_node(plan: Plan) -> Verdict<Tally> {
+    let mut script = Script::new(plan);
+    let client = script.client(1);
+    assert_eq!(script.ask(client, write("RPUSH {0}q i1")), "1");
+    script.crash(0, Crash::Kill);
+    script.skew(0, 20_000);
+    script.start(0);
+    script.wait(5);
+    script.suspend(0, millis(2500));
+    script.skew(0, 0);
+    let client = script.client(0);
+    assert_ne!(script.ask(client, write("LPOP {0}q")), "TRYAGAIN");
+    script.wait(4000);
+    script.wind_down()?;
+    judge(&script)
+}
+
+/// Seed 8000756. No replica had told the node the time yet.
+#[test]
+fn a_reply_is_late_though_its_node_had_no_clock_to_show_the_suspension() {
+    assert_eq!(pop_through_new_node(Plan::new(1, 3)).unwrap().unclaimed, 1);
+    #[cfg(feature = "mutations")]
+    {
+        let gateway_without = Some(gateway::Rule::SetClocksMayHideGaps);
+        let why = pop_through_new_node(Plan { gateway_without, ..Plan::new(1, 3) }).unwrap_err();
+        assert!(why.to_string().contains("came late, and is not in doubt"), "{why}");
+    }
+}
+
 /// Seeds 61337 and 61390, with `--only --clocks --weather stormy`.
 #[test]
 fn a_jump_of_the_monotonic_clock_does_not_hide_a_client_that_is_dying() {
