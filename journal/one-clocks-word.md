@@ -112,6 +112,19 @@ each seed has the same history up to its fault, and passes.
 A starting node could go by the wall clocks whenever the voters are few and ahead of them. We did not build that, since a step back of the wall clocks would then split a sound cluster.
 Our first fix for 7001558 heeded a wall clock that had gone back after any gap of 20 ms. Wall clocks that wobbled by 40 ms then raised false alarms, and one left a node without a proof for 5 s (seed 58 of the clock's simulator). The gap must now be over 40 ms.
 
+## An old calendar in a replay
+
+Default seed 8004934 at `cfe8f316` had a calendar 97 ms ahead. The next commits changed the seed's history and mended nothing. It had two causes.
+
+- **The system's.** Two nodes started beside a voter that had stalled. They heard four wall clocks of six, and two of those were 100 ms behind. We took the time that most were *known* to have reached for the time that most read,
+  so the stall passed for a jump, and the shard went back by 100 ms. Its calendar made up for that, and stepped back a second later when the other shard pulled it forward. `TIME` was 99 ms ahead for a third of a second.
+  A starting node whose own wall clock agrees with the voters now takes their time, unless most wall clocks are known to be behind. With that alone applied to that commit, the seed passes.
+- **The judge's.** Five seconds later one replica restarted and replayed both steps. The judge held the first against the present, though that replica served nobody. Gateways, backups and the clock all ignore a replica's calendar until it has caught up,
+  and now the judge does too. A scene asks such a node for `TIME` all through its start.
+
+Going by the latest that most wall clocks may read would be simpler. But one wall clock that had jumped with its voter would then hide the jump whenever another was not heard, and that ends leases early. So a starting node whose own wall clock is among the wrong ones can
+still start behind, by no more than the voter's stalls.
+
 ## Short links
 
 Over links of under 50 ms the head start was shorter than the witnesses' allowance. We let one node's two clocks jump in each of the last 49 ms of a lease, and asked that node for it. The table has the most by which the lease was taken early,

@@ -39,7 +39,7 @@ const TRIM_TIME: Nanos = 500 * MILLISECOND;
 const WALL_PULL: Nanos = 110 * MICROSECOND;
 /// The calendar is stepped if it is further than this from most of the wall clocks. Trimming takes
 /// care of less.
-const STEP_BEYOND: Nanos = 50 * MILLISECOND;
+pub(crate) const STEP_BEYOND: Nanos = 50 * MILLISECOND;
 
 /// One node's place in the cluster. Nodes and shards go by their numbers in the cluster file.
 #[derive(Clone, Debug)]

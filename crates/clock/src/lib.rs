@@ -152,6 +152,8 @@ enum Rule {
     JoinersAwaitClearAnswers,
     /// It takes no jump from voters that no majority has borne out, if the wall clocks show the jump.
     JoinersTakeNoJump,
+    /// They show none if its own agrees with the voters, and those that it does not hear could make that a majority.
+    OwnWallBearsVotersOut,
     /// It takes the voters' calendar with their time.
     JoinersTakeCalendar,
     /// A cold start waits while the wall clocks that make up a majority are far behind the others.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::clock::SHARD_VOTE_LIFE;
+use crate::clock::STEP_BEYOND;
 use crate::message::{START_MAX, Saved};
 use crate::proof::PROOF_LIFE;
 use crate::span::Span;
@@ -499,7 +500,18 @@ fn before_jump(around: &Surroundings, time: Nanos, offset: Nanos) -> Option<Nano
     let witnessed = around.region.witnessed_clocks().chain(replicas.witnessed_clocks()).max()?;
     let start = by_walls.max(witnessed);
     let has_jumped = start < time - BORNE_OUT_WITHIN && by_walls >= witnessed - WITNESSED_WITHIN;
+    let has_jumped =
+        has_jumped && !do_walls_bear_out(around, time.saturating_add(offset), time - start);
     (has_jumped && Rule::JoinersTakeNoJump.is_kept()).then_some(start)
+}
+
+/// Whether this node's wall clock reads `date` and not a `jump` less, and most of the others may. While some are not
+/// heard, a few that are behind hold down the time that most are known to have reached.
+fn do_walls_bear_out(around: &Surroundings, date: Nanos, jump: Nanos) -> bool {
+    let may_have_reached = |walls: Span| walls.high >= date - BORNE_OUT_WITHIN;
+    around.wall.abs_diff(date) <= STEP_BEYOND.min(jump / 2) as u64
+        && around.replicas.median_wall().is_none_or(may_have_reached)
+        && Rule::OwnWallBearsVotersOut.is_kept()
 }
 
 fn is_about_to_pass(time: Nanos, disk: Nanos) -> bool {

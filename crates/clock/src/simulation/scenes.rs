@@ -614,6 +614,27 @@ fn starting_nodes_take_no_jump_from_the_only_voter() {
     }
 }
 
+/// Cluster seed 8004934. The only voter has stalled, and two wall clocks of the four that are heard are behind.
+#[test]
+fn two_wall_clocks_of_six_start_no_node_behind_a_voter_that_has_stalled() {
+    assert_needs(Rule::OwnWallBearsVotersOut, "has started behind", || {
+        let mut world = running(3, 2)?;
+        [0, 1].into_iter().for_each(|node| world.nodes[node].wall_error = -100 * MILLISECOND);
+        [2, 3, 4, 5].into_iter().for_each(|node| world.nodes[node].clock = None);
+        take_turns(&mut world, 4 * SECOND)?;
+        world.nodes[0].paused_until = world.now + 200 * MILLISECOND;
+        world.nodes[1].paused_until = world.now + 200 * MILLISECOND;
+        take_turns(&mut world, SECOND)?;
+        [2, 4].into_iter().for_each(|node| world.start(node));
+        for _ in 0..1000 {
+            take_turns(&mut world, 10 * MILLISECOND)?;
+            let is_sound = |node| world.ahead(node).is_none_or(|it| it > -40 * MILLISECOND);
+            expect([0, 2, 4].into_iter().all(is_sound), "a node has started behind")?;
+        }
+        expect(world.width(2).is_some(), "no proof")
+    });
+}
+
 /// Regions of three, three and one. Shard 0 is on nodes 0, 3 and 6.
 fn unequal_regions() -> Result<World, String> {
     let mut world = machines(3, 3);

@@ -123,6 +123,10 @@ impl World {
             let gain = lead(replica.reached(), now) - least_lead;
             let is_fine = gain <= (GAIN_MAX + slack).as_nanos() as i64;
             promise!("expiry", is_fine, "n{node} ends lives {gain} ns early at {now:?}");
+            // A replica that replays its log passes through old calendars, which nothing uses.
+            if !replica.is_serving() && !replica.order().is_caught_up() {
+                continue;
+            }
             // With a calendar that is ahead, `EXPIREAT` ends them early.
             let ahead = replica.calendar().date(replica.reached()).since(wall(now, 0));
             let is_fine = ahead <= CALENDAR_WITHIN + slack || judge.were_walls_mostly_wrong;

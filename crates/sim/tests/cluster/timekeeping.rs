@@ -66,6 +66,31 @@ fn dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_revives_a_key() {
     }
 }
 
+/// Seed 8004934 had such a replica, whose calendar the judge took to be in use.
+#[test]
+fn a_replica_that_replays_its_log_tells_no_date_by_an_old_calendar() {
+    let mut script = Script::new(Plan { checkpoint_gap: millis(500), ..Plan::new(1, 3) });
+    step_walls(&mut script, DAY as i64);
+    let client = script.client(0);
+    ask(&mut script, client, "SET filler 1*100000*");
+    script.wait(2000);
+    script.crash(2, Crash::Kill);
+    step_walls(&mut script, 0);
+    script.start(2);
+    let mut has_had_old_calendar = false;
+    for _ in 0..300 {
+        script.wait(10);
+        has_had_old_calendar |= script.date_error(2) > Some(millis(DAY / 2));
+        let client = script.client(2);
+        if ask(&mut script, client, "TIME") != "ERR" {
+            let seconds = number(&mut script, client, "TIME");
+            assert!((seconds - unix_millis(&script) / 1000).abs() <= 1);
+        }
+    }
+    let client = script.client(2);
+    assert!(has_had_old_calendar && ask(&mut script, client, "TIME") != "ERR");
+}
+
 #[test]
 fn a_cold_start_counts_the_stop_and_not_the_error_that_the_calendar_has_taken_up() {
     // The step is only in the log, and then also in a checkpoint.
