@@ -93,6 +93,10 @@ impl Courier {
 
     /// Call it at every tick. `is_awaited` says that commands wait for a move.
     pub fn probe(&mut self, now: Duration, is_awaited: bool, shards: &mut Shards) {
+        // Any shard may have the slots, and one whose nearest replica is down can say so only from afar.
+        for shard in shards.ids().filter(|_| is_awaited) {
+            shards.get_mut(shard).note_demand(now);
+        }
         self.next_probe = is_awaited.then(|| self.next_probe.unwrap_or(now + PROBE_EVERY));
         if self.next_probe.take_if(|due| now >= *due).is_some() {
             Courier::probe_now(now, shards);

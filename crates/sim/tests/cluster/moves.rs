@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use replica::{Departure, MovePhase};
 use resp::Reply;
-use waybill_sim::system::Plan;
+
 use waybill_sim::system::history::ConnectionId;
+use waybill_sim::system::{Crash, Plan};
 
 use crate::hand_overs::{move_from, plan, reach, start};
-use crate::script::{Script, millis};
+use crate::script::{Script, millis, read};
 
 fn call(script: &mut Script, node: usize, command: String) -> Reply {
     let connection = script.connect_raw(node);
@@ -130,4 +131,23 @@ fn a_write_that_names_no_key_is_not_repeated_under_its_id_after_a_move() {
     }
     script.wait(1000);
     assert_eq!(script.take_raw(subscriber).len(), 2);
+}
+
+/// A gateway starts with the founding map. Until its node's replicas serve, only other regions can
+/// say where a slot has gone. Default seed 8003417 waited 0.4 s before it asked them.
+#[test]
+fn a_restarted_node_asks_other_regions_at_once_where_a_slot_has_gone() {
+    let mut script = Script::new(Plan { is_packed: true, ..plan() });
+    let tag = script.tag(0);
+    move_from(&mut script, 0, &tag).unwrap();
+    script.crash(0, Crash::Kill);
+    script.start(0);
+    script.stall_disk(0, millis(2000));
+    script.wait(100);
+    let client = script.client(0);
+    let calls = script.send(client, vec![read(format!("GET {tag}a"))]);
+    let took = script.finish(calls.clone());
+    println!("{took:?}");
+    assert!(script.all_succeeded(calls) && took < millis(500), "{took:?}");
+    script.end();
 }
