@@ -121,6 +121,7 @@ impl GatewaySide {
     /// Answers the pipelines that have begun, and takes no more. [`GatewayOutput::Left`] follows.
     pub fn leave(&mut self, now: Duration) {
         if self.phase == Phase::Serving {
+            self.outputs.push_back(GatewayOutput::Link(Link::OWN, ToReplica::Stopping));
             self.gateway.leave(now);
             self.phase = Phase::Leaving { deadline: now + LEAVE_TIMEOUT };
         }

@@ -91,6 +91,8 @@ pub enum ToReplica {
     Close,
     /// Only on [`Link::OWN`].
     Bulletin(Bulletin),
+    /// The gateway has begun to leave. Only on [`Link::OWN`].
+    Stopping,
 }
 
 /// What a gateway receives on a link.

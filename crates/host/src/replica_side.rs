@@ -363,6 +363,9 @@ impl<H: HostedReplica> ReplicaSide<H> {
             }
             ToReplica::Close => self.forget(link),
             ToReplica::Bulletin(bulletin) => self.gossip.handle_bulletin(now.mono, bulletin),
+            ToReplica::Stopping => {
+                self.hosted.iter_mut().for_each(|hosted| hosted.replica_mut().note_node_stopping());
+            }
         }
     }
 

@@ -162,6 +162,7 @@ pub struct Replica {
     /// The order's clock less the monotonic one, as of when that status was sent.
     clock_origin: Time,
     phase: Phase,
+    node_is_stopping: bool,
     /// `advance` stopped with committed envelopes left to apply.
     has_backlog: bool,
     /// What applying has cost beyond the envelopes' sizes, in estimated nanoseconds.
@@ -199,6 +200,7 @@ impl Replica {
             status: Status::default(),
             clock_origin: Time::ZERO,
             phase: Phase::Running,
+            node_is_stopping: false,
             has_backlog: false,
             applied_work: 0,
             commit_wait_ends: Duration::MAX,
@@ -410,6 +412,11 @@ impl Replica {
         self.links.send_all_outcomes(&self.state.tables);
         self.links.broadcast(Response::Skipped(()));
         Some(replaced)
+    }
+
+    /// Tells the gateways that its node is about to close its clients' connections.
+    pub fn note_node_stopping(&mut self) {
+        self.node_is_stopping = true;
     }
 
     /// Sends the gateways elsewhere, then seals this lane so that no peer waits for it.
@@ -625,6 +632,7 @@ impl Replica {
             serving,
             term: term.filter(|_| serving),
             leaving: self.phase != Phase::Running,
+            node_is_stopping: self.node_is_stopping,
             slow: order.is_slow() || order.is_left_behind(),
             full: self.state.used_bytes() >= self.config.max_memory,
             scripts: self.state.scripts_status(),

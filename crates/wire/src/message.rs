@@ -211,6 +211,9 @@ pub struct Status {
     /// It is about to stop, and would like its gateways to move on.
     #[prost(bool, tag = "3")]
     pub leaving: bool,
+    /// Its node has been asked to stop, so no client should be sent there. It still serves gateways.
+    #[prost(bool, tag = "26")]
+    pub node_is_stopping: bool,
     /// The shard is at its memory limit.
     #[prost(bool, tag = "4")]
     pub full: bool,

@@ -44,7 +44,7 @@ impl Home {
     /// Call this whenever the shard's links may have changed.
     pub fn review(&mut self, now: Duration, links: &[Link]) {
         let health = match self.link.map(|link| &links[link]) {
-            Some(link) if link.status().leaving => Health::Absent,
+            Some(link) if link.status().leaving || link.status().node_is_stopping => Health::Absent,
             Some(link) if link.takes_writes() => Health::Writable,
             Some(link) if link.takes_reads() => Health::Readable,
             _ => Health::Absent,

@@ -208,7 +208,7 @@ impl GatewayThread {
                 self.links.send(now, id, |outbox| outbox.push(|out| request.encode(out)));
             }
             ToReplica::Close => self.links.close(id),
-            ToReplica::Bulletin(_) => unreachable!("it stays on this node"),
+            ToReplica::Bulletin(_) | ToReplica::Stopping => unreachable!("it stays on this node"),
         }
     }
 
@@ -217,6 +217,8 @@ impl GatewayThread {
             Command::Leave => {
                 info!("leaving: finishing the commands in flight");
                 self.side.leave(now);
+                // The neighbours must hear of it before they hear from a client whose connection is closed.
+                self.carry_out(now);
                 if self.side.gateway().is_in_grace() {
                     let at_most = gateway::GRACE_PERIOD;
                     info!(?at_most, "leaving: waiting for clients to write what they have removed");

@@ -52,6 +52,7 @@ pub enum Input {
     Socket(usize, Up),
     Disk(usize, Done),
     /// From the gateway's thread to the replicas'.
+    GatewayStopping,
     GatewayLeft,
     Bulletin(Bulletin),
     /// From the replicas' thread to the gateway's.
@@ -80,6 +81,7 @@ impl Input {
             | Input::Link(_, End::Replica, _)
             | Input::Disk(..)
             | Input::Bulletin(_)
+            | Input::GatewayStopping
             | Input::GatewayLeft => Side::Replicas,
             _ => Side::Gateway,
         }
@@ -527,6 +529,7 @@ impl Process {
                     self.replica_side.handle_inputs(&mut vec![input], || now);
                     continue;
                 }
+                Input::GatewayStopping => ReplicaInput::Link(Link::OWN, ToReplica::Stopping),
                 Input::GatewayLeft => ReplicaInput::Leave,
                 Input::Bulletin(it) => ReplicaInput::Link(Link::OWN, ToReplica::Bulletin(it)),
                 Input::Disk(shard, done) => {
@@ -660,6 +663,9 @@ impl Process {
                 GatewayOutput::Link(_, ToReplica::Bulletin(bulletin)) => {
                     net.schedule(net.now, Event::Input(self.id, Input::Bulletin(bulletin)));
                 }
+                GatewayOutput::Link(_, ToReplica::Stopping) => {
+                    net.schedule(net.now, Event::Input(self.id, Input::GatewayStopping));
+                }
                 GatewayOutput::Link(link, message) => self.send_to_replica(link, message, net),
                 GatewayOutput::Left { .. } => {
                     net.schedule(net.now, Event::Input(self.id, Input::GatewayLeft));
@@ -692,7 +698,7 @@ impl Process {
                 self.dialled.remove(&link);
                 net.send(index, End::Replica, Frame::Close);
             }
-            ToReplica::Bulletin(_) => unreachable!("it takes no link"),
+            ToReplica::Bulletin(_) | ToReplica::Stopping => unreachable!("it takes no link"),
         }
     }
 
