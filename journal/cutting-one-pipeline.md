@@ -63,5 +63,19 @@ have been simpler. But on a node that is always behind, it would go on refusing 
 
 A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty.
 
-A cluster client can still get `TRYAGAIN` just behind a `MOVED`, if the home stops in between. To serve that command would pass the redirected one, and
-[a `MOVED` towards a dead home](cluster-address.md) was worse.
+A cluster client got `TRYAGAIN` just behind a `MOVED`, and we took that for a rare race. It was the rule. A node closes its idle connections at once, but its replicas
+said that they were leaving only when the last connection had gone. Until then the neighbours sent the displaced clients back, and afterwards refused them for half a second.
+The replicas now say so when the node is asked to stop.
+
+The home's return had a twin: the stand-in redirected a command, and so had to refuse a `WB.ONCE` behind it. A first redirect is only advice, so the node now
+serves the pipeline up to the last such command that it has.
+
+What remains needs a `MOVED` that has been decided before the node can know better: the client was astray in the half second before the stop, or goes on
+sending what cannot be redirected. None of these was built.
+
+| Option | Why not |
+|---|---|
+| Serve the command after a pause of 20 ms, as after a failed write | The tail of a pipeline can be a retransmission later. That trades a safe error for a silent change of order. |
+| Hold it until the half second is over | A client repeats nothing before it has read all its pipeline's replies, so the command would still pass. |
+| Go on redirecting to a home that lingers | Each `MOVED` starts the half second again, so the chain must still end in a refusal. |
+| Hold each `MOVED` until the connection has been silent for half a second | Every redirect would take that long, and a shared connection would get none. |

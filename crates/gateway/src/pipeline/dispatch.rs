@@ -195,18 +195,19 @@ impl Pipeline {
         let work = &command.plan().work;
         // A pop that has parked would lose its place in line.
         let may_go = command.plan().may_be_redirected() && !command.has_waited();
-        if let Some(shard) = work.only_shard(shards.map())
-            && may_go
-            && shards.get(shard).home().is_better()
-        {
-            self.redirects.note(shard, work.pieces()[0].slot, number, command.waiting_since());
-            return Some(Failure::Moved(shard));
-        }
         let is_behind =
             |scope| self.redirects.has_one_ahead(scope, number, command.waiting_since());
         let slots = work.pieces().iter().map(|piece| Scope::of_slot(piece.slot, shards.map()));
         let must_stop = work.shards(shards.map()).map(Scope::Shard).chain(slots).any(is_behind)
             && Rule::RedirectsStick.is_kept();
+        if let Some(shard) = work.only_shard(shards.map())
+            && may_go
+            && shards.get(shard).home().is_better()
+            && (must_stop || !self.redirects.must_serve_later(shard, &self.queue, shards.map()))
+        {
+            self.redirects.note(shard, work.pieces()[0].slot, number, command.waiting_since());
+            return Some(Failure::Moved(shard));
+        }
         must_stop.then_some(Failure::BehindRedirect)
     }
 

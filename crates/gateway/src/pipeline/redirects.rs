@@ -2,7 +2,8 @@
 //!
 //! A client repeats a command that got `MOVED` at the other node. If this node served a later command
 //! of the same pipeline itself, that one would take effect first. So once a shard's command is
-//! redirected, those behind it are redirected too, or refused if they cannot be.
+//! redirected, those behind it are redirected too, or refused if they cannot be. A first redirect is
+//! only advice, so it is not given if it is known to cause such a refusal.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use cluster::{ShardId, SlotMap};
 use rustc_hash::FxHashMap;
 
+use super::queue::Queue;
 use super::report::{Report, Traffic};
 
 /// Commands that arrive before a `MOVED` has left, or this soon after, count as part of its pipeline.
@@ -39,6 +41,9 @@ pub struct Redirects {
     told: FxHashMap<Scope, Duration>,
     /// The latest time in `told`.
     last_told: Duration,
+    /// For each shard, the number of its last command that must be served here, of those below `seen`.
+    staying: FxHashMap<ShardId, u64>,
+    seen: u64,
 }
 
 /// The numbers of a scope's first and last redirected command, while the last one's reply has not left.
@@ -61,6 +66,18 @@ impl Redirects {
             let last = known.map_or(number, |known| known.last.max(number));
             self.untold.insert(scope, Untold { first, last, report: Report::Queued });
         }
+    }
+
+    /// Whether a command for the shard that cannot be redirected is queued behind the next one.
+    pub fn must_serve_later(&mut self, shard: ShardId, queue: &Queue, map: &SlotMap) -> bool {
+        let unseen = self.seen.max(queue.cursor() + 1)..queue.tail();
+        for (number, command) in unseen.clone().zip(queue.range(unseen)) {
+            if !command.plan().may_be_redirected() {
+                self.staying.extend(command.plan().work.shards(map).map(|it| (it, number)));
+            }
+        }
+        self.seen = queue.tail();
+        self.staying.get(&shard).is_some_and(|&last| last > queue.cursor())
     }
 
     pub fn has_untold(&self) -> bool {

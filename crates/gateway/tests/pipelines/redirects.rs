@@ -26,8 +26,10 @@ fn a_redirect_is_not_taken_back_for_a_failure_behind_it() {
     let mut rig = Rig::in_cluster();
     let client = rig.client_at(Entrance::Cluster);
     let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
-    rig.send(client, &format!("INCR {FIRST}\r\n{once}INCR {SECOND}\r\n"));
-    assert_eq!(rig.wait(client, 100), ["-MOVED", "-TRYAGAIN"]);
+    rig.send(client, &format!("INCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["-MOVED"]);
+    rig.send(client, &format!("PING\r\n{once}INCR {SECOND}\r\n"));
+    assert_eq!(rig.wait(client, 100), ["+PONG", "-TRYAGAIN"]);
     rig.send(client, &format!("INCR {FIRST}\r\n{once}"));
     rig.wait(client, 1);
     rig.count(NEAR[1], 1);

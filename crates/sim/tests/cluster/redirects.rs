@@ -28,9 +28,34 @@ fn code(script: &Script, call: CallId) -> Option<&str> {
 #[test]
 fn a_read_of_several_slots_does_not_pass_a_redirected_write() {
     let (mut script, client) = start();
-    let calls = script.send(client, vec![write("APPEND {0}a 1,"), read("MGET {2}a {0}a")]);
-    script.finish(calls.clone());
-    assert_eq!(Vec::from_iter(calls.map(|it| code(&script, it))), ["MOVED", "TRYAGAIN"].map(Some));
+    script.stall_clients(0, millis(100));
+    let first = script.send(client, vec![write("APPEND {0}a 1,")]).start;
+    script.wait(10);
+    let second = script.send(client, vec![read("MGET {2}a {0}a")]);
+    script.finish(second.clone());
+    assert_eq!([first, second.start].map(|it| code(&script, it)), ["MOVED", "TRYAGAIN"].map(Some));
+    script.end();
+}
+
+/// The home closes an idle connection at once, but its replica leaves only when the others are done.
+/// Its neighbours used to send that client back to it until then, and to refuse it afterwards.
+#[test]
+fn a_client_that_follows_its_home_through_a_polite_restart_gets_no_tryagain() {
+    let (mut script, neighbour) = start();
+    let [idle, busy] = [HOME; 2].map(|node| script.connect_to_cluster(node, Duration::ZERO));
+    script.send(busy, vec![write("APPEND {0}b 1,")]);
+    script.wait(10);
+    script.leave(HOME);
+    assert!(script.run_until(millis(10), |world| !world.is_open(idle)).unwrap());
+
+    let mut appends = (2..).map(|number| write(format!("APPEND {{0}}a {number},")));
+    while script.is_up(HOME) {
+        let answer = script.ask(neighbour, appends.next().unwrap());
+        assert!(answer.parse::<u32>().is_ok(), "{answer}");
+    }
+    script.start(HOME);
+    script.wait(5000);
+    assert_eq!(script.ask(neighbour, read("GET {0}a")), "MOVED");
     script.end();
 }
 
