@@ -24,7 +24,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 - A shard that is split evenly between two clocks far apart [may never recover](tracing-a-sweep.md#two-cold-starts-that-never-met) while most wall clocks are wrong
   (seed 52134 with `--only --resizing --clocks --weather stormy`, at `c475b46`).
-- A polite restart can give a cluster client `TRYAGAIN` [just behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart).
+- A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
+  To serve that command could change its pipeline's order.
 - Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can its own, as in seed 91 with
   `--weather rolling --scripts`, which pops 7 MB in one commit. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A held `FLUSHALL` can get a needless `UNKNOWN` if a failover and a hand-over both meet it ([default seed 7007271](tracing-a-sweep.md#the-next-sweep) at `a3349f07`).
@@ -42,3 +43,4 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `2bb0fac` | About 1,150 from 4000000 | 3 | All are fixed. One was the simulator's fault, and ended the sweep |
 | `c475b46` | 16,000 from 5000000 | 25 | [All are traced](tracing-a-sweep.md). Four were the judge's fault |
 | `a3349f07` | 7,860 from 7000000 | 31 | [Most came from two new changes](tracing-a-sweep.md#the-next-sweep), and are fixed |
+| `cfe8f316` | 7,674 from 8000000 | 8 | [All are traced](tracing-a-sweep.md#the-third-sweep). Two left a hole in a pipeline, and two missed a late reply |

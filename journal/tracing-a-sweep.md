@@ -57,6 +57,20 @@ At `a3349f07`, 31 of 7,860 seeds failed. Five were early expiries, and most of t
 - **Seed 7007271 still fails.** A held `FLUSHALL` ran in two shards, and after a failover in the third. Slots were given away 50 ms later, and the gateway heard of that before it had the third
   answer. It cannot tell when a slot changed hands, so it said `UNKNOWN` where `OK` was true. The judge excuses that only for a *give* between the parts, and we did not widen the excuse.
 
+## The third sweep
+
+At `cfe8f316`, 8 of 7,674 seeds failed.
+
+| Seeds | What the judge saw | Cause |
+|---|---|---|
+| 8000872, 8007853 | A hole in a pipeline | The gateway took a socket that its turn had not got to for a pause, and ended the cut |
+| 8000756, 8006011 | A late reply that was not in doubt | [A suspension looked like a step of the wall clocks](one-clocks-word.md#a-suspension-that-looks-like-a-step) |
+| 8004934 | A wrong calendar | The judge read the old calendar of a replica that was replaying its log |
+| 8002702 | No progress under overload | The simulator kept a backlog after the shortage that caused it had ended |
+| 8003417, 8001297 | A stalled `XREAD`, and `TRYAGAIN` with no fault | A gateway that had just started did not know who owned a moved slot. The owner's nearest replica was on that same node and not yet serving, and the others were dialled only half a second later |
+
+In 8001297 a shard also closed under the command's script load, which had to be sent again. That took 0.4 s, for which there is room once the half second is saved.
+
 ## What a seed costs
 
 A profile of 30 seeds is flat: copying took 8%, the hash that compares replicas' states 3%, and nothing else over 2.5%. The judge does not show. The slowest seeds have large values, and one
