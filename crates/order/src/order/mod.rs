@@ -4,6 +4,8 @@
 //! time set off.
 
 mod steps;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Deref;
