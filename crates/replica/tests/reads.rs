@@ -224,7 +224,12 @@ fn no_read_is_answered_from_between_two_envelopes_of_one_time() {
     // So many that the replica takes a break before the second envelope.
     shard.write(0, 1, &["incr a"; 5000], Some(time));
     shard.write(1, 2, &["incr a"], Some(time));
-    shard.run_until(time + MILLISECOND);
+    shard.run_until(time);
+    // The other replica must witness that time, which takes a round trip.
+    while shard.replicas[0].stats().ops_applied == 0 {
+        assert!(shard.now.cluster_time < time + 4 * MILLISECOND);
+        shard.run(1);
+    }
     assert_eq!(shard.replicas[0].stats().ops_applied, 5000);
     assert!(shard.try_read("get a", Time::ZERO).is_none());
     shard.run(1);
