@@ -71,6 +71,9 @@ At `cfe8f316`, 8 of 7,674 seeds failed.
 
 In 8001297 a shard also closed under the command's script load, which had to be sent again. That took 0.4 s, for which there is room once the half second is saved.
 
+Seed 43 failed on that commit too. The simulated operator removed a running shard without closing it, just as a move to it began, and the nodes rightly refused
+the file. `waybill remove-shards` closes such a shard first, and now so does that operator.
+
 ## What a seed costs
 
 A profile of 30 seeds is flat: copying took 8%, the hash that compares replicas' states 3%, and nothing else over 2.5%. The judge does not show. The slowest seeds have large values, and one

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cluster::ShardId;
 
+use super::history::Ask;
 use super::rebalancer::Line;
 use super::{Crash, Verdict, World, promise};
 use crate::dice::Dice;
@@ -149,7 +150,8 @@ impl Resizer {
             return self.step;
         }
         let current = || world.replicas().filter(|(_, it)| it.is_serving());
-        if current().next().is_some() && current().all(|(_, it)| it.can_spare(ShardId(shard))) {
+        let is_spare = current().all(|(_, it)| it.can_spare(ShardId(shard)));
+        if current().next().is_some() && is_spare && was_closed(shard, world) {
             world.takers.retain(|&it| it != shard);
             world.remove_shard(shard);
             return Step::Remove;
@@ -199,6 +201,12 @@ impl Resizer {
         }
         Step::Remove
     }
+}
+
+/// `waybill remove-shards` closes even a shard that never had a slot, since a move to it may be about to begin.
+fn was_closed(shard: usize, world: &World) -> bool {
+    let close = Ask::Setting(format!("WB.MOVE CLOSE {shard}"));
+    world.history.calls.iter().any(|call| call.ask == close && call.success().is_some())
 }
 
 /// Keeps a removed node from being started again once it has stopped, as `systemctl disable` does.
