@@ -23,6 +23,10 @@ impl Dice {
         self.0.random()
     }
 
+    pub fn seed(&mut self) -> [u8; 32] {
+        self.0.random()
+    }
+
     pub fn below(&mut self, bound: usize) -> usize {
         self.0.random_range(0..bound as u32) as usize
     }

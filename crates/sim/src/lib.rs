@@ -3,7 +3,9 @@
 
 pub mod bandwidth;
 pub mod dice;
+pub mod link;
 pub mod ordering;
+pub mod route;
 pub mod seeds;
 pub mod system;
 mod violation;

@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use waybill_sim::{ordering, system};
+use waybill_sim::{link, ordering, system};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -23,6 +23,7 @@ enum Command {
     Scale(system::scale::Scale),
     Order(ordering::command::Faults),
     Latency(ordering::command::Latency),
+    Link(link::command::Measure),
 }
 
 fn main() -> ExitCode {
@@ -32,5 +33,6 @@ fn main() -> ExitCode {
         Command::Scale(command) => command.run(),
         Command::Order(command) => command.run(),
         Command::Latency(command) => command.run(),
+        Command::Link(command) => command.run(),
     }
 }

@@ -109,7 +109,7 @@ pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
     // A cut cannot end while input waits behind a blocking pop.
     let pops = earlier().filter(|it| it.ask.timeout().is_some());
     let blocked = pops.map(|it| it.answered().min(call.sent).saturating_sub(it.sent.max(since)));
-    call.sent.saturating_sub(since) < CUT_LASTS + blocked.sum()
+    call.sent.saturating_sub(since) < CUT_LASTS + blocked.sum::<Duration>()
 }
 
 fn is_behind_redirect(call: &Call) -> bool {

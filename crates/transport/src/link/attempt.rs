@@ -1,0 +1,183 @@
+//! One QUIC connection's service to a link, and whether the link can rely on it.
+//!
+//! ```text
+//! handshake ──> on trial <──> trusted
+//!   (TCP)        (both)       (QUIC)
+//!     └────────────┴──> given up
+//! ```
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::Carrier;
+use crate::connection::{Broken, Connection};
+use crate::format::Record;
+use crate::outbox::Outbox;
+use crate::quic::Quic;
+use crate::window::Window;
+
+const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
+/// A connection has stalled if an acknowledgement is this overdue, as when UDP is blocked.
+const SILENCE_MAX: Duration = Duration::from_millis(100);
+/// It has also stalled if no message is confirmed for that time and this many round trips, as when
+/// only small packets pass. That allows for a packet that is lost twice.
+const UNCONFIRMED_ROUND_TRIPS: u32 = 3;
+/// A connection on trial is given up if it confirms nothing for this long and a round trip.
+const TRIAL_TIME: Duration = Duration::from_secs(1);
+/// A longer round trip comes from a pause or a suspension. quinn would pace its packets by it, and
+/// so take very long to learn better.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
+/// A confirmation waits this long for a message to travel with.
+const CONFIRM_DELAY: Duration = Duration::from_millis(40);
+
+pub struct Attempt {
+    pub connection: Connection,
+    standing: Standing,
+    /// When the standing last changed, or the other end last confirmed a message.
+    last_progress: Duration,
+    /// Whether the path was congested at that confirmation. A stall itself looks like congestion.
+    was_congested: bool,
+    /// The number of the next message to write, and how far the other end has read.
+    written: u64,
+    confirmed: u64,
+    /// How far we have read, and when to say so.
+    seen: u64,
+    confirm_at: Option<Duration>,
+    /// A record that must wait until TCP has brought the messages before it.
+    early: Option<Record>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Handshake,
+    /// It is trusted once the other end has read its stream up to this message.
+    OnTrial {
+        until: u64,
+    },
+    Trusted,
+}
+
+impl Attempt {
+    pub fn new(now: Duration, connection: Connection) -> Attempt {
+        Attempt {
+            connection,
+            standing: Standing::Handshake,
+            last_progress: now,
+            was_congested: false,
+            written: 0,
+            confirmed: 0,
+            seen: 0,
+            confirm_at: Some(now),
+            early: None,
+        }
+    }
+
+    pub fn carrier(&self) -> Carrier {
+        match self.standing {
+            Standing::Handshake => Carrier::Tcp,
+            Standing::OnTrial { .. } => Carrier::Both,
+            Standing::Trusted => Carrier::Quic,
+        }
+    }
+
+    /// A path that was congested is no wider for a new connection.
+    pub fn window_for_the_next(&self) -> Window {
+        if self.was_congested { self.connection.window().clone() } else { Window::default() }
+    }
+
+    /// The message that follows the `received` ones, if it has come.
+    pub fn poll_message(
+        &mut self,
+        now: Duration,
+        received: u64,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Bytes>, Broken> {
+        loop {
+            if self.early.is_none() {
+                self.early = self.connection.poll_record()?;
+            }
+            let Some(record) = self.early.take_if(|it| it.number <= received) else {
+                return Ok(None);
+            };
+            if record.seen > self.written {
+                return Err(Broken);
+            }
+            if record.seen > self.confirmed {
+                (self.confirmed, self.last_progress) = (record.seen, now);
+                self.was_congested = self.connection.is_congested();
+                outbox.confirm(record.seen);
+            }
+            let seen = record.number + u64::from(!record.message.is_empty());
+            if seen > self.seen {
+                self.seen = seen;
+                self.confirm_at.get_or_insert(now + CONFIRM_DELAY);
+            }
+            if seen > received {
+                return Ok(Some(record.message));
+            }
+        }
+    }
+
+    /// Revises its standing, and fails if it should be given up.
+    pub fn watch(&mut self, now: Duration, outbox: &Outbox) -> Result<(), Broken> {
+        let is_overdue = self.deadline(outbox) <= now;
+        let on_trial = Standing::OnTrial { until: outbox.end() };
+        self.standing = match self.standing {
+            _ if outbox.is_overfull() || self.connection.round_trip() > ROUND_TRIP_MAX => {
+                return Err(Broken);
+            }
+            Standing::Handshake if self.connection.is_established() => on_trial,
+            Standing::OnTrial { until } if self.confirmed >= until => Standing::Trusted,
+            Standing::Trusted if is_overdue => on_trial,
+            _ if is_overdue => return Err(Broken),
+            _ => return Ok(()),
+        };
+        self.last_progress = now;
+        Ok(())
+    }
+
+    pub fn send(&mut self, now: Duration, outbox: &Outbox, quic: &mut Quic) -> Result<(), Broken> {
+        if self.connection.is_established() {
+            let record = |number, message| Record { number, seen: self.seen, message };
+            let messages = outbox.since(self.written);
+            let mut records =
+                Vec::from_iter(messages.map(|(number, it)| record(number, it.clone())));
+            if records.is_empty() && self.confirm_at.is_some_and(|at| at <= now) {
+                records.push(record(outbox.end(), Bytes::new()));
+            }
+            if !records.is_empty() {
+                self.connection.write(now, &records, quic)?;
+                (self.written, self.confirm_at) = (outbox.end(), None);
+            }
+        }
+        self.connection.transmit(now, quic);
+        Ok(())
+    }
+
+    pub fn next_wake(&mut self, outbox: &Outbox, quic: &Quic) -> Duration {
+        let confirm_at = self.confirm_at.filter(|_| self.connection.is_established());
+        self.connection
+            .next_wake(quic)
+            .min(self.deadline(outbox))
+            .min(confirm_at.unwrap_or(Duration::MAX))
+    }
+
+    /// When it loses its standing, unless something is heard.
+    fn deadline(&self, outbox: &Outbox) -> Duration {
+        let round_trip = self.connection.round_trip();
+        match (self.standing, outbox.oldest_sent()) {
+            (Standing::Handshake, _) => self.last_progress + HANDSHAKE_TIME,
+            (Standing::OnTrial { .. }, _) => self.last_progress + round_trip + TRIAL_TIME,
+            (Standing::Trusted, None) => Duration::MAX,
+            (Standing::Trusted, Some(sent)) => {
+                let acknowledgement = self.connection.last_acknowledged().max(sent + round_trip);
+                let confirmation =
+                    self.last_progress.max(sent) + UNCONFIRMED_ROUND_TRIPS * round_trip;
+                // TCP would fare no better in a full queue, and would add to it.
+                let patience = if self.was_congested { TRIAL_TIME } else { SILENCE_MAX };
+                acknowledgement.min(confirmation) + patience
+            }
+        }
+    }
+}

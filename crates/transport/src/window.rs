@@ -1,0 +1,216 @@
+//! The congestion controller: CUBIC, deaf to any loss that comes without a queue, and with a floor.
+//!
+//! Delay alone never shrinks the window, so a longer route costs nothing. Loss alone does not
+//! either, unless it is heavy. The two together are what a full queue gives every flow in it.
+//!
+//! What happens then depends on whether the load fits. Writes come at their own rate, and cannot
+//! slow down as a download does. So while the link keeps up with them, the floor leaves room for
+//! them, and other flows share the rest. If it falls behind for a while, it *yields*: the floor drops
+//! to half of what the path has carried, and above that it competes as a gentle TCP flow does.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::feedback::Flight;
+
+/// The window of a path that has shown no congestion, or this many times the load if that is more.
+/// Writes cannot wait for a slow start, and the node's admission of writes limits what it sends.
+const OPEN_BYTES: f64 = 8e6;
+const OPEN_GAIN: f64 = 3.0;
+/// A sender that has no more than this in flight is not the cause of any congestion.
+const LEAST_BYTES: f64 = 32e3;
+
+/// A round trip that is this much longer than the shortest of late has met a queue.
+const QUEUE_MIN: Duration = Duration::from_millis(4);
+/// How long the shortest round trip and the highest rate are remembered.
+const MEMORY: Duration = Duration::from_secs(10);
+/// The flights over which the load is judged, so that a pause does not pass for a low rate.
+const LOAD_FLIGHTS: usize = 8;
+/// Losing this share for so many flights is congestion even without a queue, as behind a policer.
+const HEAVY_LOSS: f64 = 0.1;
+const HEAVY_FLIGHTS: usize = 3;
+
+/// The floor while the link keeps up, as a multiple of the load.
+const KEEPING_UP_GAIN: f64 = 2.0;
+/// The floor while it yields, as a share of the path's highest rate.
+const YIELDING_SHARE: f64 = 0.5;
+/// It yields after falling behind for this long, which outlasts the start of another flow.
+const STRAIN_MAX: Duration = Duration::from_secs(2);
+
+/// CUBIC's constants from RFC 9438, in bytes and seconds, but growing a quarter as fast. The floor
+/// already gives us half of the path, so a TCP flow should win most of the rest.
+const KEPT_SHARE: f64 = 0.7;
+const CUBIC_GAIN: f64 = 0.4 * 1452.0 / 4.0;
+const RENO_GAIN: f64 = 0.53 * 1452.0 / 4.0;
+/// A large window would take a minute to come back. So if other flows have had this long to fill the
+/// path, and there is no queue, it also doubles at this pace.
+const QUIET_TIME: Duration = Duration::from_secs(8);
+const DOUBLING_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Window {
+    bytes: f64,
+    flights: Flights,
+    cut: Option<Cut>,
+    /// The time spent falling behind, less the other time.
+    strain: Duration,
+    /// While it yields, the rate that the floor allows, in bytes a second.
+    yielded_rate: Option<f64>,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        Window {
+            bytes: OPEN_BYTES,
+            flights: Flights::default(),
+            cut: None,
+            strain: Duration::ZERO,
+            yielded_rate: None,
+        }
+    }
+}
+
+impl Window {
+    pub fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    /// Whether congestion has made it smaller than it would be.
+    pub fn is_narrowed(&self) -> bool {
+        self.cut.is_some()
+    }
+
+    /// Returns whether the flight's losses were due to congestion. `usual_loss` is the share that
+    /// the path loses without any.
+    pub fn handle_flight(&mut self, now: Duration, flight: Flight, usual_loss: f64) -> bool {
+        self.flights.add(now, flight);
+        let has_queue = self.flights.have_queue();
+        self.cut.iter_mut().for_each(|cut| cut.handle_flight(now, flight.length, has_queue));
+        let load = self.flights.load_bytes();
+
+        let is_sizeable = (flight.acked_bytes + flight.lost_bytes) as f64 > LEAST_BYTES / 2.0;
+        let has_overflowed = has_queue && is_unusual(flight, usual_loss);
+        let is_congested = is_sizeable && (has_overflowed || self.flights.have_heavy_loss());
+        // The flight after a cut tells of packets that were sent before it.
+        if is_congested && self.cut.is_none_or(|cut| cut.flights_since > 1) {
+            // A window far above the load must come down at once, or the cut would change nothing.
+            self.cut = Some(Cut::new(now, self.bytes.min(KEEPING_UP_GAIN * load)));
+        }
+        self.follow_strain(now, flight, is_congested);
+
+        let open = OPEN_BYTES.max(OPEN_GAIN * load);
+        self.cut.take_if(|cut| cut.window(now) >= open);
+        self.bytes = self.cut.map_or(open, |cut| cut.window(now).max(self.floor(flight)));
+        is_congested
+    }
+
+    fn follow_strain(&mut self, now: Duration, flight: Flight, is_congested: bool) {
+        // Losses that hold it down at the floor come from a flow that does not yield in turn, such
+        // as one of BBR's, or from a path that has narrowed. Either way it should try again.
+        let is_pinned =
+            |cut: Cut| self.yielded_rate.is_some() && cut.window(now) < self.floor(flight);
+        if self.cut.is_some_and(|cut| !(is_congested && is_pinned(cut)))
+            && self.flights.are_falling_behind()
+        {
+            self.strain = (self.strain + flight.length).min(2 * STRAIN_MAX);
+        } else {
+            self.strain = self.strain.saturating_sub(flight.length);
+        }
+        if self.strain.is_zero() {
+            self.yielded_rate = None;
+        } else if self.strain >= STRAIN_MAX && self.yielded_rate.is_none() {
+            self.yielded_rate = Some(YIELDING_SHARE * self.flights.highest_rate());
+            // A second cut at once leaves half, since CUBIC alone takes a minute to make room.
+            self.cut = Some(Cut::new(now, KEPT_SHARE * self.flights.load_bytes()));
+        }
+    }
+
+    fn floor(&self, flight: Flight) -> f64 {
+        let floor = match self.yielded_rate {
+            Some(rate) => rate * flight.round_trip.as_secs_f64(),
+            None => KEEPING_UP_GAIN * self.flights.load_bytes(),
+        };
+        floor.max(LEAST_BYTES)
+    }
+}
+
+/// Whether the flight lost more than chance explains, by three standard deviations.
+fn is_unusual(flight: Flight, usual_loss: f64) -> bool {
+    let expected = usual_loss * flight.packets() as f64;
+    flight.lost_packets as f64 > expected + 3.0 * expected.sqrt()
+}
+
+/// The flights of late, the latest first, each with the time when it ended.
+#[derive(Clone, Default)]
+struct Flights(VecDeque<(Duration, Flight)>);
+
+impl Flights {
+    fn add(&mut self, now: Duration, flight: Flight) {
+        self.0.truncate(self.0.partition_point(|&(at, _)| now < at + MEMORY));
+        self.0.push_front((now, flight));
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Flight> {
+        self.0.iter().map(|(_, flight)| flight)
+    }
+
+    /// The previous flight counts too, since another flow may have yielded and emptied the queue.
+    fn have_queue(&self) -> bool {
+        let shortest = self.iter().map(|flight| flight.round_trip).min().unwrap_or_default();
+        self.iter().take(2).any(|flight| flight.round_trip > shortest + QUEUE_MIN)
+    }
+
+    fn have_heavy_loss(&self) -> bool {
+        let is_heavy = |it: &&Flight| it.lost_packets as f64 > HEAVY_LOSS * it.packets() as f64;
+        self.iter().take(HEAVY_FLIGHTS).filter(is_heavy).count() == HEAVY_FLIGHTS
+    }
+
+    /// Whether there is a backlog that is not clearly shrinking.
+    fn are_falling_behind(&self) -> bool {
+        let sum =
+            |bytes: fn(&Flight) -> u64| self.iter().take(LOAD_FLIGHTS).map(bytes).sum::<u64>();
+        self.iter().next().is_some_and(|flight| !flight.has_caught_up)
+            && sum(|flight| flight.written_bytes) > sum(|flight| flight.acked_bytes) / 5 * 4
+    }
+
+    /// The most that has lately been delivered in a round trip.
+    fn load_bytes(&self) -> f64 {
+        let load = |flight: &Flight| flight.rate() * flight.round_trip.as_secs_f64();
+        self.iter().take(LOAD_FLIGHTS).map(load).fold(0.0, f64::max)
+    }
+
+    /// Over several flights, since acknowledgements that come in a clump exaggerate one.
+    fn highest_rate(&self) -> f64 {
+        let rates = Vec::from_iter(self.iter().map(Flight::rate));
+        let mean = |rates: &[f64]| rates.iter().sum::<f64>() / rates.len() as f64;
+        rates.windows(LOAD_FLIGHTS.min(rates.len())).map(mean).fold(0.0, f64::max)
+    }
+}
+
+/// The last time that the window was made smaller.
+#[derive(Clone, Copy)]
+struct Cut {
+    at: Duration,
+    from_bytes: f64,
+    flights_since: u32,
+}
+
+impl Cut {
+    fn new(at: Duration, from_bytes: f64) -> Cut {
+        Cut { at, from_bytes, flights_since: 0 }
+    }
+
+    fn handle_flight(&mut self, now: Duration, length: Duration, has_queue: bool) {
+        self.flights_since += 1;
+        if !has_queue && now > self.at + QUIET_TIME {
+            self.from_bytes *= length.div_duration_f64(DOUBLING_TIME).exp2();
+        }
+    }
+
+    fn window(self, now: Duration) -> f64 {
+        let elapsed = (now - self.at).as_secs_f64();
+        let regained_after = (self.from_bytes * (1.0 - KEPT_SHARE) / CUBIC_GAIN).cbrt();
+        let cubic = self.from_bytes + CUBIC_GAIN * (elapsed - regained_after).powi(3);
+        cubic.max(KEPT_SHARE * self.from_bytes + RENO_GAIN * f64::from(self.flights_since))
+    }
+}
