@@ -67,6 +67,8 @@ pub struct Config {
     #[serde(default)]
     pub storage: Storage,
     #[serde(default)]
+    pub links: crate::Links,
+    #[serde(default)]
     pub tuning: Tuning,
     #[serde(default)]
     pub security: Security,

@@ -29,7 +29,7 @@ pub use ids::{Lane, NodeId, ShardId};
 pub use permissions::Permissions;
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
-pub use settings::{Limits, ReadProof, Storage, Tuning};
+pub use settings::{Limits, Links, ReadProof, Storage, Transport, Tuning};
 pub use slot_map::SlotMap;
 pub use slot_set::{BadSlots, SlotSet};
 pub use slots::{ALL_SLOTS, SLOTS, founding_slots, shard_of, slot_of, slots_of};

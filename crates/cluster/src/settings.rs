@@ -1,4 +1,4 @@
-//! The cluster file's `[limits]`, `[storage]` and `[tuning]` tables. Every key is optional.
+//! The cluster file's `[limits]`, `[storage]`, `[links]` and `[tuning]` tables. Every key is optional.
 //!
 //! Sizes are written as `"512 MiB"` or a number of bytes, and durations as `"5ms"`.
 
@@ -64,6 +64,33 @@ impl Default for Storage {
             digest_interval: Duration::from_secs(60),
         }
     }
+}
+
+/// How nodes of different regions talk.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// What carries live messages. A link uses QUIC only if both of its nodes want that.
+    pub transport: Transport,
+    /// Whether QUIC adds parity on a link that loses packets.
+    pub parity: bool,
+    /// The congestion control to ask for on TCP sockets, or "system" to ask for none. `None` means
+    /// BBR, except over loopback.
+    pub tcp_congestion: Option<String>,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Links { transport: Transport::Quic, parity: true, tcp_congestion: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Transport {
+    /// QUIC, and TCP while UDP does not pass.
+    Quic,
+    Tcp,
 }
 
 /// Timings and sizes that trade one cost for another. `None` leaves the built-in default.

@@ -51,6 +51,8 @@ pub enum Kind {
     OneFailureFromStopping,
     LaneClosed,
     LinkDown,
+    UdpBlocked,
+    CongestionControl,
     NoReport,
     OtherRevision,
     MemoryNearlyFull,
@@ -131,6 +133,12 @@ impl Kind {
             Kind::LaneClosed => ("Lane closed on",
                 "Writes detour through another region. A lane that keeps failing waits longer to reopen."),
             Kind::LinkDown => ("A link is down in", "A third replica relays, which costs latency."),
+            Kind::UdpBlocked => ("UDP does not pass in",
+                "These links use TCP, on which a lost packet delays pops and reads by a round trip. \
+                 Open the peer port for UDP in both directions, or set links.transport = \"tcp\"."),
+            Kind::CongestionControl => ("TCP's congestion control is not the one asked for on",
+                "Catching up is slow if a link loses packets. Install deploy/90-waybill.conf and reload, \
+                 or set links.tcp_congestion = \"system\"."),
             Kind::NoReport => ("No report from",
                 "Their peers hear them, so only their HTTP ports are out of reach from here."),
             Kind::OtherRevision => ("Another revision of the cluster file is in use on",
@@ -193,6 +201,9 @@ pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Fin
         let Ok(report) = &answers[node] else { continue };
         examiner.errors(node, report);
         examiner.clock(node, report);
+        if let Some(why) = &report.congestion_refusal {
+            examiner.note(Kind::CongestionControl, Subject::Node(node), 0.0, why);
+        }
         if !report.replicas.is_empty() && report.revision != config.revision {
             let detail = format!("has {}, not {}", report.revision, config.revision);
             examiner.note(Kind::OtherRevision, Subject::Node(node), 0.0, detail);
@@ -259,11 +270,14 @@ impl Examiner<'_> {
 
     fn links(&mut self, shard: &Shard) {
         for (a, b) in shard.pairs() {
-            if a.state.is_sound() && b.state.is_sound() && a.is_linked_to(b) == Some(false) {
-                let [a, b] = [a, b].map(|member| &self.config.nodes[member.node].region);
-                let detail = format!("between {a} and {b}");
-                self.note(Kind::LinkDown, Subject::Shard(shard.id), 0.0, detail);
-            }
+            let kind = match a.is_linked_to(b) {
+                _ if !(a.state.is_sound() && b.state.is_sound()) => continue,
+                Some(false) => Kind::LinkDown,
+                _ if a.has_fallen_back_with(b) => Kind::UdpBlocked,
+                _ => continue,
+            };
+            let [a, b] = [a, b].map(|member| &self.config.nodes[member.node].region);
+            self.note(kind, Subject::Shard(shard.id), 0.0, format!("between {a} and {b}"));
         }
     }
 

@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! report, traffic     what one node says
+//! packets             what it says of each link's loss and parity
 //! metrics, info       that report, for Prometheus and for INFO
 //! shard               the state of each replica, from its own word and its peers'
 //! clocks              the clock error, and the wall clocks' offsets
@@ -23,6 +24,7 @@ pub mod info;
 pub mod load;
 pub mod metrics;
 mod overview;
+pub mod packets;
 pub mod report;
 mod screen;
 mod shard;

@@ -8,7 +8,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::histogram::Histogram;
-use crate::report::{Activity, Clock, Need, Peer, Phase, Replica, Report};
+use crate::report::{Activity, Carrier, Clock, Need, Peer, Phase, Replica, Report};
 use crate::traffic::ReadWaits;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -46,6 +46,12 @@ const OF_GATEWAY: &[Metric<Report>] = &[
     ("queued_bytes", Gauge, "Unanswered commands", |it| it.gateway.queued_bytes as f64),
     ("held_bytes", Gauge, "Unanswered commands under WB.HOLD", |it| it.gateway.held_bytes as f64),
     ("output_bytes", Gauge, "Replies that clients have not read", |it| it.gateway.output_bytes as f64),
+];
+
+#[rustfmt::skip]
+const OF_LINKS: &[Metric<Report>] = &[
+    ("ignored_packets", Counter, "UDP packets that belonged to no connection", |it| it.metrics.ignored_packets as f64),
+    ("congestion_control_refused", Gauge, "Whether the kernel refused links.tcp_congestion", |it| flag(it.congestion_refusal.is_some())),
 ];
 
 #[rustfmt::skip]
@@ -107,6 +113,14 @@ const OF_PEER: &[Metric<Peer>] = &[
     ("peer_link_up", Gauge, "Whether the direct link works", |it| flag(it.is_linked)),
     ("peer_heard", Gauge, "Whether it is heard by any path", |it| flag(it.is_heard())),
     ("peer_round_trip_seconds", Gauge, "The shortest recent round trip", |it| seconds(it.round_trip_ms)),
+    ("peer_on_quic", Gauge, "Whether QUIC carries the live messages", |it| flag(it.carrier == Carrier::Quic)),
+    ("peer_fallen_back", Gauge, "Whether TCP carries them because UDP does not pass", |it| flag(it.carrier == Carrier::Fallback)),
+    ("peer_fallbacks", Counter, "Times that QUIC stalled, and TCP carried them too", |it| it.packets.fallbacks as f64),
+    ("peer_packets", Counter, "QUIC packets sent", |it| it.packets.sent as f64),
+    ("peer_lost_packets", Counter, "Those that were lost", |it| it.packets.lost as f64),
+    ("peer_repaired_packets", Counter, "The peer's lost packets that parity rebuilt here", |it| it.packets.repaired as f64),
+    ("peer_udp_bytes", Counter, "UDP payload sent", |it| it.packets.bytes as f64),
+    ("peer_parity_bytes", Counter, "Those bytes that were parity or repeats", |it| it.packets.parity_bytes as f64),
 ];
 
 #[rustfmt::skip]
@@ -147,6 +161,7 @@ impl Collector for Report {
             return Ok(());
         }
         encode_table(&mut encoder, OF_GATEWAY, &node)?;
+        encode_table(&mut encoder, OF_LINKS, &node)?;
         encode_by_label(&mut encoder, CALLS, "command", only.calls.iter().copied())?;
         let failed = [
             ("password", only.wrong_passwords),

@@ -9,7 +9,8 @@ use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
 use crate::histogram::Histogram;
 use crate::load::Load;
-use crate::report::{Move, Replica, Report, UnclaimedList};
+use crate::packets::Packets;
+use crate::report::{Move, Peer, Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
 use crate::traffic::{ReadWaits, Traffic};
 use crate::words;
@@ -72,8 +73,16 @@ pub struct Link {
     pub regions: [String; 2],
     pub pairs: usize,
     pub pairs_up: usize,
+    /// Those that are up, but on TCP because UDP does not pass.
+    pub pairs_fallen_back: usize,
     /// The median.
     pub round_trip_ms: Option<f64>,
+    /// The share of QUIC's recent packets that were lost, both ways together, from 0 to 1.
+    pub loss: Option<f64>,
+    /// Lost packets that parity rebuilt.
+    pub repaired_per_s: f64,
+    /// Parity's share of QUIC's recent bytes, from 0 to 1.
+    pub parity_share: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -181,25 +190,35 @@ fn links(config: &Config, shards: &[Shard]) -> Vec<Link> {
         let name = &config.nodes[member.node].region;
         regions.iter().position(|region| region == name).expect("every region is listed")
     };
-    let mut tallies: BTreeMap<[usize; 2], (usize, usize, Vec<f64>)> = BTreeMap::new();
+    let mut joining: BTreeMap<[usize; 2], Vec<_>> = BTreeMap::new();
     for (a, b) in shards.iter().flat_map(Shard::pairs) {
         let mut ends = [region_of(a), region_of(b)];
         ends.sort_unstable();
-        let (pairs, pairs_up, trips) = tallies.entry(ends).or_default();
-        // A dead node is not a broken link, though a dead region cannot be told from one.
-        *pairs += usize::from(a.state != State::Down && b.state != State::Down);
-        if a.state.max(b.state) != State::Down && a.is_linked_to(b) == Some(true) {
-            *pairs_up += 1;
-            trips.extend(a.views_of_link(b).filter_map(|peer| peer.round_trip_ms));
-        }
+        joining.entry(ends).or_default().push((a, b));
     }
-    let between_regions = tallies.into_iter().filter(|([a, b], _)| a != b);
-    let link = |(ends, (pairs, pairs_up, mut trips)): ([usize; 2], (_, _, Vec<f64>))| {
-        trips.sort_by(f64::total_cmp);
-        let round_trip_ms = trips.get(trips.len() / 2).copied();
-        Link { regions: ends.map(|end| regions[end].into()), pairs, pairs_up, round_trip_ms }
-    };
-    between_regions.map(link).collect()
+    let between_regions = joining.into_iter().filter(|([a, b], _)| a != b);
+    between_regions.map(|(ends, pairs)| link(ends.map(|end| regions[end].into()), pairs)).collect()
+}
+
+fn link(regions: [String; 2], mut pairs: Vec<(&Member, &Member)>) -> Link {
+    // A dead node is not a broken link, though a dead region cannot be told from one.
+    pairs.retain(|(a, b)| a.state != State::Down && b.state != State::Down);
+    let up = || pairs.iter().filter(|(a, b)| a.is_linked_to(b) == Some(true));
+    let views = || up().flat_map(|(a, b)| a.views_of_link(b));
+    let mut trips = Vec::from_iter(views().filter_map(|peer| peer.round_trip_ms));
+    trips.sort_by(f64::total_cmp);
+    let packets = views().map(|peer| peer.recent_packets).fold(Packets::default(), Packets::plus);
+    let repaired = |peer: &Peer| peer.recent_packets.repaired as f64 / peer.recent_s.max(1.0);
+    Link {
+        regions,
+        pairs: pairs.len(),
+        pairs_up: up().count(),
+        pairs_fallen_back: up().filter(|(a, b)| a.has_fallen_back_with(b)).count(),
+        round_trip_ms: trips.get(trips.len() / 2).copied(),
+        loss: packets.loss(),
+        repaired_per_s: views().fold(0.0, |sum, peer| sum + repaired(peer)),
+        parity_share: packets.parity_share(),
+    }
 }
 
 fn summarise(config: &Config, shard: &Shard) -> ShardSummary {

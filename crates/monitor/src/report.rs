@@ -10,6 +10,7 @@ use cluster::{Lane, ShardId, SlotSet};
 use serde::{Deserialize, Serialize};
 
 use crate::load::Load;
+use crate::packets::Packets;
 use crate::traffic::Traffic;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Report {
     /// `None` while it is recovering or stalled.
     pub clock: Option<Clock>,
     pub process: Process,
+    /// Why its TCP sockets between regions lack the congestion control that it asked for.
+    pub congestion_refusal: Option<String>,
     pub gateway: Gateway,
     /// The traffic since the process began.
     pub total: Traffic,
@@ -46,6 +49,8 @@ pub struct MetricsOnly {
     pub wrong_passwords: u64,
     pub wrong_certificates: u64,
     pub wrong_http_passwords: u64,
+    /// UDP packets that belonged to no connection.
+    pub ignored_packets: u64,
     /// Unix times, by what the certificate is for.
     pub certificate_expiries: Vec<(&'static str, i64)>,
 }
@@ -208,6 +213,24 @@ pub struct Peer {
     /// The time since it was last heard by any path. `None` if it never was.
     pub silence_ms: Option<f64>,
     pub round_trip_ms: Option<f64>,
+    pub carrier: Carrier,
+    /// Since the process began.
+    pub packets: Packets,
+    /// Those of the last `recent_s` seconds.
+    pub recent_packets: Packets,
+    pub recent_s: f64,
+}
+
+/// What carries the live messages to a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Carrier {
+    /// By design, or for the moment.
+    #[default]
+    Tcp,
+    Quic,
+    /// TCP, because QUIC has not worked for some seconds.
+    Fallback,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

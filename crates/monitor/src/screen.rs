@@ -150,16 +150,20 @@ impl Screen<'_> {
         for (row, links) in links.chunks(3).enumerate() {
             let cells = links.iter().map(|link| {
                 let [a, b] = &link.regions;
-                let state = match (link.pairs - link.pairs_up, link.round_trip_ms) {
-                    (_, None) => self.paint(RED, "down"),
-                    (0, Some(ms)) => span(ms),
-                    (down, Some(ms)) => format!("{} ({down} down)", span(ms)),
+                let (down, on_tcp) = (link.pairs - link.pairs_up, link.pairs_fallen_back);
+                let state = match (link.round_trip_ms.map(span), down, on_tcp) {
+                    (None, ..) => self.paint(RED, "down"),
+                    (Some(trip), 0, 0) => trip,
+                    (Some(trip), _, 0) => format!("{trip} ({down} down)"),
+                    (Some(trip), 0, _) => format!("{trip} ({on_tcp} on TCP)"),
+                    (Some(trip), ..) => format!("{trip} ({down} down, {on_tcp} on TCP)"),
                 };
                 format!("{a}:{b} {state}")
             });
             let head = self.paint(DIM, format!("{:margin$}", if row == 0 { "links" } else { "" }));
             writeln!(self.text, "{head}{}", cells.collect::<Vec<_>>().join(",  "))?;
         }
+        self.losses()?;
         if let Some((error, wall)) = clocks.error_ms.zip(clocks.wall_offset_ms) {
             let head = self.paint(DIM, format!("{:margin$}", "clocks"));
             write!(self.text, "{head}error {},  wall clocks within {}", span(error), span(wall))?;
@@ -179,6 +183,25 @@ impl Screen<'_> {
                 bytes(region.held_bytes),
                 region.name
             )?;
+        }
+        Ok(())
+    }
+
+    /// A line for each link that has lately lost packets or sent parity.
+    fn losses(&mut self) -> fmt::Result {
+        let mut head = "loss";
+        for link in &self.overview.links {
+            let [loss, parity] = [link.loss, link.parity_share].map(|it| 100.0 * it.unwrap_or(0.0));
+            if loss + parity > 0.0 {
+                let head = format!("{:margin$}", std::mem::take(&mut head), margin = self.margin);
+                writeln!(
+                    self.text,
+                    "{}{} {loss:.2}% lost,  {:.1} packets/s repaired,  parity {parity:.0}% of bytes",
+                    self.paint(DIM, head),
+                    link.regions.join(":"),
+                    link.repaired_per_s,
+                )?;
+            }
         }
         Ok(())
     }

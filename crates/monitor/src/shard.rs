@@ -7,7 +7,7 @@ use cluster::{Config, Lane, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::overview::Answer;
-use crate::report::{Activity, Founding, LAG_MAX_MS, Peer, Phase, Replica};
+use crate::report::{Activity, Carrier, Founding, LAG_MAX_MS, Peer, Phase, Replica};
 
 /// A shard in which no replica has applied anything this recent has stopped.
 const STALL_MS: f64 = 5000.0;
@@ -66,6 +66,11 @@ impl<'a> Member<'a> {
     pub fn views_of_link(&self, other: &Member<'a>) -> impl Iterator<Item = &'a Peer> + use<'a> {
         let view = |from: &Member<'a>, to: &Member| from.replica?.peer(to.lane);
         view(self, other).into_iter().chain(view(other, self))
+    }
+
+    /// Whether either end sends over TCP because UDP does not pass.
+    pub fn has_fallen_back_with(&self, other: &Member<'a>) -> bool {
+        self.views_of_link(other).any(|peer| peer.carrier == Carrier::Fallback)
     }
 
     /// `None` if neither end reported.

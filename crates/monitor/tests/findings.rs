@@ -1,8 +1,10 @@
 //! Made-up reports from 240 nodes, for troubles that are hard to stage with real processes.
 
 use cluster::{Config, Lane, NodeId, ShardId};
+use waybill_monitor::packets::Packets;
 use waybill_monitor::report::{
-    Activity, Clock, ClockWait, Data, LaneState, Need, Peer, Phase, Replica, Slots, Transfer,
+    Activity, Carrier, Clock, ClockWait, Data, LaneState, Need, Peer, Phase, Replica, Slots,
+    Transfer,
 };
 use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
 
@@ -165,6 +167,28 @@ fn a_dead_node_is_not_a_broken_link() {
     let mut fleet = Fleet::new();
     fleet.kill(2, 7);
     assert!(fleet.overview().links.iter().all(|link| link.pairs == link.pairs_up));
+}
+
+#[test]
+fn a_link_shows_its_loss_in_both_directions_and_a_fallback_at_either_end() {
+    let mut fleet = Fleet::new();
+    let sent = Packets { sent: 1000, bytes: 1_000_000, ..Packets::default() };
+    fleet.peer(0, 4, 2).recent_packets = Packets { lost: 20, parity_bytes: 500_000, ..sent };
+    let back = fleet.peer(2, 4, 0);
+    (back.recent_packets, back.recent_s) = (Packets { repaired: 15, ..sent }, 10.0);
+    fleet.peer(1, 4, 0).recent_packets = sent;
+    fleet.expect(&[]);
+    let screen = fleet.overview().screen(false);
+    let line = "us-east:eu 1.00% lost,  1.5 packets/s repaired,  parity 25% of bytes";
+    assert!(screen.contains(line) && screen.matches("lost,").count() == 1, "{screen}");
+
+    fleet.peer(3, 7, 1).carrier = Carrier::Fallback;
+    fleet.report(2, 0).congestion_refusal = Some("it refuses bbr".into());
+    fleet.expect(&[
+        (Kind::UdpBlocked, "shard 7: between us-west and ap"),
+        (Kind::CongestionControl, "eu-0: it refuses bbr"),
+    ]);
+    assert!(fleet.overview().screen(false).contains("us-west:ap 100 ms (1 on TCP)"));
 }
 
 #[test]

@@ -216,6 +216,7 @@ impl Parts<'_> {
             is_linked: self.links.is_linked(shard, node),
             silence_ms: peer.silence.map(millis),
             round_trip_ms: peer.rtt.map(millis),
+            ..report::Peer::default()
         }
     }
 

@@ -87,8 +87,9 @@ function drawMap({ regions, links, shards, clocks }) {
   for (const link of links) {
     const [[x1, y1], [x2, y2]] = link.regions.map(name => places.get(name));
     const down = link.pairs - link.pairs_up;
-    const tone = link.pairs_up === 0 ? 'critical' : down ? 'warning' : 'healthy';
-    const text = link.pairs_up === 0 ? 'down' : down ? `${down} of ${link.pairs} down` : span(link.round_trip_ms);
+    const tone = link.pairs_up === 0 ? 'critical' : down || link.pairs_fallen_back ? 'warning' : 'healthy';
+    const text = link.pairs_up === 0 ? 'down' : down ? `${down} of ${link.pairs} down`
+      : span(link.round_trip_ms) + (link.pairs_fallen_back ? ' on TCP' : '');
     // Links through the middle would otherwise all put their labels there.
     const along = Math.hypot((x1 + x2) / 2 - 210, (y1 + y2) / 2 - 145) < 1 ? 0.3 : 0.5;
     const [x, y, width] = [x1 + (x2 - x1) * along, y1 + (y2 - y1) * along, 12 + 6.4 * text.length];
@@ -279,6 +280,16 @@ function drawClients({ regions }) {
       html('td', {}, region.held_bytes ? bytes(region.held_bytes) : '–'))));
 }
 
+function drawLinks({ links }) {
+  const share = (value, digits) => value === null ? '–' : `${(value * 100).toFixed(digits)}%`;
+  byId('links-section').hidden = links.length === 0;
+  fill('links',
+    row('th', ['link', 'round trip', 'lost', 'repaired/s', "parity's bytes", 'fallen back to TCP']),
+    links.map(link => row('td', [link.regions.join(':'), span(link.round_trip_ms), share(link.loss, 2),
+      link.repaired_per_s.toFixed(1), share(link.parity_share, 0),
+      link.pairs_fallen_back ? `${link.pairs_fallen_back} of ${link.pairs}` : '–'])));
+}
+
 function drawWaits({ regions }) {
   fill('waits',
     html('tr', {}, ['region', 'head start', 'reads that waited', 'their mean wait'].map(head => html('th', {}, head))),
@@ -295,7 +306,7 @@ function draw(cluster) {
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
   [drawHeader, drawMap, drawLanes, drawShards, drawMoves, drawHottest, drawHealing, drawFindings, drawUnclaimed,
-    drawClients, drawWaits].forEach(part => part(cluster));
+    drawClients, drawLinks, drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }
