@@ -101,6 +101,19 @@ pub(super) type Metrics = BTreeMap<String, f64>;
 
 /// There are none if the node does not answer.
 pub(super) fn metrics(http: SocketAddr, timeout: Duration) -> Metrics {
+    series(http, timeout).into_iter().collect()
+}
+
+/// Each metric's sum over all its series on all these nodes.
+pub(super) fn summed_metrics(nodes: &[SocketAddr]) -> Metrics {
+    let mut sums = Metrics::new();
+    for (name, value) in nodes.iter().flat_map(|&http| series(http, Duration::from_secs(1))) {
+        *sums.entry(name).or_default() += value;
+    }
+    sums
+}
+
+fn series(http: SocketAddr, timeout: Duration) -> Vec<(String, f64)> {
     let fetch = || -> Result<String> {
         let (mut socket, mut text) = (TcpStream::connect_timeout(&http, timeout)?, String::new());
         socket.set_read_timeout(Some(timeout))?;

@@ -3,7 +3,7 @@
 use anstream::println;
 use anyhow::Result;
 
-use super::cost::{cpu_seconds, link_traffic};
+use super::cost::{Metrics, cpu_seconds, link_traffic, summed_metrics};
 use super::neighbour::Neighbour;
 use super::rig::Rig;
 use super::summary::{by_region, failures, figure, verdict};
@@ -86,7 +86,10 @@ impl Lossy {
             neighbour = Some(Neighbour::start(trial.cluster.peer_addr("us-east", "ap")?.ip())?);
         }
         let neighbours_bytes = || neighbour.as_ref().map_or(0, Neighbour::received_bytes);
+        let names = trial.cluster.nodes()?.into_iter().map(|node| node.name);
+        let ports = Vec::from_iter(names.filter_map(|name| trial.cluster.http_addr(&name).ok()));
         interrupt.sleep_until(load.measured_from)?;
+        let metrics_before = summed_metrics(&ports);
         let neighbours_bytes_before = neighbours_bytes();
         let (nodes, seconds) = (trial.pids("all")?, load.duration.as_secs_f64());
         let (cpu_before, [bytes_before, packets_before]) = (cpu_seconds(&nodes), link_traffic());
@@ -94,6 +97,7 @@ impl Lossy {
         let (cpu, [bytes, packets]) = (cpu_seconds(&nodes) - cpu_before, link_traffic());
         let neighbours_rate = (neighbours_bytes() - neighbours_bytes_before) as f64 / seconds;
         let (megabytes, packets) = ((bytes - bytes_before) / 1e6, packets - packets_before);
+        let repairs = repairs(&metrics_before, &summed_metrics(&ports));
 
         let report = load.report()?;
         let loss = links.loss_percent.max(self.rig.wan.loss_percent);
@@ -103,7 +107,8 @@ impl Lossy {
             let Some(rows) = report.latency.get(&class) else { continue };
             let (name, rate, all) = (class.name(), rows[ALL].per_second, figure(rows[ALL].p99_ms));
             let regions = by_region(&report, |region| rows[region].p99_ms);
-            parts.push(format!("{name} {rate:.0}/s p99 {regions} all {all}"));
+            let slowest = figure(rows[ALL].max_ms);
+            parts.push(format!("{name} {rate:.0}/s p99 {regions} all {all} slowest {slowest}"));
         }
         let failed: u64 = report.latency.values().map(|rows| failures(&rows[ALL])).sum();
         let nil = report.latency.get(&Class::Pop).map_or(0, |rows| rows[ALL].misses.nil);
@@ -113,10 +118,30 @@ impl Lossy {
             format!("nodes' cpu {cpu:.2} s in {seconds:.0} s"),
             verdict(&report),
         ]);
+        parts.extend((!self.redis).then_some(repairs));
         parts.extend(self.bottleneck.map(|rate| {
             format!("the TCP flow got {:.0}% of the link", 100.0 * neighbours_rate / rate as f64)
         }));
         println!("loss {loss}% bursts {burst} ms: {}", parts.join("; "));
         Ok(())
     }
+}
+
+/// What the nodes say that they did about the loss.
+fn repairs(before: &Metrics, after: &Metrics) -> String {
+    let [seals, lost, repaired, parity, fallbacks] = [
+        "seals",
+        "peer_lost_packets",
+        "peer_repaired_packets",
+        "peer_parity_bytes",
+        "peer_fallbacks",
+    ]
+    .map(|name| {
+        let value = |metrics: &Metrics| *metrics.get(&format!("{name}_total")).unwrap_or(&0.0);
+        value(after) - value(before)
+    });
+    let parity = parity / 1e6;
+    format!(
+        "QUIC lost {lost} repaired {repaired} parity {parity:.1} MB fallbacks {fallbacks}; seals heard of {seals}"
+    )
 }
