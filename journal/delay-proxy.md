@@ -44,6 +44,8 @@ One connection over the 150 ms link carried 424 MB/s with 0.42 cores and 46 MB. 
 
 ## What is not faithful
 
+[Real packets](lossy-network.md) came later, and have none of these flaws.
+
 `connect` returns at once, though the first byte waits for a whole handshake. There is no slow start, so a new
 bulk connection is faster than a real one. Loss is only a stall of one round trip, with no effect on the rate.
 A one-way cut leaves the other direction flowing, where real TCP would soon run out of acknowledgements.
