@@ -59,6 +59,16 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} hears {{ $labels.peer }} only through a relay" }
+      - alert: WaybillUdpBlocked
+        expr: waybill_peer_fallen_back == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "UDP does not pass between {{ $labels.node }} and {{ $labels.peer }}, so they use TCP" }
+      - alert: WaybillLossyLink
+        expr: rate(waybill_peer_lost_packets_total[5m]) / rate(waybill_peer_packets_total[5m]) > 0.03
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value | humanizePercentage }} of packets from {{ $labels.node }} to {{ $labels.peer }} are lost" }
       - alert: WaybillNoClockProof
         expr: waybill_clock_proved == 0
         for: 1m

@@ -115,7 +115,7 @@ const OF_PEER: &[Metric<Peer>] = &[
     ("peer_round_trip_seconds", Gauge, "The shortest recent round trip", |it| seconds(it.round_trip_ms)),
     ("peer_on_quic", Gauge, "Whether QUIC carries the live messages", |it| flag(it.carrier == Carrier::Quic)),
     ("peer_fallen_back", Gauge, "Whether TCP carries them because UDP does not pass", |it| flag(it.carrier == Carrier::Fallback)),
-    ("peer_fallbacks", Counter, "Times that QUIC stalled, and TCP carried them too", |it| it.packets.fallbacks as f64),
+    ("peer_fallbacks", Counter, "Times that a QUIC connection was given up for TCP", |it| it.packets.fallbacks as f64),
     ("peer_packets", Counter, "QUIC packets sent", |it| it.packets.sent as f64),
     ("peer_lost_packets", Counter, "Those that were lost", |it| it.packets.lost as f64),
     ("peer_repaired_packets", Counter, "The peer's lost packets that parity rebuilt here", |it| it.packets.repaired as f64),

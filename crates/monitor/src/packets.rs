@@ -13,7 +13,7 @@ pub struct Packets {
     pub bytes: u64,
     /// Those of the bytes that were parity or repeats.
     pub parity_bytes: u64,
-    /// How often QUIC stalled, so that TCP carried the messages too.
+    /// How often a QUIC connection was given up for TCP.
     pub fallbacks: u64,
 }
 

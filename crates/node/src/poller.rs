@@ -97,6 +97,8 @@ pub enum Source {
     /// The alarm, or another thread that has left work for this one.
     Wake,
     Listener,
+    /// The peer port's UDP socket.
+    Udp,
     Client(u64),
     Link(u64),
 }
@@ -107,6 +109,7 @@ impl Source {
             Source::Client(id) => (0, id),
             Source::Link(id) => (1, id),
             Source::Listener => (2, 0),
+            Source::Udp => (2, 1),
             Source::Wake => (3, 0),
         };
         Token((id << 2 | tag) as usize)
@@ -117,7 +120,8 @@ impl Source {
         match token.0 & 3 {
             0 => Source::Client(id),
             1 => Source::Link(id),
-            2 => Source::Listener,
+            2 if id == 0 => Source::Listener,
+            2 => Source::Udp,
             _ => Source::Wake,
         }
     }

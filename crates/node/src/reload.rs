@@ -40,7 +40,12 @@ impl Reloader {
     /// Reads the file, and hands it to the gateway thread through `send`, or changes nothing.
     pub fn reload(&mut self, send: impl Fn(Command)) -> Result<()> {
         let (old, me) = (&self.running.config, self.running.me);
-        let (identity, client_tls) = settings::load(&self.path, &old.nodes[me].name)?;
+        let (mut identity, client_tls) = settings::load(&self.path, &old.nodes[me].name)?;
+        let (links, running) = (&mut identity.config.links, &old.links);
+        if (links.transport, links.parity) != (running.transport, running.parity) {
+            warn!("a changed `links.transport` or `links.parity` takes effect at the next start");
+            (links.transport, links.parity) = (running.transport, running.parity);
+        }
         let new = &identity.config;
         new.check_follows(old).map_err(anyhow::Error::msg)?;
         self.check_settings(&identity)?;

@@ -57,6 +57,9 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     // elsewhere.
     let links = Links::new(clock, identity.clone(), peer_address, replica_poller.registry())
         .with_context(|| format!("cannot listen on {peer_address}"))?;
+    if let Some(why) = identity.far_sockets.refusal() {
+        warn!("{why}, so TCP between regions is slow under loss; see `links.tcp_congestion`");
+    }
     let replica_thread = ReplicaThread::new(
         clock,
         identity.clone(),

@@ -593,6 +593,29 @@ fn the_authority_is_changed_and_certificates_keep_the_balancers_name() {
 }
 
 #[test]
+fn quic_takes_a_certificate_only_once_its_authority_is_trusted() {
+    let mut site = Site::init(2);
+    site.run("init --dir spare --region a=127.0.0.2").unwrap();
+    let read = |file| fs::read_to_string(site.path(file)).unwrap();
+    let both = read("certs/ca.pem") + &read("spare/certs/ca.pem");
+    let stranger = read("cluster.toml").replace("\"certs\"", "\"spare/certs\"");
+    fs::write(site.path("stranger.toml"), stranger).unwrap();
+    fs::write(site.path("spare/certs/ca.pem"), &both).unwrap();
+    site.run("certify --config stranger.toml --name b-0").unwrap();
+    for (name, file) in [("a-0", "cluster.toml"), ("b-0", "stranger.toml")] {
+        site.run(&format!("form --config {file} --name {name}")).unwrap();
+        site.start(name, file, name);
+    }
+    eventually("a refusal", || site.log("a-0").contains("invalid peer certificate").then_some(()));
+    eventually("metrics", || site.get("/metrics", "").1.contains("peer_on_quic{").then_some(()));
+    assert_eq!(site.metric("peer_packets_total", "b-0", ""), 0.0);
+
+    fs::write(site.path("certs/ca.pem"), both).unwrap();
+    site.reload("a-0", "reloaded addresses");
+    eventually("QUIC", || (site.metric("peer_on_quic", "b-0", "") == 1.0).then_some(()));
+}
+
+#[test]
 fn a_machine_is_replaced_without_a_restart_of_the_others_and_the_old_one_retires() {
     replace_a_running_machine(Site::found(4));
 }

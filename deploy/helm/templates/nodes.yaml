@@ -11,6 +11,7 @@ spec:
   selector: { app.kubernetes.io/name: waybill }
   ports:
     - { name: peer, port: 6380 }
+    - { name: peer-udp, port: 6380, protocol: UDP }
     - { name: http, port: 6381 }
     - { name: cluster, port: 6382 }
 ---
@@ -73,6 +74,7 @@ spec:
           ports:
             - { name: redis, containerPort: 6379 }
             - { name: peer, containerPort: 6380 }
+            - { name: peer-udp, containerPort: 6380, protocol: UDP }
             - { name: http, containerPort: 6381 }
             - { name: cluster, containerPort: 6382 }
           readinessProbe:

@@ -90,6 +90,9 @@ impl Sample {
                 sum_us: waits.total_wait.as_micros() as u64,
             });
         }
+        self.report.metrics.ignored_packets = links.ignored_packets();
+        self.report.congestion_refusal =
+            links.table.identity().far_sockets.refusal().map(String::from);
         let parts = Parts { config, links, wants_slots: self.wants_slots };
         self.report.replicas = hosted.iter().map(|hosted| parts.replica(now, hosted)).collect();
         self.samples.send_replace(Some(Arc::new(self.report)));
@@ -208,6 +211,7 @@ impl Parts<'_> {
 
     fn peer(&self, shard: ShardId, peer: &order::PeerStatus) -> report::Peer {
         let node = self.config.hosts(shard)[peer.lane];
+        let (carrier, packets) = self.links.carriage(shard, node);
         report::Peer {
             lane: Lane(peer.lane),
             node: self.config.nodes[node].name.clone(),
@@ -216,6 +220,8 @@ impl Parts<'_> {
             is_linked: self.links.is_linked(shard, node),
             silence_ms: peer.silence.map(millis),
             round_trip_ms: peer.rtt.map(millis),
+            carrier,
+            packets,
             ..report::Peer::default()
         }
     }

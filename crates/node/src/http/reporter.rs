@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cluster::ShardId;
+use cluster::{Lane, ShardId};
 use monitor::info::{self, Sections};
+use monitor::packets::Packets;
 use monitor::report::{Activity, Process, Report};
 use monitor::traffic::Traffic;
 use rustix::param::{clock_ticks_per_second, page_size};
@@ -24,6 +25,8 @@ use crate::net::hello::Identity;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Rates and percentiles reach back over this many of those bases.
 const BASES: usize = 2;
+/// Losses are rare, so their rates reach further back.
+const PACKET_BASES: usize = 10;
 /// An idle node asks for the allocator's figures only this often, since that costs more than the
 /// rest of the report.
 const IDLE_MEASURE: Duration = Duration::from_secs(10);
@@ -46,6 +49,8 @@ pub struct Reporter {
 #[derive(Default)]
 struct Past {
     bases: VecDeque<Traffic>,
+    /// The counts for each peer, with the seconds at which they were taken.
+    packet_bases: BTreeMap<(ShardId, Lane), VecDeque<(f64, Packets)>>,
     /// Each shard's highest lag since its replica fell behind, from which its progress is shown.
     peak_lags_ms: BTreeMap<ShardId, f64>,
     process: Process,
@@ -99,7 +104,7 @@ impl Reporter {
                 continue;
             }
             self.info.send_replace(info::sections(&report, &self.client_port));
-            self.past().keep(report.total);
+            self.past().keep(report);
             sleep(INTERVAL).await;
         }
     }
@@ -146,8 +151,15 @@ impl Reporter {
 }
 
 impl Past {
-    fn keep(&mut self, total: Traffic) {
-        self.bases.push_back(total);
+    fn keep(&mut self, report: Report) {
+        for replica in &report.replicas {
+            for peer in &replica.peers {
+                let bases = self.packet_bases.entry((replica.shard, peer.lane)).or_default();
+                bases.truncate(PACKET_BASES - 1);
+                bases.push_front((report.total.seconds, peer.packets));
+            }
+        }
+        self.bases.push_back(report.total);
         if self.bases.len() > BASES {
             self.bases.pop_front();
         }
@@ -163,6 +175,13 @@ impl Past {
             let peak = self.peak_lags_ms.entry(replica.shard).or_default();
             *peak = if replica.is_behind() { peak.max(lag) } else { lag };
             replica.peak_lag_ms = *peak;
+            for peer in &mut replica.peers {
+                let bases = self.packet_bases.get(&(replica.shard, peer.lane));
+                if let Some(&(seconds, base)) = bases.and_then(VecDeque::back) {
+                    peer.recent_packets = peer.packets.since(base);
+                    peer.recent_s = report.total.seconds - seconds;
+                }
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Connection;
 use prost::Message;
+use transport::Role;
 
 use super::{End, Event, LinkId};
 use crate::net::frame::{Decoder, FRAME_BYTES_MAX, Outbox};
@@ -34,6 +35,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link whose socket takes nothing for this long is dropped, with its queue.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// While QUIC brings a link's messages, its socket may be silent for this much longer. That has only
+/// keep-alives, too few for TCP to repair a loss quickly.
+const QUIC_EXCUSES: Duration = Duration::from_secs(10);
 
 /// Why a link ended.
 pub enum Fault {
@@ -75,6 +79,10 @@ pub struct Link {
     pub dialled: bool,
     pub in_reads: bool,
     pub in_writes: bool,
+    /// It has one once both ends have asked for QUIC.
+    pub quic_role: Option<Role>,
+    /// When the transport last brought a message of this link.
+    pub last_message: Duration,
     phase: Phase,
     decoder: Decoder,
     outbox: Outbox,
@@ -93,6 +101,8 @@ impl Link {
             dialled: false,
             in_reads: false,
             in_writes: false,
+            quic_role: None,
+            last_message: Duration::ZERO,
             phase: Phase::AwaitingHello,
             decoder: Decoder::default(),
             outbox: Outbox::default(),
@@ -223,9 +233,12 @@ impl Link {
         }
         let end = End { id, channel, dialled: self.dialled };
         if self.phase == Phase::AwaitingAnswer {
-            Answer::check(&frame).map_err(|refusal| {
+            let answer = Answer::check(&frame).map_err(|refusal| {
                 if refusal.is_replaced { Fault::Replaced } else { Fault::Refused(refusal.why) }
             })?;
+            if answer.takes_quic && identity.wants_quic(channel) {
+                self.quic_role = Some(Role::Dialler(self.socket.peer_address()?));
+            }
             self.outbox(now).push(|_| {});
             self.phase = Phase::Up;
             events.push_back(Event::Up(end));
@@ -248,11 +261,15 @@ impl Link {
         frame: &[u8],
     ) -> Result<(), Fault> {
         let verdict = identity.admit(frame, self.socket.tls());
-        self.send_message(now, &Answer::new(verdict.clone().err()));
+        let takes_quic = verdict.as_ref().is_ok_and(|&it| identity.takes_quic(frame, it));
+        self.send_message(now, &Answer { takes_quic, ..Answer::new(verdict.clone().err()) });
         if verdict.is_err() {
             let _ = self.write(now);
         }
-        self.channel = Some(verdict.map_err(|refusal| Fault::Refused(refusal.why))?);
+        let channel = verdict.map_err(|refusal| Fault::Refused(refusal.why))?;
+        identity.adjust_socket(self.socket.options(), channel);
+        self.channel = Some(channel);
+        self.quic_role = takes_quic.then_some(Role::Acceptor);
         self.phase = Phase::AwaitingFirstFrame;
         Ok(())
     }
@@ -297,7 +314,8 @@ impl Link {
             Some(Kind::Clock) => Duration::from_secs(20),
             _ => return Ok(()),
         };
-        if overdue(self.last_heard, silence_max, 4) {
+        let excused_until = self.last_message.min(self.last_heard + QUIC_EXCUSES);
+        if overdue(self.last_heard.max(excused_until), silence_max, 4) {
             return lost("it went silent");
         }
         if self.outbox.bytes() == 0 && overdue(self.last_progress, silence_max / 4, 0) {

@@ -10,13 +10,15 @@
 //! link      one connection: handshake, frames, deadlines
 //! table     all connections, and which of them are ready
 //! mesh      re-dials between replicas (a gateway re-dials for itself)
-//! network   the table and the mesh together, with the peer port
+//! quic      carries the messages of live links between regions, with TCP as its fallback
+//! network   the table, the mesh and QUIC together, with the peer port
 //! ```
 
 mod dismissals;
 mod link;
 mod mesh;
 mod network;
+mod quic;
 mod table;
 
 use bytes::Bytes;

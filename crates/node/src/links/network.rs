@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{NodeId, ShardId};
+use cluster::{NodeId, ShardId, Transport};
 use mio::Registry;
+use monitor::packets::Packets;
+use monitor::report::Carrier;
 use tracing::debug;
 
 use super::Event;
 use super::mesh::Mesh;
+use super::quic::Quic;
 use super::table::Table;
 use crate::clock::Clock;
 use crate::net::hello::{Channel, Identity, Kind};
@@ -23,6 +26,8 @@ pub struct Links {
     clock: Clock,
     listener: Listener,
     mesh: Mesh,
+    /// `None` if the cluster file says to use only TCP.
+    quic: Option<Quic>,
     buffer: ReadBuffer,
 }
 
@@ -33,10 +38,12 @@ impl Links {
         address: SocketAddr,
         registry: &Registry,
     ) -> io::Result<Links> {
+        let wants_quic = identity.config.links.transport == Transport::Quic;
         Ok(Links {
             clock,
             listener: Listener::bind(address, registry, Source::Listener.token())?,
             mesh: Mesh::new(&identity),
+            quic: wants_quic.then(|| Quic::new(&identity, address, registry)).transpose()?,
             table: Table::new(identity, registry.try_clone()?),
             buffer: ReadBuffer::default(),
         })
@@ -50,13 +57,19 @@ impl Links {
             Kind::Clock => identity.is_clock_peer(channel.node),
             _ => hosted.contains(&channel.shard),
         });
+        if let Some(quic) = &mut self.quic {
+            quic.revise(self.clock.mono(), &identity, &self.table);
+        }
         self.table.set_identity(identity);
     }
 
     /// Sends a message to a peer, if there is a link to it.
     pub fn send_to_peer(&mut self, now: Duration, channel: Channel, body: Bytes) {
         for id in self.mesh.links(channel) {
-            self.table.send(now, id, |outbox| outbox.push_shared(body.clone()));
+            match &mut self.quic {
+                Some(quic) if quic.carries(id) => quic.send(now, id, body.clone()),
+                _ => self.table.send(now, id, |outbox| outbox.push_shared(body.clone())),
+            }
         }
     }
 
@@ -64,16 +77,33 @@ impl Links {
         self.mesh.link(Channel { kind: Kind::Live, shard, node }).is_some()
     }
 
+    /// What carries the live messages to a peer, and all that QUIC has ever sent it.
+    pub fn carriage(&self, shard: ShardId, node: NodeId) -> (Carrier, Packets) {
+        let channel = Channel { kind: Kind::Live, shard, node };
+        let Some(quic) = &self.quic else { return Default::default() };
+        let carrier = self.mesh.link(channel).map(|id| quic.carrier(id));
+        (carrier.unwrap_or_default(), quic.packets(channel))
+    }
+
+    pub fn ignored_packets(&self) -> u64 {
+        self.quic.as_ref().map_or(0, Quic::ignored_packets)
+    }
+
     pub fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
         match source {
             Source::Link(id) => self.table.handle_ready(id, event),
             Source::Listener => self.listener.handle_ready(),
+            Source::Udp => self.quic.iter_mut().for_each(Quic::handle_ready),
             Source::Client(_) | Source::Wake => {}
         }
     }
 
-    pub fn has_work(&self) -> bool {
-        self.listener.is_ready() || self.table.has_work()
+    /// When the next turn is due, apart from the ticks. It is zero if work is left over.
+    pub fn next_wake(&self) -> Duration {
+        if self.listener.is_ready() || self.table.has_work() {
+            return Duration::ZERO;
+        }
+        self.quic.as_ref().map_or(Duration::MAX, Quic::next_wake)
     }
 
     pub fn read(&mut self, polled: Duration) {
@@ -84,13 +114,23 @@ impl Links {
             }
         }
         self.table.read(polled, &mut self.buffer);
+        if let Some(quic) = &mut self.quic {
+            quic.read(polled);
+        }
+    }
+
+    pub fn write(&mut self, now: Duration) {
+        if let Some(quic) = &mut self.quic {
+            quic.write(now, &mut self.table);
+        }
+        self.table.write(now);
     }
 
     /// For a peer, `Up` comes only when its first live link opens, and `Down` when its last one
     /// ends. For a clock link, only `Up` comes.
     pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
         loop {
-            let event = self.table.poll_event()?;
+            let event = self.poll_any_event(now)?;
             let is_news = match &event {
                 Event::Up(end) if end.channel.kind != Kind::Gateway => {
                     self.mesh.handle_up(now, *end, &mut self.table)
@@ -106,10 +146,27 @@ impl Links {
         }
     }
 
+    /// A link's messages all come before its `Down`.
+    fn poll_any_event(&mut self, now: Duration) -> Option<Event> {
+        let Some(quic) = &mut self.quic else { return self.table.poll_event() };
+        loop {
+            if let Some(message) = quic.poll_message(now, &mut self.table) {
+                return Some(message);
+            }
+            let event = self.table.poll_event()?;
+            if let Some(event) = quic.intercept(now, event, &mut self.table) {
+                return Some(event);
+            }
+        }
+    }
+
     /// Enforces the links' deadlines, and dials the peers that have no link.
     pub fn tick(&mut self, polled: Duration) {
         self.table.tick(polled);
         self.mesh.tick(polled, &mut self.table);
+        if let Some(quic) = &mut self.quic {
+            quic.tick(polled, &self.table);
+        }
         self.listener.retry();
     }
 }

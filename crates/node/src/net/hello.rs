@@ -7,11 +7,13 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{Config, NodeId, ShardId};
+use cluster::{Config, NodeId, ShardId, Transport};
 use gateway::ReplicaId;
 use prost::Message;
 use sha2::{Digest, Sha256};
+use socket2::SockRef;
 
+use super::far::FarSockets;
 use super::tls;
 use crate::http::HttpPassword;
 
@@ -62,6 +64,9 @@ pub struct Hello {
     /// A digest of the shard's `stop_scripts` tables, or zero if it has none.
     #[prost(fixed64, tag = "11")]
     pub stopped_scripts: u64,
+    /// The dialler would like QUIC to carry this link's messages.
+    #[prost(bool, tag = "12")]
+    pub offers_quic: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -72,6 +77,9 @@ pub struct Answer {
     pub version: u32,
     #[prost(message, optional, tag = "2")]
     pub refusal: Option<Refusal>,
+    /// The offer of QUIC is taken, so all further frames are the transport's.
+    #[prost(bool, tag = "3")]
+    pub takes_quic: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -92,12 +100,12 @@ impl<T: AsRef<str>> From<T> for Refusal {
 
 impl Answer {
     pub fn new(refusal: Option<Refusal>) -> Answer {
-        Answer { version: VERSION, refusal }
+        Answer { version: VERSION, refusal, takes_quic: false }
     }
 
-    pub fn check(frame: &[u8]) -> Result<(), Refusal> {
-        let answer = Answer::decode(frame).map_err(|_| "it sent a malformed answer")?;
-        answer.refusal.map_or(Ok(()), |refusal| {
+    pub fn check(frame: &[u8]) -> Result<Answer, Refusal> {
+        let mut answer = Answer::decode(frame).map_err(|_| "it sent a malformed answer")?;
+        answer.refusal.take().map_or(Ok(answer), |refusal| {
             Err(Refusal {
                 why: format!("it refused us: {}", refusal.why.escape_debug()),
                 ..refusal
@@ -128,6 +136,7 @@ pub struct Identity {
     /// See [`tls::expiries`].
     pub certificate_expiries: Vec<(&'static str, i64)>,
     pub http_password: Option<HttpPassword>,
+    pub far_sockets: FarSockets,
     placement: u64,
 }
 
@@ -138,6 +147,7 @@ impl Identity {
             placement: placement(&config),
             certificate_expiries: tls::expiries(&config, me),
             http_password: HttpPassword::load(&config)?,
+            far_sockets: FarSockets::new(&config, me),
             config,
             me,
             tls,
@@ -162,6 +172,28 @@ impl Identity {
             revision: self.config.revision,
             link_placement: link_placement(&self.config, self.me, channel),
             stopped_scripts: stopped_scripts(&self.config, channel.shard),
+            offers_quic: self.wants_quic(channel),
+        }
+    }
+
+    fn is_far(&self, node: NodeId) -> bool {
+        self.config.nodes[node].region != self.config.nodes[self.me].region
+    }
+
+    pub fn wants_quic(&self, channel: Channel) -> bool {
+        let is_allowed = self.config.links.transport == Transport::Quic;
+        is_allowed && channel.kind == Kind::Live && self.is_far(channel.node)
+    }
+
+    /// Whether a hello that has been admitted offers QUIC, and this node wants it too.
+    pub fn takes_quic(&self, hello: &[u8], channel: Channel) -> bool {
+        self.wants_quic(channel) && Hello::decode(hello).is_ok_and(|hello| hello.offers_quic)
+    }
+
+    /// Suits a TCP socket to its channel.
+    pub fn adjust_socket(&self, socket: SockRef, channel: Channel) {
+        if self.is_far(channel.node) {
+            self.far_sockets.adjust(socket, channel.kind);
         }
     }
 

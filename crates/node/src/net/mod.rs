@@ -1,6 +1,7 @@
 //! Bytes on the network: sockets, TLS, frames and the hello. Nothing here knows the protocols
 //! that the bytes carry.
 
+pub mod far;
 pub mod frame;
 pub mod hello;
 mod listener;
@@ -8,8 +9,10 @@ mod resolve;
 mod socket;
 mod stream;
 pub mod tls;
+mod udp;
 
 pub(crate) use listener::Listener;
 pub(crate) use resolve::Resolver;
 pub(crate) use socket::{ReadBuffer, Socket};
 pub use stream::{Stream, dial_transfer};
+pub(crate) use udp::Udp;

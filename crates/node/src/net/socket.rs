@@ -108,6 +108,10 @@ impl Socket {
         self.stream.peer_addr()
     }
 
+    pub fn options(&self) -> SockRef<'_> {
+        SockRef::from(&self.stream)
+    }
+
     pub fn tls(&self) -> Option<&rustls::Connection> {
         self.tls.as_ref().map(|session| &session.connection)
     }

@@ -23,9 +23,10 @@ pub struct Stream {
 pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::Result<Stream> {
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
+    let channel = Channel { kind: Kind::Transfer, shard, node };
+    identity.adjust_socket((&stream.socket).into(), channel);
 
-    let hello = identity.hello(Channel { kind: Kind::Transfer, shard, node });
-    stream.write_frame(&hello.encode_to_vec())?;
+    stream.write_frame(&identity.hello(channel).encode_to_vec())?;
     let mut decoder = Decoder::default();
     loop {
         // A byte at a time, so as to take nothing that follows the answer.

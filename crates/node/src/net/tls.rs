@@ -68,6 +68,12 @@ impl PeerTls {
         Ok(Some(PeerTls { dialling: Arc::new(dialling), accepting: Arc::new(accepting) }))
     }
 
+    pub fn for_quic(&self) -> transport::Credentials {
+        let credentials =
+            transport::Credentials::certified(self.dialling.clone(), self.accepting.clone());
+        credentials.expect("both have TLS 1.3, with the cipher that QUIC begins with")
+    }
+
     pub fn dial(&self, config: &Config, node: NodeId) -> io::Result<Connection> {
         let name = ServerName::try_from(config.certified_name(node)).map_err(io::Error::other)?;
         Ok(ClientConnection::new(self.dialling.clone(), name).map_err(io::Error::other)?.into())

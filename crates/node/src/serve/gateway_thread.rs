@@ -65,7 +65,7 @@ impl Handler for GatewayThread {
             Source::Link(id) => self.links.handle_ready(id, event),
             // All listeners share one poll token, so each is tried.
             Source::Listener => self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready()),
-            Source::Wake => {}
+            Source::Udp | Source::Wake => {}
         }
     }
 

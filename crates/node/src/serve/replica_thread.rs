@@ -248,10 +248,10 @@ impl Handler for ReplicaThread {
 
     fn write(&mut self, _: Duration, now: Duration) {
         self.outbox.flush();
-        self.links.table.write(now);
+        self.links.write(now);
     }
 
     fn next_wake(&self) -> Duration {
-        if self.links.has_work() { Duration::ZERO } else { self.next_wake }
+        self.links.next_wake().min(self.next_wake)
     }
 }

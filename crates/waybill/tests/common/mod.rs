@@ -3,6 +3,8 @@
 // Each test program uses its own part of this module.
 #![allow(dead_code)]
 
+pub mod watching;
+
 use std::net::TcpStream;
 use std::ops::Deref;
 use std::time::{Duration, Instant};

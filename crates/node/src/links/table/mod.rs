@@ -14,13 +14,14 @@ use mio::Registry;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
+use transport::Role;
 
 use super::dismissals::Dismissals;
 use super::link::{Fault, Link};
 use super::{End, Event, LinkId};
 use crate::net::frame::Outbox;
 use crate::net::hello::{Channel, Identity, Kind};
-use crate::net::{ReadBuffer, Resolver, Socket};
+use crate::net::{ReadBuffer, Resolver, Socket, far};
 use crate::poller::Source;
 
 /// The most accepted links that may be waiting for their hello. One more closes the oldest.
@@ -61,6 +62,10 @@ impl Table {
             complaints: HashMap::new(),
             dismissals: Dismissals::default(),
         }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
     }
 
     pub fn set_identity(&mut self, identity: Arc<Identity>) {
@@ -111,7 +116,8 @@ impl Table {
     fn connect_to(&mut self, now: Duration, end: End, address: SocketAddr) -> io::Result<()> {
         let Identity { config, tls, .. } = &*self.identity;
         let tls = tls.as_ref().map(|tls| tls.dial(config, end.channel.node)).transpose()?;
-        let socket = Socket::new(TcpStream::connect(address)?, tls)?;
+        let stream = far::connect(address, |it| self.identity.adjust_socket(it, end.channel))?;
+        let socket = Socket::new(stream, tls)?;
         self.insert(end.id, Link::dialled(socket, now, &self.identity, end.channel))
     }
 
@@ -169,6 +175,22 @@ impl Table {
         }
         push(link.outbox(now));
         self.schedule(id);
+    }
+
+    pub fn contains(&self, id: LinkId) -> bool {
+        self.links.contains_key(&id)
+    }
+
+    /// This end's role in the link's QUIC connection, if both ends want one.
+    pub fn quic_role(&self, id: LinkId) -> Option<Role> {
+        self.links.get(&id)?.quic_role
+    }
+
+    /// Notes that the transport has brought a message of this link, perhaps not over its socket.
+    pub fn note_message(&mut self, now: Duration, id: LinkId) {
+        if let Some(link) = self.links.get_mut(&id) {
+            link.last_message = now;
+        }
     }
 
     pub fn handle_ready(&mut self, id: LinkId, event: &mio::event::Event) {

@@ -196,6 +196,32 @@ fn a_transfer_link_passes_to_a_thread() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn both_ends_of_a_link_between_regions_ask_for_the_congestion_control() {
+    let mut rig = Rig::new(false);
+    // Every Linux has this one and lets anyone use it, and none has it as its default.
+    rig.config.links.tcp_congestion = Some("reno".into());
+    [rig.a, rig.b] = [A, B].map(|me| Side::new(Identity::new(rig.config.clone(), me).unwrap()));
+    rig.connect(Kind::Bulk);
+    for side in [&rig.a, &rig.b] {
+        let link = side.links.links.values().next().unwrap();
+        assert!(link.socket.options().tcp_congestion().unwrap().starts_with(b"reno"));
+    }
+}
+
+#[test]
+fn messages_by_quic_excuse_a_silent_socket_for_a_while() {
+    let mut rig = Rig::new(false);
+    let id = rig.connect(Kind::Live);
+    let mut lives_at = |second| {
+        rig.a.links.note_message(Duration::from_secs(second), id);
+        rig.a.links.tick(Duration::from_secs(second));
+        rig.a.links.contains(id)
+    };
+    assert_eq!([2, 9, 12].map(&mut lives_at), [true, true, false]);
+}
+
+#[test]
 fn a_silent_link_is_dropped_and_an_idle_one_is_kept_alive() {
     let mut rig = Rig::new(false);
     let id = rig.connect(Kind::Live);
