@@ -10,6 +10,7 @@
 //! reload       taking up a changed cluster file
 //! serve        the gateway's thread and the replicas', and the loop that each runs
 //! poller       sleeping until a socket is ready, or until the `alarm` rings
+//! mailbox      carries messages from one thread to another
 //! pace         whether a thread sleeps, spins or rests between its turns
 //! settings     from the cluster file to each state machine's settings
 //! clients      client sockets, and whether a pop's reply was delivered
@@ -35,6 +36,7 @@ mod hosted;
 pub mod http;
 pub mod init;
 mod links;
+mod mailbox;
 pub mod net;
 mod pace;
 mod passwords;

@@ -42,6 +42,11 @@ impl Poller {
         self.poll.registry()
     }
 
+    /// Whether its thread lets input gather, because the node is short of cores.
+    pub fn rests(&self) -> bool {
+        matches!(self.pace, Pace::Rest(_))
+    }
+
     /// Sleeps until `due` or any event. `handle` sees every event up to the time that this returns.
     pub fn wait(
         &mut self,

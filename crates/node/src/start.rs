@@ -19,6 +19,7 @@ use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http;
 use crate::links::{Links, STRANGERS_MAX, Table};
+use crate::mailbox::mailbox;
 use crate::net::hello::Identity;
 use crate::net::{Listener, dial_transfer};
 use crate::pace::Pace;
@@ -26,7 +27,7 @@ use crate::passwords::Passwords;
 use crate::poller::{Poller, Source};
 use crate::reload::Reloader;
 use crate::replay::replay_long_logs;
-use crate::serve::{EventLoop, GatewayThread, ReplicaThread, SharedReplicas, mailbox};
+use crate::serve::{EventLoop, GatewayThread, ReplicaThread, SharedReplicas};
 use crate::storage::{DataFolder, Hooks};
 use crate::{settings, signals};
 
@@ -50,12 +51,12 @@ pub fn run(path: &Path, name: &str) -> Result<()> {
     let shared_identity = Arc::new(RwLock::new(identity.clone()));
     // HTTP starts before recovery, so that a node that reads gigabytes is not taken for dead.
     let probe = http::start(shared_identity.clone(), clock)?;
-    let hooks = storage_hooks(clock, wake_replicas, shared_identity.clone());
+    let hooks = storage_hooks(clock, wake_replicas.clone(), shared_identity.clone());
     let replicas = recover_all(&folder, clock, &hooks)?;
 
     // The ports open only now. During a long recovery, a refused connection sends everyone
     // elsewhere.
-    let links = Links::new(clock, identity.clone(), peer_address, replica_poller.registry())
+    let links = Links::new(clock, identity.clone(), peer_address, &replica_poller, wake_replicas)
         .with_context(|| format!("cannot listen on {peer_address}"))?;
     if let Some(why) = identity.far_sockets.refusal() {
         warn!("{why}, so TCP between regions is slow under loss; see `links.tcp_congestion`");

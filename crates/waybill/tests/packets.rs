@@ -75,6 +75,16 @@ fn parity_repairs_losses_and_the_operator_sees_it() {
 }
 
 #[test]
+fn a_node_that_is_short_of_cores_does_the_same_without_a_thread_for_it() {
+    let settings = "tuning.turn_interval = '2ms'";
+    let cluster = TestCluster::start_with(1, |options| options.settings = settings.into());
+    await_quic(&cluster);
+    pop_through(&cluster, &["0:slow all --loss 3", "2:slow all --block-udp"]);
+    pass_values_around(&cluster);
+    assert!(of_link(&cluster, "peer_repaired_packets_total", "eu", "ap") > 0.0);
+}
+
+#[test]
 fn without_parity_losses_are_sent_again() {
     let cluster = TestCluster::start_with(1, |it| it.settings = "links.parity = false".into());
     await_quic(&cluster);

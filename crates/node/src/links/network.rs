@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{NodeId, ShardId, Transport};
-use mio::Registry;
 use monitor::packets::Packets;
 use monitor::report::Carrier;
 use tracing::debug;
@@ -16,10 +15,11 @@ use super::Event;
 use super::mesh::Mesh;
 use super::quic::Quic;
 use super::table::Table;
+use crate::Wake;
 use crate::clock::Clock;
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::{Listener, ReadBuffer};
-use crate::poller::{ACCEPTS_MAX, Source};
+use crate::poller::{ACCEPTS_MAX, Poller, Source};
 
 pub struct Links {
     pub table: Table,
@@ -36,14 +36,18 @@ impl Links {
         clock: Clock,
         identity: Arc<Identity>,
         address: SocketAddr,
-        registry: &Registry,
+        poller: &Poller,
+        wake: Wake,
     ) -> io::Result<Links> {
+        let registry = poller.registry();
         let wants_quic = identity.config.links.transport == Transport::Quic;
         Ok(Links {
             clock,
             listener: Listener::bind(address, registry, Source::Listener.token())?,
             mesh: Mesh::new(&identity),
-            quic: wants_quic.then(|| Quic::new(&identity, address, registry)).transpose()?,
+            quic: wants_quic
+                .then(|| Quic::new(clock, &identity, address, poller, wake))
+                .transpose()?,
             table: Table::new(identity, registry.try_clone()?),
             buffer: ReadBuffer::default(),
         })
@@ -58,7 +62,7 @@ impl Links {
             _ => hosted.contains(&channel.shard),
         });
         if let Some(quic) = &mut self.quic {
-            quic.revise(self.clock.mono(), &identity, &self.table);
+            quic.revise(&identity, &self.table);
         }
         self.table.set_identity(identity);
     }
@@ -67,7 +71,7 @@ impl Links {
     pub fn send_to_peer(&mut self, now: Duration, channel: Channel, body: Bytes) {
         for id in self.mesh.links(channel) {
             match &mut self.quic {
-                Some(quic) if quic.carries(id) => quic.send(now, id, body.clone()),
+                Some(quic) if quic.carries(id) => quic.send(id, body.clone()),
                 _ => self.table.send(now, id, |outbox| outbox.push_shared(body.clone())),
             }
         }
@@ -114,9 +118,7 @@ impl Links {
             }
         }
         self.table.read(polled, &mut self.buffer);
-        if let Some(quic) = &mut self.quic {
-            quic.read(polled);
-        }
+        self.quic.iter_mut().for_each(Quic::begin_turn);
     }
 
     pub fn write(&mut self, now: Duration) {
@@ -146,17 +148,10 @@ impl Links {
         }
     }
 
-    /// A link's messages all come before its `Down`.
     fn poll_any_event(&mut self, now: Duration) -> Option<Event> {
-        let Some(quic) = &mut self.quic else { return self.table.poll_event() };
-        loop {
-            if let Some(message) = quic.poll_message(now, &mut self.table) {
-                return Some(message);
-            }
-            let event = self.table.poll_event()?;
-            if let Some(event) = quic.intercept(now, event, &mut self.table) {
-                return Some(event);
-            }
+        match &mut self.quic {
+            Some(quic) => quic.poll_event(now, &mut self.table),
+            None => self.table.poll_event(),
         }
     }
 

@@ -12,12 +12,12 @@ use wire::{Request, Response};
 
 use super::SharedReplicas;
 use super::event_loop::Handler;
-use super::mailbox::{Receiver, Sender};
 use super::replica_thread::Mail;
 use crate::clients::Reception;
 use crate::clock::Clock;
 use crate::http::Probe;
 use crate::links::{Event, Table};
+use crate::mailbox::{Receiver, Sender};
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::{Listener, Socket};
 use crate::passwords::Passwords;

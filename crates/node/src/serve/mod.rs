@@ -8,18 +8,15 @@
 //! event_loop       the loop that both threads run: read, advance, write
 //! gateway_thread   clients' sockets, and the links that this node's gateway dials
 //! replica_thread   the peer port, the links that lead to this node's replicas, and their disks
-//! mailbox          carries messages from one thread to the other
 //! shared           the lock on the replicas
 //! ```
 
 mod event_loop;
 mod gateway_thread;
-mod mailbox;
 mod replica_thread;
 mod shared;
 
 pub use event_loop::EventLoop;
 pub use gateway_thread::{Command, GatewayThread};
-pub use mailbox::mailbox;
 pub use replica_thread::{ReplicaThread, Retired};
 pub use shared::SharedReplicas;

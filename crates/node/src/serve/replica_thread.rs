@@ -12,11 +12,11 @@ use wire::Request;
 
 use super::SharedReplicas;
 use super::event_loop::Handler;
-use super::mailbox::{Receiver, Sender};
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http::Sample;
 use crate::links::{End, Event, Links};
+use crate::mailbox::{Receiver, Sender};
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::poller::Source;
 use crate::settings;

@@ -1,7 +1,7 @@
-//! Carries messages from one serving thread to the other. None is encoded, lost or reordered.
+//! Carries messages from one thread to another. None is encoded, lost or reordered.
 //!
-//! A turn's messages are posted together, for one lock and at most one wake-up. Their number
-//! is bounded by the gateway, which has only so many commands in flight to a shard.
+//! A turn's messages are posted together, for one lock and at most one wake-up. The sender bounds
+//! their number. A gateway, for example, has only so many commands in flight to a shard.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
