@@ -14,7 +14,7 @@
 //! pace         whether a thread sleeps, spins or rests between its turns
 //! settings     from the cluster file to each state machine's settings
 //! clients      client sockets, and whether a pop's reply was delivered
-//! links        connections to other nodes
+//! links        connections to other nodes, and the thread for QUIC's packets
 //! hosted       one replica, with its storage
 //! storage      a replica's log and checkpoints
 //! transfer     checkpoints between replicas
