@@ -1,6 +1,6 @@
 # One outside checker, and one way to measure
 
-`waybill check` now judges all that the Go audit judged and injects its faults, and the commit "Remove the audit, whose checks are all in waybill check" took the audit away. The measuring scripts have become
+`waybill check` now judges all that the Go audit judged and injects its faults, and commit `4830aaae` took the audit away. The measuring scripts have become
 scenarios of `waybill measure`.
 
 ## The problem
