@@ -33,8 +33,11 @@ A cut lasts until a batch shows that the gateway has seen it. A new copy of an o
 An envelope that had used up its work voided all that was left of it. A bystander's write could then not be sent again if its successor had taken effect in another shard
 (seed 32003). Now such an envelope goes on with a meter that allows each op only the work that is free anyway. An op that needs more is void, and cuts its own chain.
 
-Scripts and `WB.ONCE` are still put off, because they would turn the tighter meter into an error of their own. So a pipeline across shards that has those, or costly commands
-of its own, can still get a safe `TRYAGAIN` with no fault.
+Scripts and `WB.ONCE` were at first all put off, because they turned the tighter meter into an error of their own, which `WB.ONCE` even remembered. Now that error makes them void too.
+They need more than the free work, so each may take 0.25 ms, from a reserve of 8 ms. The reserve is their own, so that using it up voids no plain command.
+
+A pipeline across shards can still get a safe `TRYAGAIN` with no fault if its own commands are costly, as seed 91 with `--weather rolling --scripts` was, which popped 7 MB in
+one commit. A gateway cannot know a command's cost beforehand, so the cures are to bound no envelope's work, or to wait a commit at each change of shard. A strict pipeline does the second.
 
 ## A connection that never pauses
 

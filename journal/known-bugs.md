@@ -26,8 +26,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
   (seed 52134 with `--only --resizing --clocks --weather stormy`, at `c475b46`).
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order.
-- Another client's costly commands can get a pipeline across shards [refused](cutting-one-pipeline.md#costly-commands), if it has scripts or `WB.ONCE`. So can its own, as in seed 91 with
-  `--weather rolling --scripts`, which pops 7 MB in one commit. So can a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
+- A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
+  It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A held `FLUSHALL` can get a needless `UNKNOWN` if a failover and a hand-over both meet it ([default seed 7007271](tracing-a-sweep.md#the-next-sweep) at `a3349f07`).
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.

@@ -49,6 +49,8 @@ pub struct Meter {
     room: Cell<usize>,
     excess: Cell<Option<Excess>>,
     is_transaction: bool,
+    /// See [`Meter::limit_to`].
+    is_tight: bool,
     draws: Cell<u64>,
 }
 
@@ -76,6 +78,7 @@ impl Meter {
             room: Cell::new(room),
             excess: Cell::new(None),
             is_transaction: false,
+            is_tight: false,
             draws: Cell::new(0),
         }
     }
@@ -108,15 +111,28 @@ impl Meter {
         self.level.limits()
     }
 
-    /// Gives a request that has not begun less work than usual.
-    pub fn limit_to(&self, work: usize) {
+    /// Gives a request that has not begun less work than usual, even if it runs a script.
+    pub fn limit_to(&mut self, work: usize) {
+        self.is_tight = true;
         self.work_limit.set(work.min(self.work_limit.get()));
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
+    /// Whether the request was stopped, but might succeed with the usual limit.
+    #[inline]
+    pub fn was_too_tight(&self) -> bool {
+        self.is_tight && self.excess.get().is_some_and(|it| it != Excess::Memory)
     }
 
     /// Makes this the meter of a request that runs a script, and so may run many commands.
     pub fn admit_script(&mut self) {
         self.is_transaction = true;
-        self.work_limit.set(self.work_limit.get().max(self.limits().script_work()));
+        if !self.is_tight {
+            self.work_limit.set(self.work_limit.get().max(self.limits().script_work()));
+        }
     }
 
     /// Stops the request because its script cannot go on. Returns the reason that its client is told.

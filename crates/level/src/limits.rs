@@ -52,6 +52,10 @@ table! {
     /// Waking may always take this much, which is enough for a few hundred pops. Otherwise another
     /// client's costly request would let a new pop pass those that wait.
     waking_reserve: usize = WORK / 32;
+    /// Scripts and `WB.ONCE` need more work than is free. In a spent envelope each may do this much, until
+    /// they have done `late_reserve` together.
+    late_work: usize = WORK / 128;
+    late_reserve: usize = WORK / 4;
     /// The work that an op may do without charge to the envelope: a fixed amount, and more for each of
     /// its bytes. The size of an envelope already bounds that work, and a long series of ordinary
     /// commands is thus never cut short.

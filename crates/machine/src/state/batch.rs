@@ -10,8 +10,9 @@ use resp::{Protocol, Reply};
 use wire::{Batch, Fragment, Op, OpDecoder, OpId, Outcome, split_ops};
 
 use super::blocking::Parking;
+use super::budget::Weight;
 use super::cuts::Cuts;
-use super::execute::{Decoded, NotRun, grows, has_script, needs_room};
+use super::execute::{Decoded, NotRun, grows, needs_room, weight_of};
 use super::outcomes::OutcomesBuilder;
 use super::{State, StepKind};
 use crate::Rule;
@@ -94,10 +95,9 @@ impl BatchRun<'_> {
             };
             if self.state.budget.is_overspent() {
                 return Err(Stop::BudgetSpent);
-            } else if has_script(self.state.level(), decoded)
-                || matches!(decoded, Ok((Op::Once(..), _)))
+            } else if !self.state.budget.has_late_reserve()
+                && weight_of(self.state.level(), decoded) == Weight::Heavy
             {
-                // These would turn a tighter meter into an error of their own.
                 self.void_chain();
                 return Ok(());
             }

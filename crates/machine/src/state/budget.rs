@@ -16,8 +16,17 @@ pub struct Budget {
     waking: usize,
     /// What the ops' meters have counted, including the work that is free.
     metered: usize,
-    /// The part of `work` that ops have done since the budget was spent.
+    /// The parts of `work` that light and heavy ops have done since the budget was spent.
     overrun: usize,
+    late: usize,
+}
+
+/// Whether an ordinary op of some kind needs more work than is free.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Weight {
+    Light,
+    /// It has a script, or is a `WB.ONCE`.
+    Heavy,
 }
 
 /// Which replies `WB.ONCE` has no room to remember.
@@ -37,6 +46,7 @@ impl Budget {
             waking: 0,
             metered: 0,
             overrun: 0,
+            late: 0,
         }
     }
 
@@ -65,11 +75,16 @@ impl Budget {
         self.work = work;
     }
 
+    /// `late` is present if the op began after the budget was spent.
     #[inline]
-    pub fn charge_op(&mut self, work: usize, op_bytes: usize) {
+    pub fn charge_op(&mut self, work: usize, op_bytes: usize, late: Option<Weight>) {
         self.metered += work;
         if let charge @ 1.. = work.saturating_sub(self.free_work(op_bytes)) {
-            self.overrun += if self.is_spent() { charge } else { 0 };
+            match late {
+                Some(Weight::Light) => self.overrun += charge,
+                Some(Weight::Heavy) => self.late += charge,
+                None => {}
+            }
             self.work += charge;
         }
     }
@@ -80,10 +95,14 @@ impl Budget {
         limits.free_work() + limits.free_work_per_byte() * op_bytes
     }
 
-    /// Once the budget is spent, an op may still run if it needs no more than this, which is free.
-    #[inline]
-    pub fn work_for_cheap_op(&self, op_bytes: usize) -> Option<usize> {
-        self.is_spent().then(|| self.free_work(op_bytes))
+    /// Once the budget is spent, an op may still run if it needs no more than this.
+    pub fn work_for_cheap_op(&self, op_bytes: usize, weight: Weight) -> usize {
+        let extra = if weight == Weight::Heavy { self.level.limits().late_work() } else { 0 };
+        self.free_work(op_bytes) + extra
+    }
+
+    pub fn has_late_reserve(&self) -> bool {
+        self.late < self.level.limits().late_reserve()
     }
 
     /// A meter cannot stop a command after its first change, so cheap ops may add a little work too.

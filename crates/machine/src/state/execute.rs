@@ -11,6 +11,7 @@ use timestamp::Time;
 use wire::{Grant, LedgerCommand, Malformed, MoveCommand, Op, ScriptCommand, fingerprint};
 
 use super::blocking::Parking;
+use super::budget::Weight;
 use super::outcomes::OutcomesBuilder;
 use super::placement::Placement;
 use super::{State, qualified};
@@ -53,8 +54,10 @@ pub fn grows(level: Level, op: &Decoded) -> bool {
     }
 }
 
-pub fn has_script(level: Level, op: &Decoded) -> bool {
-    scripting_commands(level, op).next().is_some()
+pub fn weight_of(level: Level, op: &Decoded) -> Weight {
+    let is_once = matches!(op, Ok((Op::Once(..), _)));
+    let is_heavy = is_once || scripting_commands(level, op).next().is_some();
+    if is_heavy { Weight::Heavy } else { Weight::Light }
 }
 
 /// Whether the op may add data, even by a script. One whose grant says that the shard is full cannot.
@@ -189,12 +192,14 @@ impl State {
         effects.database = database;
         let used_bytes = self.used_bytes();
         let room = self.budget.room(used_bytes, encoded.len());
-        let cheap_work = self.budget.work_for_cheap_op(encoded.len());
+        let late = self.budget.is_spent().then(|| weight_of(self.level(), decoded));
         effects.meter = match op {
             Op::Transaction { .. } => Meter::for_transaction(self.level(), room, encoded.len()),
             _ => Meter::new(self.level(), room),
         };
-        cheap_work.inspect(|&work| effects.meter.limit_to(work));
+        if let Some(weight) = late {
+            effects.meter.limit_to(self.budget.work_for_cheap_op(encoded.len(), weight));
+        }
         let mut once_id = None;
         let mut placement = if self.must_place_first(database, op) {
             self.place(database, op)
@@ -232,12 +237,10 @@ impl State {
             Op::Move(command) => self.run_move_command(command),
             Op::MoveStep(step) => self.run_move_step(step),
         };
-        self.budget.charge_op(effects.meter.work(), encoded.len());
+        self.budget.charge_op(effects.meter.work(), encoded.len(), late);
         if placement == Placement::Elsewhere {
             return Err(NotRun::Elsewhere);
-        } else if cheap_work.is_some()
-            && matches!(effects.meter.check(), Err(Excess::Work | Excess::Reply))
-        {
+        } else if effects.meter.was_too_tight() {
             return Err(NotRun::TooCostlyNow);
         } else if !effects.blocked_on.is_empty() {
             self.park(session, encoded, op, parking, effects, out);

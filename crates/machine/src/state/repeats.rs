@@ -34,7 +34,14 @@ impl State {
         effects.meter.charge_request(self.prices().once_record());
         let reply = match self.tables.once.get(&id, self.tables.stamp) {
             Some(record) if record.digest != digest => Reply::error(MISMATCH),
+            // The meter can neither stop a repeat nor bring a superseded pop back, so those are put off.
+            Some(record) if effects.meter.is_tight() && record.reply.len() > SMALL_REPLY_BYTES => {
+                put_off(&effects.meter)
+            }
             Some(record) if !record.reply.is_empty() => self.repeat(session, &id, record, out),
+            _ if effects.meter.is_tight() && self.tables.waiters.with_once(&once.id).is_some() => {
+                put_off(&effects.meter)
+            }
             _ => {
                 if let Some(earlier) = self.tables.waiters.with_once(&once.id) {
                     self.remove_waiter(&earlier);
@@ -119,6 +126,8 @@ impl State {
             // the command.
             Err(_) if !has_room => return Reply::error(NO_ROOM),
             Err(Excess::Memory) => return Excess::Memory.reply(),
+            // Nor is this, since the op will be void.
+            Err(excess) if effects.meter.was_too_tight() => return excess.reply(),
             Err(excess) => excess.reply(),
         };
         let has_items = effects.taken.iter().len() > 0;
@@ -166,6 +175,11 @@ impl State {
         let once = &self.tables.once;
         self.budget.once_shortage(self.used_bytes(), once.bytes(), once.large_bytes())
     }
+}
+
+fn put_off(meter: &Meter) -> Reply {
+    meter.stop(Excess::Work);
+    Excess::Work.reply()
 }
 
 /// Whether a reply may be remembered despite a shortage. It may if its command has `freed` about as

@@ -298,7 +298,11 @@ fn request_limits(it: &mut Recorder) {
 
 fn envelope_limits(it: &mut Recorder) {
     let costly = |steps: usize| eval(&format!("for i = 1, {steps} do end"));
-    it.edge(0..9_000_000, |steps| vec![costly(steps), costly(1)]);
+    it.edge(0..9_000_000, |steps| vec![costly(steps), costly(200_000)]);
+    // A spent envelope allows each script a little, and all of them a little more.
+    let spent = |steps, count| [vec![costly(9_000_000)], vec![costly(steps); count]].concat();
+    it.edge(0..200_000, |steps| spent(steps, 1));
+    it.edge(1..1000, |count| spent(10_000, count));
     // Pops are woken within a reserve, and the chores wake the rest.
     it.send(2, &vec![command("blpop w 0"); 800]);
     it.send(CLIENT, &[costly(LIMITS.deferrable_work() / 5), command("rpush w a*800")]);

@@ -155,7 +155,7 @@ fn a_write_behind_input_that_was_held_back_is_answered_in_time() {
 /// behind them too, which cannot be sent again if its successor has taken effect in another shard.
 #[test]
 fn costly_commands_crowd_out_no_write_of_another_client() {
-    for is_strict in [false, true] {
+    for (is_strict, is_once) in [(false, false), (true, false), (false, true)] {
         let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(2, 3) });
         let ([hog, clients @ ..], [busy, idle]) =
             ([0; 9].map(|node| script.client(node)), [0, 1].map(|shard| script.tag(shard)));
@@ -170,7 +170,10 @@ fn costly_commands_crowd_out_no_write_of_another_client() {
         // Some of these share the envelope of the costly reads.
         for (round, client) in clients.into_iter().enumerate() {
             let appends = [&idle, &busy, &idle].into_iter().zip(3 * round + 3..);
-            let asks = appends.map(|(tag, number)| write(format!("APPEND {tag}a {number},")));
+            let asks = appends.map(|(tag, number)| match format!("APPEND {tag}a {number},") {
+                append if is_once => Ask::Once(format!("{tag}{number}"), append),
+                append => write(append),
+            });
             calls.end = script.send(client, asks.collect()).end;
             script.wait(1);
         }

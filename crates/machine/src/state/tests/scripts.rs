@@ -138,3 +138,35 @@ fn a_script_for_one_slot_runs_confined_once_the_cluster_has_grown() {
     assert_error(call("1 {2}a", "{3}b"), "CROSSSLOT");
     assert_error(call("0", "{2}b"), "CROSSSLOT");
 }
+
+#[test]
+fn a_spent_envelope_runs_cheap_scripts_and_once_and_leaves_no_trace_of_costly_ones() {
+    let mut rig = Rig::new();
+    rig.fill_list("long", 1_000_000);
+    let costly = [
+        eval("redis.call('incr', 'n') for i = 1, 1e5 do end return redis.call('get', 'n')"),
+        eval("redis.call('incr', 'n') pcall(redis.call, 'lpos', 'long', 'missing') return 7"),
+        once("costly", "lrem long 0 missing"),
+    ];
+    let push = once("cheap", "rpush q a");
+    let cheap = [eval("return redis.call('incr', 'n')"), push.clone(), push];
+    let hog = rig.batch(1, &vec![command("lpos long missing"); 40]);
+    let bystanders = rig.batch(1, &[&costly[..], &cheap].concat());
+    let outcomes = rig.apply(1, vec![hog, bystanders]).split_off(40);
+    assert!(outcomes[3..].iter().all(|(_, reply)| *reply == Reply::Integer(1)), "{outcomes:?}");
+    assert_eq!(ran(outcomes), [false, false, false, true, true, true]);
+    let replies = costly.map(|op| rig.run_op(op));
+    assert_eq!(replies, [Reply::bulk("2"), Reply::Integer(7), Reply::Integer(0)]);
+}
+
+#[test]
+fn the_scripts_that_a_spent_envelope_runs_are_bounded() {
+    let mut rig = Rig::new();
+    rig.fill_list("long", 1_000_000);
+    let hog = rig.batch(1, &vec![command("lpos long missing"); 40]);
+    let mut ops = vec![eval("for i = 1, 2000 do end"); 2000];
+    ops.push(command("rpush q a"));
+    let bystanders = rig.batch(1, &ops);
+    let ran = ran(rig.apply(1, vec![hog, bystanders]).split_off(40));
+    assert_eq!([ran[0], ran[1999], ran[2000]], [true, false, true]);
+}
