@@ -122,6 +122,8 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster
 - [lossy-network.md](lossy-network.md): a test network that loses real packets, so that the kernel's TCP meets the loss
+- [reads-at-one-time.md](reads-at-one-time.md): answering a connection's reads as of rising times, from old versions
+- [sharing-a-turn.md](sharing-a-turn.md): writes pass queued reads, and connections share a replica by cost
 - [timing-reads.md](timing-reads.md): what linearizable reads cost, and spinning only for forwarded ones
 - [earlier-results.md](earlier-results.md): the results on one machine before that
 - [load-generator.md](load-generator.md): a load generator that cannot flatter

@@ -1,6 +1,6 @@
 # Reads of keys that are written all the time
 
-> **Partly replaced.** Shared answers gave way to [linearizable reads](visible-time.md); reading in the near future still stands, with a floor in place of the aim.
+> **Partly replaced.** Shared answers gave way to [linearizable reads](visible-time.md); reading in the near future remains only where [no old version serves](reads-at-one-time.md).
 
 Two problems with one cause: under Zipf traffic a few keys change every millisecond, and everyone reads them.
 

@@ -339,6 +339,11 @@ impl Clock {
         self.shards[&shard].proof
     }
 
+    /// Whether a hosted shard's proof also holds against the nodes of other shards.
+    pub fn is_proved_across_shards(&self, shard: usize) -> bool {
+        self.shards[&shard].is_proved_across_shards
+    }
+
     /// The cluster's clock at this instant, as best this node can tell. `None` until it has heard its
     /// peers, because its own wall clock may be anything, and again after its monotonic clock has skipped.
     pub fn time(&self, mono: Duration) -> Option<Time> {

@@ -127,6 +127,8 @@ pub enum Rule {
     NewShardsAreHeardFromTheStart,
     /// A write that waits for a shard looks again when slots turn out to be elsewhere, or a shard closed.
     NewOwnersWakeWaiters,
+    /// The time that a read is given is at or above the node's `latest` bound.
+    ReadTimesCoverTheClock,
 }
 
 switch::rules!(Rule);

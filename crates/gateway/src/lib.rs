@@ -313,6 +313,12 @@ impl Gateway {
         }
     }
 
+    /// The `latest` bound of the cluster's clock at the `now` of the next [`Gateway::advance`], if that is
+    /// proved across shards. It holds for that call only.
+    pub fn set_latest(&mut self, latest: Option<wire::Time>) {
+        self.shared.shards.set_latest(latest);
+    }
+
     /// Does all that the input so far allows.
     ///
     /// `now` must be read after that input. A read that `local` answers gets its floor from `now`,
@@ -345,6 +351,7 @@ impl Gateway {
         self.begin_round(now);
         self.shared.shards.continue_round(now);
         self.last_advance = now;
+        self.set_latest(None);
     }
 
     pub fn next_wake(&self) -> Duration {

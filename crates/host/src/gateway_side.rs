@@ -133,8 +133,14 @@ impl GatewaySide {
     }
 
     /// Runs the commands that clients have sent so far. `read_local` should call
-    /// [`crate::ReplicaSide::read_local`], or return `None` if that side is busy.
-    pub fn advance(&mut self, read_local: ReadLocal, clock: impl FnOnce() -> MachineTime) {
+    /// [`crate::ReplicaSide::read_local`], or return `None` if that side is busy. `proof` is the last
+    /// [`crate::ReplicaSide::gateway_proof`].
+    pub fn advance(
+        &mut self,
+        read_local: ReadLocal,
+        proof: clock::Proof,
+        clock: impl FnOnce() -> MachineTime,
+    ) {
         let MachineTime { mono: now, wall, slept } = clock();
         self.gateway.handle_clocks(now, wall, slept);
         self.must_advance = false;
@@ -144,6 +150,7 @@ impl GatewaySide {
         {
             *deadline = now + LEAVE_TIMEOUT;
         }
+        self.gateway.set_latest(proof.at(now).latest);
         self.gateway.advance(now, read_local);
         if self.phase != Phase::Left
             && let Some(bulletin) = self.gateway.poll_bulletin(now)

@@ -45,8 +45,9 @@ pub use settings::Settings;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The most requests that one turn takes from all other nodes' gateways together, so that a flood of
-/// them cannot delay the heartbeats.
-pub const REQUESTS_PER_TURN: usize = 1024;
+/// them cannot delay the heartbeats. A turn runs far fewer reads than this. So a flood of reads queues in
+/// the replica, where writes can pass it, and not in the sockets.
+pub const REQUESTS_PER_TURN: usize = 4 * replica::READS_PER_TURN;
 
 /// One reading of the machine's own two clocks.
 #[derive(Clone, Copy, Debug)]

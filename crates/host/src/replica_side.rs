@@ -169,6 +169,18 @@ impl<H: HostedReplica> ReplicaSide<H> {
         self.clock.proof(shard.0)
     }
 
+    /// The proof by which this node's gateway gives reads their times. It proves nothing unless it holds
+    /// across shards.
+    pub fn gateway_proof(&self) -> clock::Proof {
+        #[cfg(feature = "mutations")]
+        if let Some(unproved) = self.unproved {
+            return unproved;
+        }
+        let mut shards = self.hosted.iter().map(|hosted| hosted.shard().0);
+        let proved = shards.find(|&shard| self.clock.is_proved_across_shards(shard));
+        proved.map(|shard| self.clock.proof(shard)).unwrap_or_default()
+    }
+
     pub fn clock_status(&self) -> clock::Status {
         self.clock.status()
     }
@@ -276,8 +288,10 @@ impl<H: HostedReplica> ReplicaSide<H> {
             let proof = self.clock.proof(hosted.shard().0);
             #[cfg(feature = "mutations")]
             let proof = self.unproved.unwrap_or(proof);
+            let is_proved_across_shards = self.clock.is_proved_across_shards(hosted.shard().0);
             let replica = hosted.replica_mut();
             replica.set_clock(proof);
+            replica.set_proved_across_shards(is_proved_across_shards);
             replica.want_calendar(self.clock.calendar_for(replica.calendar()));
             replica.advance(now);
         }

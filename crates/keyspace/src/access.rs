@@ -11,6 +11,7 @@ use crate::removals::Removals;
 use crate::taken::Taken;
 use crate::undo::UndoLog;
 use crate::value::{Entry, Label};
+use crate::versions::Versions;
 use bytes::Bytes;
 use cluster::Database;
 use level::{Limits, Prices};
@@ -51,6 +52,8 @@ pub struct Effects {
     /// The position of the string that was last edited in place, which is known not to be shared.
     /// The caller must clear this whenever a snapshot may have been taken.
     pub unshared_string: Option<u64>,
+    /// Where to keep what is overwritten. Only this replica's readers care.
+    pub versions: Option<Box<Versions>>,
 }
 
 impl Effects {
@@ -68,7 +71,7 @@ pub struct Reading {
     pub reply: Reply,
     /// The highest stamp that the answer depends on.
     pub stamp: Time,
-    /// The first expiry that would change the answer, or `u64::MAX`.
+    /// The first expiry that would change the answer, or the end of an old version, or `u64::MAX`.
     pub expires: Time,
     /// False if the reply would differ within that stretch: a draw, or the time left to live.
     pub is_repeatable: bool,
@@ -125,6 +128,8 @@ impl Present {
 
 pub(crate) struct Reader<'a> {
     keyspace: &'a Keyspace,
+    /// Present if a key that has changed since `time` is to be read as it was then.
+    pub versions: Option<&'a Versions>,
     pub database: Database,
     pub time: u64,
     pub meter: &'a Meter,
@@ -144,6 +149,7 @@ impl<'a> Reader<'a> {
     ) -> Self {
         Reader {
             keyspace,
+            versions: None,
             database,
             time,
             meter,
@@ -182,8 +188,16 @@ impl<'a> Reader<'a> {
         self.meter.check().map_err(Excess::reply)?;
         let place = Place::new(self.keyspace, self.database, key)?;
         let slot = self.keyspace.slot(place.slot);
-        let Some(entry) = slot.entries.get(place.position, key) else {
-            self.stamp = self.stamp.max(slot.removed);
+        let (mut entry, mut absent_since) = (slot.entries.get(place.position, key), slot.removed);
+        if let Some(versions) = self.versions
+            && entry.map_or(absent_since, |it| it.label().stamp) > self.time
+            && let Some(version) = versions.at(place, self.time)
+        {
+            (entry, absent_since) = (version.entry(), version.since);
+            self.expires = self.expires.min(version.until);
+        }
+        let Some(entry) = entry else {
+            self.stamp = self.stamp.max(absent_since);
             return Ok(None);
         };
         let label = entry.label();
@@ -416,6 +430,9 @@ impl<'a> Writer<'a> {
         self.charge_request(self.prices().change());
         if self.effects.undo.is_some() {
             self.save(place);
+        }
+        if let Some(versions) = &mut self.effects.versions {
+            versions.keep(self.keyspace.slot(place.slot), place);
         }
         self.meter().check().is_ok().then(|| self.keyspace.used_bytes())
     }

@@ -12,6 +12,7 @@ use crate::commands::streams::{self, Resumption};
 use crate::meter::Meter;
 use crate::slot::Slot;
 use crate::value::{Entry, Kind};
+use crate::versions::Versions;
 use crate::{chunks, reaper};
 use bytes::Bytes;
 use cluster::{ALL_SLOTS, DATABASES, Database, SlotSet};
@@ -151,7 +152,29 @@ impl Keyspace {
         salt: u64,
         meter: &Meter,
     ) -> Reading {
+        let reader = Reader::new(self, database, time.nanos(), salt, meter);
+        Keyspace::run_read(reader, command, args)
+    }
+
+    /// Runs a read as of a `time` that this keyspace has passed. Returns `None` if a key has changed since,
+    /// and `versions` lacks what it held.
+    pub fn read_past(
+        &self,
+        versions: &Versions,
+        (database, time): (Database, Time),
+        command: &Command,
+        args: &[Bytes],
+        salt: u64,
+        meter: &Meter,
+    ) -> Option<Reading> {
         let mut reader = Reader::new(self, database, time.nanos(), salt, meter);
+        reader.versions = Some(versions);
+        Some(Keyspace::run_read(reader, command, args)).filter(|it| it.stamp <= time)
+    }
+
+    #[inline]
+    fn run_read(mut reader: Reader, command: &Command, args: &[Bytes]) -> Reading {
+        let meter = reader.meter;
         meter.charge(args.len() * meter.prices().argument());
         let (Ok(mut reply) | Err(mut reply)) = match command.handler {
             Handler::Read(read) => {

@@ -36,6 +36,7 @@ mod slot;
 mod taken;
 mod undo;
 mod value;
+mod versions;
 
 pub use access::{Effects, Reading};
 pub use audience::{Audience, Listener, Published, Topic, TopicKind};
@@ -58,6 +59,7 @@ pub use slot::Slot;
 pub use taken::{Origin, Taken};
 pub use undo::UndoLog;
 pub use value::{Kind, Record, Score, StreamId, StreamMarks};
+pub use versions::{VERSIONS_KEPT_FOR, Versions};
 
 /// All the causal metadata that a key has: the order time of its last change.
 pub const STAMP_BYTES: usize = size_of::<timestamp::Time>();

@@ -4,6 +4,12 @@
 pub enum Rule {
     CommitWait,
     ReadFloor,
+    /// A replica takes a gateway's word for a read's time only while its clock is proved across shards.
+    ReadTimesNeedProof,
+    /// Nor does it if reads must wait for a quorum, since those rest on no clock.
+    QuorumReadsIgnoreTimes,
+    /// An old version ends at the order time of the write that replaced it, and not at that write's stamp.
+    VersionsEndWithTheOrderTime,
     /// A read takes a key for expired only by the time of the replica's last turn.
     ExpiriesAwaitTheTurn,
     /// Nothing takes effect far ahead of the clocks that a majority of the replicas has reported.

@@ -18,6 +18,7 @@
 pub mod checkpoint;
 mod consent;
 mod effort;
+mod fair_queue;
 mod followers;
 mod intake;
 mod links;
@@ -49,7 +50,7 @@ use machine::{payload, state};
 use map_sync::MapSync;
 pub use map_sync::SlotsReport;
 use moving::Moving;
-pub use reads::ReadWaits;
+pub use reads::{READS_PER_TURN, ReadWaits};
 use reads::{Reads, View};
 pub use salvage::{Backup, Salvaged};
 pub use state::moves::Claims;
@@ -98,6 +99,8 @@ pub struct Config {
     pub batch_interval: Duration,
     /// The most ops that one `advance` applies.
     pub ops_per_turn: usize,
+    /// The most queued reads that it runs.
+    pub reads_per_turn: usize,
     pub scripts: Oversight,
     pub consent: Consent,
     /// Makes every read also wait until a majority has echoed a heartbeat, so that it relies on no
@@ -117,6 +120,7 @@ impl Config {
             max_outbox_bytes: 256 << 20,
             batch_interval: Duration::from_millis(1),
             ops_per_turn: APPLY_OPS,
+            reads_per_turn: READS_PER_TURN,
             scripts: Oversight::default(),
             consent: Consent::default(),
             reads_need_quorum: false,
@@ -214,6 +218,11 @@ impl Replica {
     /// Replaces what this replica knows of the cluster's clock. It applies nothing without a proof.
     pub fn set_clock(&mut self, proof: Proof) {
         self.clock = proof;
+    }
+
+    /// Says whether that proof also holds against the nodes of other shards.
+    pub fn set_proved_across_shards(&mut self, is_proved: bool) {
+        self.reads.set_proved_across_shards(is_proved);
     }
 
     /// The time up to which writes and expiries may take effect here. It rests on no single clock: only
@@ -367,6 +376,7 @@ impl Replica {
         if Rule::TimeNeedsWitnesses.is_kept() {
             self.reached = self.reached.min(self.order.witnessed_time(now));
         }
+        self.state.keep_versions(self.reads.needs_versions(now.mono));
         self.apply_commits(now);
         self.exchange_maps(now);
         self.publish_status(now);

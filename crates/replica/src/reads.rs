@@ -7,18 +7,27 @@
 //! The applied state is a little behind the floor, but it is usually right for one key. Once the
 //! horizon has passed the floor, this replica holds every write up to the floor, and can see
 //! whether an unapplied one names the key. Only then does the read wait.
+//!
+//! A read that overlaps others of its connection comes with a time from its gateway, which serves as
+//! its floor. If later writes have been applied already, it is answered from the versions that they replaced.
+//!
+//! Reads have a budget in each turn, so that they delay neither heartbeats nor writes. Those beyond it
+//! queue, and their connections then share the time equally.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use clock::{Bounds, Proof};
 use cluster::Database;
+use keyspace::VERSIONS_KEPT_FOR;
 use order::{Now, Order, Time};
 use resp::{Protocol, Reply};
 use wire::{
     ANY_KEY, Answer, Elsewhere, Found, Malformed, Op, Question, Read, Response, fingerprint_in,
 };
 
+use crate::fair_queue::FairQueue;
 use crate::followers::Followers;
 use crate::state::{Footprint, State};
 use crate::unapplied::UnappliedWrites;
@@ -30,11 +39,28 @@ pub const PATIENCE: Duration = Duration::from_millis(1000);
 /// How often the waiting reads are checked for having timed out.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 
-const MAX_WAITING: usize = 100_000;
+/// A replica can run this many within its patience.
+const MAX_WAITING: usize = 500_000;
 
-/// The most that reads may cost between two calls of [`Reads::end_turn`]. A short pipeline can ask
-/// for gigabytes, and making them all at once would delay this replica's heartbeats.
-const TURN_BUDGET: usize = 4 << 20;
+/// A turn runs this many reads as they come, and as many from the queue, or fewer if they cost this much.
+/// A short pipeline can ask for gigabytes.
+pub const READS_PER_TURN: usize = 1024;
+const TURN_WORK: u64 = 1 << 20;
+
+/// What a read costs beyond what its meter counts, in estimated nanoseconds.
+const OVERHEAD: u64 = 1000;
+
+/// A connection's queued reads run in stretches of this much work, so that its gateway can write many replies at once.
+const QUANTUM: u64 = 256 << 10;
+
+/// The most that local reads may cost between two turns. They run on the gateway's thread.
+const LOCAL_WORK: u64 = 4 << 20;
+
+/// A gateway's time that is further ahead of this replica's `latest` would make its read wait for too long.
+const AHEAD_MAX: Duration = Duration::from_millis(50);
+
+/// Writes keep old versions for this long after a read has come too late for its time.
+const VERSIONS_NEEDED_FOR: Duration = Duration::from_secs(10);
 
 /// The parts of the replica that a read consults.
 pub struct View<'a> {
@@ -70,21 +96,56 @@ enum Obstacle {
     Elsewhere,
 }
 
+/// What a read asks of [`Reads::evaluate`].
+#[derive(Clone, Copy, Default)]
+struct Wishes {
+    /// The gateway wants to know how far beyond the floor the answer holds.
+    validity: bool,
+    /// It wants the answer as of the floor, and no later.
+    exact_time: bool,
+}
+
+/// What reads may still use in this part of a turn.
+#[derive(Clone, Copy, Default)]
+struct Budget {
+    reads: usize,
+    work: u64,
+}
+
+impl Budget {
+    fn is_spent(self) -> bool {
+        self.reads == 0 || self.work == 0
+    }
+}
+
+/// It is kept small, and its op encoded, since a flood queues many thousands.
 struct Pending {
     link: LinkId,
+    client: u64,
     id: u64,
-    op: Op,
-    database: Database,
-    protocol: Protocol,
+    op: Bytes,
     /// The read's floor. It is absent if the clock had no proof when the read arrived.
     floor: Option<Time>,
     /// The connection's own floor, if it allows stale reads.
     stale_floor: Option<Time>,
     needs_quorum: bool,
-    /// The gateway wants to know how far beyond the floor the answer holds.
-    wants_validity: bool,
+    wishes: Wishes,
     follower: Option<u64>,
     arrived: Duration,
+}
+
+struct Decoded {
+    op: Op,
+    database: Database,
+    protocol: Protocol,
+}
+
+impl Decoded {
+    #[inline]
+    fn new(encoded: &Bytes) -> Result<Decoded, Malformed> {
+        let (op, protocol) = Op::decode(encoded.clone())?;
+        Ok(Decoded { op, database: Op::database_of(encoded), protocol })
+    }
 }
 
 /// Reads that wait for some quantity to reach a threshold, lowest threshold first.
@@ -122,6 +183,8 @@ impl<T: Ord + Copy> WaitList<T> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReadWaits {
     pub answered: u64,
+    /// Those that were answered as of a time which the applied state had passed.
+    pub looked_back: u64,
     pub waited: u64,
     pub total_wait: Duration,
     /// What all reads have cost, in estimated nanoseconds.
@@ -133,16 +196,20 @@ pub struct Reads {
     needs_quorum: bool,
     /// False only when the simulator breaks that rule.
     has_floor: bool,
+    is_proved_across_shards: bool,
+    needs_versions_until: Duration,
     unapplied: UnappliedWrites,
     /// One wait list for each [`Obstacle`]. Their thresholds are the read's arrival, its floor, and
     /// the time of the write that it waits for.
     for_quorum: WaitList<Duration>,
     for_horizon: WaitList<Time>,
     for_write: WaitList<Time>,
-    /// The reads that were put off because [`TURN_BUDGET`] was spent.
-    for_budget: VecDeque<Pending>,
+    /// The reads that were put off because the budget was spent, by connection.
+    for_budget: FairQueue<(LinkId, u64), Pending>,
     followers: Followers,
-    spent: usize,
+    full_budget: Budget,
+    budget: Budget,
+    local_work: u64,
     next_review: Duration,
     waits: ReadWaits,
     responses: Vec<(LinkId, Response)>,
@@ -151,8 +218,27 @@ pub struct Reads {
 impl Reads {
     pub fn new(config: &Config) -> Reads {
         let has_floor = Rule::ReadFloor.is_kept();
-        let unapplied = UnappliedWrites::default();
-        Reads { needs_quorum: config.reads_need_quorum, has_floor, unapplied, ..Reads::default() }
+        let budget = Budget { reads: config.reads_per_turn, work: TURN_WORK };
+        let needs_quorum = config.reads_need_quorum;
+        Reads { needs_quorum, has_floor, full_budget: budget, budget, ..Reads::default() }
+    }
+
+    pub fn set_proved_across_shards(&mut self, is_proved: bool) {
+        self.is_proved_across_shards = is_proved;
+    }
+
+    /// Whether the state should keep what it overwrites.
+    pub fn needs_versions(&self, now: Duration) -> bool {
+        now < self.needs_versions_until
+    }
+
+    /// The read's floor by its gateway's time, if this replica may take that in place of its own.
+    fn chosen_floor(&self, read: &Read, on_arrival: Bounds) -> Option<Time> {
+        let (time, latest) = read.as_of.zip(on_arrival.latest)?;
+        let is_near = latest.since(time) <= VERSIONS_KEPT_FOR && time.since(latest) <= AHEAD_MAX;
+        let is_proved = self.is_proved_across_shards || !Rule::ReadTimesNeedProof.is_kept();
+        let may_use_clocks = !self.needs_quorum || !Rule::QuorumReadsIgnoreTimes.is_kept();
+        (read.is_repeat || is_near && is_proved && may_use_clocks).then(|| time.max(read.floor))
     }
 
     /// A read's floor: the clock's `latest` bound when it arrived, or the gateway's floor, `least`,
@@ -163,35 +249,39 @@ impl Reads {
 
     /// Answers a read of this node's own gateway, if that needs no waiting.
     pub fn answer_at_once(&mut self, question: Question, view: &mut View) -> Option<Found> {
-        if self.needs_quorum || self.spent >= TURN_BUDGET {
+        if self.needs_quorum || self.local_work >= LOCAL_WORK {
             return None;
         }
         let bounds = view.clock.at(question.arrived);
         let floor = self.floor(question.floor, bounds)?;
-        self.evaluate(question.database, question.op, floor, false, bounds, view).ok()
+        let (before, wishes) = (self.waits.work, Wishes::default());
+        let found = self.evaluate(question.database, question.op, floor, wishes, bounds, view);
+        self.local_work += self.waits.work - before;
+        found.ok()
     }
 
     /// Takes a gateway's read. The time in `view` must have been read after the request arrived.
     pub fn begin(&mut self, link: LinkId, read: Read, view: &mut View) -> Result<(), Malformed> {
-        let database = Op::database_of(&read.op);
-        let (op, protocol) = Op::decode(read.op)?;
+        let chosen_floor = self.chosen_floor(&read, view.bounds());
         let pending = Pending {
             link,
+            client: read.client,
             id: read.id,
-            op,
-            database,
-            protocol,
-            floor: self.floor(read.floor, view.bounds()),
+            op: read.op,
+            floor: chosen_floor.or_else(|| self.floor(read.floor, view.bounds())),
             stale_floor: read.stale_floor,
-            needs_quorum: self.needs_quorum && !read.is_repeat,
-            wants_validity: read.wants_validity,
+            needs_quorum: self.needs_quorum && chosen_floor.is_none() && !read.is_repeat,
+            wishes: Wishes { validity: read.wants_validity, exact_time: chosen_floor.is_some() },
             follower: read.follower,
             arrived: view.now.mono,
         };
         if self.waiting() >= MAX_WAITING {
             self.refuse(&pending);
+        } else if self.for_budget.is_empty() && !self.budget.is_spent() {
+            let decoded = Decoded::new(&pending.op)?;
+            self.spend_on(pending, Ok(decoded), view);
         } else {
-            self.attempt(pending, view);
+            self.put_off(pending);
         }
         Ok(())
     }
@@ -224,16 +314,25 @@ impl Reads {
             self.review(view);
             self.followers.forget_departed(now.mono);
         }
-        while self.spent < TURN_BUDGET
-            && let Some(read) = self.for_budget.pop_front()
+        self.budget = self.full_budget;
+        while !self.budget.is_spent()
+            && let Some(connection) = self.for_budget.next_flow()
         {
-            self.attempt(read, view);
+            let mut work = 0;
+            while work < QUANTUM
+                && !self.budget.is_spent()
+                && let Some(read) = self.for_budget.pop(connection)
+            {
+                let decoded = Decoded::new(&read.op);
+                work += OVERHEAD + self.spend_on(read, decoded, view);
+            }
+            self.for_budget.charge(connection, work);
         }
         if let Some(floor) = self.for_horizon.lowest() {
             hurry_horizon(floor, view.bounds(), view);
         }
         self.unapplied.forget_through(view.order.applied_time());
-        self.spent = 0;
+        (self.budget, self.local_work) = (self.full_budget, 0);
     }
 
     /// Tells the followers of these streams to read again.
@@ -287,15 +386,50 @@ impl Reads {
         }
     }
 
+    fn attempt(&mut self, read: Pending, view: &mut View) {
+        if self.budget.is_spent() {
+            return self.put_off(read);
+        }
+        let decoded = Decoded::new(&read.op);
+        self.spend_on(read, decoded, view);
+    }
+
+    /// A connection can use no answer before it has the earlier ones, so its oldest read goes first.
+    fn put_off(&mut self, read: Pending) {
+        self.for_budget.push((read.link, read.client), read, |read| read.id);
+    }
+
+    /// Returns the work that it took.
+    #[inline]
+    fn spend_on(
+        &mut self,
+        read: Pending,
+        decoded: Result<Decoded, Malformed>,
+        view: &mut View,
+    ) -> u64 {
+        let before = self.waits.work;
+        match &decoded {
+            Ok(decoded) => self.run(read, decoded, view),
+            // It was queued unread, and the link can no longer be closed for it.
+            Err(error) => {
+                let reply = Reply::error(format!("ERR {error}"));
+                let found = Found { reply, stamp: Time::ZERO, valid_until: Time::MAX };
+                let answer = found.into_answer(read.id, Protocol::Resp2);
+                self.responses.push((read.link, Response::Answer(answer)));
+            }
+        }
+        let work = self.waits.work - before;
+        self.budget.reads -= 1;
+        self.budget.work = self.budget.work.saturating_sub(work);
+        work
+    }
+
     /// Answers the read, refuses it, or puts it on a wait list.
-    fn attempt(&mut self, mut read: Pending, view: &mut View) {
+    fn run(&mut self, mut read: Pending, decoded: &Decoded, view: &mut View) {
         if !view.order.is_started() || view.now.mono >= read.arrived + PATIENCE {
             return self.refuse(&read);
         }
-        if self.spent >= TURN_BUDGET {
-            return self.for_budget.push_back(read);
-        }
-        let Some(mut floor) = read.floor else { return self.answer_stale(&read, view) };
+        let Some(mut floor) = read.floor else { return self.answer_stale(&read, decoded, view) };
         if read.needs_quorum
             && let Some(barrier) = view.order.barrier(view.now, read.arrived)
         {
@@ -306,15 +440,15 @@ impl Reads {
         let result = if read.needs_quorum {
             Err(Obstacle::Quorum)
         } else {
-            self.evaluate(read.database, &read.op, floor, read.wants_validity, view.bounds(), view)
+            self.evaluate(decoded.database, &decoded.op, floor, read.wishes, view.bounds(), view)
         };
         match result {
-            Ok(found) => self.answer(&read, found, view),
+            Ok(found) => self.answer(&read, decoded, found, view),
             Err(Obstacle::Elsewhere) => {
                 let elsewhere = Elsewhere { id: read.id, ..Elsewhere::default() };
                 self.responses.push((read.link, Response::Elsewhere(elsewhere)));
             }
-            Err(_) if !view.is_in_touch() => self.answer_stale(&read, view),
+            Err(_) if !view.is_in_touch() => self.answer_stale(&read, decoded, view),
             Err(Obstacle::Quorum) => self.for_quorum.add(read.arrived, read),
             Err(Obstacle::Horizon) => self.for_horizon.add(floor, read),
             Err(Obstacle::Write(time)) => {
@@ -325,22 +459,22 @@ impl Reads {
     }
 
     /// Answers by the connection's own floor, if it allows that and this replica has reached it.
-    fn answer_stale(&mut self, read: &Pending, view: &mut View) {
+    fn answer_stale(&mut self, read: &Pending, decoded: &Decoded, view: &mut View) {
         let bounds = view.bounds();
         let in_effect = view.order.applied_time().min(view.reached);
         let found = read.stale_floor.and_then(|floor| {
             self.evaluate(
-                read.database,
-                &read.op,
+                decoded.database,
+                &decoded.op,
                 floor.max(in_effect),
-                read.wants_validity,
+                Wishes { exact_time: false, ..read.wishes },
                 bounds,
                 view,
             )
             .ok()
         });
         match found {
-            Some(found) => self.answer(read, found, view),
+            Some(found) => self.answer(read, decoded, found, view),
             None => self.refuse(read),
         }
     }
@@ -351,7 +485,7 @@ impl Reads {
         database: Database,
         op: &Op,
         floor: Time,
-        wants_validity: bool,
+        wishes: Wishes,
         bounds: Bounds,
         view: &mut View,
     ) -> Result<Found, Obstacle> {
@@ -361,11 +495,17 @@ impl Reads {
                 return Err(Obstacle::Horizon);
             }
         }
-        let wanted = if wants_validity { view.order.horizon() } else { floor };
+        let wanted = if wishes.validity { view.order.horizon() } else { floor };
         let unchanged_through = self.unchanged_through(database, op, floor, wanted, view)?;
-        let reading = view.state.read_if_owned(database, op, floor, self.waits.answered);
+        let salt = self.waits.answered;
+        let mut reading = None;
+        if wishes.exact_time && floor < view.state.tables.stamp {
+            self.needs_versions_until = view.now.mono + VERSIONS_NEEDED_FOR;
+            reading = view.state.read_past(database, op, floor, salt);
+            self.waits.looked_back += u64::from(reading.is_some());
+        }
+        let reading = reading.or_else(|| view.state.read_if_owned(database, op, floor, salt));
         let reading = reading.ok_or(Obstacle::Elsewhere)?;
-        self.spent += reading.work;
         self.waits.work += reading.work as u64;
         // An expiry is a write at its time, so it has a commit wait too. Every other stamp had its
         // wait before it was applied.
@@ -410,28 +550,35 @@ impl Reads {
         Ok(times.min().expect("ANY_KEY is among them"))
     }
 
-    fn answer(&mut self, read: &Pending, found: Found, view: &View) {
+    fn answer(&mut self, read: &Pending, decoded: &Decoded, found: Found, view: &View) {
         let waited = view.now.mono.saturating_sub(read.arrived);
         self.waits.waited += u64::from(!waited.is_zero());
         self.waits.total_wait += waited;
-        let response = match self.follow(read, &found, view) {
+        let response = match self.follow(read, decoded, &found, view) {
             Some(resumption) => Response::Resume(resumption),
-            None => Response::Answer(found.into_answer(read.id, read.protocol)),
+            None => Response::Answer(found.into_answer(read.id, decoded.protocol)),
         };
         self.responses.push((read.link, response));
     }
 
     /// If the read is a follower's and has found nothing, notes the follower and says how to go on.
     #[inline]
-    fn follow(&mut self, read: &Pending, found: &Found, view: &View) -> Option<Answer> {
+    fn follow(
+        &mut self,
+        read: &Pending,
+        decoded: &Decoded,
+        found: &Found,
+        view: &View,
+    ) -> Option<Answer> {
         let follower = read.follower.filter(|_| found.reply == Reply::NilArray)?;
-        let Op::Command(args) = &read.op else { return None };
+        let Op::Command(args) = &decoded.op else { return None };
         let Found { stamp, valid_until, .. } = *found;
         // The keys stand at this time as they did for the read.
         let time = stamp.max(view.state.tables.stamp).nanos();
-        let resumption = view.state.keyspace.resumption(read.database, args, time)?;
+        let resumption = view.state.keyspace.resumption(decoded.database, args, time)?;
         self.followers.add(read.link, follower, &resumption.streams);
-        let reply = Op::Command(resumption.args.into()).encode_in(read.database, read.protocol);
+        let reply =
+            Op::Command(resumption.args.into()).encode_in(decoded.database, decoded.protocol);
         Some(Answer { id: read.id, stamp, valid_until, reply })
     }
 

@@ -106,6 +106,31 @@ impl Shard {
         self.replicas[0].handle_request(self.now, LINK, Request::Read(read)).unwrap();
     }
 
+    /// Sends a read that its gateway has given a time, and returns its answer.
+    fn ask_as_of(&mut self, text: &'static str, time: Time) -> Answer {
+        let op = command(text).encode(Protocol::Resp2);
+        let read = Read { op, as_of: Some(time), wants_validity: true, ..Read::default() };
+        self.replicas[0].handle_request(self.now, LINK, Request::Read(read)).unwrap();
+        self.run(20);
+        self.answer().expect("it is answered")
+    }
+
+    /// Has the first replica keep old versions, by sending it a read that comes late.
+    fn keep_versions(&mut self) {
+        self.replicas[0].set_proved_across_shards(true);
+        let time = self.now.cluster_time;
+        self.apply(&["incr other"]);
+        self.ask_as_of("get other", time);
+    }
+
+    /// Writes in a session of its own, and waits for that. Returns the write's time.
+    fn apply(&mut self, commands: &[&'static str]) -> Time {
+        let time = self.now.cluster_time + 20 * MILLISECOND;
+        self.write(0, time.nanos(), commands, Some(time));
+        self.run(30);
+        time
+    }
+
     fn answer(&mut self) -> Option<Answer> {
         std::iter::from_fn(|| self.replicas[0].poll_response()).find_map(|(_, it)| match it {
             Response::Answer(answer) => Some(answer),
@@ -279,6 +304,110 @@ fn a_read_in_company_holds_until_the_next_write_to_its_key() {
     assert!(shard.answer().unwrap().valid_until > time);
     shard.ask("get a", Time::ZERO, None);
     assert_eq!(shard.answer().unwrap().valid_until, time.previous());
+}
+
+#[test]
+fn a_late_read_is_answered_as_of_its_time() {
+    let mut shard = Shard::new(1);
+    shard.keep_versions();
+    let first = shard.apply(&["set a 1", "rpush list x y", "hset hash f 1"]);
+    let second = shard.apply(&["incr a", "incr a", "lpop list", "hset hash f 2"]);
+    let third = shard.apply(&["del a list", "rename hash a"]);
+    let mut check = |text, time, reply: &str| {
+        let answer = shard.ask_as_of(text, time);
+        assert_eq!(answer.reply, reply, "{text}");
+        assert!((answer.stamp..=answer.valid_until).contains(&time), "{text}");
+        answer.valid_until.next()
+    };
+    assert_eq!(check("get a", first.previous(), "$-1\r\n"), first);
+    assert_eq!(check("get a", first, "$1\r\n1\r\n"), second);
+    assert_eq!(check("get a", third.previous(), "$1\r\n3\r\n"), third);
+    assert_eq!(check("llen list", first, ":2\r\n"), second);
+    assert_eq!(check("hget hash f", first, "$1\r\n1\r\n"), second);
+    assert_eq!(check("exists a list hash", second, ":3\r\n"), third);
+    check("exists a list hash", third, ":1\r\n");
+}
+
+#[test]
+fn a_late_read_judges_lives_at_its_own_time() {
+    let mut shard = Shard::new(1);
+    shard.keep_versions();
+    let set = shard.apply(&["set a 1 px 100"]);
+    shard.apply(&["set a 2"]);
+    assert_eq!(shard.ask_as_of("pttl a", set + 10 * MILLISECOND).reply, ":90\r\n");
+    let set = shard.apply(&["set a 3 px 10"]);
+    let again = shard.apply(&["set a 4"]);
+    // A sweep keeps no version, and that of the absent key begins at the expiry.
+    assert_eq!(shard.ask_as_of("get a", set).stamp, again);
+    assert_eq!(shard.ask_as_of("get a", set + 12 * MILLISECOND).reply, "$-1\r\n");
+}
+
+/// A flush keeps no versions, and a read of all keys uses none.
+#[test]
+fn a_late_read_that_no_version_serves_gets_a_later_answer() {
+    let mut shard = Shard::new(1);
+    shard.keep_versions();
+    let first = shard.apply(&["set a 1", "set b 1"]);
+    let second = shard.apply(&["set b 2", "set c 2"]);
+    assert_eq!(shard.ask_as_of("dbsize", first).stamp, second);
+    let flush = shard.apply(&["flushall"]);
+    let answer = shard.ask_as_of("exists a b", first);
+    assert!(answer.reply == ":0\r\n" && answer.stamp == flush && answer.valid_until >= flush);
+}
+
+#[test]
+fn a_time_that_is_far_from_the_replicas_own_is_ignored() {
+    let mut shard = Shard::new(1);
+    shard.keep_versions();
+    let time = shard.apply(&["set a 1"]);
+    shard.apply(&["set a 2"]);
+    shard.run(1000);
+    assert_eq!(shard.ask_as_of("get a", time).reply, "$1\r\n2\r\n");
+    assert_eq!(shard.ask_as_of("get a", time + Duration::from_secs(9)).reply, "$1\r\n2\r\n");
+}
+
+/// Whether a write that has been answered is missed by a read whose gateway's clock is behind.
+fn trusts_a_slow_gateway(is_proved: bool, reads_need_quorum: bool) -> bool {
+    let mut shard =
+        Shard::with(3, |lane| Config { reads_need_quorum, ..Config::new(lane, 0..16384) });
+    shard.keep_versions();
+    shard.replicas[0].set_proved_across_shards(is_proved);
+    let time = shard.apply(&["set a 1"]);
+    shard.ask_as_of("get a", time.previous()).reply == "$-1\r\n"
+}
+
+#[test]
+fn a_gateways_time_counts_only_with_a_proof_across_shards_and_never_for_quorum_reads() {
+    assert!(trusts_a_slow_gateway(true, false));
+    assert!(!trusts_a_slow_gateway(false, false) && !trusts_a_slow_gateway(true, true));
+    #[cfg(feature = "mutations")]
+    {
+        switch::take_out([waybill_replica::Rule::ReadTimesNeedProof]);
+        assert!(trusts_a_slow_gateway(false, false));
+        switch::take_out([waybill_replica::Rule::QuorumReadsIgnoreTimes]);
+        assert!(trusts_a_slow_gateway(true, true));
+    }
+}
+
+/// The second envelope may belong to a run whose writes in another shard have been seen, with that time.
+fn misses_the_second_envelope_of_a_time() -> bool {
+    let mut shard = Shard::new(2);
+    shard.keep_versions();
+    let time = shard.now.cluster_time + 50 * MILLISECOND;
+    shard.write(0, 1, &["incr a"], Some(time));
+    shard.write(1, 2, &["incr b"], Some(time));
+    shard.run(100);
+    shard.ask_as_of("exists a b", time).reply != ":2\r\n"
+}
+
+#[test]
+fn no_old_version_lasts_into_the_time_of_the_write_that_replaced_it() {
+    assert!(!misses_the_second_envelope_of_a_time());
+    #[cfg(feature = "mutations")]
+    {
+        switch::take_out([waybill_replica::Rule::VersionsEndWithTheOrderTime]);
+        assert!(misses_the_second_envelope_of_a_time());
+    }
 }
 
 #[test]

@@ -122,6 +122,13 @@ fn clients_notice_if_reads_have_no_floor() {
 }
 
 #[test]
+fn clients_notice_if_overlapping_reads_get_too_early_a_time() {
+    assert_clients_notice(|plan| {
+        plan.gateway_without = Some(gateway::Rule::ReadTimesCoverTheClock)
+    });
+}
+
+#[test]
 fn clients_notice_if_the_clock_is_read_before_the_request_arrives() {
     assert_clients_notice(|plan| plan.stamps_early = true);
 }

@@ -106,7 +106,7 @@ pub struct Read {
     #[prost(bool, tag = "5")]
     pub wants_validity: bool,
     /// This read was answered before, and is repeated because that answer was outdated. It need not
-    /// wait for a quorum again.
+    /// wait for a quorum again, and its `as_of` rests on no clock.
     #[prost(bool, tag = "6")]
     pub is_repeat: bool,
     /// Present if it asks for published messages. It then has no op.
@@ -116,6 +116,13 @@ pub struct Read {
     /// [`Response::Grown`] when one of its streams grows.
     #[prost(uint64, optional, tag = "7")]
     pub follower: Option<u64>,
+    /// The read's time. No write above it had been seen by anyone when the read began, so the replica may
+    /// answer as of this time, or of `floor` if that is higher, in place of its own `latest` bound.
+    #[prost(message, optional, tag = "8")]
+    pub as_of: Option<Time>,
+    /// The gateway's number for the connection. A busy replica shares its time among connections.
+    #[prost(uint64, tag = "9")]
+    pub client: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -82,9 +82,15 @@ pub struct Parts {
     parts: SmallVec<[(ShardId, PartState); 1]>,
     awaited: usize,
     reply_bytes: usize,
+    /// When a read outside the log was first sent.
+    sent: Duration,
 }
 
 impl Parts {
+    pub fn sent_at(sent: Duration) -> Parts {
+        Parts { sent, ..Parts::default() }
+    }
+
     pub fn push(&mut self, shard: ShardId, handle: Handle) {
         self.parts.push((shard, PartState::Awaited(handle)));
         self.awaited += 1;
@@ -295,6 +301,11 @@ impl Command {
             Stage::Replied(reply) => reply.weight(),
             _ => self.parts().map_or(0, |parts| parts.reply_bytes),
         }
+    }
+
+    /// When it was sent, if it is a read outside the log that awaits an answer.
+    pub fn reading_since(&self) -> Option<Duration> {
+        if let Stage::Reading(parts) = &self.stage { Some(parts.sent) } else { None }
     }
 
     pub fn is_unsent(&self) -> bool {

@@ -138,14 +138,27 @@ impl Pipeline {
         }
         let rtt = parts.answers().map(|(shard, _)| shards.get(shard).rtt()).max();
         self.raise_floor(needed, shards);
-        let floor = self.reads.repeat(positions, needed, shards.floor(), rtt.unwrap_or_default());
-        let follower = self.queue.at(positions.head).following().map(|_| self.client);
-        let template = Read { is_repeat: true, follower, ..self.read_template(floor, true) };
-        // A read that is still out has missed this floor, and could make all behind it outdated
-        // again.
+        // A read that is still out could make all behind it outdated again.
         let sent = self.queue.range(positions.head..positions.cursor);
-        let answered = sent.take_while(|command| command.is_answered()).count() as u64;
-        for number in positions.head..positions.head + answered {
+        let end = positions.head + sent.take_while(|command| command.is_answered()).count() as u64;
+        let head = self.queue.at(positions.head);
+        let names_keys =
+            !head.plan().runs_script() && !matches!(head.plan().work, Work::Everywhere { .. });
+        let mut floor = match names_keys && self.reads.may_repeat_in_past(positions.head, end) {
+            true => needed,
+            false => {
+                self.reads.repeat_ahead(positions, needed, shards.floor(), rtt.unwrap_or_default())
+            }
+        };
+        let follower = head.following().map(|_| self.client);
+        for number in positions.head..end {
+            if let Stage::Read(parts) = self.queue.at(number).stage() {
+                floor = floor.max(parts.time());
+            }
+            // Each first answer held at a time that was late enough, and this time is later still.
+            let as_of = Some(floor).filter(|_| follower.is_none());
+            let template =
+                Read { is_repeat: true, follower, as_of, ..self.read_template(floor, true) };
             let (client, is_held) = (self.client, self.holds_reads());
             self.queue.update(number, |command| {
                 command.read_again(floor, |shard, part, work| {
@@ -217,11 +230,12 @@ impl Pipeline {
 
     fn read_template(&self, floor: Time, wants_validity: bool) -> Read {
         let stale_floor = self.policy.allows_stale_reads.then_some(self.floor);
-        Read { floor, stale_floor, wants_validity, ..Read::default() }
+        Read { floor, stale_floor, wants_validity, client: self.client, ..Read::default() }
     }
 
     fn send_read(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Wait> {
-        if !self.reads.has_room(self.positions()) {
+        let oldest = self.queue.at(self.queue.head()).reading_since();
+        if !self.reads.has_room(self.positions(), now.saturating_sub(oldest.unwrap_or(now))) {
             return Err(Wait::Results);
         }
         let number = self.queue.cursor();
@@ -229,8 +243,12 @@ impl Pipeline {
         let floor = self.reads.send(number, shards.floor());
         let work = &self.queue.at(number).plan().work;
         let wants_validity = self.queue.len() > 1 || work.merge().is_some();
-        let template = Read { follower, ..self.read_template(floor, wants_validity) };
-        let mut parts = Parts::default();
+        let latest =
+            if Rule::ReadTimesCoverTheClock.is_kept() { shards.latest() } else { Some(floor) };
+        let as_of = self.reads.choose_time(now, wants_validity, latest);
+        let as_of = as_of.filter(|_| follower.is_none());
+        let template = Read { follower, as_of, ..self.read_template(floor, wants_validity) };
+        let mut parts = Parts::sent_at(now);
         for (part, shard) in (0..).zip(work.shard_list(shards.map())) {
             let ticket = self.ticket(number, Purpose::Part(part));
             let read = Read { op: op_of(work, part).clone(), ..template.clone() };

@@ -1,10 +1,14 @@
 //! Lets a connection's reads run side by side, and yet look as if they had run in turn.
 //!
 //! Each answer holds over a stretch of order time. One that ends before the time which an earlier
-//! answer has shown is *outdated*, and is read again. Asking for "this time or later" would not
-//! settle that: keys that are written all the time would come back newer, and make each other
-//! outdated for ever. So the repeats all get one floor that is slightly in the future, and each
-//! replica answers as it passes that time.
+//! answer has shown is *outdated*, and is read again. Three things keep that rare, and make it end.
+//!
+//! 1. Reads that overlap get rising times as they are sent. A replica answers each as of its time, from
+//!    old versions if need be, and such answers never outdate each other.
+//! 2. An outdated read is repeated as of the very time that it lacks, which outdates no other.
+//! 3. Where no old version serves, keys that are written all the time would come back newer, and make each
+//!    other outdated for ever. So those repeats all get one floor that is slightly in the future, and
+//!    each replica answers as it passes that time.
 
 use std::time::Duration;
 
@@ -12,16 +16,24 @@ use wire::Time;
 
 /// The window of reads in flight starts small, and grows by one for each reply.
 const FIRST_WINDOW: usize = 16;
-const MAX_WINDOW: usize = 256;
+const MAX_WINDOW: usize = 2048;
+/// More reads than this are in flight only while the oldest is this young. They would otherwise only
+/// lengthen a replica's queue. The window also goes back to this when the connection falls idle.
+const SLOW_WINDOW: usize = 256;
+const SLOW_AFTER: Duration = Duration::from_millis(100);
 /// The window shrinks to fit this, so that large values cannot flood a link that all clients share.
 const WINDOW_BYTES: usize = 8 << 20;
+
+/// A read that goes alone gets a time too, if its connection's reads have overlapped this lately. The next
+/// may overlap it.
+const OVERLAP_RECALL: Duration = Duration::from_secs(1);
 
 /// A repeat's floor must still be ahead when it reaches the replica. A read of a key that is being
 /// written then waits for it.
 const MIN_LEAD: Duration = Duration::from_millis(2);
 const MAX_LEAD: Duration = Duration::from_millis(256);
 
-/// Lasts from an outdated answer until the commands that were queued then have been answered. Those
+/// Lasts from a repeat in the future until the commands that were queued then have been answered. Those
 /// that are sent meanwhile get a floor in the future too, or a long pipeline would be read twice.
 struct Repeating {
     lead: Duration,
@@ -38,6 +50,11 @@ pub struct ReadOrder {
     window: usize,
     /// One past the number of the last read that was sent.
     end: u64,
+    /// Until when its reads get times, and the last time given to one that is still in flight.
+    overlaps_until: Duration,
+    last_time: Time,
+    /// The reads below this number have had their repeat in the past.
+    repeated_below: u64,
     repeating: Option<Box<Repeating>>,
 }
 
@@ -51,7 +68,14 @@ pub struct Positions {
 
 impl Default for ReadOrder {
     fn default() -> ReadOrder {
-        ReadOrder { window: FIRST_WINDOW, end: 0, repeating: None }
+        ReadOrder {
+            window: FIRST_WINDOW,
+            end: 0,
+            overlaps_until: Duration::ZERO,
+            last_time: Time::ZERO,
+            repeated_below: 0,
+            repeating: None,
+        }
     }
 }
 
@@ -60,9 +84,11 @@ impl ReadOrder {
         head >= self.end
     }
 
-    pub fn has_room(&self, Positions { head, cursor, .. }: Positions) -> bool {
+    /// `waited` is how long the oldest read has been out.
+    pub fn has_room(&self, Positions { head, cursor, .. }: Positions, waited: Duration) -> bool {
+        let window = if waited < SLOW_AFTER { self.window } else { self.window.min(SLOW_WINDOW) };
         let is_settled = self.repeating.as_ref().is_none_or(|it| head >= it.unsettled_below);
-        self.is_idle(head) || is_settled && ((cursor - head) as usize) < self.window
+        self.is_idle(head) || is_settled && ((cursor - head) as usize) < window
     }
 
     /// Notes that a read is being sent, and returns its floor. `newest` is the node's floor.
@@ -74,13 +100,43 @@ impl ReadOrder {
         }
     }
 
-    /// The oldest read is outdated, because it must hold at `needed`. Returns the floor for the
+    /// The time as of which to ask for a read that is being sent, if any. `latest` is the node's bound.
+    pub fn choose_time(
+        &mut self,
+        now: Duration,
+        overlaps: bool,
+        latest: Option<Time>,
+    ) -> Option<Time> {
+        if overlaps {
+            self.overlaps_until = now + OVERLAP_RECALL;
+        }
+        self.last_time = self.last_time.max(latest.filter(|_| now < self.overlaps_until)?);
+        Some(self.last_time)
+    }
+
+    /// Whether the reads from `head` to `end` are to be repeated in the past. Each gets one such try.
+    pub fn may_repeat_in_past(&mut self, head: u64, end: u64) -> bool {
+        let may = self.repeating.is_none() && head >= self.repeated_below;
+        if may {
+            self.repeated_below = end;
+        }
+        may
+    }
+
+    /// The oldest read is outdated, because it must hold at `needed`. Returns a floor in the future for the
     /// repeats. `rtt` is that of its slowest shard.
-    pub fn repeat(&mut self, queue: Positions, needed: Time, newest: Time, rtt: Duration) -> Time {
+    pub fn repeat_ahead(
+        &mut self,
+        queue: Positions,
+        needed: Time,
+        newest: Time,
+        rtt: Duration,
+    ) -> Time {
+        let has_missed = queue.head < self.repeated_below;
         let repeating = self.repeating.get_or_insert_with(|| {
             Box::new(Repeating {
                 lead: rtt.clamp(MIN_LEAD, MAX_LEAD),
-                repeat_floor: None,
+                repeat_floor: has_missed.then_some(Time::ZERO),
                 highest_floor: Time::ZERO,
                 unsettled_below: 0,
                 end: queue.tail,
@@ -107,6 +163,9 @@ impl ReadOrder {
     /// The commands below `head` have been answered.
     pub fn note_head(&mut self, head: u64) {
         self.repeating.take_if(|repeating| head >= repeating.end);
+        if self.is_idle(head) {
+            (self.window, self.last_time) = (self.window.min(SLOW_WINDOW), Time::ZERO);
+        }
     }
 }
 

@@ -76,6 +76,7 @@ pub struct Shards {
     changed: Vec<ShardId>,
     is_changed: Vec<bool>,
     floor: Time,
+    latest: Option<Time>,
     standstills: Standstills,
     last_rank: u64,
     scripts: SpreadScripts,
@@ -93,6 +94,7 @@ impl Shards {
             changed: Vec::new(),
             is_changed: Vec::new(),
             floor: Time::ZERO,
+            latest: None,
             standstills: Standstills::default(),
             last_rank: 0,
             scripts: SpreadScripts::default(),
@@ -242,6 +244,15 @@ impl Shards {
 
     pub fn raise_floor(&mut self, time: Time) {
         self.floor = self.floor.max(time);
+    }
+
+    /// A time at or above every write that anyone had seen when this turn's input arrived, if one is known.
+    pub fn latest(&self) -> Option<Time> {
+        self.latest
+    }
+
+    pub fn set_latest(&mut self, latest: Option<Time>) {
+        self.latest = latest;
     }
 
     /// The time of day on the cluster's clock, once some replica has told it.

@@ -87,7 +87,26 @@ impl State {
         time: Time,
         salt: u64,
     ) -> Option<Reading> {
-        let reading = self.read(database, op, time, salt);
+        self.if_owned(database, op, self.read(database, op, time, salt))
+    }
+
+    /// Runs a read as of a `time` that this state has passed. Returns `None` unless it names its keys,
+    /// they are owned, and what they held then is known.
+    pub fn read_past(&self, database: Database, op: &Op, time: Time, salt: u64) -> Option<Reading> {
+        let (Op::Command(args), Some(versions)) = (op, &self.versions) else { return None };
+        let command = keyspace::lookup_at(self.level(), &args[0])?;
+        let is_plain = !matches!(command.group, Group::PubSub | Group::Scripting);
+        if !is_plain || command.access != Access::Read || !command.scope.is_keyed() {
+            return None;
+        }
+        let meter = Meter::at(self.level());
+        let reading =
+            self.keyspace.read_past(versions, (database, time), command, args, salt, &meter)?;
+        self.if_owned(database, op, reading)
+    }
+
+    #[inline]
+    fn if_owned(&self, database: Database, op: &Op, reading: Reading) -> Option<Reading> {
         let is_doubtful = reading.reply.is_error() || self.must_place_first(database, op);
         (!is_doubtful || self.place(database, op) != Placement::Elsewhere).then_some(reading)
     }

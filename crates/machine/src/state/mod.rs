@@ -35,7 +35,7 @@ use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use cluster::{Database, ShardId, SlotSet};
-use keyspace::{Effects, Keyspace, Taken};
+use keyspace::{Effects, Keyspace, Taken, Versions};
 use level::Level;
 use prost::Message;
 use timestamp::Time;
@@ -99,6 +99,7 @@ pub struct State {
     /// What the last envelope published.
     publications: Vec<wire::Publication>,
     grown_streams: Vec<u64>,
+    versions: Option<Box<Versions>>,
     pub ops_applied: u64,
     pub trail: Trail,
     builders: Builders,
@@ -125,6 +126,7 @@ impl State {
             notified: Vec::new(),
             publications: Vec::new(),
             grown_streams: Vec::new(),
+            versions: None,
             ops_applied: 0,
             trail: Trail::default(),
             builders: Builders::default(),
@@ -139,6 +141,7 @@ impl State {
         use std::mem::replace;
         tables.levels.assert_supported();
         self.builders.clear();
+        self.versions = None;
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
         tables.calendar.show_to(&mut keyspace);
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
@@ -154,8 +157,13 @@ impl State {
                 .counting_debt
                 .after(time.since(self.tables.stamp), self.limits()),
             taken: std::mem::take(&mut self.spare_taken),
+            versions: self.versions.take(),
             ..Effects::default()
         };
+        // An old version ends at the envelope's own time, though the next one's stamp may be later.
+        let is_exact = Rule::VersionsEndWithTheOrderTime.is_kept();
+        let end = if is_exact { time } else { time.max(self.tables.stamp.next()) };
+        effects.versions.iter_mut().for_each(|versions| versions.begin(end));
         // Two lanes can share a time, and `WATCH` must still tell their writes apart.
         self.tables.stamp = time.max(self.tables.stamp.next());
         // Skipping what cannot be read would let replicas of different versions drift apart.
@@ -183,7 +191,13 @@ impl State {
         self.spare_taken = std::mem::take(&mut effects.taken);
         self.tables.counting_debt = effects.counting_debt;
         self.grown_streams = std::mem::take(&mut effects.grown_streams);
+        self.versions = effects.versions.take();
         responses
+    }
+
+    /// Says whether to keep what envelopes overwrite, for [`State::read_past`].
+    pub fn keep_versions(&mut self, is_wanted: bool) {
+        self.versions = is_wanted.then(|| self.versions.take().unwrap_or_default());
     }
 
     /// The work that the last envelope took beyond what its size accounts for, in estimated

@@ -87,7 +87,8 @@ impl Handler for GatewayThread {
 
     fn advance(&mut self, now: Duration) -> Result<ControlFlow<()>> {
         let hosted = &self.identity.config.nodes[self.identity.me].shards;
-        self.side.advance(&mut self.replicas.reader(hosted), || self.clock.now());
+        let proof = *self.replicas.gateway_proof();
+        self.side.advance(&mut self.replicas.reader(hosted), proof, || self.clock.now());
         if !self.listeners.is_empty() && !self.side.gateway().takes_connections() {
             self.listeners.clear();
         }

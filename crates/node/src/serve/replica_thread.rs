@@ -157,6 +157,8 @@ impl ReplicaThread {
             side.handle_inputs(&mut self.clock_inputs, || self.clock.now());
         }
         side.advance_clock(self.clock.now());
+        let proof = side.gateway_proof();
+        *self.replicas.gateway_proof() = proof;
         let messages = Vec::from_iter(std::iter::from_fn(|| side.poll_clock_message()));
         drop(side);
         if !messages.is_empty() {

@@ -24,11 +24,18 @@ pub struct SharedReplicas {
     /// The replica thread is waiting for the lock.
     is_wanted: AtomicBool,
     side: Mutex<ReplicaSide<Hosted>>,
+    /// It has a lock of its own, since the gateway needs it most while the replica thread is busy.
+    gateway_proof: Mutex<clock::Proof>,
 }
 
 impl SharedReplicas {
     pub fn new(side: ReplicaSide<Hosted>) -> SharedReplicas {
-        SharedReplicas { is_wanted: AtomicBool::new(false), side: Mutex::new(side) }
+        let (is_wanted, gateway_proof) = Default::default();
+        SharedReplicas { is_wanted, side: Mutex::new(side), gateway_proof }
+    }
+
+    pub fn gateway_proof(&self) -> MutexGuard<'_, clock::Proof> {
+        self.gateway_proof.lock().expect("no holder panics")
     }
 
     /// Takes the lock for the replica thread, which waits for at most one local read.

@@ -97,7 +97,9 @@ impl Feature {
             Feature::Clocks => world.clock_jumps > 0,
             Feature::Sets => has_answered(world, "ZMPOP") || has_answered(world, "BZPOP"),
             Feature::Streams => has_answered(world, "XREAD BLOCK"),
-            Feature::StreamedReads => world.replicas().any(|(_, it)| it.read_waits().answered > 0),
+            Feature::StreamedReads => {
+                world.replicas().any(|(_, it)| it.read_waits().looked_back > 0)
+            }
             Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),
             Feature::Overload => world.shortages > 0,
             Feature::Uploads => {

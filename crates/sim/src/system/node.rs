@@ -615,11 +615,12 @@ impl Process {
         let is_locked = self.cpu.as_ref().is_some_and(|it| it.holds_replicas(net.now + LOCK_WAIT));
         let before = self.gateway_side.gateway().stats().commands;
         self.with_replicas(Side::Gateway, net, |it, _| {
+            let proof = it.replica_side.gateway_proof();
             let read_local = &mut |shard, question: Question| match is_locked {
                 true => None,
                 false => it.replica_side.read_local(shard, question),
             };
-            it.gateway_side.advance(read_local, || now);
+            it.gateway_side.advance(read_local, proof, || now);
         });
         let commands = self.gateway_side.gateway().stats().commands - before;
         self.spend(Side::Gateway, Work::Commands(commands), net);

@@ -113,6 +113,8 @@ impl Hosted {
         let config = replica::Config {
             ops_per_turn: (net.plan.capacity)
                 .map_or(config.ops_per_turn, |it| it.scale_down(config.ops_per_turn)),
+            reads_per_turn: (net.plan.capacity)
+                .map_or(config.reads_per_turn, |it| it.scale_down(config.reads_per_turn)),
             excused_shards: net.excuses.get(&settings.node().0).cloned().unwrap_or_default(),
             max_outbox_bytes: net.plan.max_outbox_bytes,
             ..config

@@ -20,6 +20,7 @@ mod pipelines;
 mod planted;
 mod promises;
 mod pubsub;
+mod read_load;
 mod redirects;
 mod regressions;
 mod resized_feeds;

@@ -9,7 +9,7 @@ use waybill_sim::system::{Plan, Side};
 use crate::script::{Script, millis};
 
 pub struct Scene {
-    script: Script,
+    pub script: Script,
     pub load: Load,
 }
 

@@ -1,0 +1,114 @@
+//! Reads under load: streams of them, floods of them, and costly ones.
+
+use std::time::Duration;
+
+use waybill_sim::system::judge::overload::check_lanes_stay_open;
+use waybill_sim::system::load::{Command, Traffic};
+use waybill_sim::system::{Capacity, Plan, World};
+
+use crate::scene::Scene;
+use crate::script::millis;
+
+fn reads_run(world: &World) -> u64 {
+    world.replicas().map(|(_, replica)| replica.effort().reads).sum()
+}
+
+/// Node 0 hosts shard 0, and its links to the other shards take a while. One connection streams this
+/// read at it. Returns the reads' p99, and how many the replicas ran for each.
+fn stream(write: &str, read: &str) -> (Duration, f64) {
+    let mut scene = Scene::new(Plan::new(3, 3));
+    let [near, far] = [1, 2].map(|shard| scene.tag(shard));
+    let hosts = [1, 2].map(|shard| scene.plan().host(shard, 0));
+    for tag in [&near, &far] {
+        let command = Command::Other(write.replace("{}", &tag.replace('}', "}load")));
+        scene.add(Traffic::new(0, 0, command, 400.0));
+    }
+    let reads = [&near, &far].map(|tag| read.replace("{}", &tag.replace('}', "}load")));
+    let command = Command::Any(reads.into());
+    let is_read = |it: &Traffic| matches!(it.command, Command::Any(_));
+    scene.add(Traffic { connections: 1, depth: 100_000, ..Traffic::new(0, 0, command, 5000.0) });
+    scene.delay_requests(hosts[0], millis(2));
+    scene.delay_requests(hosts[1], millis(10));
+    scene.run(700);
+    let before = reads_run(&scene);
+    let span = scene.run(1000);
+    let run = reads_run(&scene) - before;
+    scene.load.finish(&mut scene.script).unwrap();
+    let measure = scene.load.measure(&span, is_read);
+    println!("{read}: {measure}; {run} run");
+    assert_eq!(measure.failed(), 0);
+    (measure.percentile(99), run as f64 / measure.done() as f64)
+}
+
+#[test]
+fn streamed_reads_of_hot_keys_are_run_once() {
+    let (p99, runs) = stream("INCR {}", "GET {}");
+    assert!(p99 < millis(50) && runs < 1.1, "{p99:?}, {runs:.2}");
+}
+
+#[test]
+fn so_are_those_of_large_collections() {
+    let (p99, runs) = stream("RPUSH {} x", "LLEN {}");
+    assert!(p99 < millis(50) && runs < 1.1, "{p99:?}, {runs:.2}");
+}
+
+/// No old version helps a script, which may read any key of its slot.
+#[test]
+fn reads_that_cannot_use_old_versions_are_repeated_but_keep_up() {
+    let (p99, runs) = stream("INCR {}", "EVAL_RO return(redis.call('get',KEYS[1])) 1 {}");
+    assert!(p99 < millis(250) && runs < 3.0, "{p99:?}, {runs:.2}");
+}
+
+#[test]
+fn a_flood_of_reads_does_not_delay_the_pops_of_its_shard() {
+    let mut scene = Scene::new(Plan::finite(3, 4));
+    let replica = scene.plan().host(0, 0);
+    let neighbours = [1, 2].map(|shard| scene.plan().host(shard, 0));
+    scene.set_capacity(replica, Capacity { replica_cores: 0.2, ..Capacity::VM });
+    scene.load.add_queue(&scene.script, &neighbours, 0, 30.0);
+    scene.run(500);
+    let before = scene.run(1500);
+    for node in neighbours {
+        let flood = Traffic::new(node, 0, Command::Get(10), f64::INFINITY);
+        scene.add(Traffic { connections: 8, depth: 60, value_bytes: Some(9), ..flood });
+    }
+    let during = scene.run(2000);
+    scene.load.scale_rate(|it| it.command == Command::Get(10), 0.0);
+    scene.run(1500);
+
+    let pops = [&before, &during].map(|it| scene.load.measure(it, |it| it.command == Command::Pop));
+    let reads = scene.load.measure(&during, |it| it.command == Command::Get(10));
+    println!("pops: {}\nthen: {}\nreads: {reads}", pops[0], pops[1]);
+    assert!(reads.percentile(50) > millis(200) && reads.goodput > 1000.0, "{reads}");
+    // A full turn takes this replica 13 ms, and a pop needs several. In line with the reads it took 0.5 s more.
+    assert!(pops[1].failed() == 0 && pops[1].percentile(99) < pops[0].percentile(99) + millis(100));
+    check_lanes_stay_open(&scene.history, &during).unwrap();
+    scene.end();
+}
+
+#[test]
+fn one_clients_costly_reads_do_not_delay_anothers() {
+    for shard in [0, 1] {
+        let capacity = Capacity { scale: 1, ..Capacity::VM };
+        let mut scene = Scene::new(Plan { capacity: Some(capacity), ..Plan::finite(2, 3) });
+        let members = Vec::from_iter((0..10_000).map(|it| format!("{it} m{it}"))).join(" ");
+        let fill = Traffic::new(0, shard, Command::Other(format!("ZADD {{}}z {members}")), 50.0);
+        scene.add(fill);
+        scene.run(60);
+        scene.load.scale_rate(|_| true, 0.0);
+        scene.add(Traffic::new(0, shard, Command::Get(10), 200.0));
+        scene.run(1000);
+        let costly = Command::Other("ZINTERCARD 2 {}z {}z".into());
+        let traffic = Traffic::new(0, shard, costly.clone(), f64::INFINITY);
+        scene.add(Traffic { connections: 1, depth: 200, ..traffic });
+        let during = scene.run(500);
+        scene.load.finish(&mut scene.script).unwrap();
+
+        let costly = scene.load.measure(&during, |it| it.command == costly);
+        let cheap = scene.load.measure(&during, |it| it.command == Command::Get(10));
+        println!("{costly}\n{cheap}");
+        assert!(costly.failed() == 0 && costly.percentile(50) > millis(50), "{costly}");
+        // A costly read takes 6 ms, and cannot be interrupted. Behind them all, a cheap one took 1.3 s.
+        assert!(cheap.failed() == 0 && cheap.percentile(99) < millis(30), "{cheap}");
+    }
+}
