@@ -10,6 +10,7 @@ use store::SimulatedDisk;
 
 use super::clock_faults::ClockFaults;
 use super::judge::{self, Tally};
+use super::packet_faults::PacketFaults;
 use super::pressure::Pressure;
 use super::rebalancer::Rebalancer;
 use super::resizer::Resizer;
@@ -201,6 +202,8 @@ pub fn play_altered(
     let mut clocks = has_clock_faults.then(|| ClockFaults::new(&world, seed, weather == Stormy));
     let is_overloaded = world.plan().features.contains(Feature::Overload) && weather == Stormy;
     let mut pressure = is_overloaded.then(|| Pressure::new(&world, seed));
+    let loses_packets = world.plan().features.contains(Feature::Packets) && weather == Stormy;
+    let mut packets = loses_packets.then(|| PacketFaults::new(seed));
     let end = world.now() + dice.millis(&[3000, 6000, 12_000]) * slowness;
     let is_resized = world.plan().spare_shards > 0;
     let mut resizer = is_resized.then(|| Resizer::new(Feature::Resizing.dice(seed)));
@@ -213,6 +216,7 @@ pub fn play_altered(
         broadcasters.poll(&mut world);
         clocks.iter_mut().for_each(|clocks| clocks.poll(&mut world));
         pressure.as_mut().map_or(Ok(()), |pressure| pressure.poll(&mut world))?;
+        packets.iter_mut().for_each(|packets| packets.poll(&mut world));
         match weather {
             Calm | Ticking => {}
             Rolling => adversary.roll(&mut world)?,

@@ -49,6 +49,8 @@ pub enum Feature {
     Overload,
     /// Add a client that streams reads of hot keys, and delay the requests to some replicas
     StreamedReads,
+    /// Run the transport between regions packet by packet; in storms lose, damage and block packets
+    Packets,
 }
 
 impl Feature {
@@ -75,6 +77,7 @@ impl Feature {
             Feature::Sets => plan.add_sets(),
             Feature::Streams => {}
             Feature::LargeValues => plan.upload_sizes = Default::default(),
+            Feature::Packets => {}
             Feature::Uploads => plan.shrink_uploads(),
             Feature::Overload => plan.capacity = Some(super::pressure::CAPACITY),
             Feature::StreamedReads => {}
@@ -102,6 +105,7 @@ impl Feature {
             }
             Feature::LargeValues => has_run(world, |op| op.len() > 1 << 20),
             Feature::Overload => world.shortages > 0,
+            Feature::Packets => world.messages_by_quic() > 0,
             Feature::Uploads => {
                 has_run(world, |op| op.len() > world.plan().upload_sizes.whole_bytes_max)
             }

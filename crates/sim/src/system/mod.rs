@@ -24,6 +24,8 @@ pub mod maps;
 mod network;
 mod node;
 pub mod operator;
+mod packet_faults;
+mod packets;
 pub mod plan;
 mod pressure;
 mod rebalancer;

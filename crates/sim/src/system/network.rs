@@ -16,6 +16,7 @@ use order::Outgoing;
 use super::clients::Down;
 use super::finite::{Flow, Hardware};
 use super::node::Input;
+use super::packets::{Carried, Paths};
 use super::storage::Done;
 use super::{Capacity, Plan};
 use crate::bandwidth::{Bandwidth, Connections, Ticket};
@@ -93,6 +94,9 @@ pub enum Event {
         to: usize,
         bytes: Bytes,
     },
+    /// From one process's transport to another's, as it leaves and as it arrives.
+    Left(ProcessId, ProcessId, Carried),
+    Carried(ProcessId, ProcessId, Carried),
     Pump(usize, End),
     ToClient(usize, Down),
     ClientDied(usize),
@@ -103,6 +107,7 @@ pub struct Network {
     pub dice: Dice,
     pub plan: Plan,
     pub links: Vec<Link>,
+    pub(super) paths: Paths,
     /// By node. Empty unless the nodes are finite.
     pub(super) hardware: Vec<Hardware>,
     /// For each pair of nodes, how many cuts stand between them in that direction.
@@ -146,6 +151,7 @@ impl Network {
             hardware: (0..nodes).filter_map(|_| plan.capacity.map(Hardware::new)).collect(),
             plan,
             links: Vec::new(),
+            paths: Paths::default(),
             cuts: vec![vec![0; nodes]; nodes],
             lags: vec![Duration::ZERO; nodes],
             request_delays: vec![Duration::ZERO; nodes],
@@ -212,15 +218,28 @@ impl Network {
     }
 
     pub fn send_to_peer(&mut self, from: usize, to: usize, shard: usize, message: Outgoing) {
-        let Some(bandwidth) = self.bandwidth(from, to).filter(|_| !self.is_cut(from, to)) else {
-            self.connections.remove(&(from, to, shard));
+        let Some((sent_at, ticket)) = self.enqueue(from, to, shard, &message) else {
             return self.transmit(from, to, shard, message.bytes);
         };
-        let connections = self.connections.entry((from, to, shard)).or_default();
-        let ticket = connections.enqueue(self.now, bandwidth, &message);
-        let flow = if message.bulk { Flow::Bulk { to, shard } } else { Flow::Live { to, shard } };
-        let sent_at = ticket.sent_at.max(self.departure(from, flow, message.bytes.len()));
         self.schedule(sent_at, Event::Sent { from, to, shard, bytes: message.bytes, ticket });
+    }
+
+    /// Queues a message on a connection of limited bandwidth, and returns when it will have left.
+    pub(super) fn enqueue(
+        &mut self,
+        from: usize,
+        to: usize,
+        shard: usize,
+        message: &Outgoing,
+    ) -> Option<(Duration, Ticket)> {
+        let Some(bandwidth) = self.bandwidth(from, to).filter(|_| !self.is_cut(from, to)) else {
+            self.connections.remove(&(from, to, shard));
+            return None;
+        };
+        let connections = self.connections.entry((from, to, shard)).or_default();
+        let ticket = connections.enqueue(self.now, bandwidth, message);
+        let flow = if message.bulk { Flow::Bulk { to, shard } } else { Flow::Live { to, shard } };
+        Some((ticket.sent_at.max(self.departure(from, flow, message.bytes.len())), ticket))
     }
 
     /// Queues bytes at a node's network interface, and returns when they will have left it.
@@ -238,6 +257,7 @@ impl Network {
     /// Loses what is queued between a node that has crashed and its peers.
     pub fn drop_connections(&mut self, node: usize) {
         self.connections.retain(|&(from, to, _), _| from != node && to != node);
+        self.paths.disconnect(node);
         self.hardware.get_mut(node).into_iter().for_each(Hardware::reset);
     }
 
@@ -258,6 +278,7 @@ impl Network {
         }
         let latest = |event: &Event| match *event {
             Event::Sent { from, to, .. } if [from, to].contains(&node) => now,
+            Event::Left(from, to, _) if [from.node, to.node].contains(&node) => now,
             Event::Pump(link, _) => match self.links[link].ends.map(|end| end.node) {
                 [from, to] if [from, to].contains(&node) => soon(from, to),
                 _ => Duration::MAX,
@@ -350,7 +371,7 @@ impl Network {
         (ends[to.other() as usize].node, ends[to as usize].node)
     }
 
-    fn delay(&mut self, from: usize, to: usize) -> Duration {
+    pub(super) fn delay(&mut self, from: usize, to: usize) -> Duration {
         if from == to {
             return Duration::ZERO;
         }

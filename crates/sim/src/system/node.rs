@@ -15,14 +15,15 @@ use order::Time;
 use store::SimulatedDisk;
 use wire::{Question, Request, Response};
 
-use super::Plan;
 use super::clients::Down;
 use super::cluster_file::{ClusterFile, settings};
 use super::finite::{Backlog, Channel, Cpu, SocketCalls, Stage, Weight, Work};
 use super::network::{End, Event, Frame, Network, ProcessId};
+use super::packets::{Carried, Links};
 use super::sockets::{self, Sockets, Up};
 use super::storage::{Done, Hosted, formed_disk};
 use super::timekeeping::{NOTICED_JUMP, UNSEEN_JUMP};
+use super::{Feature, Plan};
 
 /// The true wall clock when a run begins.
 const EPOCH: Time = Time::from_nanos(1_800_000_000_000_000_000);
@@ -47,6 +48,7 @@ pub enum Input {
         from: usize,
         bytes: Bytes,
     },
+    Carried(ProcessId, Carried),
     Link(usize, End, Frame),
     DialTimeout(usize),
     Socket(usize, Up),
@@ -77,6 +79,7 @@ impl Input {
     pub fn side(&self) -> Side {
         match self {
             Input::Peer { .. }
+            | Input::Carried(..)
             | Input::Clock { .. }
             | Input::Link(_, End::Replica, _)
             | Input::Disk(..)
@@ -141,6 +144,8 @@ pub struct Process {
     pub hidden_jumps: Duration,
     skew: i64,
     sockets: Sockets,
+    /// Absent unless the plan has packets.
+    links: Option<Links>,
     /// The gateway's links, each with its index in the network. Local links go through the network
     /// too, with no delay, so that they suffer the same stalls and resets.
     dialled: BTreeMap<Link, usize>,
@@ -188,8 +193,9 @@ impl Node {
             upload_sizes: net.plan.upload_sizes,
             ..settings.gateway()
         };
+        let id = ProcessId { node, boot: net.boots[node] };
         let process = self.process.insert(Process {
-            id: ProcessId { node, boot: net.boots[node] },
+            id,
             file: self.file.clone(),
             gateway_side: GatewaySide::new(
                 Gateway::new(config, net.dice.bits()),
@@ -220,6 +226,7 @@ impl Node {
             hidden_jumps: Duration::ZERO,
             skew: self.skew,
             sockets: Sockets::new(node),
+            links: net.plan.features.contains(Feature::Packets).then(|| Links::new(id, net)),
             dialled: BTreeMap::new(),
             dialling: BTreeSet::new(),
             accepted: BTreeSet::new(),
@@ -466,7 +473,10 @@ impl Process {
             match side {
                 Side::Replicas => {
                     self.note_hidden_jump();
-                    let inputs = self.ration(inputs, net);
+                    let mut inputs = self.ration(inputs, net);
+                    if let Some(links) = &mut self.links {
+                        inputs = links.receive(now.mono, inputs, net).into();
+                    }
                     self.with_replicas(side, net, |it, net| it.feed_replicas(arrived, inputs, net));
                     self.follow_clock(now, net);
                 }
@@ -530,6 +540,7 @@ impl Process {
                     continue;
                 }
                 Input::GatewayStopping => ReplicaInput::Link(Link::OWN, ToReplica::Stopping),
+                Input::Carried(..) => unreachable!("the transport has taken it"),
                 Input::GatewayLeft => ReplicaInput::Leave,
                 Input::Bulletin(it) => ReplicaInput::Link(Link::OWN, ToReplica::Bulletin(it)),
                 Input::Disk(shard, done) => {
@@ -730,10 +741,17 @@ impl Process {
                     let channel = Channel::Peer { shard: shard.0, lane: message.to };
                     let work = Work::Message(channel, Weight::Upkeep, message.bytes.len());
                     self.spend(Side::Replicas, work, net);
-                    net.send_to_peer(node, net.plan.host(shard.0, message.to), shard.0, message);
+                    let to = net.plan.host(shard.0, message.to);
+                    match self.links.as_mut().filter(|it| !message.bulk && it.reach(to, net)) {
+                        Some(links) => links.send(now.mono, shard.0, to, message.bytes, net),
+                        None => net.send_to_peer(node, to, shard.0, message),
+                    }
                 }
                 ReplicaOutput::Reject { why, .. } => panic!("a node broke the protocol: {why}"),
             }
+        }
+        if let Some(links) = &mut self.links {
+            self.inbox.extend(links.advance(now.mono, net));
         }
     }
 
@@ -782,7 +800,10 @@ impl Process {
             (_, Side::Gateway) => {
                 self.gateway_side.next_wake().min(self.sockets.next_wake(now.mono, net))
             }
-            (_, Side::Replicas) if self.backlog.is_empty() => self.replica_side.next_wake(),
+            (_, Side::Replicas) if self.backlog.is_empty() => {
+                let links = self.links.as_ref().map_or(Duration::MAX, Links::next_wake);
+                self.replica_side.next_wake().min(links)
+            }
             (_, Side::Replicas) => now.mono,
         };
         let mono = mono.clamp(now.mono + Duration::from_micros(10), now.mono + LONGEST_SLEEP);

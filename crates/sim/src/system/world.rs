@@ -130,6 +130,8 @@ impl World {
 
     pub fn run_for(&mut self, time: Duration) -> Verdict {
         let limit = self.net.now + time;
+        let replaced = self.nodes[self.plan().nodes()..].iter().flat_map(|it| &it.process);
+        self.net.paths.doubled_nodes = replaced.map(|it| it.id.node).collect();
         while let Some(event) = self.net.next_event(limit) {
             match event {
                 Event::Turn(id) => self.turn(id)?,
@@ -148,6 +150,8 @@ impl World {
                         self.deliver(id, Input::Clock { from, bytes: bytes.clone() });
                     }
                 }
+                Event::Left(from, to, carried) => self.net.carry(from, to, carried),
+                Event::Carried(from, to, carried) => self.land(from, to, carried),
                 Event::Peer { .. } | Event::Sent { .. } | Event::Clock { .. } => {}
                 Event::Pump(link, to) => {
                     if let Some(frame) = self.net.pump(link, to) {
@@ -534,6 +538,7 @@ impl World {
         self.net.trace(|| "all is healed".into());
         self.net.cuts.iter_mut().for_each(|row| row.fill(0));
         self.net.lags.fill(Duration::ZERO);
+        self.mend_packets();
         self.nodes.iter_mut().for_each(|node| node.forgotten_until = Duration::ZERO);
         (0..self.plan().nodes()).for_each(|node| self.start(node));
         // A replaced machine of a removed node has no peers left that could tell it to retire.
@@ -562,7 +567,7 @@ impl World {
         Ok(())
     }
 
-    fn fault(&mut self, line: impl FnOnce() -> String) {
+    pub(super) fn fault(&mut self, line: impl FnOnce() -> String) {
         self.history.has_faults = true;
         self.net.trace(|| format!("FAULT {}", line()));
     }
@@ -575,14 +580,14 @@ impl World {
     }
 
     /// The machine that runs this process, or else the one that now has its node's place.
-    fn machine_of(&self, id: ProcessId) -> usize {
+    pub(super) fn machine_of(&self, id: ProcessId) -> usize {
         let runs_it = |&it: &usize| self.nodes[it].process.as_ref().is_some_and(|it| it.id == id);
         (self.plan().nodes()..self.nodes.len()).find(runs_it).unwrap_or(id.node)
     }
 
-    fn deliver(&mut self, id: ProcessId, input: Input) {
+    pub(super) fn deliver(&mut self, id: ProcessId, input: Input) {
         match input {
-            Input::Peer { .. } => self.traffic.peer += 1,
+            Input::Peer { .. } | Input::Carried(..) => self.traffic.peer += 1,
             Input::Clock { .. } => self.traffic.clock += 1,
             Input::Link(..) => self.traffic.link += 1,
             _ => {}

@@ -16,6 +16,7 @@ mod old_disks;
 mod overload;
 mod overtaken_fetch;
 mod owners;
+mod packets;
 mod pipelines;
 mod planted;
 mod promises;
