@@ -150,14 +150,11 @@ impl Connection {
         let offset = self.written;
         self.written += chunk.len() as u64;
         self.feedback.note_written(chunk.len());
-        if quic.has_parity && !crate::is_on_trial("no-parity") && self.last_congested.is_none() {
+        if quic.has_parity && self.last_congested.is_none() {
             if self.losses.feared() > 0.0 {
                 self.groups.add(now, offset, &chunk);
             }
-            if let Some(delay) = self.losses.repeat_delay()
-                && !crate::is_on_trial("relay")
-                && !crate::is_on_trial("no-repeats")
-            {
+            if let Some(delay) = self.losses.repeat_delay() {
                 self.repeats.add(now + delay, offset, chunk);
             }
         }

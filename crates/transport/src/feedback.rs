@@ -57,7 +57,6 @@ pub struct Feedback(Arc<Mutex<Notes>>);
 #[derive(Default)]
 struct Notes {
     window: u64,
-    quinns: Option<Box<dyn Controller>>,
     was_asked: bool,
     has_acks: bool,
     flight: Flight,
@@ -132,16 +131,8 @@ impl Feedback {
 }
 
 impl Controller for Feedback {
-    fn on_ack(
-        &mut self,
-        now: Instant,
-        sent: Instant,
-        bytes: u64,
-        is_idle: bool,
-        rtt: &RttEstimator,
-    ) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let notes = &mut *self.notes();
-        notes.quinns.iter_mut().for_each(|it| it.on_ack(now, sent, bytes, is_idle, rtt));
         notes.has_acks = true;
         notes.flight.acked_bytes += bytes;
         notes.flight.acked_packets += 1;
@@ -153,40 +144,20 @@ impl Controller for Feedback {
         notes.newest_acked = notes.newest_acked.max(Some(sent));
     }
 
-    fn on_congestion_event(
-        &mut self,
-        now: Instant,
-        last_sent: Instant,
-        lasts: bool,
-        lost_bytes: u64,
-    ) {
+    fn on_congestion_event(&mut self, _: Instant, last_sent: Instant, _: bool, lost_bytes: u64) {
         let notes = &mut *self.notes();
-        notes
-            .quinns
-            .iter_mut()
-            .for_each(|it| it.on_congestion_event(now, last_sent, lasts, lost_bytes));
         notes.flight.lost_bytes += lost_bytes;
         let gap =
             notes.gaps.iter().find(|&&(from, to)| from + BURST_MIN <= last_sent && last_sent <= to);
         notes.run_length = notes.run_length.max(gap.map(|&(from, _)| last_sent - from));
     }
 
-    fn on_sent(&mut self, now: Instant, bytes: u64, number: u64) {
-        self.notes().quinns.iter_mut().for_each(|it| it.on_sent(now, bytes, number));
-    }
-
-    fn on_end_acks(&mut self, now: Instant, bytes: u64, is_idle: bool, number: Option<u64>) {
-        self.notes().quinns.iter_mut().for_each(|it| it.on_end_acks(now, bytes, is_idle, number));
-    }
-
-    fn on_mtu_update(&mut self, mtu: u16) {
-        self.notes().quinns.iter_mut().for_each(|it| it.on_mtu_update(mtu));
-    }
+    fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
         let mut notes = self.notes();
         notes.was_asked = true;
-        notes.quinns.as_ref().map_or(notes.window, |it| it.window())
+        notes.window
     }
 
     fn initial_window(&self) -> u64 {
@@ -203,13 +174,7 @@ impl Controller for Feedback {
 }
 
 impl ControllerFactory for Feedback {
-    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        use quinn_proto::congestion::{BbrConfig, CubicConfig};
-        if crate::is_on_trial("cubic") {
-            self.notes().quinns = Some(Arc::new(CubicConfig::default()).build(now, mtu));
-        } else if crate::is_on_trial("bbr") {
-            self.notes().quinns = Some(Arc::new(BbrConfig::default()).build(now, mtu));
-        }
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         self.clone_box()
     }
 }

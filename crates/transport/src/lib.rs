@@ -44,13 +44,6 @@ pub use self::format::is_control;
 #[doc(hidden)]
 pub use self::inbound::Inbound;
 
-/// Whether the environment variable `TRIAL` asks for this other design.
-pub fn is_on_trial(design: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    *TRIAL == design
-}
-
 /// The caller's name for a link.
 pub type LinkId = u64;
 

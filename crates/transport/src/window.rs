@@ -96,9 +96,7 @@ impl Window {
             // A window far above the load must come down at once, or the cut would change nothing.
             self.cut = Some(Cut::new(now, self.bytes.min(KEEPING_UP_GAIN * load)));
         }
-        if !crate::is_on_trial("no-floor") {
-            self.follow_strain(now, flight, is_congested);
-        }
+        self.follow_strain(now, flight, is_congested);
 
         let open = OPEN_BYTES.max(OPEN_GAIN * load);
         self.cut.take_if(|cut| cut.window(now) >= open);
@@ -132,7 +130,7 @@ impl Window {
             Some(rate) => rate * flight.round_trip.as_secs_f64(),
             None => KEEPING_UP_GAIN * self.flights.load_bytes(),
         };
-        if crate::is_on_trial("no-floor") { LEAST_BYTES } else { floor.max(LEAST_BYTES) }
+        floor.max(LEAST_BYTES)
     }
 }
 
@@ -211,8 +209,6 @@ impl Cut {
 
     fn window(self, now: Duration) -> f64 {
         let elapsed = (now - self.at).as_secs_f64();
-        // CUBIC's own pace.
-        let elapsed = elapsed * if crate::is_on_trial("no-floor") { 4f64.cbrt() } else { 1.0 };
         let regained_after = (self.from_bytes * (1.0 - KEPT_SHARE) / CUBIC_GAIN).cbrt();
         let cubic = self.from_bytes + CUBIC_GAIN * (elapsed - regained_after).powi(3);
         cubic.max(KEPT_SHARE * self.from_bytes + RENO_GAIN * f64::from(self.flights_since))

@@ -23,9 +23,6 @@ use crate::route::{Conditions, Route};
 /// Packets that would wait longer than this at a link of limited bandwidth are dropped.
 const QUEUE_MAX: Duration = Duration::from_millis(100);
 
-/// Begins a message that goes through a third replica. Its author and its addressee follow.
-const RELAYED: u8 = 0xFE;
-
 /// What goes from one process's transport to another's.
 pub enum Carried {
     Datagram(Vec<u8>),
@@ -125,26 +122,6 @@ impl Links {
         bytes: Bytes,
         net: &mut Network,
     ) {
-        if transport::is_on_trial("relay") {
-            let (me, plan) = (self.me.node, &net.plan);
-            let others = (0..plan.regions).map(|lane| plan.host(shard, lane));
-            let others = others.filter(|it| ![me, node].contains(it));
-            if let Some(via) = others.min_by_key(|&it| plan.delay(me, it) + plan.delay(it, node)) {
-                let wrapped = [&[RELAYED, me as u8, node as u8][..], &bytes].concat();
-                self.send_directly(now, shard, via, wrapped.into(), net);
-            }
-        }
-        self.send_directly(now, shard, node, bytes, net);
-    }
-
-    fn send_directly(
-        &mut self,
-        now: Duration,
-        shard: usize,
-        node: usize,
-        bytes: Bytes,
-        net: &mut Network,
-    ) {
         let link = net.paths.connect(shard, [self.me, ProcessId { node, boot: net.boots[node] }]);
         self.open(now, link, net);
         let carrier = self.endpoint.stats(link).map(|stats| stats.carrier);
@@ -183,15 +160,6 @@ impl Links {
         let mut messages = Vec::new();
         while let Some(event) = self.endpoint.poll_event() {
             match event {
-                transport::Event::Message(link, bytes) if bytes[0] == RELAYED => {
-                    let (shard, from) = self.open[&link];
-                    if usize::from(bytes[2]) == self.me.node {
-                        let (lane, bytes) = (net.plan.region(from.node), bytes.slice(3..));
-                        messages.push(Input::Peer { shard, lane, bytes });
-                    } else {
-                        self.send_directly(now, shard, bytes[2].into(), bytes, net);
-                    }
-                }
                 transport::Event::Message(link, bytes) => {
                     let (shard, from) = self.open[&link];
                     messages.push(Input::Peer { shard, lane: net.plan.region(from.node), bytes });

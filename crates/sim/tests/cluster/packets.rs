@@ -24,10 +24,8 @@ fn hot_queue(lead: u64, length: u64, change: impl Fn(&mut Conditions)) -> [Measu
     scene.run(1000);
     let measures = [Command::Pop, Command::Get(1)];
     let measures = measures.map(|command| scene.load.measure(&span, |it| it.command == command));
-    if length < 30_000 {
-        assert_eq!(scene.load.measure(&span, |_| true).failed(), 0);
-        scene.end();
-    }
+    assert_eq!(scene.load.measure(&span, |_| true).failed(), 0);
+    scene.end();
     measures
 }
 
@@ -46,15 +44,5 @@ fn blocking_udp_or_shrinking_packets_costs_a_short_wait() {
     for payload_max in [0, 1300, 150] {
         let [pops, _] = hot_queue(1, 2000, |it| it.payload_max = Some(payload_max));
         assert!(pops.percentile(100) < millis(900), "{payload_max}: {pops}");
-    }
-}
-
-#[test]
-#[ignore = "it only prints a table"]
-fn compare() {
-    for (loss, burst) in [(0.0, 0), (0.001, 0), (0.01, 0), (0.0, 10), (0.0, 30), (0.01, 10)] {
-        let [pops, reads] =
-            hot_queue(5000, 30_000, |it| (it.loss, it.burst) = (loss, millis(burst)));
-        eprintln!("loss {loss}, bursts {burst}: pops {pops} | reads {reads}");
     }
 }
