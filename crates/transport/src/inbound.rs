@@ -17,7 +17,7 @@ const AHEAD_BYTES_MAX: usize = 2 * UNCONFIRMED_BYTES_MAX;
 const GROUPS_MAX: usize = 256;
 const ISLANDS_MAX: usize = 1 << 16;
 /// Only to count the packets that a hole stands for.
-const PACKET_BYTES: usize = 1452;
+const PACKET_BYTES: usize = 1200;
 
 #[derive(Default)]
 pub struct Inbound {

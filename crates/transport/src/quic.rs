@@ -20,7 +20,7 @@ use crate::{Credentials, Transmit};
 const VERSION: u32 = 1;
 const CONNECTION_ID_BYTES: usize = 4;
 /// The kernel sends up to 64 kB in one call.
-const SEGMENTS_MAX: usize = 40;
+const SEGMENTS_MAX: usize = 50;
 /// Packets are acknowledged this many at a time, or after this long. Half of the least window is
 /// more than that.
 const ACK_PACKETS: u32 = 10;
@@ -196,6 +196,9 @@ fn settings(feedback: &Feedback) -> Arc<TransportConfig> {
         .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
         // The link decides when a connection is over.
         .max_idle_timeout(None)
+        // Packets stay at QUIC's least size. Larger ones would save 1% of the bytes, and would stall
+        // the link for seconds when its path shrinks.
+        .mtu_discovery_config(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(feedback.clone()));
