@@ -5,8 +5,8 @@
 //! A node that is short of cores would only pay for the wake-ups, and does it on the replica thread.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -21,6 +21,7 @@ use crate::pace::Pace;
 use crate::poller::{PAUSE, Poller, Source};
 
 const SLEEP_MAX: Duration = Duration::from_secs(1);
+const LOCK_RETRY: Duration = Duration::from_micros(100);
 
 /// The replica thread's handle on the [`Worker`].
 pub struct Runner {
@@ -38,8 +39,8 @@ pub struct Runner {
 struct Shared {
     clock: Clock,
     worker: Mutex<Worker>,
-    /// When the worker's last whole turn began, in microseconds.
-    last_turn: AtomicU64,
+    /// The worker has had a turn for all that came before this time, in nanoseconds.
+    seen_until: AtomicU64,
 }
 
 impl Runner {
@@ -60,7 +61,7 @@ impl Runner {
         let (outbox, outputs) = mailbox(if wake.is_some() { wake_replicas } else { nobody });
         let unread_bytes = Arc::<AtomicUsize>::default();
         let worker = Mutex::new(Worker::new(endpoint, socket, inbox, outbox, unread_bytes.clone()));
-        let shared = Arc::new(Shared { clock, worker, last_turn: AtomicU64::new(0) });
+        let shared = Arc::new(Shared { clock, worker, seen_until: AtomicU64::new(0) });
         if let Some(poller) = poller {
             let shared = shared.clone();
             thread::Builder::new().name("quic".into()).spawn(move || shared.run(poller))?;
@@ -82,19 +83,29 @@ impl Runner {
     /// Lets the worker see what has come by `polled`. The replicas will judge silences at that time, so
     /// if either thread has been held up, this one reads the socket itself.
     pub fn read(&mut self, polled: Duration) {
-        let last_turn = Duration::from_micros(self.shared.last_turn.load(Relaxed));
         let last_read = std::mem::replace(&mut self.last_read, polled);
-        if self.wake.is_some() && polled > last_turn.min(last_read) + PAUSE {
+        if self.wake.is_some() && polled > self.shared.seen_until().min(last_read) + PAUSE {
             self.catch_up();
         } else {
             self.write();
         }
     }
 
-    /// Returns once the worker has had a turn that began after this call.
+    /// Returns once the worker has seen the commands and packets that came before this call.
     pub fn catch_up(&mut self) {
         self.commands.flush();
-        let due = self.shared.turn(true);
+        let (shared, called) = (&self.shared, self.shared.clock.mono());
+        // A thread that is flooded takes the lock again before a waiter wakes, so this never waits for it.
+        let mut worker = loop {
+            match shared.worker.try_lock() {
+                Ok(worker) => break worker,
+                Err(_) if shared.seen_until() > called => return,
+                Err(TryLockError::WouldBlock) => thread::sleep(LOCK_RETRY),
+                Err(TryLockError::Poisoned(_)) => panic!("the thread for QUIC has panicked"),
+            }
+        };
+        worker.handle_ready();
+        let due = shared.turn(worker, called);
         match &self.wake {
             // Its timers may have changed.
             Some(wake) => wake(),
@@ -105,12 +116,12 @@ impl Runner {
     pub fn write(&mut self) {
         self.commands.flush();
         if self.wake.is_none() {
-            self.due = self.shared.turn(false);
+            self.due = self.shared.lock().turn(self.shared.clock.mono());
         }
     }
 
     pub fn take_outputs(&self, outputs: &mut Vec<Output>) {
-        self.unread_bytes.store(0, Relaxed);
+        self.unread_bytes.store(0, SeqCst);
         self.outputs.take(outputs);
     }
 
@@ -124,14 +135,14 @@ impl Shared {
         self.worker.lock().expect("no holder panics")
     }
 
-    fn turn(&self, is_readable: bool) -> Duration {
-        let mut worker = self.lock();
-        if is_readable {
-            worker.handle_ready();
-        }
-        let now = self.clock.mono();
-        let due = worker.turn(now);
-        self.last_turn.store(now.as_micros() as u64, Relaxed);
+    fn seen_until(&self) -> Duration {
+        Duration::from_nanos(self.seen_until.load(SeqCst))
+    }
+
+    /// The worker must know of every packet that came before `polled`.
+    fn turn(&self, mut worker: MutexGuard<Worker>, polled: Duration) -> Duration {
+        let due = worker.turn(self.clock.mono());
+        self.seen_until.fetch_max(polled.as_nanos() as u64, SeqCst);
         due
     }
 
@@ -139,9 +150,12 @@ impl Shared {
         let mut due = Duration::ZERO;
         loop {
             let mut is_readable = false;
-            let polled =
-                poller.wait(due, false, |_, source, _| is_readable |= source == Source::Udp);
-            due = self.turn(is_readable).min(polled + SLEEP_MAX);
+            let polled = poller.wait(due, false, |_, from, _| is_readable |= from == Source::Udp);
+            let mut worker = self.lock();
+            if is_readable {
+                worker.handle_ready();
+            }
+            due = self.turn(worker, polled).min(polled + SLEEP_MAX);
         }
     }
 }
