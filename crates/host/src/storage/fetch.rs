@@ -64,6 +64,11 @@ impl Fetch {
         self.lane
     }
 
+    /// Has the rest come from another peer.
+    pub fn turn_to(&mut self, lane: Lane) {
+        self.lane = lane;
+    }
+
     pub fn request(&self) -> Changes {
         let since = self.receiver.since().to_vec();
         Changes { cut: Some(self.cut.clone()), since, is_repeat: self.is_repeat() }

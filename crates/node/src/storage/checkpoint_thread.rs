@@ -94,6 +94,7 @@ impl Worker {
             CatchUp { began: Instant::now(), from, bytes: 0, link: None }
         });
         let fetched = transfer::fetch(&self.host, &mut fetch, &mut catch_up.bytes);
+        catch_up.from.clone_from(&self.host.names[fetch.lane()]);
         let (state, link) =
             fetched.inspect_err(|why| warn!("will try again: {why:#}")).ok().unzip();
         let next = self

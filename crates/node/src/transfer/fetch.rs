@@ -26,27 +26,30 @@ pub(crate) fn fetch(
     fetch: &mut Fetch,
     bytes: &mut u64,
 ) -> anyhow::Result<(Snapshot, Box<dyn Stream>)> {
-    let from = &host.names[fetch.lane()];
-    let failure = || format!("cannot copy the state of {from}");
-    if fetch.is_empty() && stripes::are_worthwhile(host, fetch.lane()).with_context(failure)? {
-        *bytes += fill_from_all(host, fetch);
+    let failure = |fetch: &Fetch| format!("cannot copy the state of {}", host.names[fetch.lane()]);
+    if fetch.is_empty()
+        && let Some(size) = stripes::worthwhile_size(host, fetch.lane()).context(failure(fetch))?
+    {
+        *bytes += fill_from_all(host, fetch, size);
     }
-    receive(host, fetch, bytes).with_context(failure)
+    receive(host, fetch, bytes).with_context(|| failure(fetch))
 }
 
 /// Gives an empty replica most of a large state, in [`stripes`]. Returns the bytes that came.
-fn fill_from_all(host: &Host, fetch: &mut Fetch) -> u64 {
+fn fill_from_all(host: &Host, fetch: &mut Fetch, size: u64) -> u64 {
     let (from, slots_total) = ("all peers".to_owned(), ALL_SLOTS as u32);
     let mut progress = Transfer { from, slots_total, ..Transfer::default() };
     let mut reporter = Reporter::new();
-    stripes::fetch(host, |stripe, received, bytes| {
+    let best = stripes::fetch(host, size, fetch.lane(), |stripe, received, bytes| {
         progress.slots_done += stripe.slots().len() as u32;
         progress.bytes += bytes;
         fetch.add_stripe(stripe, received);
         reporter.report(&host.remote, &progress);
     });
-    info!(bytes = progress.bytes, "copied stripes from all peers: copying what has changed");
-    progress.bytes
+    fetch.turn_to(best);
+    let (bytes, from) = (progress.bytes, &host.names[best]);
+    info!(bytes, from, "copied stripes from all peers: copying what has changed");
+    bytes
 }
 
 fn receive(

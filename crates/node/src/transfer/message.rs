@@ -19,6 +19,9 @@ const MOST_FRAME_BYTES: u32 = 1 << 30;
 pub struct Request {
     #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7")]
     pub ask: Option<Ask>,
+    /// A replica with a smaller state refuses a stripe. It is being rebuilt itself.
+    #[prost(uint64, tag = "16")]
+    pub least_bytes: u64,
 }
 
 #[derive(Clone, PartialEq, Oneof)]
@@ -97,7 +100,7 @@ pub fn read<M: Message + Default>(input: &mut impl Read) -> anyhow::Result<M> {
 }
 
 pub fn ask(link: &mut impl Write, ask: Ask) -> std::io::Result<()> {
-    write(link, &Request { ask: Some(ask) })?;
+    write(link, &Request { ask: Some(ask), least_bytes: 0 })?;
     link.flush()
 }
 

@@ -8,6 +8,7 @@ mod audit;
 mod fetch;
 pub(crate) mod message;
 mod outlet;
+mod race;
 mod serve;
 mod stripes;
 mod timed;

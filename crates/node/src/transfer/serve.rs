@@ -6,7 +6,7 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use host::storage::Changes;
 use order::Time;
 use replica::Snapshot;
@@ -68,7 +68,8 @@ impl Acceptor {
     }
 
     fn answer(&self, link: &mut Link) -> anyhow::Result<()> {
-        match message::read::<Request>(link)?.ask {
+        let Request { ask, least_bytes } = message::read(link)?;
+        match ask {
             Some(Ask::Changes(changes)) => self.lend(link, changes),
             Some(Ask::StateAt(time)) => {
                 let snapshot = self.send_claims_at(link, time)?;
@@ -93,7 +94,11 @@ impl Acceptor {
                 let state_bytes = self.host.remote.call(|turn| turn.replica.used_bytes() as u64)?;
                 send(link, Answer { state_bytes, ..Answer::default() })
             }
-            Some(Ask::Stripe(first)) => self.send_stripes(link, first),
+            Some(Ask::Stripe(first)) => {
+                let bytes = self.host.remote.call(|turn| turn.replica.used_bytes() as u64)?;
+                ensure!(bytes >= least_bytes, "this replica lacks the data too");
+                self.send_stripes(link, first)
+            }
             None => bail!("this release does not know that request"),
         }
     }
@@ -102,9 +107,13 @@ impl Acceptor {
     fn send_stripes(&self, link: &mut Link, mut stripe: Stripe) -> anyhow::Result<()> {
         loop {
             let snapshot = self.host.remote.call(|turn| turn.replica.snapshot())?;
-            self.send_pieces(link, snapshot, stripe, &[], drop)?;
+            // The peer hangs up if another replica is quicker with the stripe.
+            if let Err(problem) = self.send_pieces(link, snapshot, stripe, &[], drop) {
+                info!("did not finish a stripe: {problem:#}");
+                return Ok(());
+            }
             match message::read::<Request>(link) {
-                Ok(Request { ask: Some(Ask::Stripe(next)) }) => stripe = next,
+                Ok(Request { ask: Some(Ask::Stripe(next)), .. }) => stripe = next,
                 _ => return Ok(()),
             }
         }

@@ -4,8 +4,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use cluster::Database;
 use lab::Client;
-use lab::local::{REGIONS, free_ports};
+use lab::local::{Impairment, REGIONS, free_ports};
 use resp::Reply;
 
 use crate::common::{TestCluster, call, eventually};
@@ -90,6 +91,48 @@ fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
     assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(640));
     assert_holds_alone(&cluster, "eu", 0..500);
     cluster.assert_replicas_agree();
+}
+
+/// Writes 4 MB to each of the first six slots, which begin the first six stripes. Then wipes these regions.
+fn wipe_six_large_stripes(regions: &[&str]) -> TestCluster {
+    let cluster = start(1, SMALL);
+    let (mut client, value) = (cluster.client("us-east"), "v".repeat(4_000_000));
+    for slot in 0..6 {
+        let mut keys = (0..).map(|it| format!("large:{it}"));
+        let key = keys.find(|key| Database::ZERO.slot_of(key.as_bytes()) == slot).unwrap();
+        assert_eq!(call(&mut client, &format!("SET {key} {value}")), Reply::OK);
+    }
+    for region in regions {
+        cluster.kill(region).unwrap();
+        cluster.wipe(region).unwrap();
+    }
+    cluster
+}
+
+/// Waits until the node is rebuilt, checks that all came in stripes, and returns the line that says so.
+fn await_six_stripes(cluster: &TestCluster, node: &str) -> String {
+    await_log(cluster, node, INSTALLED);
+    let log = cluster.log(node);
+    let line = log.lines().find(|line| line.contains("copied stripes")).unwrap();
+    assert!(line.contains("bytes=240"), "{line}");
+    line.to_owned()
+}
+
+/// One stripe would take that link over three minutes.
+#[test]
+fn a_rebuild_waits_for_no_peer_whose_link_is_slow() {
+    let cluster = wipe_six_large_stripes(&["ap"]);
+    let slow = Impairment { bytes_per_second: Some(20_000), ..Impairment::default() };
+    cluster.slow("ap", Some("eu"), slow).unwrap();
+    start_again(&cluster, "ap");
+    assert!(!await_six_stripes(&cluster, "ap-0").contains("eu-0"));
+}
+
+#[test]
+fn a_rebuild_takes_no_stripe_from_a_peer_that_is_empty_too() {
+    let cluster = wipe_six_large_stripes(&["eu", "ap"]);
+    start_again(&cluster, "all");
+    ["eu-0", "ap-0"].into_iter().for_each(|node| drop(await_six_stripes(&cluster, node)));
 }
 
 /// Wipes eu, and returns the node that it is copying from, part-way through 4 slow MB.
