@@ -127,6 +127,7 @@ impl EventLog {
                  closed until it keeps pace again"
             ),
             Event::NoLongerSlow => info!(event = "no_longer_slow", %shard, "{event}"),
+            Event::BadChunk { .. } => warn!(event = "bad_chunk", %shard, "{event}"),
             Event::NeedsCheckpoint => info!(event = "needs_checkpoint", %shard, "{event}"),
             Event::Installed { .. } => info!(event = "installed", %shard, "{event}"),
             Event::Retired => warn!(

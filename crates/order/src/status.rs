@@ -146,6 +146,7 @@ pub enum Event {
     Sealed { lane: usize, end: Position },
     Slow,
     NoLongerSlow,
+    BadChunk { lane: usize },
     NeedsCheckpoint,
     Installed { time: Time },
     Retired,
@@ -174,6 +175,12 @@ impl fmt::Display for Event {
             }
             Event::Slow => write!(f, "late while its peers are not, so its lane is kept closed"),
             Event::NoLongerSlow => write!(f, "no longer later than its peers"),
+            Event::BadChunk { lane } => {
+                write!(
+                    f,
+                    "the replica of lane {lane} has sent invalid envelopes; fetching them again"
+                )
+            }
             Event::NeedsCheckpoint => write!(f, "too far behind to fetch; a checkpoint is needed"),
             Event::Installed { time } => write!(f, "installed a peer's checkpoint at time {time}"),
             Event::Retired => write!(f, "retired: a machine at another address has this lane"),

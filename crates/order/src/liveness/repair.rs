@@ -2,7 +2,7 @@
 //! outage.
 //!
 //! Heartbeats say what each peer can serve, so the replica that is behind picks the nearest source
-//! and asks for one window at a time. If no peer still has the envelopes, the replica is *stranded*
+//! and asks for one window at a time. A large gap goes to the [`LargeGaps`], which asks them all. If no peer still has the envelopes, the replica is *stranded*
 //! and needs a checkpoint.
 //!
 //! A chunk is small whatever the envelopes' size, and every deadline here is for the next chunk,
@@ -10,14 +10,14 @@
 
 use std::time::Duration;
 
+use super::large_gaps::LargeGaps;
+use super::sources::{FETCH_SLACK, FetchIds, can_serve, held_by, is_ahead, is_in_touch, nearest};
 use super::view::View;
 use crate::alarm::Alarm;
 use crate::message::{Chunk, Fetch};
 use crate::record::Position;
 use crate::{Config, MAX_REPLICAS, Rule};
 
-/// A fetch is given up after two RTTs and this much more without a chunk.
-const FETCH_SLACK: Duration = Duration::from_millis(150);
 /// The link may just be slow, so the slack doubles after every second failure, this many times.
 const SLACK_DOUBLINGS_MAX: usize = 4;
 /// How long one peer is named as the source of a checkpoint before the next gets its turn.
@@ -59,18 +59,35 @@ pub(crate) struct LaneRepair {
     /// Whether the lane's owner was heard directly at the last review.
     was_heard: bool,
     is_stranded: bool,
-    last_id: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Repair {
     lanes: [LaneRepair; MAX_REPLICAS],
+    large_gaps: LargeGaps,
+    ids: FetchIds,
     stranded_since: Option<Duration>,
 }
 
 impl Repair {
     pub fn lane(&mut self, lane: usize) -> &mut LaneRepair {
         &mut self.lanes[lane]
+    }
+
+    pub fn large_gaps(&mut self) -> &mut LargeGaps {
+        &mut self.large_gaps
+    }
+
+    /// Returns the fetches to send now, each with its source.
+    pub fn review(&mut self, view: &View, alarm: &mut Alarm) -> Vec<(usize, Fetch)> {
+        let Repair { lanes, large_gaps, ids, .. } = self;
+        let mut fetches = Vec::new();
+        for (lane, repair) in lanes.iter_mut().enumerate().take(view.config.replicas) {
+            fetches.extend(repair.bridge_stall(view, lane, ids));
+            fetches.extend(repair.review(view, lane, large_gaps, ids, alarm));
+        }
+        fetches.extend(large_gaps.review(view, ids, alarm));
+        fetches
     }
 
     /// Whether every peer has dropped envelopes that this replica lacks.
@@ -107,35 +124,46 @@ impl Repair {
     /// Forgets the gaps, which a checkpoint has covered.
     pub fn reset(&mut self) {
         self.lanes.iter_mut().for_each(|lane| lane.gap = Gap::default());
+        self.large_gaps = LargeGaps::default();
         self.stranded_since = None;
     }
 }
 
 impl LaneRepair {
-    /// Returns the fetches to send now, each with its source.
-    pub fn review(
+    fn review(
         &mut self,
         view: &View,
         lane: usize,
+        large_gaps: &mut LargeGaps,
+        ids: &mut FetchIds,
         alarm: &mut Alarm,
-    ) -> [Option<(usize, Fetch)>; 2] {
-        let bridge = self.bridge_stall(view, lane);
+    ) -> Option<(usize, Fetch)> {
         let ahead = view.config.others().filter(|&peer| is_ahead(view, peer, lane));
         let Some(furthest) = ahead.map(|peer| held_by(view, peer, lane)).max() else {
             self.gap = Gap::default();
             self.is_stranded = false;
-            return [bridge, None];
+            large_gaps.abandon(lane);
+            return None;
         };
         self.is_stranded = !view.config.others().any(|peer| can_serve(view, peer, lane));
         if self.is_stranded {
-            return [bridge, None];
+            large_gaps.abandon(lane);
+            return None;
         }
-        [bridge, self.close_gap(view, lane, furthest, alarm)]
+        if large_gaps.is_fetching(lane) {
+            return None;
+        }
+        self.close_gap(view, lane, furthest, large_gaps, ids, alarm)
     }
 
     /// When an owner's link goes quiet, the others start to relay what it sends from then on. This
     /// asks at once for what it sent in between, an RTT before their heartbeats would show it.
-    fn bridge_stall(&mut self, view: &View, lane: usize) -> Option<(usize, Fetch)> {
+    fn bridge_stall(
+        &mut self,
+        view: &View,
+        lane: usize,
+        ids: &mut FetchIds,
+    ) -> Option<(usize, Fetch)> {
         let is_heard = view.hears_directly(lane);
         let was_heard = std::mem::replace(&mut self.was_heard, is_heard);
         if !was_heard || is_heard || !view.core.is_started() || view.lanes[lane].is_closed() {
@@ -143,7 +171,7 @@ impl LaneRepair {
         }
         let source = *nearest(view, |peer| peer != lane && view.hears_directly(peer)).first()?;
         let goal = Position::new(view.lanes[lane].top, u64::MAX);
-        Some((source, self.new_fetch(view, lane, goal, view.config.fetch_window_bytes)))
+        Some((source, new_fetch(view, lane, goal, view.config.fetch_window_bytes, ids)))
     }
 
     fn close_gap(
@@ -151,6 +179,8 @@ impl LaneRepair {
         view: &View,
         lane: usize,
         furthest: Position,
+        large_gaps: &mut LargeGaps,
+        ids: &mut FetchIds,
         alarm: &mut Alarm,
     ) -> Option<(usize, Fetch)> {
         let now = view.now.mono;
@@ -175,29 +205,20 @@ impl LaneRepair {
         if now < due || view.core.is_disk_behind() {
             return None;
         }
-        let sources = nearest(view, |peer| can_serve(view, peer, lane));
+        if large_gaps.adopt(view, lane, goal) {
+            return None;
+        }
+        let mut sources = nearest(view, |peer| can_serve(view, peer, lane));
+        sources.sort_by_key(|&peer| large_gaps.is_busy(peer));
         let source = sources[self.gap.failures % sources.len()];
         // The window that timed out may yet arrive, so a retry asks for one chunk only.
         let Config { chunk_bytes, fetch_window_bytes: window, .. } = *view.config;
         let bytes = if has_timed_out { chunk_bytes.min(window) } else { window };
-        let fetch = self.new_fetch(view, lane, goal, bytes);
+        let fetch = new_fetch(view, lane, goal, bytes, ids);
         let frontier = view.lanes[lane].frontier();
         let expires = self.chunk_deadline(view, source);
         self.gap.asked = Some(Asked { source, id: fetch.id, frontier, expires });
         Some((source, fetch))
-    }
-
-    fn new_fetch(&mut self, view: &View, lane: usize, goal: Position, bytes: usize) -> Fetch {
-        self.last_id += 1;
-        let held = &view.lanes[lane];
-        Fetch {
-            lane: lane as u32,
-            id: self.last_id,
-            after: held.head,
-            until: held.fetch_end().unwrap_or(goal),
-            bytes: bytes as u64,
-            resume: held.partial(),
-        }
     }
 
     fn chunk_deadline(&self, view: &View, source: usize) -> Duration {
@@ -238,28 +259,14 @@ impl LaneRepair {
     }
 }
 
-/// How far a peer holds a lane. The lane's owner holds every envelope that its promise names,
-/// even one that it has not yet synced.
-fn held_by(view: &View, peer: usize, lane: usize) -> Position {
-    let written = view.peers[peer].promise.filter(|_| peer == lane).map(|promise| promise.last);
-    view.gossip[peer].ranges[lane].held.max(written.unwrap_or_default())
-}
-
-fn is_ahead(view: &View, peer: usize, lane: usize) -> bool {
-    !view.lanes[lane].holds(held_by(view, peer, lane)) && view.is_present(peer)
-}
-
-fn can_serve(view: &View, peer: usize, lane: usize) -> bool {
-    is_ahead(view, peer, lane) && view.lanes[lane].holds(view.gossip[peer].ranges[lane].kept)
-}
-
-/// The peers that qualify, those with a working direct link first, and then by distance.
-fn nearest(view: &View, qualifies: impl Fn(usize) -> bool) -> Vec<usize> {
-    let mut peers: Vec<usize> = view.config.others().filter(|&peer| qualifies(peer)).collect();
-    peers.sort_by_key(|&peer| (!is_in_touch(view, peer), view.links[peer].rtt()));
-    peers
-}
-
-fn is_in_touch(view: &View, peer: usize) -> bool {
-    view.hears_directly(peer) && !view.gossip[peer].is_deaf_to(view.config.me)
+fn new_fetch(view: &View, lane: usize, goal: Position, bytes: usize, ids: &mut FetchIds) -> Fetch {
+    let held = &view.lanes[lane];
+    Fetch {
+        lane: lane as u32,
+        id: ids.next(lane),
+        after: held.head,
+        until: held.fetch_end().unwrap_or(goal),
+        bytes: bytes as u64,
+        resume: held.partial(),
+    }
 }

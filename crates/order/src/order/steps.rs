@@ -3,6 +3,8 @@
 //! Each step asks a heuristic what is due, and has the core do it. The core's effects then go back
 //! to the heuristics, in [`Order::take_effects`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Order;
@@ -10,6 +12,7 @@ use crate::alarm::Alarm;
 use crate::liveness::ballots::{self, BallotTimers};
 use crate::liveness::failure_detector::FailureDetector;
 use crate::liveness::fetch_server::Delivery;
+use crate::liveness::large_gaps;
 use crate::liveness::pace::{self, Pace};
 use crate::liveness::start_delay::StartDelay;
 use crate::liveness::view::View;
@@ -21,6 +24,8 @@ use crate::{Config, Error, Now, Time, ensure};
 
 /// Events that nobody polls are dropped, oldest first.
 const EVENTS_MAX: usize = 1024;
+/// The pause between two turns that take fetched chunks.
+const CHUNKS_PAUSE: Duration = Duration::from_micros(250);
 
 impl Order {
     /// Takes a message that arrived on the link from the replica of lane `from`.
@@ -42,6 +47,9 @@ impl Order {
             return Ok(());
         }
         if let Some(Body::Chunk(chunk)) = &message.body {
+            if self.repair.large_gaps().take_chunk(now, &message, chunk) {
+                return Ok(());
+            }
             let before = self.lanes()[chunk.lane as usize].frontier();
             self.act(|core| core.handle(admitted))?;
             let view = View::new(&self.core, &self.network);
@@ -98,6 +106,7 @@ impl Order {
         }
         self.core.review_fence();
         self.take_effects();
+        (0..self.config().replicas).for_each(|lane| self.hold_fetched(lane));
         if !self.is_started() {
             self.advance_start();
         }
@@ -261,11 +270,10 @@ impl Order {
     fn advance_fetches(&mut self) {
         for lane in 0..self.config().replicas {
             self.core.hold_early(lane);
-            let view = View::new(&self.core, &self.network);
-            let fetches = self.repair.lane(lane).review(&view, lane, &mut self.alarm);
-            for (source, fetch) in fetches.into_iter().flatten() {
-                self.act(|core| core.send(Some(source), Body::Fetch(fetch), Vec::new()));
-            }
+        }
+        let view = View::new(&self.core, &self.network);
+        for (source, fetch) in self.repair.review(&view, &mut self.alarm) {
+            self.act(|core| core.send(Some(source), Body::Fetch(fetch), Vec::new()));
         }
         if self.repair.review_stranding(self.core.now().mono) {
             self.emit(Event::NeedsCheckpoint);
@@ -276,6 +284,24 @@ impl Order {
             self.act(|core| core.send(Some(to), Body::Chunk(chunk), records));
         }
         self.alarm.set(self.fetch_server.next_due());
+    }
+
+    /// Gives the core the fetched chunks that the lane has reached, a few at a time, so that no
+    /// heartbeat waits.
+    fn hold_fetched(&mut self, lane: usize) {
+        let (mut held, limit) = (0, large_gaps::least_bytes(self.config()));
+        while held < limit
+            && let Some((message, bytes)) =
+                self.repair.large_gaps().poll_chunk(&View::new(&self.core, &self.network), lane)
+        {
+            held += bytes;
+            if self.act(|core| core.admit(&message).is_some_and(|it| core.handle(it).is_err())) {
+                self.emit(Event::BadChunk { lane: message.author as usize });
+            }
+        }
+        if held >= limit {
+            self.alarm.set(self.now().mono + CHUNKS_PAUSE);
+        }
     }
 
     fn prune(&mut self) {

@@ -268,6 +268,10 @@ impl Lane {
         self.early.first_key_value().map(|(&position, _)| position)
     }
 
+    pub fn mean_early_bytes(&self) -> Option<usize> {
+        self.early_bytes.checked_div(self.early.len())
+    }
+
     /// The position at which a fetch can stop, because the early envelopes continue from there.
     /// `None` if those are piling up: the oldest would then be dropped before the fetch reached
     /// them, again and again.

@@ -104,7 +104,11 @@ impl Hosted {
     ) -> Self {
         let found = checkpoint::open(Arc::new(disk.clone()), options(&net.plan))
             .expect("a crash leaves a disk readable");
-        let config = settings.order(ShardId(shard), net.dice.bits());
+        let mut config = settings.order(ShardId(shard), net.dice.bits());
+        // Where little is kept for peers, no gap would otherwise be large enough to ask them all.
+        if config.retained_bytes < 1 << 20 {
+            config.fetch_window_bytes = config.retained_bytes;
+        }
         let restarted = Restarted::new(found, config, Checkpointer::load, || now).expect(DISK);
         let least_gap = net.plan.checkpoint_gap;
         let config = host::storage::Config { least_log_bytes: 0, least_gap, ..settings.storage() };

@@ -7,6 +7,7 @@ mod follow_ups;
 mod full_shards;
 mod garbage;
 mod hand_overs;
+mod healing;
 mod in_doubt;
 mod large_write;
 mod late_takes;

@@ -1,0 +1,122 @@
+//! A region returns to a busy shard. `journal/returning.md` has the figures that the ignored test prints.
+
+use std::time::Duration;
+
+use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::system::load::{Command, Span, Traffic};
+use waybill_sim::system::{Capacity, Crash, Plan};
+
+use crate::scene::Scene;
+use crate::script::millis;
+
+/// The regions, which are also the nodes of the hot shard.
+const EU: usize = 2;
+const AP: usize = 3;
+
+/// Shard 0 has 25,000 pops a second and a log of 10 MB a second. Its clients use other shards' nodes.
+fn hot_shard(capacity: Capacity, producers: &[usize], reads_each: f64) -> Scene {
+    let mut scene = Scene::new(Plan { retained_bytes: 640 << 20, ..Plan::finite(3, 4) });
+    for region in 0..4 {
+        scene.set_capacity(region, capacity);
+        scene.add(Traffic::new(4 + region, 0, Command::Pop, 125.0));
+        scene.add(Traffic::new(8 + region, 0, Command::Set(5), 5.0));
+        scene.add(Traffic::new(8 + region, 0, Command::Get(20), reads_each));
+    }
+    for region in producers {
+        let pushes = Traffic::new(4 + region, 0, Command::Push, 510.0 / producers.len() as f64);
+        scene.add(Traffic { value_bytes: Some(20_000), ..pushes });
+    }
+    scene
+}
+
+/// Each connection between regions carries this many megabytes a second.
+fn connections_of(megabytes: u32) -> Capacity {
+    let inbound = Bandwidth { bytes_per_second: megabytes * 1_000_000, ..Bandwidth::UNLIMITED };
+    Capacity { inbound, ..Capacity::VM }
+}
+
+fn cut_and_heal(scene: &mut Scene, length: u64) {
+    scene.cut_off(AP);
+    scene.run(length);
+    scene.heal();
+}
+
+/// Runs until ap holds all but the latest envelopes, and so counts towards the majority.
+fn time_to_count(scene: &mut Scene, limit: u64) -> Option<Duration> {
+    let began = scene.now();
+    (0..limit / 100).find_map(|_| {
+        scene.run(100);
+        let (_, replica) = scene.replicas().filter(|(shard, _)| *shard == 0).last().unwrap();
+        let lag = scene.true_time().since(replica.order().horizon());
+        (lag < millis(400)).then(|| scene.now() - began)
+    })
+}
+
+/// One connection would need 6 s for what ap has missed, and all of it is in one lane.
+#[test]
+fn a_replica_that_returns_soon_stands_in_for_another() {
+    let mut scene = hot_shard(connections_of(12), &[0], 10.0);
+    scene.run(1000);
+    cut_and_heal(&mut scene, 7000);
+    scene.run(3000);
+    scene.crash(EU, Crash::Kill);
+    let after = scene.run(1500);
+    scene.run(1000);
+    let pops = scene.load.measure(&after, |it| it.command == Command::Pop && it.node < 4 + EU);
+    assert!(pops.failed() == 0 && pops.percentile(100) < millis(700), "{pops}");
+}
+
+#[test]
+fn a_replica_that_returns_waits_for_no_peer_whose_link_is_slow() {
+    let mut scene = Scene::new(Plan::finite(1, 4));
+    scene.add(Traffic::new(0, 0, Command::Set(10), 500.0));
+    cut_and_heal(&mut scene, 3000);
+    scene.load.scale_rate(|_| true, 0.0);
+    // It is the nearest to ap.
+    scene.set_capacity(1, Capacity { network_bytes_per_second: 300e3, ..Capacity::VM });
+    assert!(time_to_count(&mut scene, 3000).is_some());
+}
+
+/// The slowest call in each region, in milliseconds, with the failures.
+fn felt(scene: &Scene, span: &Span, command: Command) -> String {
+    let in_region = |region| {
+        let calls = scene.load.measure(span, |it| it.command == command && it.node % 4 == region);
+        format!("{} ({})", calls.percentile(100).as_millis(), calls.failed())
+    };
+    [0, 1, 2, 3].map(in_region).join(" / ")
+}
+
+#[test]
+#[ignore = "it only prints figures; CASE picks one"]
+fn figures() {
+    let uplinks_of =
+        |megabytes: f64| Capacity { network_bytes_per_second: megabytes * 1e6, ..Capacity::VM };
+    let all = &[0, 1, 2, 3][..];
+    let cases = [
+        ("roomy", Capacity::VM, all, 760.0),
+        ("connections-20", connections_of(20), all, 760.0),
+        ("connections-10", connections_of(10), all, 760.0),
+        ("one-producer", connections_of(20), &[0], 760.0),
+        ("uplinks-40", uplinks_of(40.0), all, 760.0),
+        ("uplinks-30", uplinks_of(30.0), all, 760.0),
+        ("busy", connections_of(10).with_cores(0.3), all, 760.0),
+        ("busier", connections_of(10).with_cores(0.22), all, 760.0),
+        ("busy-reading", connections_of(10).with_cores(0.4), all, 2000.0),
+    ];
+    let is_picked = |name| std::env::var("CASE").ok().is_none_or(|it| it == name);
+    for (name, capacity, producers, reads) in cases.into_iter().filter(|it| is_picked(it.0)) {
+        let mut scene = hot_shard(capacity, producers, reads);
+        scene.run(1000);
+        cut_and_heal(&mut scene, 10_000);
+        let healed = scene.now();
+        let counts = time_to_count(&mut scene, 12_000);
+        scene.run(4000);
+        for span in
+            [healed - millis(3000)..healed - millis(1000), healed..scene.now() - millis(1500)]
+        {
+            let [pops, reads] = [Command::Pop, Command::Get(20)].map(|it| felt(&scene, &span, it));
+            println!("{name}: {span:.0?}: pops {pops}; reads {reads}");
+        }
+        println!("{name}: ap counts after {counts:.1?}");
+    }
+}
