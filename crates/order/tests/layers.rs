@@ -9,7 +9,8 @@ const LAYERS: &str =
 const SAFETY: &str = "lane peer disk clock commit cut barrier heartbeat tenure seal succession \
     start founding invariants";
 const LIVENESS: &str = "link_stats patience network view jitter_margin head_start heartbeat_timer \
-    ballots start_delay fetch_server retention straggler repair pace reopening failure_detector";
+    ballots start_delay fetch_server retention straggler sources large_gaps repair pace reopening \
+    failure_detector";
 
 #[test]
 fn modules_import_only_downward() {
