@@ -31,7 +31,7 @@ Only the last was built.
 |---|---|
 | There are other nodes | They last 1.5 s longer, so that news can arrive, unless all their items have been sighted. |
 | The host is connected elsewhere too | Silence here ends one only if the host has written here as often as it has items. |
-| Another node has failed one of its writes, or holds one through an outage | They are in doubt. |
+| Another node has failed one of its writes, or has left one unanswered for a second | They are in doubt. |
 | Any other node is away | They are in doubt, for up to a minute, unless all their items are sighted or their connection is a known consumer. |
 
 A node is away if a peer has heard nothing from it for a second, or hears that it has started anew. One that stops in good order says so itself, once it closes connections.
@@ -80,6 +80,9 @@ The same argument settles lone pops. The contract accounts for a job up to its d
 
 ## Wrong guesses
 
+- A node reported an unanswered write only during an outage of a shard. But a write can be slow while every shard seems open, and fail when its follow-up has ended.
+  Default seeds 9009191 and 9011957 at `63760e48` lost a job that way. Now any write counts once it has waited a second. To prolong the follow-up instead would
+  spare those entries, but a host that always has a slow write would then keep its receipts for ever.
 - A node that the cluster file no longer has was simply forgotten. But it may still have clients, and no link for its bulletins (seeds 3071 and 3104). It now counts as lost.
 - A node's last bulletin first waited until it took no more connections. But a node may leave while it would still take one, and its peers then took a clean restart for a crash (seed 3054).
   That bulletin is gone, since the two now count alike.

@@ -5,12 +5,17 @@ use std::time::Duration;
 use cluster::ShardId;
 use resp::Reply;
 
+use crate::bulletin::{Draft, Mishap};
+use crate::config::Rule;
 use crate::follow_ups::{FollowUps, Parting, Peer, Removal, Taken, Written};
 use crate::grace::Signature;
 use crate::pipeline::{Command, Failure, Stage};
 use crate::plan::Plan;
 use crate::shards::{Answer, Shards};
 use crate::sightings::Unsighted;
+
+/// Every follow-up outlasts a write that takes this long, and the news of it.
+const SLOW_AFTER: Duration = Duration::from_secs(1);
 
 /// What a connection has done that the follow-ups may need to know.
 pub struct Conduct {
@@ -33,7 +38,7 @@ impl Conduct {
     }
 
     /// Whether it has an unanswered write that may store something.
-    pub fn is_storing(&self) -> bool {
+    fn is_storing(&self) -> bool {
         self.stores > 0
     }
 
@@ -129,6 +134,20 @@ impl Conduct {
     /// `oldest` is when the oldest unanswered command arrived.
     pub fn report_waiting(&self, oldest: Option<Duration>, follow_ups: &mut FollowUps) {
         follow_ups.note_waiting(self.peer, oldest.filter(|_| self.is_storing()));
+    }
+
+    /// A slow write may fail when its follow-up at another node has ended, so it counts as failed there.
+    /// `since` is the earliest time at which the oldest unanswered command may have arrived.
+    pub fn report_slowness(
+        &self,
+        now: Duration,
+        since: impl FnOnce() -> Option<Duration>,
+        draft: &mut Draft,
+    ) {
+        let is_slow = self.is_storing() && since().is_some_and(|since| now >= since + SLOW_AFTER);
+        if is_slow && Rule::SlowWritesRaiseDoubt.is_kept() {
+            draft.note(Mishap::Failed(self.peer.host));
+        }
     }
 
     /// Once a stopping node refuses pops, has it wait for the follow-up of the last one.

@@ -75,6 +75,8 @@ pub enum Rule {
     BrokenConnectionsRaiseDoubt,
     /// And if another node fails a write from the same host.
     FailuresElsewhereRaiseDoubt,
+    /// Or leaves one unanswered for so long that news of its failure could come too late.
+    SlowWritesRaiseDoubt,
     /// Unless the node has sighted the items in its writes, they also do while any node is lost.
     LossesRaiseDoubt,
     /// A stopping node counts as lost once it closes connections, though it may run for long after.

@@ -294,12 +294,8 @@ impl Gateway {
         if !draft.is_due(now) {
             return None;
         }
-        // A write that is held through an outage may fail when its follow-up elsewhere has long ended.
-        // No write waits for a shard without slots, such as a new one whose nodes have yet to start.
-        let shards = &self.shared.shards;
-        if shards.ids().any(|it| shards.get(it).is_out(now) && !shards.map().slots(it).is_empty()) {
-            let waiting = self.clients.values().filter(|client| client.conduct.is_storing());
-            waiting.for_each(|client| draft.note(Mishap::Failed(client.conduct.peer().host)));
+        for client in self.clients.values() {
+            client.conduct.report_slowness(now, || client.pipeline.waiting_since(), draft);
         }
         draft.publish(now, self.clients.values().map(|client| client.conduct.peer().host))
     }

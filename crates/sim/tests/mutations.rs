@@ -193,6 +193,7 @@ fn a_scheduler_breaks_a_promise_without_the_rule_that_it_needs() {
         other_node_dies_between_pushes(without(FollowUpsAllowForOtherNodes)),
         push_fails_at_a_node_that_is_cut_off(without(LossesRaiseDoubt)),
         client_dies_in_a_push_to_another_node(without(FailuresElsewhereRaiseDoubt)),
+        push_is_slow_at_another_node_and_fails_late(without(SlowWritesRaiseDoubt)),
         balancer_sends_a_push_to_a_node_that_has_just_died(without(LossesRaiseDoubt)),
         push_fails_at_a_lost_node_amid_other_pushes(without(FollowUpsAwaitNews)),
         push_is_refused_by_a_node_that_is_slow_to_stop(without(ClosingCountsAsLoss)),

@@ -278,6 +278,20 @@ pub fn push_fails_at_a_node_that_is_cut_off(plan: Plan) -> Verdict {
     scene.end(1)
 }
 
+/// Default seeds 9009191 and 9011957. The push waits at a node that has no outage, and has said nothing.
+pub fn push_is_slow_at_another_node_and_fails_late(plan: Plan) -> Verdict {
+    let (mut scene, far) = Scene::split(Plan { shards: 2, ..plan }, 1)?;
+    scene.remove(1)?;
+    // Each of these takes a commit.
+    let append = |turn: usize| Ask::Write(format!("APPEND {}a {turn},", ["{0}", "{2}"][turn % 2]));
+    let ahead = [Ask::begin_strict_pipeline()].into_iter().chain((100..200).map(append));
+    scene.world.send(far, ahead.collect());
+    scene.send_push(far);
+    scene.world.run_for(10 * SECOND)?;
+    scene.world.crash(FAR, Crash::Kill);
+    scene.end(1)
+}
+
 pub fn client_dies_in_a_push_to_another_node(plan: Plan) -> Verdict {
     let (mut scene, far) = Scene::split(plan, 2)?;
     scene.world.history.has_faults = true;
@@ -390,6 +404,7 @@ fn a_script_that_is_known_to_consume_leaves_no_entry_while_another_node_is_stopp
 #[test]
 fn jobs_are_listed_if_a_push_to_another_node_may_have_failed() {
     assert_eq!(other_node_dies_between_pushes(plan()), Ok(()));
+    assert_eq!(push_is_slow_at_another_node_and_fails_late(plan()), Ok(()));
     assert_eq!(push_fails_at_a_node_that_is_cut_off(plan()), Ok(()));
     assert_eq!(client_dies_in_a_push_to_another_node(plan()), Ok(()));
     assert_eq!(client_dies_and_only_another_node_sees_a_reset(plan()), Ok(()));

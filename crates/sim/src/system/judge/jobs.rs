@@ -28,6 +28,9 @@ const GIVER_WAITS: Duration = Duration::from_secs(60);
 /// A client may pause for less than this in the middle of a follow-up, beside its own slowness.
 const STILL_FOR: Duration = Duration::from_secs(1);
 
+/// Other nodes take a write for failed once it has been unanswered for this long.
+const SLOW_AFTER: Duration = Duration::from_secs(1);
+
 /// A node that has been stopped counts as away for at most this long after it is back.
 const AWAY_AFTER: Duration = Duration::from_secs(7);
 
@@ -242,6 +245,14 @@ fn may_be_unfinished(history: &History, removal: &Call, items: usize, length: Du
             && call.error_code().is_some_and(|code| code != "MOVED")
             && is_meanwhile(call.answered())
     });
+    let has_waited_elsewhere = history.calls.iter().any(|call| {
+        let used = &history.connections[call.connection];
+        used.host == own.host
+            && used.node != own.node
+            && !call.ask.writes().is_empty()
+            && call.sent <= end
+            && call.answered() >= removal.sent.max(call.sent + SLOW_AFTER - ARRIVAL_ERROR)
+    });
     let has_pushed_only_some = items > 1 && own.ended.is_some_and(is_meanwhile);
     let was_stopping = history.leaves.iter().any(|&(node, since)| {
         let was_closed = is_meanwhile(since) && own.ended.is_some_and(is_meanwhile);
@@ -252,6 +263,7 @@ fn may_be_unfinished(history: &History, removal: &Call, items: usize, length: Du
     let was_node_removed = history.removals.iter().any(|&(_, at)| at <= end);
     has_left_mid_write
         || has_failed
+        || has_waited_elsewhere
         || has_pushed_only_some
         || was_stopping
         || was_node_removed
