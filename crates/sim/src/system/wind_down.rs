@@ -1,6 +1,6 @@
 //! The end of every run: heal, demand progress, look at all the data, and see everything drain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -153,10 +153,29 @@ impl World {
             self.hang_up(connection, false);
         }
         let is_moving = |it: &Replica| it.departure().is_some_and(|it| !it.has_ended());
-        let is_over = self.run_until(RECOVERY, |it| !it.replicas().any(|(_, it)| is_moving(it)))?;
+        // A copy takes time by its size, so it gets more for as long as it reaches slots that it never had.
+        let mut furthest = BTreeMap::new();
+        self.note_copied(&mut furthest);
+        let is_over = loop {
+            let is_over =
+                self.run_until(RECOVERY, |it| !it.replicas().any(|(_, it)| is_moving(it)))?;
+            if is_over || !self.note_copied(&mut furthest) {
+                break is_over;
+            }
+        };
         let stuck = self.replicas().find(|(_, it)| is_moving(it)).map(|(_, it)| it.departure());
         promise!("progress", is_over, "a move does not end: {stuck:?}");
         Ok(())
+    }
+
+    /// Raises how far each move has been copied. Returns whether any has got further.
+    fn note_copied(&self, furthest: &mut BTreeMap<u64, u32>) -> bool {
+        let departures = self.replicas().filter_map(|(_, replica)| replica.departure());
+        departures.fold(false, |has_advanced, it| {
+            let copied = it.driver.as_ref().map_or(0, |driver| driver.copied_below);
+            let known = furthest.entry(it.id.nanos()).or_default();
+            has_advanced | (std::mem::replace(known, copied.max(*known)) < copied)
+        })
     }
 
     /// Pops from an empty list in every shard, through a new connection to each node.

@@ -277,6 +277,10 @@ impl World {
         if let Some(process) = &mut self.nodes[node].process {
             process.cpu.iter_mut().for_each(|cpu| cpu.change_pace(now, &old, &capacity));
             process.wake_at(now, &mut self.net);
+            // A starved gateway stands still until it has done the work that it had begun.
+            if old.gateway_cores < 1.0 {
+                self.history.pauses.push((node, now, process.free_at(Side::Gateway).max(now)));
+            }
         }
     }
 
