@@ -28,7 +28,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
   To serve that command could change its pipeline's order.
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
-- A held `FLUSHALL` can get a needless `UNKNOWN` if a failover and a hand-over both meet it ([default seed 7007271](tracing-a-sweep.md#the-next-sweep) at `a3349f07`).
+- A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard hands slots over just afterwards, and its answer is slower than the news of that.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
@@ -44,3 +44,4 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `c475b46` | 16,000 from 5000000 | 25 | [All are traced](tracing-a-sweep.md). Four were the judge's fault |
 | `a3349f07` | 7,860 from 7000000 | 31 | [Most came from two new changes](tracing-a-sweep.md#the-next-sweep), and are fixed |
 | `cfe8f316` | 7,674 from 8000000 | 8 | [All are traced](tracing-a-sweep.md#the-third-sweep). Two left a hole in a pipeline, and two missed a late reply |
+| `63760e48` | 12,000 from 9000000 | 12 | [Two lost a job](tracing-a-sweep.md#the-fourth-sweep), three missed a late reply, and three ended a life early |

@@ -54,7 +54,7 @@ At `a3349f07`, 31 of 7,860 seeds failed. Five were early expiries, and most of t
 - **Six got an error in the audit**, such as 7000244 and 7003720. All drew a `log_size` of 16 KB. The audit's own writes filled such a log, a checkpoint of 300 ms stalled the lane, and it was
   sealed. That is the documented effect of a log that is too small for its disk, so the simulator had left a fault running where it allows no error. Checkpoints are now quick during
   the audit. We did not lift the limit itself, which would hide a log that never gets room again.
-- **Seed 7007271 still fails.** A held `FLUSHALL` ran in two shards, and after a failover in the third. Slots were given away 50 ms later, and the gateway heard of that before it had the third
+- **Seed 7007271 was left for [later](#the-fourth-sweep).** A held `FLUSHALL` ran in two shards, and after a failover in the third. Slots were given away 50 ms later, and the gateway heard of that before it had the third
   answer. It cannot tell when a slot changed hands, so it said `UNKNOWN` where `OK` was true. The judge excuses that only for a *give* between the parts, and we did not widen the excuse.
 
 ## The third sweep
@@ -73,6 +73,20 @@ In 8001297 a shard also closed under the command's script load, which had to be 
 
 Seed 43 failed on that commit too. The simulated operator removed a running shard without closing it, just as a move to it began, and the nodes rightly refused
 the file. `waybill remove-shards` closes such a shard first, and now so does that operator.
+
+## The fourth sweep
+
+At `63760e48`, 12 of 12,000 seeds failed. Six concerned clocks and suspensions, and one a lane under overload. These are the others.
+
+| Seeds | What the judge saw | Cause | Cure |
+|---|---|---|---|
+| 9009191, 9011957 | A job lost | Its push waited at another node, which said nothing until the follow-up had ended | [A slow write counts as failed](pools-across-nodes.md#wrong-guesses) |
+| 9004347 | A needless `UNKNOWN` for `FLUSHALL` | One shard ran it late, and two others then exchanged slots | Only a change in a shard that ran it late counts |
+| 9001450 | A move that did not end | The judge allowed 25 s whatever the size. This move sent 18 MB through logs of 256 KB, and was 0.1 s from its *give* | A copy gets more time while it reaches new slots |
+| 9002124 | An answer after 1.56 s | A starved gateway began a turn of 240 ms, sending 25,695 fragments of 16 bytes again, and the judge excused only the part before the shortage ended | It excuses that turn |
+
+The `FLUSHALL` is still not exact, since a gateway cannot tell whether a late shard changed before its part or just after. To know that, the shard's reply would have to name the slots that it
+had, which changes the log's meaning for the sake of an answer that is true anyway.
 
 ## What a seed costs
 

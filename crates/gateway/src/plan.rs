@@ -42,8 +42,8 @@ pub enum Work {
         /// The shards that are another node's share, and those in which it has already run.
         skipped: Box<[ShardId]>,
         has_run: bool,
-        /// The slot map's epoch when it was last sent to all of them.
-        epoch: u32,
+        /// The version of the owners when it was last sent to all of them.
+        version: u32,
     },
     /// An op for one shard, whichever slots that owns.
     At {
@@ -625,13 +625,7 @@ impl Planner<'_> {
         let work = if slot.is_some() {
             Work::One(Piece { slot: self.first_slot(), op })
         } else {
-            Work::Everywhere {
-                op,
-                merge,
-                skipped: Box::default(),
-                has_run: false,
-                epoch: self.map.epoch(),
-            }
+            Work::Everywhere { op, merge, skipped: Box::default(), has_run: false, version: 0 }
         };
         Plan { work, change: command.is_write.then_some(change), ..Plan::default() }
     }

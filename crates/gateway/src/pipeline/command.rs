@@ -385,10 +385,10 @@ impl Command {
         self.stage = Stage::SettingUp(setup);
     }
 
-    /// It is being sent to the shards of a slot map with this epoch.
-    pub fn note_epoch(&mut self, current: u32) {
-        if let Work::Everywhere { has_run: false, epoch, .. } = &mut self.plan.work {
-            *epoch = current;
+    /// It is being sent to the shards as they are in this version of the owners.
+    pub fn note_version(&mut self, current: u32) {
+        if let Work::Everywhere { has_run: false, version, .. } = &mut self.plan.work {
+            *version = current;
         }
     }
 

@@ -255,7 +255,7 @@ impl Pipeline {
             parts.push(shard, shards.read(now, shard, ticket, read, self.holds_reads()));
         }
         self.queue.update(number, |command| {
-            command.note_epoch(shards.map().epoch());
+            command.note_version(shards.owners().version());
             command.start_reading(parts);
         });
         Ok(())
@@ -385,7 +385,7 @@ impl Pipeline {
             seq = id.seq;
         }
         self.queue.update(number, |command| {
-            command.note_epoch(shards.map().epoch());
+            command.note_version(shards.owners().version());
             command.start_logging(parts);
         });
         seq

@@ -61,14 +61,20 @@ impl Pipeline {
         result: ShardResult,
         shards: &Shards,
     ) -> Result<ShardResult, Failure> {
-        let Work::Everywhere { has_run, epoch, .. } = command.plan().work else {
+        let Work::Everywhere { has_run, version, ref skipped, .. } = command.plan().work else {
             return Ok(result);
         };
-        let has_changed = epoch != shards.map().epoch() || shards.owners().has_unowned();
+        let owners = shards.owners();
+        let has_changed = version != owners.version() || owners.has_unowned();
+        let mut late = shards.ids().filter(|shard| !skipped.contains(shard));
         match result {
             // It ran at one time in some shards, and later in others. Slots may have passed from
-            // one kind to the other in between.
-            ShardResult::Answered(_) if has_changed && has_run => Err(Failure::Unknown),
+            // one kind to the other in between. Those that moved among the first kind were covered.
+            ShardResult::Answered(_)
+                if has_run && late.any(|it| owners.has_changed(it, version)) =>
+            {
+                Err(Failure::Unknown)
+            }
             // The slots may have gone to a shard that was not asked.
             ShardResult::Answered(_) if has_changed && !command.plan().is_write() => {
                 Ok(ShardResult::Void { age: Duration::ZERO })

@@ -29,6 +29,10 @@ pub struct Owners {
     reports: Vec<Report>,
     /// The latest state that any shard has named for each. One that is absent is joining.
     states: BTreeMap<ShardId, ShardState>,
+    /// See [`Owners::version`], less the map's epoch.
+    changes: u32,
+    /// For each shard, the version at which it was last known to gain or lose a slot.
+    changed_in: BTreeMap<ShardId, u32>,
     /// No slot is unowned, or about to be.
     is_steady: bool,
     knows_every_owner: bool,
@@ -43,6 +47,8 @@ impl Owners {
             map,
             reports,
             states,
+            changes: 0,
+            changed_in: BTreeMap::new(),
             is_steady: true,
             knows_every_owner: true,
             settles_at: Duration::ZERO,
@@ -51,6 +57,16 @@ impl Owners {
 
     pub fn map(&self) -> &SlotMap {
         &self.map
+    }
+
+    /// It rises whenever the map changes, or a shard is heard to have gained or lost a slot.
+    pub fn version(&self) -> u32 {
+        self.map.epoch() + self.changes
+    }
+
+    /// Whether the shard may have gained or lost a slot since that version.
+    pub fn has_changed(&self, shard: ShardId, version: u32) -> bool {
+        self.reports[shard].has_unowned || self.changed_in.get(&shard) > Some(&version)
     }
 
     /// `live` are the shards that exist now, out of the `count` that ever have.
@@ -75,6 +91,8 @@ impl Owners {
         if known.as_ref().is_some_and(|known| known.owned != holdings.owned) {
             self.settles_at = now + SUMS_LAST;
         }
+        let former = known.as_ref().map_or(self.map.slots(shard), |known| &known.owned);
+        let has_changed = *former != holdings.owned;
         let names_others = known.is_none_or(|known| {
             (&known.active, &known.closed) != (&holdings.active, &holdings.closed)
         });
@@ -89,6 +107,11 @@ impl Owners {
         }
         self.map.assign(&gained, shard);
         self.pass_on(shard, &holdings);
+        if has_changed || self.map.epoch() != epoch {
+            self.changes += 1;
+            let version = self.version();
+            self.changed_in.extend(losers.iter().chain([&shard]).map(|&it| (it, version)));
+        }
         losers.into_iter().chain([shard]).for_each(|it| self.review(it));
         if has_new_states {
             ShardId::all(self.reports.len()).for_each(|it| self.review(it));
@@ -231,6 +254,18 @@ mod tests {
             assert_eq!([6, 7].map(|slot| owners.map().owner(slot).0), [0, 1]);
             assert!(owners.is_steady());
         }
+    }
+
+    #[test]
+    fn a_move_changes_its_two_shards_and_no_other_even_if_only_the_taker_is_heard() {
+        let mut owners = Owners::new(1);
+        owners.set_shards(3, ShardId::all(3).collect());
+        owners.learn(Duration::ZERO, ShardId(2), owning("9", 1));
+        let before = owners.version();
+        owners.learn(Duration::ZERO, ShardId(2), owning("9", 2));
+        owners.learn(Duration::ZERO, ShardId(1), owning("7", 2));
+        let changed = |since| [0, 1, 2].map(|shard| owners.has_changed(ShardId(shard), since));
+        assert_eq!([changed(before), changed(owners.version())], [[true, true, false], [false; 3]]);
     }
 
     #[test]

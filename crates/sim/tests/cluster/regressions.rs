@@ -194,6 +194,29 @@ fn a_shard_that_missed_a_flush_in_a_failover_gets_it_again() {
     script.end();
 }
 
+/// Default seeds 7007271 and 9004347 got `UNKNOWN`, though the slots moved between shards that had run it.
+#[test]
+fn a_flush_that_one_shard_runs_late_succeeds_though_the_others_exchange_slots() {
+    let mut script = Script::new(Plan { moves_slots: true, ..Plan::new(3, 3) });
+    let (client, operator) =
+        (script.connect(0, Reads::Linearizable, millis(20_000)), script.client(1));
+    script.ask(client, Ask::begin_strict_pipeline());
+    let slot = script.plan().slot_of(&script.tag(0));
+    for peer in [4, 5] {
+        [0, 3].into_iter().for_each(|node| script.cut(node, peer));
+    }
+    let calls = script.send(client, Ask::flush("FLUSHALL", 3));
+    script.wait(1000);
+    assert_eq!(script.ask(operator, Ask::Setting(format!("WB.MOVE START 0 2 {slot}"))), "OK");
+    script.wait(4000);
+    assert!(script.freshest(2).unwrap().owned_slots().contains(slot));
+    assert!(script.answer(calls.start).is_none());
+    script.heal();
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.end();
+}
+
 /// The simulator's own mistake: it demanded progress of a disk that it was still holding up.
 #[test]
 fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
