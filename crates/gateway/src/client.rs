@@ -35,6 +35,9 @@ use crate::suspensions::Suspensions;
 const TURN_COMMANDS: usize = 4096;
 const REPLY_BYTES_PER_COMMAND: usize = 64;
 
+/// A client counts as a reader until its first write, and again after this many reads with none.
+const READER_AFTER: u8 = 16;
+
 /// How long a *stranger*, a client that has not logged in, may take to do so, and how much output
 /// it may leave unread until then.
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
@@ -100,6 +103,7 @@ pub struct Client {
     /// The position in the output at which its last notice ends. It gets no more until then.
     notices_end: u64,
     wait: Wait,
+    reads_since_write: u8,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
 }
@@ -117,6 +121,7 @@ impl Client {
             is_subscriber: false,
             notices_end: 0,
             wait: Wait::default(),
+            reads_since_write: READER_AFTER,
             usage: Usage::default(),
         };
         client.apply_profile(config);
@@ -125,6 +130,10 @@ impl Client {
 
     pub fn is_open(&self) -> bool {
         self.life == Life::Open
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.reads_since_write >= READER_AFTER
     }
 
     pub fn is_finished(&self) -> bool {
@@ -552,6 +561,9 @@ impl Client {
     ) -> usize {
         let Shared { server, shards, follow_ups, .. } = shared;
         let database = self.profile.database;
+        let is_write = matches!(&planned, Planned::Other(plan) if plan.is_write());
+        self.reads_since_write =
+            if is_write { 0 } else { self.reads_since_write.saturating_add(1) };
         let mut plan = match planned {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => {

@@ -207,6 +207,11 @@ impl Gateway {
         }
     }
 
+    /// Whether none of the client's recent commands has been a write.
+    pub fn only_reads(&self, id: ClientId) -> bool {
+        self.clients.get(&id).is_some_and(|client| client.only_reads())
+    }
+
     pub fn wants_input(&self, id: ClientId) -> bool {
         self.clients.get(&id).is_some_and(|client| client.input.wants_more())
     }

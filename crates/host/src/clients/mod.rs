@@ -5,9 +5,10 @@
 
 mod connection;
 mod delivery;
+mod lines;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -16,12 +17,13 @@ use rustc_hash::FxHashMap;
 
 pub use self::connection::{ClientSocket, Connection};
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW, RunningTime};
+use self::lines::{Kind, Lines, ReadersShare};
 
-/// How long one turn may read from clients. Workers that wait for the same commit are answered
+/// How long one turn may read from each kind of client. Workers that wait for the same commit are answered
 /// together, and ask again together. If a turn read all of them, they would stay bunched and queue
 /// behind each other.
 const READ_SLICE: Duration = Duration::from_micros(100);
-/// How long one turn may write to clients. It is longer, because writing costs more than reading
+/// How long one turn may write to each kind. It is longer, because writing costs more than reading
 /// and replies must not pile up behind requests.
 const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
@@ -38,8 +40,9 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// given a function that reads the monotonic clock.
 pub struct Clients<S> {
     clients: FxHashMap<ClientId, Client<S>>,
-    reads: VecDeque<ClientId>,
-    writes: VecDeque<ClientId>,
+    reads: Lines,
+    readers_share: ReadersShare,
+    writes: Lines,
     /// Each with when it is due, by `running`.
     looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
     running: RunningTime,
@@ -53,6 +56,8 @@ pub struct Clients<S> {
 
 struct Client<S> {
     socket: S,
+    /// As of its last reply.
+    kind: Kind,
     delivery: Delivery,
     /// Present once the gateway has asked to close the connection. It is when the closing last made
     /// progress.
@@ -70,8 +75,9 @@ impl<S> Default for Clients<S> {
     fn default() -> Self {
         Clients {
             clients: FxHashMap::default(),
-            reads: VecDeque::new(),
-            writes: VecDeque::new(),
+            reads: Lines::default(),
+            readers_share: ReadersShare::default(),
+            writes: Lines::default(),
             looks: BinaryHeap::new(),
             running: RunningTime::default(),
             running_at_poll: Duration::ZERO,
@@ -118,6 +124,7 @@ impl<S: ClientSocket> Clients<S> {
     pub fn add(&mut self, id: ClientId, socket: S) {
         let client = Client {
             socket,
+            kind: Kind::Reader,
             delivery: Delivery::default(),
             closing: None,
             unread_since: Some(self.accepted),
@@ -149,7 +156,7 @@ impl<S: ClientSocket> Clients<S> {
             client.delivery.delay_later_replies();
         }
         if client.socket.is_readable() && !mem::replace(&mut client.in_reads, true) {
-            self.reads.push_back(id);
+            self.reads.of(client.kind).push_back(id);
         }
         if !was_writable && client.socket.is_writable() {
             self.schedule_write(id);
@@ -173,7 +180,7 @@ impl<S: ClientSocket> Clients<S> {
             && client.socket.is_readable()
             && !mem::replace(&mut client.in_reads, true)
         {
-            self.reads.push_back(id);
+            self.reads.of(client.kind).push_back(id);
         }
     }
 
@@ -181,7 +188,7 @@ impl<S: ClientSocket> Clients<S> {
         if let Some(client) = self.clients.get_mut(&id)
             && !mem::replace(&mut client.in_writes, true)
         {
-            self.writes.push_back(id);
+            self.writes.of(client.kind).push_back(id);
         }
     }
 
@@ -217,45 +224,65 @@ impl<S: ClientSocket> Clients<S> {
         }
     }
 
-    /// Reads once from each ready client, in order of arrival, until the slice is spent.
+    /// Reads once from each ready client, in order of arrival, until the slice of its kind is spent.
     pub fn read(
         &mut self,
         gateway: &mut Gateway,
         reader: &mut S::Reader,
         clock: impl Fn() -> Duration,
     ) {
-        let mut started = None;
-        for _ in 0..self.reads.len() {
-            let Some(id) = self.reads.pop_front() else { break };
-            let read = self.read_one(gateway, reader, &clock, id).unwrap_or_else(|_| {
+        self.read_line(Kind::Writer, usize::MAX, gateway, reader, &clock);
+        let allowed = self.readers_share.renew(!self.reads.of(Kind::Writer).is_empty());
+        let bytes = self.read_line(Kind::Reader, allowed, gateway, reader, &clock);
+        self.readers_share.spend(bytes);
+    }
+
+    /// Goes on to no further client once it has read `allowed` bytes. Returns how many it has.
+    fn read_line(
+        &mut self,
+        kind: Kind,
+        allowed: usize,
+        gateway: &mut Gateway,
+        reader: &mut S::Reader,
+        clock: impl Fn() -> Duration,
+    ) -> usize {
+        let (mut started, mut all_bytes) = (None, 0);
+        for _ in 0..self.reads.of(kind).len() {
+            if all_bytes >= allowed {
+                break;
+            }
+            let Some(id) = self.reads.of(kind).pop_front() else { break };
+            let (read, bytes) = self.read_one(gateway, reader, &clock, id).unwrap_or_else(|_| {
                 let now = clock();
                 self.abort(now, gateway, id);
-                now
+                (now, 0)
             });
+            all_bytes += bytes;
             if read - *started.get_or_insert(read) > READ_SLICE {
                 break;
             }
         }
         // The gateway would take their silence for the end of a pipeline. Those that it has not been
         // told of are the last in the queue.
-        for id in self.reads.iter().rev() {
+        for id in self.reads.of(kind).iter().rev() {
             let Some(client) = self.clients.get_mut(id) else { continue };
             if mem::replace(&mut client.is_passed_over, true) {
                 break;
             }
             gateway.handle_passed_over(*id, true);
         }
+        all_bytes
     }
 
-    /// Reads once from one client. Returns the time after the read.
+    /// Reads once from one client. Returns the time after the read, and how much it read.
     fn read_one(
         &mut self,
         gateway: &mut Gateway,
         reader: &mut S::Reader,
         clock: impl Fn() -> Duration,
         id: ClientId,
-    ) -> io::Result<Duration> {
-        let Some(client) = self.clients.get_mut(&id) else { return Ok(clock()) };
+    ) -> io::Result<(Duration, usize)> {
+        let Some(client) = self.clients.get_mut(&id) else { return Ok((clock(), 0)) };
         client.in_reads = false;
         if mem::take(&mut client.is_passed_over) {
             gateway.handle_passed_over(id, false);
@@ -270,10 +297,10 @@ impl<S: ClientSocket> Clients<S> {
             if client.socket.is_hung_up() && gateway.is_waiting(id) {
                 gateway.handle_eof(now, id);
             }
-            return Ok(now);
+            return Ok((now, 0));
         }
         let input = client.socket.read(reader, |user| gateway.handle_certificate(id, user))?;
-        let now = clock();
+        let (now, bytes) = (clock(), input.len());
         if let Some(since) = client.unread_since.filter(|&since| now > since + FRESH_FOR) {
             gateway.handle_unread_since(id, since);
         }
@@ -293,20 +320,23 @@ impl<S: ClientSocket> Clients<S> {
         if has_unflushed || !is_open {
             self.schedule_write(id);
         }
-        Ok(now)
+        Ok((now, bytes))
     }
 
-    /// Writes to each client with output, until the slice is spent.
+    /// Writes to each client with output, until the slice of its kind is spent.
     pub fn write(&mut self, now: Duration, gateway: &mut Gateway, clock: impl Fn() -> Duration) {
         let started = clock();
-        let catching_up = started + (started - now).min(CATCH_UP_MAX);
-        for _ in 0..self.writes.len() {
-            let Some(id) = self.writes.pop_front() else { break };
-            if self.write_one(now, gateway, &clock, id).is_err() {
-                self.abort(now, gateway, id);
-            }
-            if !self.writes.is_empty() && clock() > catching_up + WRITE_SLICE {
-                break;
+        let mut ends = started + (started - now).min(CATCH_UP_MAX) + WRITE_SLICE;
+        for kind in Kind::ALL {
+            for _ in 0..self.writes.of(kind).len() {
+                let Some(id) = self.writes.of(kind).pop_front() else { break };
+                if self.write_one(now, gateway, &clock, id).is_err() {
+                    self.abort(now, gateway, id);
+                }
+                if !self.writes.is_empty() && clock() > ends {
+                    ends = clock() + WRITE_SLICE;
+                    break;
+                }
             }
         }
     }
@@ -320,6 +350,7 @@ impl<S: ClientSocket> Clients<S> {
     ) -> io::Result<()> {
         let Some(client) = self.clients.get_mut(&id) else { return Ok(()) };
         client.in_writes = false;
+        client.kind = if gateway.only_reads(id) { Kind::Reader } else { Kind::Writer };
         let mut left = WRITE_BYTES_MAX;
         // A subscriber's output comes in parts.
         let is_cut_short = loop {

@@ -112,3 +112,28 @@ fn one_clients_costly_reads_do_not_delay_anothers() {
         assert!(cheap.failed() == 0 && cheap.percentile(99) < millis(30), "{cheap}");
     }
 }
+
+#[test]
+fn pops_pass_a_flood_of_reads_at_their_gateway() {
+    let mut scene = Scene::new(Plan::finite(2, 4));
+    scene.set_capacity(0, Capacity { gateway_cores: 0.3, ..Capacity::VM });
+    scene.load.add_queue(&scene.script, &[0], 0, 20.0);
+    scene.run(500);
+    let before = scene.run(1500);
+    for shard in [0, 1] {
+        let flood = Traffic::new(0, shard, Command::Get(10), f64::INFINITY);
+        scene.add(Traffic { connections: 16, depth: 60, value_bytes: Some(9), ..flood });
+    }
+    let during = scene.run(2000);
+    scene.load.scale_rate(|it| it.command == Command::Get(10), 0.0);
+    scene.run(1500);
+
+    let pops = [&before, &during].map(|it| scene.load.measure(it, |it| it.command == Command::Pop));
+    let reads = scene.load.measure(&during, |it| it.command == Command::Get(10));
+    println!("pops: {}\nthen: {}\nreads: {reads}", pops[0], pops[1]);
+    // In one line with the readers' sockets, a pop was delayed for as long as a read.
+    let delay = pops[1].percentile(99).saturating_sub(pops[0].percentile(99));
+    assert!(pops[1].failed() == 0 && delay < reads.percentile(50) / 2, "{delay:?}");
+    assert!(reads.goodput > 2000.0, "{reads}");
+    scene.end();
+}
