@@ -1,7 +1,7 @@
-# Sharing a replica's turn
+# Sharing a turn between reads and writes
 
 **Decision.** A replica takes requests from its sockets faster than it runs reads. Reads beyond a turn's budget queue inside it, where writes pass them, and connections share
-that queue by what their reads cost.
+that queue by what their reads cost. A gateway keeps the sockets of writers and of readers in two lines, each with its own part of a turn.
 
 ## The problem
 
@@ -42,3 +42,26 @@ We first blamed the order of service for the extra CPU. A profile showed a fifth
 about 15% more for each read than before.
 
 Beside 1,000 pipelined `ZINTERCARD`s of 40,000 members, the longest gap between the replies to a client that sends a `GET` every 10 ms fell from 0.9 s to 0.03 s.
+
+## At the gateway
+
+We thought that serving sockets in turn was fair enough. But a reader's socket can bring 2,000 commands, and a pop waited for one read of every such socket. In the simulator its p50 went from 122 to 695 ms.
+
+Now a connection that has written among its last 16 commands waits in a line of its own, for reading and for writing. The readers' part of a turn ends after 16 KiB. Strict priority would let a hot queue starve reads.
+Taking one socket from each line in turn would leave a thousand workers half of the turn, where they had nearly all.
+
+A new connection counts as a reader. As a writer, each connection of a flood would have had one go ahead of the pops, which gave them a p99 of 1.2 s in the simulator.
+
+2,000 workers pop through one node, beside connections that read from it. Each cell is one run on real processes, at a load of about 50: thousands of pops a second, and their p50 / p99 in ms.
+
+| Readers, and the depth of their pipelines | One line | **Two lines** | Two, and readers sit out turns after a large read |
+|---|---|---|---|
+| None | 15.2; 125 / 146 | 15.4; 123 / 158 | 14.4; 129 / 167 |
+| 50, of 2,000 | 8.4; 227 / 353 | 12.2; 159 / 212 | 13.6; 134 / 278 |
+| 400, of 500 | 6.6; 295 / 354 | 14.9; 124 / 178 | 13.8; 130 / 298 |
+| 1,000, of 1 | 12.5; 146 / 214 | 13.6; 138 / 198 | 13.3; 138 / 206 |
+| Reads a second, in the two floods | 1.02 and 1.19 million | 1.02 and 1.11 | 0.80 and 0.86 |
+
+The last design keeps a debt, and was better in one median and worse in the tails, so it was removed. It is in `DEBT`.
+
+A connection that mixes a flood of reads with a write now and then counts as a writer, and shares the writers' line as before.

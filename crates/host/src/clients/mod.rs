@@ -17,12 +17,14 @@ use rustc_hash::FxHashMap;
 
 pub use self::connection::{ClientSocket, Connection};
 use self::delivery::{Delivery, FIRST_LOOK, RESET_WINDOW, RunningTime};
-use self::lines::{Kind, Lines, ReadersShare};
+use self::lines::{Kind, Lines};
 
 /// How long one turn may read from each kind of client. Workers that wait for the same commit are answered
 /// together, and ask again together. If a turn read all of them, they would stay bunched and queue
 /// behind each other.
 const READ_SLICE: Duration = Duration::from_micros(100);
+/// Nor does it go on to another reader after this much of their input, which is some 500 commands.
+const READERS_BYTES: usize = 16 << 10;
 /// How long one turn may write to each kind. It is longer, because writing costs more than reading
 /// and replies must not pile up behind requests.
 const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
@@ -41,7 +43,6 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Clients<S> {
     clients: FxHashMap<ClientId, Client<S>>,
     reads: Lines,
-    readers_share: ReadersShare,
     writes: Lines,
     /// Each with when it is due, by `running`.
     looks: BinaryHeap<Reverse<(Duration, ClientId)>>,
@@ -76,7 +77,6 @@ impl<S> Default for Clients<S> {
         Clients {
             clients: FxHashMap::default(),
             reads: Lines::default(),
-            readers_share: ReadersShare::default(),
             writes: Lines::default(),
             looks: BinaryHeap::new(),
             running: RunningTime::default(),
@@ -232,12 +232,10 @@ impl<S: ClientSocket> Clients<S> {
         clock: impl Fn() -> Duration,
     ) {
         self.read_line(Kind::Writer, usize::MAX, gateway, reader, &clock);
-        let allowed = self.readers_share.renew(!self.reads.of(Kind::Writer).is_empty());
-        let bytes = self.read_line(Kind::Reader, allowed, gateway, reader, &clock);
-        self.readers_share.spend(bytes);
+        self.read_line(Kind::Reader, READERS_BYTES, gateway, reader, &clock);
     }
 
-    /// Goes on to no further client once it has read `allowed` bytes. Returns how many it has.
+    /// Goes on to no further client once it has read `allowed` bytes.
     fn read_line(
         &mut self,
         kind: Kind,
@@ -245,7 +243,7 @@ impl<S: ClientSocket> Clients<S> {
         gateway: &mut Gateway,
         reader: &mut S::Reader,
         clock: impl Fn() -> Duration,
-    ) -> usize {
+    ) {
         let (mut started, mut all_bytes) = (None, 0);
         for _ in 0..self.reads.of(kind).len() {
             if all_bytes >= allowed {
@@ -271,7 +269,6 @@ impl<S: ClientSocket> Clients<S> {
             }
             gateway.handle_passed_over(*id, true);
         }
-        all_bytes
     }
 
     /// Reads once from one client. Returns the time after the read, and how much it read.
