@@ -20,6 +20,7 @@ static ALLOCATOR_OPTIONS: &u8 = &b"oversize_threshold:0\0"[0];
 enum Command {
     Cluster(system::command::Faults),
     Foundings(system::command::Foundings),
+    Overload(system::drill::command::Overload),
     Scale(system::scale::Scale),
     Order(ordering::command::Faults),
     Latency(ordering::command::Latency),
@@ -30,6 +31,7 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Cluster(command) => command.run(),
         Command::Foundings(command) => command.run(),
+        Command::Overload(command) => command.run(),
         Command::Scale(command) => command.run(),
         Command::Order(command) => command.run(),
         Command::Latency(command) => command.run(),

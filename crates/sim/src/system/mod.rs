@@ -15,6 +15,7 @@ mod clock_faults;
 mod cluster_file;
 pub mod command;
 mod directory;
+pub mod drill;
 pub mod features;
 pub mod finite;
 pub mod history;

@@ -135,6 +135,8 @@ pub struct Network {
     /// How many checkpoints have been written.
     pub checkpoints: u64,
     pub is_traced: bool,
+    /// Whether the events of the order are printed, even if nothing else is.
+    pub traces_lanes: bool,
     last_arrivals: Vec<Vec<Duration>>,
     /// The connections by sending node, receiving node and shard.
     connections: BTreeMap<(usize, usize, usize), Connections>,
@@ -165,6 +167,7 @@ impl Network {
             longest_checkpoint: Duration::MAX,
             checkpoints: 0,
             is_traced: false,
+            traces_lanes: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],
             connections: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -174,8 +177,18 @@ impl Network {
 
     pub fn trace(&self, line: impl FnOnce() -> String) {
         if self.is_traced {
-            println!("{:10.6} {}", self.now.as_secs_f64(), line());
+            self.print(line());
         }
+    }
+
+    pub fn trace_lanes(&self, line: impl FnOnce() -> String) {
+        if self.is_traced || self.traces_lanes {
+            self.print(line());
+        }
+    }
+
+    fn print(&self, line: String) {
+        println!("{:10.6} {line}", self.now.as_secs_f64());
     }
 
     pub fn schedule(&mut self, at: Duration, event: Event) {

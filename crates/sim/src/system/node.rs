@@ -725,7 +725,7 @@ impl Process {
             let shard = hosted.shard;
             self.fetches.extend(hosted.submit(now, self.id, net).map(|fetch| (shard, fetch)));
             while let Some(event) = hosted.replica.order_mut().poll_event() {
-                net.trace(|| format!("  s{shard}.{} {event}", net.plan.region(node)));
+                net.trace_lanes(|| format!("  s{shard}.{} {event}", net.plan.region(node)));
             }
         }
         while let Some(output) = self.replica_side.poll_output() {

@@ -12,8 +12,9 @@ pub const CAPACITY: Capacity = Capacity { scale: 5, ..Capacity::VM };
 
 const SURGE: f64 = 8.0;
 
-#[derive(Clone, Copy)]
-enum Shortage {
+/// What a node runs short of.
+#[derive(Clone, Copy, Debug)]
+pub enum Shortage {
     GatewayCpu,
     ReplicaCpu,
     Cores,

@@ -14,6 +14,14 @@ const LEAST_GOODPUT: f64 = 0.9;
 /// A p99 may grow by a tenth and this much, and still count as unchanged.
 const SLACK: Duration = Duration::from_millis(10);
 
+/// Without one replica, commits take longer and its region makes a detour. So a client that waits for
+/// its replies gets less done.
+const LEAST_GOODPUT_WITHOUT_ONE: f64 = 0.7;
+
+/// A slow node has nothing to carry while its lane is closed, so it may wrongly seem to have
+/// recovered. It may find that out no more often than this.
+const REOPENINGS_APART: Duration = Duration::from_secs(3);
+
 /// Some traffic fares as well in the span `during` as it did in the span `before`.
 pub fn check_unnoticed(
     load: &Load,
@@ -59,6 +67,31 @@ pub fn check_recovery(
 pub fn check_lanes_stay_open(history: &History, span: &Span) -> Verdict {
     let closed = closures(history, span);
     promise!("steady lanes", closed.is_empty(), "{closed:.3?}");
+    Ok(())
+}
+
+/// Traffic through the other nodes goes on while one is slow: none of it fails, and about as much gets
+/// done as if that node were dead.
+pub fn check_goes_on(
+    load: &Load,
+    which: impl Fn(&Traffic) -> bool,
+    before: &Span,
+    during: &Span,
+) -> Verdict {
+    let (before, during) = (load.measure(before, &which), load.measure(during, &which));
+    promise!("no refusal", during.failed() == 0, "the other nodes had {during}");
+    let holds = during.goodput >= before.goodput * LEAST_GOODPUT_WITHOUT_ONE;
+    promise!("goodput", holds, "the other nodes had {before}\nand then {during}");
+    Ok(())
+}
+
+/// No lane but a slow node's is closed in the span, and that one does not flap.
+pub fn check_one_lane_closes(history: &History, slow_node: usize, span: &Span) -> Verdict {
+    let (own, others): (Vec<_>, _) =
+        closures(history, span).into_iter().partition(|it| it.node == slow_node);
+    promise!("steady lanes", others.is_empty(), "healthy lanes were closed: {others:.3?}");
+    let is_steady = own.windows(2).all(|it| it[1].span.end >= it[0].span.end + REOPENINGS_APART);
+    promise!("steady lanes", is_steady, "the slow node's lane flaps: {own:.3?}");
     Ok(())
 }
 

@@ -195,6 +195,12 @@ impl Source {
         for line in &mut self.lines {
             for (ended, reply) in world.take_raw(line.connection) {
                 let sent = line.sent.pop_front().expect("no reply comes unasked");
+                if let Reply::Error(text) = &reply {
+                    let Traffic { node, command, .. } = &self.traffic;
+                    world
+                        .net
+                        .trace_lanes(|| format!("  n{node} {command:?} of {sent:.3?}: {text}"));
+                }
                 self.samples.push(Sample { sent, ended, outcome: Outcome::of(&reply) });
                 if let (Command::Pop, Reply::Bulk(job)) = (&self.traffic.command, &reply) {
                     let digits = str::from_utf8(&job[..JOB_DIGITS]).ok();
