@@ -16,10 +16,9 @@ const LATE_AFTER: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
-/// The wait before dialling again grows by this much with each failure, up to one of two limits.
-const REDIAL_STEP: Duration = Duration::from_millis(50);
-const URGENT_REDIAL_MAX: Duration = Duration::from_millis(250);
-const REDIAL_MAX: Duration = Duration::from_secs(1);
+/// The wait before dialling again, while commands need the link and while none does.
+const URGENT_REDIAL_AFTER: Duration = Duration::from_millis(100);
+const REDIAL_AFTER: Duration = Duration::from_millis(500);
 
 /// The most that a slow link adds to the silence that prompts a ping.
 const MAX_SLOWNESS: Duration = Duration::from_millis(70);
@@ -43,7 +42,6 @@ enum Phase {
 pub struct Link {
     replica: ReplicaId,
     phase: Phase,
-    failures: u32,
     /// What the replica last said of itself, and when. All false until it has spoken.
     status: Status,
     status_heard: Duration,
@@ -68,7 +66,6 @@ impl Link {
         Link {
             replica,
             phase: Phase::New,
-            failures: 0,
             status: Status::default(),
             status_heard: Duration::ZERO,
             is_status_outdated: false,
@@ -146,10 +143,10 @@ impl Link {
     }
 
     pub fn dial(&mut self, now: Duration, is_urgent: bool, outbox: &mut Outbox) {
-        let longest = if is_urgent { URGENT_REDIAL_MAX } else { REDIAL_MAX };
+        let wait = if is_urgent { URGENT_REDIAL_AFTER } else { REDIAL_AFTER };
         let is_due = match self.phase {
             Phase::New => true,
-            Phase::Down { since } => now >= since + longest.min(REDIAL_STEP * self.failures),
+            Phase::Down { since } => now >= since + wait,
             Phase::Dialling | Phase::Up => false,
         };
         if is_due {
@@ -165,8 +162,7 @@ impl Link {
     }
 
     pub fn disconnected(&mut self, now: Duration) {
-        let failures = (self.failures + 1).min(1000);
-        *self = Link { phase: Phase::Down { since: now }, failures, ..Link::new(self.replica) };
+        *self = Link { phase: Phase::Down { since: now }, ..Link::new(self.replica) };
     }
 
     pub fn send(&mut self, request: Request, outbox: &mut Outbox) {
@@ -207,7 +203,6 @@ impl Link {
         self.quiet_since = now;
         self.doubted_since = None;
         self.is_silent = false;
-        self.failures = 0;
     }
 
     /// Runs the failure detector. `normal_silence` is absent if no answer is expected. `lost` is
