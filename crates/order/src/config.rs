@@ -31,7 +31,7 @@ pub enum Rule {
     /// A replica goes beyond what its witnesses have said by no more than its head start, and by no RTT that only it
     /// has measured.
     AllowanceIsCapped,
-    /// A large envelope travels in pieces, and a fetch's deadline stretches on a slow link.
+    /// A large envelope travels in pieces.
     /// Without this rule a shard stays safe, but can stop.
     Pieces,
 }

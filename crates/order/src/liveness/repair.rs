@@ -11,15 +11,15 @@
 use std::time::Duration;
 
 use super::large_gaps::LargeGaps;
-use super::sources::{FETCH_SLACK, FetchIds, can_serve, held_by, is_ahead, is_in_touch, nearest};
+use super::sources::{
+    FetchIds, can_serve, chunk_patience, held_by, is_ahead, is_in_touch, nearest,
+};
 use super::view::View;
 use crate::alarm::Alarm;
 use crate::message::{Chunk, Fetch};
 use crate::record::Position;
-use crate::{Config, MAX_REPLICAS, Rule};
+use crate::{Config, MAX_REPLICAS};
 
-/// The link may just be slow, so the slack doubles after every second failure, this many times.
-const SLACK_DOUBLINGS_MAX: usize = 4;
 /// How long one peer is named as the source of a checkpoint before the next gets its turn.
 const CHECKPOINT_TURN: Duration = Duration::from_secs(3);
 /// Before it picks the source of a checkpoint, a replica waits this long to hear from all its
@@ -216,29 +216,23 @@ impl LaneRepair {
         let bytes = if has_timed_out { chunk_bytes.min(window) } else { window };
         let fetch = new_fetch(view, lane, goal, bytes, ids);
         let frontier = view.lanes[lane].frontier();
-        let expires = self.chunk_deadline(view, source);
+        let expires = view.now.mono + chunk_patience(view, source);
         self.gap.asked = Some(Asked { source, id: fetch.id, frontier, expires });
         Some((source, fetch))
-    }
-
-    fn chunk_deadline(&self, view: &View, source: usize) -> Duration {
-        let doublings = (self.gap.failures / 2).min(SLACK_DOUBLINGS_MAX);
-        let doublings = if Rule::Pieces.is_kept() { doublings } else { 0 };
-        view.now.mono + view.links[source].rtt() * 2 + FETCH_SLACK * (1 << doublings)
     }
 
     /// Notes that `source` is sending what follows `after` in its lane.
     pub fn expect_chunks(&mut self, view: &View, source: usize, after: Position) {
         self.announced_after = self.announced_after.max(Some(after));
         if view.lanes[source].holds(after) {
-            self.chunk_due = self.chunk_deadline(view, source);
+            self.chunk_due = view.now.mono + chunk_patience(view, source);
         }
     }
 
     /// Notes a chunk whose envelopes have been stored. `before` is the lane's frontier before that.
     pub fn note_chunk(&mut self, view: &View, source: usize, chunk: &Chunk, before: Frontier) {
         let frontier = view.lanes[chunk.lane as usize].frontier();
-        let expires = self.chunk_deadline(view, source);
+        let expires = view.now.mono + chunk_patience(view, source);
         if frontier != before {
             // Heartbeats pass chunks, so the owner's next stream may be queued behind this one.
             let is_unasked = chunk.id == 0 && source == chunk.lane as usize;
