@@ -88,6 +88,9 @@ pub(crate) struct Heartbeat {
     /// How far the author has applied the order.
     #[prost(message, required, tag = "5")]
     pub applied: Time,
+    /// The longest that its fsyncs have lately taken, in milliseconds.
+    #[prost(uint32, tag = "12")]
+    pub sync_millis: u32,
 }
 
 /// What a heartbeat says about one lane and its owner.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use order::Config;
+use waybill_sim::ordering::World;
 use waybill_sim::ordering::latency::{DEFAULT_RTTS, Experiment, Rtts, Trouble};
 
 const ONE_REGION: Rtts = [[1; 5]; 5];
@@ -83,5 +84,24 @@ fn nodes_that_all_stutter_alike_set_off_no_storm_of_seals() {
         let trouble = Trouble::AllPulsed(ms(stop), ms(200));
         let outcome = experiment(4, DEFAULT_RTTS, trouble, 0.05).run().unwrap();
         assert!(outcome.seals <= 2, "{trouble:?}: {}", outcome.seals);
+    }
+}
+
+/// A seal then needs every replica that is left, and must give the slowest disk time to vote.
+#[test]
+fn a_slow_disk_does_not_keep_a_dead_replicas_lane_from_being_sealed() {
+    for fsync in [300, 600, 1000].map(ms) {
+        let mut world = World::new(Config::new(0, 4, 1));
+        for (from, to) in (0..4).flat_map(|from| (0..4).map(move |to| (from, to))) {
+            world.links[from][to].delay = ms(DEFAULT_RTTS[from][to]) / 2;
+        }
+        (0..4).try_for_each(|machine| world.power_on(machine)).unwrap();
+        world.run_for(ms(2000)).unwrap();
+        world.set_sync_time(2, fsync);
+        world.run_for(ms(3000)).unwrap();
+        world.crash(3);
+        let op = world.write(0).unwrap().unwrap();
+        world.run_for(ms(1000) + fsync * 7).unwrap();
+        assert!(world.is_acknowledged(op), "{fsync:?}");
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 
 use super::view::View;
+use crate::nth_highest;
+use crate::safety::disk::SYNC_TIME_MAX;
 use crate::safety::lane::Lane;
 
 /// Each retry waits longer, up to this factor, so that some ballot eventually has time to finish.
@@ -53,10 +55,18 @@ impl BallotTimers {
     }
 }
 
-/// The least time in which a ballot can be expected to finish.
+/// The least time in which a ballot can be expected to finish a step. A vote may wait for
+/// the fsync that is under way, and then for its own.
 pub fn ballot_time(view: &View) -> Duration {
-    let step = view.widest_rtt() + view.core.disk().sync_time(view.now.mono);
-    step * 3 / 2 + view.network.patience(view.core) / 2
+    view.widest_rtt() * 3 / 2 + needed_sync_time(view) * 2 + view.network.patience(view.core) / 2
+}
+
+/// How slow the slowest disk is that a majority with me in it cannot do without.
+fn needed_sync_time(view: &View) -> Duration {
+    let present = || view.config.others().filter(|&peer| view.is_present(peer));
+    let spare = (present().count() + 1).saturating_sub(view.config.majority());
+    let theirs = nth_highest(present().map(|peer| view.gossip[peer].sync_time), spare + 1);
+    theirs.min(SYNC_TIME_MAX).max(view.core.disk().sync_time(view.now.mono))
 }
 
 /// Whether the first ballot cannot finish, since one of its voters is missing, and I am the

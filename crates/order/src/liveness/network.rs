@@ -32,6 +32,8 @@ pub(crate) struct Gossip {
     pub lateness: Report,
     /// How far the peer has applied the order.
     pub applied: Time,
+    /// The longest that its fsyncs have lately taken.
+    pub sync_time: Duration,
     /// What the peer last took the cluster's clock to read. Unlike its vouch, no other lane can raise this.
     pub cluster_time: Time,
     /// Whether the peer knows the seal of my lane's highest term.
@@ -123,6 +125,7 @@ impl Network {
                 gossip.lateness[lane] = Duration::from_millis(report.lateness.into());
             }
             gossip.applied = heartbeat.applied;
+            gossip.sync_time = Duration::from_millis(heartbeat.sync_millis.into());
             gossip.knows_my_seal =
                 heartbeat.lanes[me].seal.is_some_and(|it| it.term == core.lanes()[me].top);
         }

@@ -253,7 +253,8 @@ impl Order {
         if self.config().replicas == 1 {
             return;
         }
-        let mut heartbeat = Heartbeat { hurry, chunks_after, ..self.core.heartbeat() };
+        let sync_millis = self.core.disk().sync_time(now).as_millis() as u32;
+        let mut heartbeat = Heartbeat { hurry, chunks_after, sync_millis, ..self.core.heartbeat() };
         for (lane, report) in heartbeat.lanes.iter_mut().enumerate() {
             report.rtt = self.view().rtt_between(me, lane).map_or(0, |it| it.as_micros() as u32);
             report.lateness = self.straggler.report()[lane].as_millis() as u32;
