@@ -10,25 +10,15 @@ use crate::nth_highest;
 use crate::safety::disk::SYNC_TIME_MAX;
 use crate::safety::lane::Lane;
 
-/// Each retry waits longer, up to this factor, so that some ballot eventually has time to finish.
-const RETRY_FACTOR_MAX: u32 = 8;
-
-#[derive(Default)]
-struct Timer {
-    retry_at: Option<Duration>,
-    /// How many ballots I have proposed.
-    attempts: u32,
-}
-
 /// One timer for each undecided term, by lane and term.
 #[derive(Default)]
-pub(crate) struct BallotTimers(BTreeMap<(usize, u64), Timer>);
+pub(crate) struct BallotTimers(BTreeMap<(usize, u64), Duration>);
 
 impl BallotTimers {
     /// When to give up on the ballot that is under way. `None` if no timer has been started for
     /// this term.
     pub fn retry_at(&self, lane: usize, term: u64) -> Option<Duration> {
-        self.0.get(&(lane, term))?.retry_at
+        self.0.get(&(lane, term)).copied()
     }
 
     /// Gives a ballot at least `least` to finish, and a random time more, so that proposers do not
@@ -41,13 +31,7 @@ impl BallotTimers {
         least: Duration,
         rng: &mut impl Rng,
     ) {
-        let timer = self.0.entry((lane, term)).or_default();
-        let factor = (timer.attempts + 1).min(RETRY_FACTOR_MAX);
-        timer.retry_at = Some(now + least + least * factor * rng.random_range(0..64) / 128);
-    }
-
-    pub fn note_proposal(&mut self, lane: usize, term: u64) {
-        self.0.entry((lane, term)).or_default().attempts += 1;
+        self.0.insert((lane, term), now + least + least * rng.random_range(0..64) / 128);
     }
 
     pub fn forget_decided(&mut self, lanes: &[Lane]) {

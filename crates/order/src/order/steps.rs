@@ -178,10 +178,7 @@ impl Order {
             }
             // A replica that is cut off would only pile up ballots that disturb the others.
             _ if !self.hears_majority() => {}
-            _ => {
-                self.ballot_timers.note_proposal(lane, term);
-                self.act(|core| core.propose(lane, term));
-            }
+            _ => self.act(|core| core.propose(lane, term)),
         }
     }
 
