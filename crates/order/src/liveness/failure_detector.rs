@@ -140,7 +140,11 @@ impl LaneWatch {
         alarm.set(silent_at);
 
         let transfer = transfer_allowance(view.lanes[lane].frontier().1);
-        if now >= silent_at {
+        if crate::x('C') && is_heard_by_others(view, lane) && is_backlogged(view) {
+            None
+        } else if now >= silent_at
+            && !(crate::x('D') && view.config.replicas > 2 && is_heard_by_others(view, lane))
+        {
             Some(Suspicion::Silent)
         } else if now >= self.kept_up + with_detour * 2 {
             Some(Suspicion::Trailing)
@@ -158,6 +162,23 @@ fn is_heard_by_none(view: &View, lane: usize) -> bool {
     let is_deaf = |peer| view.is_present(peer) && view.gossip[peer].is_deaf_to(lane);
     let deaf = view.config.others().filter(|&peer| peer != lane && is_deaf(peer)).count();
     deaf > 0 && deaf + 2 == view.config.replicas
+}
+
+/// Whether no other peer has said that it does not hear the lane's owner.
+fn is_heard_by_others(view: &View, lane: usize) -> bool {
+    let is_deaf = |peer| view.is_present(peer) && view.gossip[peer].is_deaf_to(lane);
+    !view.config.others().any(|peer| peer != lane && is_deaf(peer))
+}
+
+/// Whether most of my links have a queue, so that what I hear of any lane is old and comes in fits.
+fn is_backlogged(view: &View) -> bool {
+    let is_prompt = |&peer: &usize| {
+        let allowed = view.links[peer].route_rtt().unwrap_or_default()
+            + view.heartbeat_interval() * 2
+            + view.config.patience;
+        view.peers[peer].echoed.is_some_and(|(sent, _)| view.now.mono <= sent + allowed)
+    };
+    1 + view.config.others().filter(is_prompt).count() < view.config.majority()
 }
 
 /// Whether a lane stands still here through my own fault: I cannot take its envelopes, or a third

@@ -58,6 +58,7 @@ impl HeadStart {
         let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
         let overdue = has_contended_reads.then(|| overdue(view, delays, saved)).flatten();
         let jitter = self.jitter_margin.review(view.now.mono, overdue.unwrap_or_default());
+        let jitter = if crate::x('j') { Duration::ZERO } else { jitter };
         let margin = (config.commit_margin + jitter).mul_f64(share);
         Some((saved.max(promise_life) + margin).min(config.max_head_start))
     }

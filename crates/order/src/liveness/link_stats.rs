@@ -10,6 +10,8 @@ use crate::peak::Peak;
 const RTT_UNKNOWN: Duration = Duration::from_millis(100);
 pub(crate) const RTT_MAX: Duration = Duration::from_secs(1);
 const RTT_WINDOW: Duration = Duration::from_secs(1);
+/// For this many windows, a longer RTT is put down to a queue and not to a longer route.
+const RTT_HISTORY: usize = 16;
 
 /// A longer silence is an outage, and does not count as jitter.
 const OUTAGE: Duration = Duration::from_secs(1);
@@ -29,6 +31,9 @@ pub(crate) struct LinkStats {
     /// The shortest RTT of this window and of the one before.
     rtts: [Option<Duration>; 2],
     rtt_window: Duration,
+    /// The shortest RTTs of earlier windows, and the second shortest of those.
+    history: [Option<Duration>; RTT_HISTORY],
+    lasting_rtt: Option<Duration>,
 }
 
 impl LinkStats {
@@ -80,6 +85,12 @@ impl LinkStats {
 
     pub fn record_rtt(&mut self, now: Duration, rtt: Duration) {
         if now >= self.rtt_window + RTT_WINDOW {
+            self.history.rotate_right(1);
+            self.history[0] = self.rtts[0];
+            // A clock that skips makes one sample too short.
+            let mut sorted = self.history.map(|it| it.unwrap_or(RTT_MAX));
+            sorted.sort_unstable();
+            self.lasting_rtt = Some(sorted[1]).filter(|&it| it < RTT_MAX);
             self.rtts = [None, self.rtts[0]];
             self.rtt_window = now;
         }
@@ -88,6 +99,14 @@ impl LinkStats {
 
     pub fn measured_rtt(&self) -> Option<Duration> {
         self.rtts.into_iter().flatten().min()
+    }
+
+    /// The RTT without any queue that has lately built up.
+    pub fn route_rtt(&self) -> Option<Duration> {
+        if !crate::x('R') {
+            return self.measured_rtt();
+        }
+        self.measured_rtt().into_iter().chain(self.lasting_rtt).min()
     }
 
     pub fn rtt(&self) -> Duration {

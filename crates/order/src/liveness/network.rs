@@ -32,6 +32,9 @@ pub(crate) struct Gossip {
     pub lateness: Report,
     /// How far the peer has applied the order.
     pub applied: Time,
+    /// What the cluster's clock read when it said so.
+    pub applied_as_of: Time,
+    reported: u64,
     /// The longest that its fsyncs have lately taken.
     pub sync_time: Duration,
     /// What the peer last took the cluster's clock to read. Unlike its vouch, no other lane can raise this.
@@ -90,7 +93,8 @@ impl Network {
     pub fn note_restart(&mut self, peer: usize) {
         let earlier = std::mem::take(&mut self.gossip[peer]);
         if !Rule::CrashVectors.is_kept() {
-            self.gossip[peer] = Gossip { newest: 0, fetch_ids: Default::default(), ..earlier };
+            self.gossip[peer] =
+                Gossip { newest: 0, reported: 0, fetch_ids: Default::default(), ..earlier };
         }
     }
 
@@ -118,7 +122,9 @@ impl Network {
     pub fn note_heartbeat(&mut self, core: &Core, message: &Message, heartbeat: &Heartbeat) {
         let (author, me, now) = (message.author as usize, core.config().me, core.now().mono);
         let gossip = &mut self.gossip[author];
-        if message.sent == gossip.newest {
+        if message.sent == gossip.newest || crate::x('A') && message.sent > gossip.reported {
+            gossip.reported = message.sent;
+            gossip.applied_as_of = message.cluster_time;
             for (lane, report) in heartbeat.lanes.iter().enumerate() {
                 gossip.ranges[lane] = report.range;
                 gossip.rtts[lane] = report.rtt;

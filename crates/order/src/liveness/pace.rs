@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use super::network::Gossip;
 use super::repair::Repair;
 use super::view::View;
 use crate::safety::commit::Progress;
@@ -28,7 +29,7 @@ const OUTRUN_BY: Duration = Duration::from_millis(500);
 const FALLEN_BEHIND: Duration = Duration::from_secs(3);
 /// How much more a peer must have applied for this replica to be left behind, and to remain so. The
 /// first is well above the cost of a detour, and well below the time that a client waits.
-const LEFT_BEHIND_FROM: Duration = Duration::from_millis(500);
+pub const LEFT_BEHIND_FROM: Duration = Duration::from_millis(500);
 const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -45,6 +46,10 @@ impl Pace {
         let reach = view.core.applied_time() + allowed;
         let is_far_ahead = |peer: usize| view.gossip[peer].applied > reach && view.is_present(peer);
         self.is_left_behind = view.config.others().any(is_far_ahead);
+        if crate::x('A') {
+            self.is_left_behind =
+                view.config.others().any(|peer| presumably_applied(view, peer) > reach);
+        }
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -52,8 +57,19 @@ impl Pace {
     }
 
     pub fn is_left_behind(&self) -> bool {
-        self.is_left_behind
+        self.is_left_behind && !crate::x('b')
     }
+}
+
+/// How far a peer would now say that it has applied, if its heartbeats were held up by no queue.
+fn presumably_applied(view: &View, peer: usize) -> Time {
+    let Gossip { applied, applied_as_of, .. } = view.gossip[peer];
+    let hears_others = view.config.others().any(|it| view.is_present(it));
+    if applied_as_of == Time::ZERO || hears_others && !view.is_present(peer) {
+        return applied;
+    }
+    let trip = view.links[peer].route_rtt().unwrap_or_default() / 2 + view.heartbeat_interval();
+    applied + view.core.cluster_time(view.now).since(applied_as_of).saturating_sub(trip)
 }
 
 /// Whether this replica is close enough behind the majority for others to wait on its lane.
@@ -82,7 +98,8 @@ pub fn is_outrun(view: &View) -> bool {
         let seen = view.peers.iter().map(|peer| peer.seen[lane]);
         !view.lanes[lane].holds(nth_highest(seen, view.config.majority()))
     };
-    view.core.is_disk_behind()
+    !crate::x('o')
+        && view.core.is_disk_behind()
         && horizon + view.widest_rtt() + OUTRUN_BY < vouched
         && view.config.others().any(is_saved_without_me)
 }

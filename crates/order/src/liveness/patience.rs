@@ -42,7 +42,25 @@ impl Patience {
     pub fn get(&self, core: &Core, links: &[LinkStats], interval: Duration) -> Duration {
         let now = core.now().mono;
         let stutter = nth_highest(links.iter().map(|link| link.longest_gap(now)), 2);
-        let trouble = (stutter.max(self.stalls.get(now)) * 2).min(PATIENCE_MAX);
+        let stalls = if crate::x('t') { Duration::ZERO } else { self.stalls.get(now) };
+        let trouble = (stutter.max(stalls)
+            * if crate::x('4') {
+                4
+            } else if crate::x('3') {
+                3
+            } else if crate::x('p') {
+                0
+            } else {
+                2
+            })
+        .min(PATIENCE_MAX);
+        let trouble = if crate::x('V') {
+            (core.config().patience
+                + stutter.max(stalls).saturating_sub(core.config().patience / 2) * 4)
+                .min(PATIENCE_MAX)
+        } else {
+            trouble
+        };
         core.config().patience.max(interval * MISSED_HEARTBEATS).max(trouble)
     }
 

@@ -41,6 +41,15 @@ struct Paced {
 impl Reopening {
     /// Notes that my term, for which I knocked at `began`, has ended.
     pub fn note_term_ended(&mut self, now: Duration, began: Duration) {
+        if crate::x('K') || crate::x('k') {
+            let not_before = if self.backoff.is_zero() || crate::x('k') {
+                now
+            } else {
+                began + Duration::from_secs(4)
+            };
+            *self = Reopening { backoff: BACKOFF_MIN, not_before, ..Reopening::default() };
+            return;
+        }
         if now >= began + STEADY_AFTER {
             self.backoff = Duration::ZERO;
         }

@@ -98,7 +98,8 @@ impl Straggler {
         self.report = self.heartbeats.map(|lateness| lateness.get(now));
         // A quarter of the unfinished fsync counts. A replica whose disk hangs thus gives up its
         // lane within half a second, before its promises reach the ceiling and stop.
-        let hanging = view.core.disk().waiting(now).saturating_sub(FSYNC_TOLERANCE) / 4;
+        let hanging = view.core.disk().waiting(now).saturating_sub(FSYNC_TOLERANCE)
+            / if crate::x('9') || crate::x('8') { 2 } else { 4 };
         self.report[me] = (self.fsyncs.get(now) + hanging).min(LATENESS_MAX);
 
         let is_present = |it| it < view.config.replicas && view.is_present(it);
@@ -132,16 +133,29 @@ impl Straggler {
         let is_healthy = |&peer: &usize| match lateness[peer] {
             // A peer that is being rebuilt is late for nothing, and yet cannot take my place.
             Some(_) if closed_lanes[peer] && !self.is_me => false,
-            Some(theirs) if is_out => theirs <= mine / 2,
+            Some(theirs) if self.is_me || is_out && !crate::x('G') => theirs <= mine / 2,
+            Some(_) if crate::x('H') => self.worst[peer].get(now) <= mine.min(STRAGGLES_FROM) / 3,
             Some(_) => self.worst[peer].get(now) <= mine / 3,
             // A straggler that has just woken has not heard from everyone yet.
             None => self.is_me,
         };
-        let is_late = mine >= if is_out { RECOVERS_BELOW } else { STRAGGLES_FROM };
+        let is_late = mine
+            >= if is_out && !self.is_me && crate::x('G') {
+                STRAGGLES_FROM / 2
+            } else if is_out {
+                RECOVERS_BELOW
+            } else if crate::x('8') {
+                STRAGGLES_FROM * 3 / 2
+            } else if crate::x('9') {
+                STRAGGLES_FROM * 2
+            } else {
+                STRAGGLES_FROM
+            };
         // A straggler needs one healthy peer fewer to stay one, so that a single peer's brief delay
         // does not reopen its lane.
         let needed = config.majority() - usize::from(self.is_me);
-        self.is_me = is_late && config.others().filter(is_healthy).count() >= needed;
+        self.is_me =
+            !crate::x('s') && is_late && config.others().filter(is_healthy).count() >= needed;
     }
 }
 

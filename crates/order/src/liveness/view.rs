@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::link_stats::{LinkStats, RTT_MAX};
 use super::network::{Gossip, Network};
+use super::pace::LEFT_BEHIND_FROM;
 use crate::safety::Core;
 use crate::safety::commit::Progress;
 use crate::safety::lane::Lane;
@@ -95,7 +96,7 @@ impl<'a> View<'a> {
     /// The RTT that replica `from` measures to `to`, if both are present.
     pub fn rtt_between(&self, from: usize, to: usize) -> Option<Duration> {
         if from == self.config.me {
-            return self.links[to].measured_rtt().filter(|_| self.is_present(to));
+            return self.links[to].route_rtt().filter(|_| self.is_present(to));
         }
         let rtt = Duration::from_micros(self.gossip[from].rtts[to].into());
         (self.is_present(from) && !rtt.is_zero()).then_some(rtt.min(RTT_MAX))
@@ -108,7 +109,12 @@ impl<'a> View<'a> {
     pub fn delays(&self) -> Delays {
         let Config { me, replicas, .. } = *self.config;
         let is_open = |it: usize| !self.lanes[it].is_decided(self.lanes[it].top);
-        let in_service = |it: usize| it == me || (self.is_present(it) && is_open(it));
+        let follows = |it: usize| {
+            !crate::x('E')
+                || self.gossip[it].applied + LEFT_BEHIND_FROM >= self.progress.applied_time
+        };
+        let in_service =
+            |it: usize| it == me || (self.is_present(it) && is_open(it) && follows(it));
         let suffice = (0..replicas).filter(|&it| in_service(it)).count() >= self.config.majority();
         let counts = |it: usize| in_service(it) || (!suffice && self.is_present(it));
 
@@ -155,6 +161,16 @@ impl<'a> View<'a> {
     /// The RTT to the farthest peer that is present.
     pub fn widest_rtt(&self) -> Duration {
         let present = self.config.others().filter(|&peer| self.is_present(peer));
+        if crate::x('W') {
+            let follows = |&it: &usize| {
+                self.is_present(it)
+                    && self.gossip[it].applied + LEFT_BEHIND_FROM >= self.progress.applied_time
+            };
+            let following = self.config.others().filter(follows);
+            if 1 + following.clone().count() >= self.config.majority() {
+                return following.map(|peer| self.links[peer].rtt()).max().unwrap_or_default();
+            }
+        }
         present.map(|peer| self.links[peer].rtt()).max().unwrap_or_default()
     }
 }

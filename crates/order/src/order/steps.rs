@@ -229,7 +229,9 @@ impl Order {
         self.straggler.review(&view);
         self.alarm.set(now + view.heartbeat_interval());
         if let Some(length) = self.head_start.review(&view) {
-            self.core.set_head_start(length);
+            let before = self.head_start();
+            let is_frozen = crate::x('E') && self.is_left_behind() && !before.is_zero();
+            self.core.set_head_start(if is_frozen { length.min(before) } else { length });
         }
         if self.is_slow() != was_slow {
             self.emit(if was_slow { Event::NoLongerSlow } else { Event::Slow });
