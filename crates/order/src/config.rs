@@ -137,7 +137,7 @@ impl Config {
     }
 
     /// Every replica but this one.
-    pub(crate) fn others(&self) -> impl Iterator<Item = usize> + Clone + use<> {
+    pub(crate) fn others(&self) -> impl Iterator<Item = usize> + use<> {
         let me = self.me;
         (0..self.replicas).filter(move |&replica| replica != me)
     }

@@ -125,9 +125,3 @@ fn nth_highest<T: Ord + Copy + Default>(values: impl Iterator<Item = T>, rank: u
     sorted.sort_unstable();
     sorted[MAX_REPLICAS - rank]
 }
-
-/// An experiment's switch.
-pub fn x(name: char) -> bool {
-    static X: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    X.get_or_init(|| std::env::var("X").unwrap_or_default()).contains(name)
-}

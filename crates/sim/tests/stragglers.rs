@@ -105,3 +105,26 @@ fn a_slow_disk_does_not_keep_a_dead_replicas_lane_from_being_sealed() {
         assert!(world.is_acknowledged(op), "{fsync:?}");
     }
 }
+
+/// A doubling wait let it reopen every second at first, and in the end kept it closed for 8 s.
+#[test]
+fn a_lane_that_keeps_failing_reopens_once_in_four_seconds() {
+    let mut world = World::new(Config::new(0, 4, 1));
+    (0..4).try_for_each(|machine| world.power_on(machine)).unwrap();
+    world.run_for(ms(2000)).unwrap();
+    let mut time_closed = || {
+        world.pause(3);
+        world.run_for(ms(300)).unwrap();
+        world.resume(3);
+        let is_open = |_: &u64| {
+            world.run_for(ms(100)).unwrap();
+            world.order(3).unwrap().open_term().is_some()
+        };
+        (4..).find(is_open).unwrap() * 100
+    };
+    let millis = [(); 7].map(|()| time_closed());
+    assert!(
+        millis[0] < 2000 && millis[1..].iter().all(|it| it.abs_diff(4000) <= 100),
+        "{millis:?}"
+    );
+}

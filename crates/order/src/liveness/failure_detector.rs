@@ -83,7 +83,7 @@ fn patience_for(view: &View, lane: usize) -> Duration {
     // Gaps in this one peer's heartbeats earn it only a little more patience, since every
     // replica waits for it meanwhile.
     let stutter = link.longest_gap(view.now.mono) * 2;
-    view.network.last_patience().max(stutter.min(view.config.patience * 3))
+    view.network.patience_for_lanes().max(stutter.min(view.config.patience * 3))
 }
 
 impl LaneWatch {
@@ -140,11 +140,11 @@ impl LaneWatch {
         alarm.set(silent_at);
 
         let transfer = transfer_allowance(view.lanes[lane].frontier().1);
-        if crate::x('C') && is_heard_by_others(view, lane) && is_backlogged(view) {
-            None
-        } else if now >= silent_at
-            && !(crate::x('D') && view.config.replicas > 2 && is_heard_by_others(view, lane))
-        {
+        // An owner that has restarted, or whose heartbeats withhold promises, bears witness itself.
+        let vouched = view.peers[lane].time;
+        let is_attested =
+            || vouched == Time::ZERO || vouched > self.promise.1 || !is_heard_by_all(view, lane);
+        if now >= silent_at && is_attested() {
             Some(Suspicion::Silent)
         } else if now >= self.kept_up + with_detour * 2 {
             Some(Suspicion::Trailing)
@@ -164,30 +164,34 @@ fn is_heard_by_none(view: &View, lane: usize) -> bool {
     deaf > 0 && deaf + 2 == view.config.replicas
 }
 
-/// Whether no other peer has said that it does not hear the lane's owner.
-fn is_heard_by_others(view: &View, lane: usize) -> bool {
-    let is_deaf = |peer| view.is_present(peer) && view.gossip[peer].is_deaf_to(lane);
-    !view.config.others().any(|peer| peer != lane && is_deaf(peer))
+/// Whether there are other peers, and they all say that they hear the lane's owner. One fence is enough
+/// to end a term, so a replica whose own links or CPU are slow must not go by its own ears alone.
+///
+/// Their word comes no later than the owner's last promises would by a detour, so it hardly delays a failover.
+fn is_heard_by_all(view: &View, lane: usize) -> bool {
+    let witnesses = || view.config.others().filter(|&peer| peer != lane && view.is_present(peer));
+    witnesses().next().is_some() && witnesses().all(|peer| !view.gossip[peer].is_deaf_to(lane))
 }
 
-/// Whether most of my links have a queue, so that what I hear of any lane is old and comes in fits.
-fn is_backlogged(view: &View) -> bool {
-    let is_prompt = |&peer: &usize| {
-        let allowed = view.links[peer].route_rtt().unwrap_or_default()
-            + view.heartbeat_interval() * 2
-            + view.config.patience;
-        view.peers[peer].echoed.is_some_and(|(sent, _)| view.now.mono <= sent + allowed)
-    };
-    1 + view.config.others().filter(is_prompt).count() < view.config.majority()
-}
-
-/// Whether a lane stands still here through my own fault: I cannot take its envelopes, or a third
-/// replica has received more of them.
+/// Whether a lane stands still here through my own fault: I cannot take its envelopes, a third
+/// replica has received more of them, or I would not know yet if it had.
 fn am_i_behind(view: &View, lane: usize) -> bool {
     let holds_more = |peer: usize| {
         view.is_present(peer) && !view.lanes[lane].holds(view.gossip[peer].ranges[lane].held)
     };
-    view.core.is_disk_behind() || view.config.others().any(|peer| peer != lane && holds_more(peer))
+    view.core.is_disk_behind()
+        || view.config.others().any(|peer| peer != lane && holds_more(peer))
+        || is_backlogged(view)
+}
+
+/// Whether queues on my links delay the echoes of a majority.
+fn is_backlogged(view: &View) -> bool {
+    let slack = view.heartbeat_interval() * 2 + view.config.patience;
+    let is_prompt = |&peer: &usize| {
+        let allowed = view.links[peer].route_rtt().unwrap_or_default() + slack;
+        view.peers[peer].echoed.is_some_and(|(sent, _)| view.now.mono <= sent + allowed)
+    };
+    1 + view.config.others().filter(is_prompt).count() < view.config.majority()
 }
 
 fn majority_ticked_within(view: &View, span: Duration) -> bool {

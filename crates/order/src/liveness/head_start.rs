@@ -5,8 +5,9 @@
 //! a margin. The author's promises then also reach every replica before the clock does, and a read
 //! does not wait for the horizon. A wrong head start costs time, and never safety.
 //!
-//! The head start follows from the RTTs, and each RTT is the least of the last second or two, so
-//! neither load nor a brief stall inflates it. Only while reads meet writes does it cover jitter.
+//! The head start follows from the RTTs of the routes, without their queues. A longer head start slows
+//! every writer that waits for its replies, so a queue that counted would throttle the whole shard to
+//! its slowest link. Only while reads meet writes does it cover jitter.
 
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ impl HeadStart {
     }
 
     /// Works the head start out afresh, unless no majority is in reach.
-    pub fn review(&mut self, view: &View) -> Option<Duration> {
+    pub fn review(&mut self, view: &View, is_left_behind: bool) -> Option<Duration> {
         let (config, delays) = (view.config, &view.delays());
         let has_contended_reads = view.now.mono < self.contended_until;
         let saved = time_to_save(config, delays, has_contended_reads)?;
@@ -58,9 +59,13 @@ impl HeadStart {
         let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
         let overdue = has_contended_reads.then(|| overdue(view, delays, saved)).flatten();
         let jitter = self.jitter_margin.review(view.now.mono, overdue.unwrap_or_default());
-        let jitter = if crate::x('j') { Duration::ZERO } else { jitter };
         let margin = (config.commit_margin + jitter).mul_f64(share);
-        Some((saved.max(promise_life) + margin).min(config.max_head_start))
+        // The queues of a replica that is left behind can stand long enough to pass for routes. Its
+        // vouches raise every peer's clock, so its head start would become theirs.
+        let present = view.core.head_start();
+        let most =
+            if is_left_behind && !present.is_zero() { present } else { config.max_head_start };
+        Some((saved.max(promise_life) + margin).min(most))
     }
 }
 

@@ -11,7 +11,7 @@ const RTT_UNKNOWN: Duration = Duration::from_millis(100);
 pub(crate) const RTT_MAX: Duration = Duration::from_secs(1);
 const RTT_WINDOW: Duration = Duration::from_secs(1);
 /// For this many windows, a longer RTT is put down to a queue and not to a longer route.
-const RTT_HISTORY: usize = 16;
+const ROUTE_WINDOWS: usize = 16;
 
 /// A longer silence is an outage, and does not count as jitter.
 const OUTAGE: Duration = Duration::from_secs(1);
@@ -31,9 +31,9 @@ pub(crate) struct LinkStats {
     /// The shortest RTT of this window and of the one before.
     rtts: [Option<Duration>; 2],
     rtt_window: Duration,
-    /// The shortest RTTs of earlier windows, and the second shortest of those.
-    history: [Option<Duration>; RTT_HISTORY],
-    lasting_rtt: Option<Duration>,
+    /// The shortest RTT of each earlier window, newest first, and the second shortest of those.
+    earlier_rtts: [Option<Duration>; ROUTE_WINDOWS],
+    earlier_route_rtt: Option<Duration>,
 }
 
 impl LinkStats {
@@ -85,28 +85,26 @@ impl LinkStats {
 
     pub fn record_rtt(&mut self, now: Duration, rtt: Duration) {
         if now >= self.rtt_window + RTT_WINDOW {
-            self.history.rotate_right(1);
-            self.history[0] = self.rtts[0];
-            // A clock that skips makes one sample too short.
-            let mut sorted = self.history.map(|it| it.unwrap_or(RTT_MAX));
+            self.earlier_rtts.rotate_right(1);
+            self.earlier_rtts[0] = self.rtts[0];
+            let mut sorted = Vec::from_iter(self.earlier_rtts.into_iter().flatten());
             sorted.sort_unstable();
-            self.lasting_rtt = Some(sorted[1]).filter(|&it| it < RTT_MAX);
+            // The very shortest may come from a clock that skipped.
+            self.earlier_route_rtt = sorted.get(1).copied();
             self.rtts = [None, self.rtts[0]];
             self.rtt_window = now;
         }
         self.rtts[0] = Some(self.rtts[0].unwrap_or(RTT_MAX).min(rtt));
     }
 
+    /// The RTT at present, with any queue that has stood for a second or two.
     pub fn measured_rtt(&self) -> Option<Duration> {
         self.rtts.into_iter().flatten().min()
     }
 
-    /// The RTT without any queue that has lately built up.
+    /// The RTT without such a queue.
     pub fn route_rtt(&self) -> Option<Duration> {
-        if !crate::x('R') {
-            return self.measured_rtt();
-        }
-        self.measured_rtt().into_iter().chain(self.lasting_rtt).min()
+        self.measured_rtt().into_iter().chain(self.earlier_route_rtt).min()
     }
 
     pub fn rtt(&self) -> Duration {
@@ -123,5 +121,27 @@ impl LinkStats {
 
     pub fn heard_directly_within(&self, now: Duration, span: Duration) -> bool {
         within(self.heard_directly, now, span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_longer_rtt_counts_as_the_route_only_once_it_has_lasted() {
+        let (mut link, mut now) = (LinkStats::default(), Duration::ZERO);
+        let mut route_after = |seconds, millis| {
+            for _ in 0..seconds {
+                now += RTT_WINDOW;
+                link.record_rtt(now, Duration::from_millis(millis));
+            }
+            link.route_rtt().unwrap().as_millis()
+        };
+        assert_eq!(
+            [route_after(5, 100), route_after(10, 400), route_after(7, 400)],
+            [100, 100, 400]
+        );
+        assert_eq!([route_after(1, 0), route_after(2, 400), route_after(1, 90)], [0, 400, 90]);
     }
 }

@@ -24,17 +24,17 @@ pub(crate) type Report = [Duration; MAX_REPLICAS];
 pub(crate) struct Gossip {
     /// When the peer sent its newest message, on its own monotonic clock.
     newest: u64,
+    /// The same for its newest heartbeat. Chunks have a connection of their own, and may pass those.
+    newest_heartbeat: u64,
     /// The part of each lane that the peer can serve.
     pub ranges: [HeldRange; MAX_REPLICAS],
-    /// The peer's RTT to each replica in microseconds, or zero if it has none.
+    /// The RTT of the peer's route to each replica in microseconds, or zero if it has none.
     pub rtts: [u32; MAX_REPLICAS],
     /// The lateness of each replica, as the peer measures it.
     pub lateness: Report,
-    /// How far the peer has applied the order.
+    /// How far the peer has applied the order, and what it took the cluster's clock to read then.
     pub applied: Time,
-    /// What the cluster's clock read when it said so.
     pub applied_as_of: Time,
-    reported: u64,
     /// The longest that its fsyncs have lately taken.
     pub sync_time: Duration,
     /// What the peer last took the cluster's clock to read. Unlike its vouch, no other lane can raise this.
@@ -94,7 +94,7 @@ impl Network {
         let earlier = std::mem::take(&mut self.gossip[peer]);
         if !Rule::CrashVectors.is_kept() {
             self.gossip[peer] =
-                Gossip { newest: 0, reported: 0, fetch_ids: Default::default(), ..earlier };
+                Gossip { newest: 0, newest_heartbeat: 0, fetch_ids: Default::default(), ..earlier };
         }
     }
 
@@ -122,15 +122,14 @@ impl Network {
     pub fn note_heartbeat(&mut self, core: &Core, message: &Message, heartbeat: &Heartbeat) {
         let (author, me, now) = (message.author as usize, core.config().me, core.now().mono);
         let gossip = &mut self.gossip[author];
-        if message.sent == gossip.newest || crate::x('A') && message.sent > gossip.reported {
-            gossip.reported = message.sent;
-            gossip.applied_as_of = message.cluster_time;
+        if message.sent >= gossip.newest_heartbeat {
+            gossip.newest_heartbeat = message.sent;
             for (lane, report) in heartbeat.lanes.iter().enumerate() {
                 gossip.ranges[lane] = report.range;
                 gossip.rtts[lane] = report.rtt;
                 gossip.lateness[lane] = Duration::from_millis(report.lateness.into());
             }
-            gossip.applied = heartbeat.applied;
+            (gossip.applied, gossip.applied_as_of) = (heartbeat.applied, message.cluster_time);
             gossip.sync_time = Duration::from_millis(heartbeat.sync_millis.into());
             gossip.knows_my_seal =
                 heartbeat.lanes[me].seal.is_some_and(|it| it.term == core.lanes()[me].top);
@@ -174,6 +173,11 @@ impl Network {
     pub fn patience(&self, core: &Core) -> Duration {
         let interval = self.heartbeat_interval(core.config(), core.now().mono);
         self.patience.get(core, &self.links, interval)
+    }
+
+    /// See [`Patience::for_lanes`].
+    pub fn patience_for_lanes(&self) -> Duration {
+        self.patience.for_lanes()
     }
 
     /// The patience at the last review, which is cheaper to ask for.

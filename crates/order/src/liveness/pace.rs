@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::network::Gossip;
 use super::repair::Repair;
-use super::view::View;
+use super::view::{LEFT_BEHIND_FROM, View};
 use crate::safety::commit::Progress;
 use crate::{Time, nth_highest};
 
@@ -27,9 +27,7 @@ const PACE_SLACK: Duration = Duration::from_millis(30);
 const OUTRUN_BY: Duration = Duration::from_millis(500);
 /// A replica that has caught up counts as such until it is this far behind.
 const FALLEN_BEHIND: Duration = Duration::from_secs(3);
-/// How much more a peer must have applied for this replica to be left behind, and to remain so. The
-/// first is well above the cost of a detour, and well below the time that a client waits.
-pub const LEFT_BEHIND_FROM: Duration = Duration::from_millis(500);
+/// A replica that is left behind remains so while a peer has applied this much more.
 const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -44,12 +42,7 @@ impl Pace {
         self.has_caught_up = is_current(view, repair) || (self.has_caught_up && is_still_close());
         let allowed = if self.is_left_behind { LEFT_BEHIND_UNTIL } else { LEFT_BEHIND_FROM };
         let reach = view.core.applied_time() + allowed;
-        let is_far_ahead = |peer: usize| view.gossip[peer].applied > reach && view.is_present(peer);
-        self.is_left_behind = view.config.others().any(is_far_ahead);
-        if crate::x('A') {
-            self.is_left_behind =
-                view.config.others().any(|peer| presumably_applied(view, peer) > reach);
-        }
+        self.is_left_behind = view.config.others().any(|it| presumably_applied(view, it) > reach);
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -57,19 +50,23 @@ impl Pace {
     }
 
     pub fn is_left_behind(&self) -> bool {
-        self.is_left_behind && !crate::x('b')
+        self.is_left_behind
     }
 }
 
-/// How far a peer would now say that it has applied, if its heartbeats were held up by no queue.
+/// How far a peer's latest heartbeat would say that it has applied, if nothing had held that up.
+///
+/// A replica with a queue on its way in hears of its peers' progress as late as it gets their envelopes.
+/// If it took their word as it stands, it would never find itself behind.
 fn presumably_applied(view: &View, peer: usize) -> Time {
     let Gossip { applied, applied_as_of, .. } = view.gossip[peer];
-    let hears_others = view.config.others().any(|it| view.is_present(it));
-    if applied_as_of == Time::ZERO || hears_others && !view.is_present(peer) {
+    let is_gone = !view.is_present(peer) && view.config.others().any(|it| view.is_present(it));
+    if is_gone || applied_as_of == Time::ZERO {
         return applied;
     }
-    let trip = view.links[peer].route_rtt().unwrap_or_default() / 2 + view.heartbeat_interval();
-    applied + view.core.cluster_time(view.now).since(applied_as_of).saturating_sub(trip)
+    let usual_age =
+        view.links[peer].route_rtt().unwrap_or_default() / 2 + view.heartbeat_interval();
+    applied + view.core.cluster_time(view.now).since(applied_as_of).saturating_sub(usual_age)
 }
 
 /// Whether this replica is close enough behind the majority for others to wait on its lane.
@@ -98,8 +95,7 @@ pub fn is_outrun(view: &View) -> bool {
         let seen = view.peers.iter().map(|peer| peer.seen[lane]);
         !view.lanes[lane].holds(nth_highest(seen, view.config.majority()))
     };
-    !crate::x('o')
-        && view.core.is_disk_behind()
+    view.core.is_disk_behind()
         && horizon + view.widest_rtt() + OUTRUN_BY < vouched
         && view.config.others().any(is_saved_without_me)
 }

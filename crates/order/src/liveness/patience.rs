@@ -1,4 +1,4 @@
-//! The *patience* is the silence after which any lane is suspected.
+//! The *patience* is the silence that this replica still takes for normal.
 //!
 //! It grows after stalls of this process and gaps in several peers' heartbeats, so that an
 //! overloaded shard does not keep sealing healthy lanes.
@@ -24,6 +24,8 @@ pub(crate) struct Patience {
     stalls: Peak,
     /// The patience at the last review.
     last: Duration,
+    /// By how much stalls and gaps had lengthened it.
+    last_stretch: Duration,
 }
 
 impl Patience {
@@ -36,35 +38,29 @@ impl Patience {
             self.stalls.record(now, asleep.saturating_sub(interval));
         }
         self.last = self.get(core, links, interval);
+        self.last_stretch = self.last - least(core, interval);
         stall
     }
 
     pub fn get(&self, core: &Core, links: &[LinkStats], interval: Duration) -> Duration {
         let now = core.now().mono;
         let stutter = nth_highest(links.iter().map(|link| link.longest_gap(now)), 2);
-        let stalls = if crate::x('t') { Duration::ZERO } else { self.stalls.get(now) };
-        let trouble = (stutter.max(stalls)
-            * if crate::x('4') {
-                4
-            } else if crate::x('3') {
-                3
-            } else if crate::x('p') {
-                0
-            } else {
-                2
-            })
-        .min(PATIENCE_MAX);
-        let trouble = if crate::x('V') {
-            (core.config().patience
-                + stutter.max(stalls).saturating_sub(core.config().patience / 2) * 4)
-                .min(PATIENCE_MAX)
-        } else {
-            trouble
-        };
-        core.config().patience.max(interval * MISSED_HEARTBEATS).max(trouble)
+        let trouble = (stutter.max(self.stalls.get(now)) * 2).min(PATIENCE_MAX);
+        least(core, interval).max(trouble)
     }
 
     pub fn last(&self) -> Duration {
         self.last
     }
+
+    /// The silence after which any lane is suspected, as of the last review. It stretches twice as far.
+    /// On busy machines the next stall is often twice the last, and a seal takes them longer than most
+    /// stalls do.
+    pub fn for_lanes(&self) -> Duration {
+        (self.last + self.last_stretch).min(PATIENCE_MAX).max(self.last)
+    }
+}
+
+fn least(core: &Core, interval: Duration) -> Duration {
+    core.config().patience.max(interval * MISSED_HEARTBEATS)
 }

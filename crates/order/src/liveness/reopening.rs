@@ -1,8 +1,8 @@
 //! When a replica whose lane is closed should knock for a new term.
 //!
 //! Everyone waits for an open lane, and its region's writes wait for its owner to apply them. So a
-//! replica that has been behind knocks only once it has kept pace for a few RTTs, and a lane that
-//! flaps waits longer each time.
+//! replica that has been behind knocks only once it has kept pace for a few RTTs. One that is slow only
+//! under its gateways' load seems well whenever its lane is closed, so it also reopens that seldom.
 
 use std::time::Duration;
 
@@ -11,10 +11,8 @@ use super::repair::Repair;
 use super::view::View;
 use crate::alarm::Alarm;
 
-/// A term that is sealed sooner than this counts as a flap.
-const STEADY_AFTER: Duration = Duration::from_secs(10);
-const BACKOFF_MIN: Duration = Duration::from_millis(500);
-const BACKOFF_MAX: Duration = Duration::from_secs(8);
+/// The least time between two reopenings. It leaves a second of the five in which a cluster must recover.
+const REOPENINGS_APART: Duration = Duration::from_secs(4);
 const KEEP_PACE_RTTS: u32 = 4;
 /// A replica may lose pace for this many RTTs without starting the count again. Jitter causes
 /// shorter lapses, and a backlog longer ones.
@@ -25,7 +23,8 @@ const AWAIT_PACE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Reopening {
-    backoff: Duration,
+    /// Whether a term of this process has ended before, so that the next one is a reopening.
+    has_closed: bool,
     not_before: Duration,
     current_since: Option<Duration>,
     paced: Option<Paced>,
@@ -40,24 +39,9 @@ struct Paced {
 
 impl Reopening {
     /// Notes that my term, for which I knocked at `began`, has ended.
-    pub fn note_term_ended(&mut self, now: Duration, began: Duration) {
-        if crate::x('K') || crate::x('k') {
-            let not_before = if self.backoff.is_zero() || crate::x('k') {
-                now
-            } else {
-                began + Duration::from_secs(4)
-            };
-            *self = Reopening { backoff: BACKOFF_MIN, not_before, ..Reopening::default() };
-            return;
-        }
-        if now >= began + STEADY_AFTER {
-            self.backoff = Duration::ZERO;
-        }
-        *self = Reopening {
-            backoff: (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX),
-            not_before: now + self.backoff,
-            ..Reopening::default()
-        };
+    pub fn note_term_ended(&mut self, began: Duration) {
+        let not_before = if self.has_closed { began + REOPENINGS_APART } else { began };
+        *self = Reopening { has_closed: true, not_before, ..Reopening::default() };
     }
 
     /// Notes whether the replica is current and keeps pace. Call it while the lane is closed.

@@ -24,9 +24,13 @@ const MEMORY: Duration = Duration::from_secs(1);
 const ONE_DELAY_MAX: Duration = Duration::from_millis(80);
 /// The cap on lateness. It bounds how long a replica that has recovered keeps its lane closed.
 const LATENESS_MAX: Duration = Duration::from_millis(400);
-/// The lateness at which a replica becomes a straggler, and below which it may reopen its lane.
-const STRAGGLES_FROM: Duration = Duration::from_millis(120);
-const RECOVERS_BELOW: Duration = Duration::from_millis(30);
+/// The lateness at which a replica becomes a straggler. Two long delays in a row are not enough, since
+/// any busy machine has those now and then.
+const STRAGGLES_FROM: Duration = Duration::from_millis(180);
+/// The same for a replica whose lane is closed already, and so costs nothing to close.
+const STAYS_CLOSED_FROM: Duration = Duration::from_millis(30);
+/// A straggler remains one until its lateness is below this.
+const RECOVERS_BELOW: Duration = Duration::from_millis(20);
 /// A promise that is overdue by less than this is put down to the network's jitter.
 const HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(20);
 /// An fsync that is quicker than this is not late, because doing without one disk would slow
@@ -96,10 +100,9 @@ impl Straggler {
     pub fn review(&mut self, view: &View) {
         let (now, me) = (view.now.mono, view.config.me);
         self.report = self.heartbeats.map(|lateness| lateness.get(now));
-        // A quarter of the unfinished fsync counts. A replica whose disk hangs thus gives up its
+        // Half of the unfinished fsync counts. A replica whose disk hangs thus gives up its
         // lane within half a second, before its promises reach the ceiling and stop.
-        let hanging = view.core.disk().waiting(now).saturating_sub(FSYNC_TOLERANCE)
-            / if crate::x('9') || crate::x('8') { 2 } else { 4 };
+        let hanging = view.core.disk().waiting(now).saturating_sub(FSYNC_TOLERANCE) / 2;
         self.report[me] = (self.fsyncs.get(now) + hanging).min(LATENESS_MAX);
 
         let is_present = |it| it < view.config.replicas && view.is_present(it);
@@ -127,35 +130,26 @@ impl Straggler {
             worst.record(now, lateness.unwrap_or_default());
         }
         let mine = lateness[config.me].unwrap_or_default();
-        let is_out = self.is_me || closed_lanes[config.me];
         // When all replicas share an overloaded machine, each is the worst in turn. So a replica
         // gives up its lane only if the others have been far better for several seconds.
         let is_healthy = |&peer: &usize| match lateness[peer] {
             // A peer that is being rebuilt is late for nothing, and yet cannot take my place.
             Some(_) if closed_lanes[peer] && !self.is_me => false,
-            Some(theirs) if self.is_me || is_out && !crate::x('G') => theirs <= mine / 2,
-            Some(_) if crate::x('H') => self.worst[peer].get(now) <= mine.min(STRAGGLES_FROM) / 3,
+            Some(theirs) if self.is_me => theirs <= mine / 2,
             Some(_) => self.worst[peer].get(now) <= mine / 3,
             // A straggler that has just woken has not heard from everyone yet.
             None => self.is_me,
         };
         let is_late = mine
-            >= if is_out && !self.is_me && crate::x('G') {
-                STRAGGLES_FROM / 2
-            } else if is_out {
-                RECOVERS_BELOW
-            } else if crate::x('8') {
-                STRAGGLES_FROM * 3 / 2
-            } else if crate::x('9') {
-                STRAGGLES_FROM * 2
-            } else {
-                STRAGGLES_FROM
+            >= match (self.is_me, closed_lanes[config.me]) {
+                (true, _) => RECOVERS_BELOW,
+                (false, true) => STAYS_CLOSED_FROM,
+                (false, false) => STRAGGLES_FROM,
             };
         // A straggler needs one healthy peer fewer to stay one, so that a single peer's brief delay
         // does not reopen its lane.
         let needed = config.majority() - usize::from(self.is_me);
-        self.is_me =
-            !crate::x('s') && is_late && config.others().filter(is_healthy).count() >= needed;
+        self.is_me = is_late && config.others().filter(is_healthy).count() >= needed;
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use super::link_stats::{LinkStats, RTT_MAX};
 use super::network::{Gossip, Network};
-use super::pace::LEFT_BEHIND_FROM;
 use crate::safety::Core;
 use crate::safety::commit::Progress;
 use crate::safety::lane::Lane;
@@ -17,6 +16,9 @@ use crate::{Config, MAX_REPLICAS, Now, Rule, nth_highest};
 const SILENCE_SLACK: Duration = Duration::from_millis(100);
 /// How much later than an RTT the majority's echoes may come before it counts as lost.
 const ECHO_SLACK: Duration = Duration::from_millis(400);
+/// A replica is *left behind* once a peer has applied this much more. That is well above the cost of
+/// a detour, and well below the time that a client waits.
+pub(super) const LEFT_BEHIND_FROM: Duration = Duration::from_millis(500);
 /// [`View::gap`] shortens the configured gaps in proportion where the RTT is below this.
 const WIDE: Duration = Duration::from_millis(100);
 const GAP_MIN: Duration = Duration::from_micros(250);
@@ -93,7 +95,13 @@ impl<'a> View<'a> {
         self.network.is_present(peer, self.now.mono)
     }
 
-    /// The RTT that replica `from` measures to `to`, if both are present.
+    /// Whether a peer is present, and has not said that it is far behind this replica.
+    fn keeps_up(&self, peer: usize) -> bool {
+        self.is_present(peer)
+            && self.gossip[peer].applied + LEFT_BEHIND_FROM >= self.progress.applied_time
+    }
+
+    /// The RTT that replica `from` measures for its route to `to`, if both are present.
     pub fn rtt_between(&self, from: usize, to: usize) -> Option<Duration> {
         if from == self.config.me {
             return self.links[to].route_rtt().filter(|_| self.is_present(to));
@@ -104,17 +112,12 @@ impl<'a> View<'a> {
 
     /// The delays among the replicas that are in service, this one included.
     ///
-    /// A replica whose lane is closed is dead, slow or behind, so its acknowledgements cannot be
-    /// relied on, and its gateways go elsewhere. It counts only if there is no majority without it.
+    /// The acknowledgements of a replica that is left behind, or whose lane is closed, cannot be relied
+    /// on, and its gateways go elsewhere. It counts only if there is no majority without it.
     pub fn delays(&self) -> Delays {
         let Config { me, replicas, .. } = *self.config;
         let is_open = |it: usize| !self.lanes[it].is_decided(self.lanes[it].top);
-        let follows = |it: usize| {
-            !crate::x('E')
-                || self.gossip[it].applied + LEFT_BEHIND_FROM >= self.progress.applied_time
-        };
-        let in_service =
-            |it: usize| it == me || (self.is_present(it) && is_open(it) && follows(it));
+        let in_service = |it: usize| it == me || (self.keeps_up(it) && is_open(it));
         let suffice = (0..replicas).filter(|&it| in_service(it)).count() >= self.config.majority();
         let counts = |it: usize| in_service(it) || (!suffice && self.is_present(it));
 
@@ -158,19 +161,13 @@ impl<'a> View<'a> {
         if Rule::AllowanceIsCapped.is_kept() { own.min(theirs) } else { own }
     }
 
-    /// The RTT to the farthest peer that is present.
+    /// The present RTT to the farthest peer that keeps up, or to the farthest that is present if those
+    /// make no majority.
     pub fn widest_rtt(&self) -> Duration {
-        let present = self.config.others().filter(|&peer| self.is_present(peer));
-        if crate::x('W') {
-            let follows = |&it: &usize| {
-                self.is_present(it)
-                    && self.gossip[it].applied + LEFT_BEHIND_FROM >= self.progress.applied_time
-            };
-            let following = self.config.others().filter(follows);
-            if 1 + following.clone().count() >= self.config.majority() {
-                return following.map(|peer| self.links[peer].rtt()).max().unwrap_or_default();
-            }
-        }
-        present.map(|peer| self.links[peer].rtt()).max().unwrap_or_default()
+        let keeping_up = self.config.others().filter(|&peer| self.keeps_up(peer)).count();
+        let suffice = 1 + keeping_up >= self.config.majority();
+        let counts = |&peer: &usize| self.keeps_up(peer) || !suffice && self.is_present(peer);
+        let rtts = self.config.others().filter(counts).map(|peer| self.links[peer].rtt());
+        rtts.max().unwrap_or_default()
     }
 }

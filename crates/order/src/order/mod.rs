@@ -377,7 +377,7 @@ impl Order {
             applied_count: self.progress().applied_count,
             lag: self.cluster_time(now).since(self.applied_time()),
             head_start: self.head_start(),
-            patience: self.network.patience(&self.core),
+            patience: self.network.patience(&self.core).max(self.network.patience_for_lanes()),
             retained_bytes: self.retained_bytes(),
             unapplied_bytes: self.unapplied_bytes(),
             lanes: (0..view.lanes.len()).map(|lane| self.lane_status(lane, clock)).collect(),

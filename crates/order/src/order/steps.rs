@@ -190,7 +190,7 @@ impl Order {
 
     fn advance_own_lane(&mut self) {
         if let Some(began) = self.core.take_ended_term() {
-            self.reopening.note_term_ended(self.core.now().mono, began);
+            self.reopening.note_term_ended(began);
         }
         let view = View::new(&self.core, &self.network);
         let is_leaving = self.leaving_since().is_some();
@@ -228,10 +228,8 @@ impl Order {
         let was_slow = self.is_slow();
         self.straggler.review(&view);
         self.alarm.set(now + view.heartbeat_interval());
-        if let Some(length) = self.head_start.review(&view) {
-            let before = self.head_start();
-            let is_frozen = crate::x('E') && self.is_left_behind() && !before.is_zero();
-            self.core.set_head_start(if is_frozen { length.min(before) } else { length });
+        if let Some(length) = self.head_start.review(&view, self.pace.is_left_behind()) {
+            self.core.set_head_start(length);
         }
         if self.is_slow() != was_slow {
             self.emit(if was_slow { Event::NoLongerSlow } else { Event::Slow });

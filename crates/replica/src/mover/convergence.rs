@@ -80,14 +80,14 @@ impl Convergence {
             self.short_pass = Some(pass.took.min(pass.quickest + QUEUEING));
             self.grace_ends.get_or_insert(now + GIVE_EVERY * 3 / 2);
             // The writers are not to blame, so only more time lets the move end.
-            if pass.was_declined && !order::x('l') {
+            if pass.was_declined {
                 self.slack = (self.slack * 2).min(MOST_SLACK);
             }
             return;
         }
         self.short_pass = None;
         let is_shrinking = self.long_pass.replace(bytes).is_none_or(|last| bytes <= last / 4 * 3);
-        if !order::x('r') && !is_shrinking && self.grace_ends.is_none_or(|end| now >= end) {
+        if !is_shrinking && self.grace_ends.is_none_or(|end| now >= end) {
             let copy_rate = (bytes as f64 / pass.took.as_secs_f64()) as u64;
             self.tighten(heavy_slots(pass.bytes_by_slot), copy_rate);
             // The next pass carries what was written before the brake, so it is not judged.

@@ -36,9 +36,6 @@ impl Default for Window {
 
 impl Window {
     pub fn has_room(&self, now: Duration, in_flight: usize) -> bool {
-        if order::x('w') {
-            return in_flight < 4 * PARCEL_BYTES;
-        }
         in_flight + PARCEL_BYTES / 2 < self.limit && now >= self.next_send
     }
 

@@ -1,13 +1,16 @@
 //! Finite nodes under more load than they can carry.
 
 use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::system::drill::{Cause, Drill, Shortage};
 use waybill_sim::system::judge::overload::{
-    check_goodput, check_lanes_stay_open, check_recovery, check_unnoticed,
+    check_goes_on, check_goodput, check_lanes_stay_open, check_one_lane_closes, check_recovery,
+    check_unnoticed,
 };
 use waybill_sim::system::load::{Command, Traffic};
 use waybill_sim::system::{Capacity, Crash, Plan};
 
 use crate::scene::Scene;
+use crate::script::millis;
 
 #[test]
 fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
@@ -40,6 +43,25 @@ fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
     scene.end();
 }
 
+fn assert_passes(cause: Cause, has_loaders: bool) {
+    let (jitter, length) = (millis(1), millis(9000));
+    let drill = Drill { seed: 1, distance: 1.0, jitter, has_loaders, cause, length };
+    let broken =
+        Vec::from_iter(drill.run(false).unwrap().verdicts().iter().map(|it| it.to_string()));
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+/// Its region's loaders were refused, the whole shard was throttled, and it sealed healthy lanes.
+#[test]
+fn a_replica_with_a_slow_way_in_stops_no_loader() {
+    assert_passes(Cause::SlowNode { region: 2, shortage: Shortage::Inbound, severity: 10 }, true);
+}
+
+#[test]
+fn nodes_that_all_wait_for_their_cores_close_no_lane() {
+    assert_passes(Cause::BusyNodes { longest_waits: [60, 60, 60, 60] }, false);
+}
+
 #[test]
 fn each_judge_can_say_no() {
     let mut scene = Scene::new(Plan::finite(1, 3));
@@ -55,9 +77,12 @@ fn each_judge_can_say_no() {
         check_goodput(load, all, &[before.clone(), after.clone()]),
         check_recovery(load, history, all, &before, &after),
         check_lanes_stay_open(history, &after),
+        check_goes_on(load, all, &before, &after),
+        check_one_lane_closes(history, 0, &after),
     ];
     let broken = verdicts.map(|verdict| verdict.unwrap_err().promise);
-    assert_eq!(broken, ["isolation", "goodput", "recovery", "steady lanes"]);
+    assert_eq!(broken[..4], ["isolation", "goodput", "recovery", "steady lanes"]);
+    assert_eq!(broken[4..], ["no refusal", "steady lanes"]);
 }
 
 /// Seeds 3058 and 8002702. The simulator used to send what was queued at the old pace, for minutes.
