@@ -321,16 +321,19 @@ impl Session {
         self.attempt_began_at_serial = self.serial;
         self.waiters.renew_soon();
         let mut ops = ops.into_iter();
-        let copy = |position| {
+        let copy = |batch: &mut OpenBatch| {
             let mut writer = OpsWriter::default();
-            let batch: &OpenBatch = &self.open[position];
-            for &(_, is_awaited) in &batch.ops {
-                let op = if is_awaited { ops.next().expect("one for each ticket") } else { None };
+            for (ticket, is_awaited) in &mut batch.ops {
+                let op = if *is_awaited { ops.next().expect("one for each ticket") } else { None };
+                // A command that ends abandons its op, but does not know its fragments.
+                if matches!(ticket, Ticket::Command { purpose: Purpose::Fragment(_), .. }) {
+                    *is_awaited = op.is_some();
+                }
                 writer.push(&op.unwrap_or_default());
             }
             writer.finish()
         };
-        let copies: Vec<_> = (0..self.open.len()).map(copy).collect();
+        let copies: Vec<_> = self.open.iter_mut().map(copy).collect();
         let copies = copies.into_iter().enumerate();
         copies.map(|(position, ops)| self.copy(now, clock, COPY_LIFE, position, ops)).collect()
     }
@@ -551,4 +554,25 @@ fn report_unknown(
     done.extend(
         tickets.map(|ticket| Completion { ticket, result: ShardResult::Unknown { lapses_at } }),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seed 9006706. Thousands of them filled the log of each replica that the session moved to, which
+    /// closed its lane and moved the session again.
+    #[test]
+    fn the_fragments_of_a_command_that_has_ended_are_not_sent_again_for_ever() {
+        let (mut session, now) = (Session::new(1, "n0"), Duration::ZERO);
+        for index in 0..2 {
+            let purpose = Purpose::Fragment(index);
+            let ticket = Ticket::Command { client: 1, number: 0, purpose };
+            session.push_fragment(Write::keyless(ticket, b"fragment"), 8);
+            session.flush(now, Time::ZERO, None);
+        }
+        session.resend(now, Time::ZERO, vec![None, Some("fragment".into())]);
+        session.expire(now + COPY_LIFE, None, &mut Vec::new());
+        assert_eq!(session.resend(now, Time::ZERO, vec![Some("fragment".into())]).len(), 1);
+    }
 }
