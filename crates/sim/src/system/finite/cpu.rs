@@ -150,7 +150,7 @@ impl Cpu {
         for side in [Side::Gateway, Side::Replicas] {
             let thread = &mut self.0[side as usize];
             let left = thread.free_at.saturating_sub(now);
-            let new_left = left.mul_f64(old.cores(side) / new.cores(side));
+            let new_left = left.mul_f64(pace(old, side) / pace(new, side));
             (thread.free_at, thread.used) = (now + new_left, thread.used - left + new_left);
         }
     }
@@ -181,6 +181,11 @@ impl Cpu {
         thread.free_at = thread.free_at.max(now) + time;
         thread.used += time;
     }
+}
+
+/// The share of the time in which a busy thread runs. It waits for a quarter of the longest wait on average.
+fn pace(capacity: &Capacity, side: Side) -> f64 {
+    capacity.cores(side) / (1.0 + (capacity.longest_wait_for_core / 4).div_duration_f64(TIME_SLICE))
 }
 
 impl Weight {
