@@ -91,7 +91,7 @@ its read p99 stayed at 1 to 1.9 s for the nine seconds that we watched, where it
 - The first drill cut a region off while the slow rebuild was still running. That shard then had two replicas of four, and rightly stopped.
 - While the keys were loading, one cold machine in ap fell behind for 54 s, and all of ap's loaders gave up after a minute of `UNKNOWN`. We suspect
   two faults, both since fixed, but have not reproduced the incident. Gateways kept writing through a replica that lagged, and now leave one that is
-  left behind. And a window took a batch that had timed out for a slow commit, and so never shrank.
+  left behind. And a window took a batch that had timed out for a slow commit, and so never shrank. It came back, and is [now traced](one-slow-replica.md).
 - A region that loses its hot node gets no pops through for one to two seconds, while its stand-in's detour starts cold. Nothing puts pops before reads.
 - A forward step of most wall clocks, even a small one, stalls writes for seconds. We tried making up a lag of under 10 s in steps of 100 ms. That
   bounded the stall, but in 3 of the clock simulator's 100 seeds the bounds were still 100 ms wide 15 s after healing, so we left it out.
