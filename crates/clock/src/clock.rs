@@ -508,7 +508,10 @@ impl Clock {
     }
 
     fn shard<'a>(&'a self, hosts: &[usize], own: &'a Pong) -> Group<'a> {
-        self.group(hosts, own, SHARD_VOTE_LIFE)
+        let own_size = self.region.nodes().len();
+        let region_size = |node| self.peers.get(node).map_or(own_size, |it| it.region_size);
+        let nodes_in_regions = hosts.iter().map(region_size).sum();
+        Group { nodes_in_regions, ..self.group(hosts, own, SHARD_VOTE_LIFE) }
     }
 
     fn group<'a>(&'a self, nodes: &[usize], own: &'a Pong, life: Nanos) -> Group<'a> {
@@ -521,14 +524,9 @@ impl Clock {
             Some(Member { reading, region_size: peer.region_size })
         };
         let date = self.date_less_mono.map(|it| it + self.now);
-        let own_size = self.region.nodes().len();
-        let region_size = |node| self.peers.get(node).map_or(own_size, |it| it.region_size);
-        Group {
-            members: nodes.len(),
-            nodes_in_regions: nodes.iter().map(region_size).sum(),
-            heard: nodes.iter().filter_map(member).collect(),
-            date,
-        }
+        let mut heard = Vec::with_capacity(nodes.len());
+        heard.extend(nodes.iter().filter_map(member));
+        Group { members: nodes.len(), nodes_in_regions: 0, heard, date }
     }
 
     /// The longest time between two pings of this peer, or `None` if the node is no peer.

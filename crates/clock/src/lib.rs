@@ -38,6 +38,7 @@ mod start;
 mod steady;
 mod view;
 mod wall_watch;
+mod walls;
 
 use std::time::Duration;
 
@@ -76,7 +77,7 @@ fn to_time(nanos: Nanos) -> Time {
 }
 
 fn parts_per_million(of: Nanos, parts: i64) -> Nanos {
-    (i128::from(of) * i128::from(parts) / 1_000_000) as Nanos
+    of / 1_000_000 * parts + of % 1_000_000 * parts / 1_000_000
 }
 
 /// The rules that the simulator takes out, one at a time, to show that it would notice.

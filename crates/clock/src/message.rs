@@ -66,7 +66,7 @@ pub struct Pong {
     /// Absent until the node has started its steady clock.
     #[prost(message, optional, tag = "6")]
     pub voter: Option<Voter>,
-    /// The wall clocks that it hears in its region, its own included. Only for peers in a shard.
+    /// The wall clocks that it hears in its region, its own included, in ascending order. Only for peers in a shard.
     #[prost(sfixed64, repeated, tag = "7")]
     pub region_walls: Vec<Nanos>,
     /// The least RTT that it has measured to the pinging node.
@@ -158,6 +158,7 @@ impl Pong {
         is_mono(self.mono)
             && self.least_rtt.is_none_or(is_mono)
             && [self.wall, self.unconfirmed].iter().chain(&self.region_walls).all(is_time)
+            && self.region_walls.is_sorted()
             && self.confirmed.is_none_or(|it| is_time(&it.time) && is_offset(&it.offset))
             && self.last_offset.iter().chain(&self.region_offset).all(is_offset)
             && self.voter.is_none_or(is_voter)

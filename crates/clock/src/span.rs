@@ -146,16 +146,3 @@ pub fn median(mut clocks: Vec<Candidate>) -> Option<Span> {
     let Tally { lows, highs } = clocks.into_iter().map(|(span, _)| span).collect();
     Some(Span { low: middle(&lows), high: middle(&highs) })
 }
-
-/// Where the last time lies that more than `weight` of these weighted clocks have reached.
-pub fn reached_by(mut clocks: Vec<(Span, u64)>, weight: u64) -> Option<Span> {
-    let mut find = |end: fn(&Span) -> Nanos| {
-        clocks.sort_unstable_by_key(|(span, _)| -end(span));
-        let mut sum = 0;
-        clocks.iter().find_map(|(span, its_weight)| {
-            sum += its_weight;
-            (sum > weight).then(|| end(span))
-        })
-    };
-    Some(Span { low: find(|span| span.low)?, high: find(|span| span.high)? })
-}

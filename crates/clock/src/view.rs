@@ -2,7 +2,8 @@
 
 use crate::message::{Pong, Saved, Voter};
 use crate::peer::Reading;
-use crate::span::{Span, Tally, median, reached_by};
+use crate::span::{Span, Tally, median};
+use crate::walls::{Region, Walls};
 use crate::{FAR, MILLISECOND, Nanos, Rule};
 
 /// Without a majority of its region, a node assumes that it is this close to those it cannot hear.
@@ -18,7 +19,7 @@ const REGION_WEIGHT: u64 = 720_720;
 /// The members of a region or a shard that are in touch, this node included.
 pub struct Group<'a> {
     pub members: usize,
-    /// The sum of the sizes of the members' regions.
+    /// For a shard, the sum of the sizes of the members' regions.
     pub nodes_in_regions: usize,
     pub heard: Vec<Member<'a>>,
     /// A date that most of the cluster's wall clocks have reached, if enough of them are heard.
@@ -165,9 +166,11 @@ impl Group<'_> {
         self.readings().filter_map(|it| offset(it.pong)).max()
     }
 
-    /// The least that each member's wall clock can read.
+    /// The least that each member's wall clock can read, in ascending order.
     pub fn walls(&self) -> Vec<Nanos> {
-        self.readings().map(|it| it.pong.wall + it.gained.low).collect()
+        let mut walls = Vec::from_iter(self.readings().map(|it| it.pong.wall + it.gained.low));
+        walls.sort_unstable();
+        walls
     }
 
     /// The most by which one of [`Group::walls`] can be too low.
@@ -178,10 +181,7 @@ impl Group<'_> {
     /// The last time that most of the wall clocks in touch have reached, whether they are counted
     /// by node or by region.
     pub fn wall_of_those_heard(&self) -> Span {
-        let reached = |walls: Vec<(Span, u64)>| {
-            let weight: u64 = walls.iter().map(|(_, weight)| weight).sum();
-            reached_by(walls, weight / 2).expect("a node hears itself")
-        };
+        let reached = |it: Walls| it.reached_by(it.weight() / 2).expect("a node hears itself");
         let by_node = reached(self.region_walls(|member| member.region_size, gained));
         let heard = |member: &Member| member.reading.pong.region_walls.len();
         let by_region = reached(self.region_walls(heard, gained));
@@ -190,33 +190,30 @@ impl Group<'_> {
 
     /// The last time that most of the cluster's wall clocks are known to have reached.
     pub fn wall_of_majority(&self) -> Option<Span> {
-        reached_by(self.region_walls(|member| member.region_size, gained), self.half_of_walls())
+        self.region_walls(|member| member.region_size, gained).reached_by(self.half_of_walls())
     }
 
     /// From the last time that most of the cluster's wall clocks have reached, to the first that most
     /// have not passed. The fewer are heard, the further a wrong one can put these apart.
     pub fn median_wall(&self) -> Option<Span> {
         let walls = self.region_walls(|member| member.region_size, gained);
-        let negated = walls.iter().map(|&(it, weight)| (it.negated(), weight));
-        let high = -reached_by(negated.collect(), self.half_of_walls())?.middle();
         // With all of them heard, waiting would show no more. Shares are rounded down by under one each.
-        let weight: u64 = walls.iter().map(|&(_, weight)| weight + 1).sum();
-        let are_all_heard = weight >= self.members as u64 * REGION_WEIGHT;
-        let low = reached_by(walls, self.half_of_walls())?.middle();
-        Some(Span { low, high: if are_all_heard { low } else { high.max(low) } })
+        let are_all_heard = walls.weight() + walls.count() >= self.members as u64 * REGION_WEIGHT;
+        let low = walls.reached_by(self.half_of_walls())?.middle();
+        let high =
+            if are_all_heard { low } else { walls.unpassed_by(self.half_of_walls())?.middle() };
+        Some(Span { low, high: high.max(low) })
     }
 
     /// The least that each wall clock in the members' regions can read.
     pub fn all_walls(&self) -> impl Iterator<Item = Nanos> {
-        let walls = self.region_walls(|member| member.region_size, gained);
-        walls.into_iter().map(|(wall, _)| wall.low)
+        self.region_walls(|member| member.region_size, gained).lows()
     }
 
     /// The last time that at least half of the cluster's wall clocks are known to have reached.
     pub fn wall_of_half(&self) -> Option<Span> {
         let walls = self.region_walls(|member| member.region_size, gained);
-        let weight = self.just_under_half(&walls);
-        reached_by(walls, weight)
+        walls.reached_by(self.just_under_half(&walls))
     }
 
     /// From the offset from the cluster's clock that most of the cluster's wall clocks have reached,
@@ -234,9 +231,7 @@ impl Group<'_> {
         };
         let offsets = self.region_walls(|member| member.region_size, less_its_time);
         let span = |weight| {
-            let negated = offsets.iter().map(|&(it, weight)| (it.negated(), weight));
-            let high = -reached_by(negated.collect(), weight)?.low;
-            let low = reached_by(offsets.clone(), weight)?.low;
+            let (low, high) = offsets.bounds(weight)?;
             Some(Span { low, high: high.max(low) })
         };
         let half_will_do = self.is_majority_heard() && Rule::CalendarFollowsHalf.is_kept();
@@ -245,22 +240,15 @@ impl Group<'_> {
         if !Rule::CalendarCountsNodes.is_kept() {
             return Some(by_region);
         }
-        let by_node = self.reached_by_half_of_nodes(offsets.iter().map(|(it, _)| it.low))?;
-        let passed = self.reached_by_half_of_nodes(offsets.iter().map(|(it, _)| -it.high))?;
-        Some(Span { low: by_region.low.min(by_node), high: by_region.high.max(-passed) })
-    }
-
-    /// The last value that half of the nodes in the members' regions have reached, or all that are heard if
-    /// those are fewer.
-    fn reached_by_half_of_nodes(&self, values: impl Iterator<Item = Nanos>) -> Option<Nanos> {
-        let mut values = Vec::from_iter(values);
-        values.sort_unstable();
-        values.get(values.len().saturating_sub(self.nodes_in_regions.div_ceil(2))).copied()
+        // If fewer than half of the nodes are heard, all of those count.
+        let nodes = offsets.count().min(self.nodes_in_regions.div_ceil(2) as u64);
+        let (low, high) = offsets.by_node().bounds(nodes.checked_sub(1)?)?;
+        Some(Span { low: by_region.low.min(low), high: by_region.high.max(high) })
     }
 
     /// A region's shares are rounded down, so they can fall short of its weight by one each.
-    fn just_under_half(&self, walls: &[(Span, u64)]) -> u64 {
-        self.half_of_walls().saturating_sub(walls.len() as u64)
+    fn just_under_half(&self, walls: &Walls) -> u64 {
+        self.half_of_walls().saturating_sub(walls.count())
     }
 
     fn half_of_walls(&self) -> u64 {
@@ -273,14 +261,14 @@ impl Group<'_> {
         &self,
         shares: impl Fn(&Member) -> usize,
         shift: impl Fn(Reading) -> Option<Span>,
-    ) -> Vec<(Span, u64)> {
+    ) -> Walls<'_> {
         let members = self.heard.iter().filter_map(|member| Some((member, shift(member.reading)?)));
-        let walls = members.flat_map(|(member, shift)| {
+        let walls = members.map(|(member, shift)| {
             // By its cluster file, the member's region may have more nodes than by ours.
             let walls = &member.reading.pong.region_walls;
             let listed = if Rule::WallListsCountWhole.is_kept() { walls.len() } else { 0 };
             let weight = REGION_WEIGHT / shares(member).max(listed).max(1) as u64;
-            walls.iter().map(move |&wall| (Span::point(wall).plus(shift), weight))
+            Region { walls, shift, weight }
         });
         walls.collect()
     }
