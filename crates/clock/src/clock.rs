@@ -27,7 +27,7 @@ const FIRST_PING_INTERVAL: Nanos = 40 * MILLISECOND;
 const REGION_PING_GAP: Nanos = 80 * MILLISECOND;
 /// How long a shard's votes are used, counted from the ping. It must outlast the slowest RTT.
 pub(crate) const SHARD_VOTE_LIFE: Nanos = 2 * SECOND;
-/// The longest time between two calls of `advance`.
+/// The longest time between two renewals of the proofs.
 const TICK: Nanos = 125 * MILLISECOND;
 /// A clock that is certainly further than this from where it should be is moved, not trimmed.
 const MOVE_BEYOND: Nanos = 500 * MICROSECOND;
@@ -109,6 +109,8 @@ pub struct Clock {
     /// What most of the cluster's wall clocks have reached, less the monotonic clock.
     date_less_mono: Option<Nanos>,
     has_region: bool,
+    /// When the conclusions must be drawn again. A ping, sent or received, tells this node nothing new.
+    next_review: Nanos,
     next_wake: Nanos,
     outbox: VecDeque<(usize, Vec<u8>)>,
 }
@@ -158,6 +160,7 @@ impl Clock {
             walls_ahead: None,
             date_less_mono: None,
             has_region: false,
+            next_review: now,
             next_wake: now,
             outbox: VecDeque::new(),
         };
@@ -201,7 +204,7 @@ impl Clock {
         }
         self.peers.remove(&me);
         self.outbox.retain(|(node, _)| self.peers.contains_key(node));
-        self.next_wake = now;
+        (self.next_review, self.next_wake) = (now, now);
     }
 
     /// A link to this peer has opened, so a ping is worth sending at once.
@@ -239,7 +242,9 @@ impl Clock {
 
     /// A hosted replica that is up to date has this calendar.
     pub fn handle_calendar(&mut self, calendar: Calendar) {
-        self.offset = Some(offset_of(calendar));
+        if self.offset.replace(offset_of(calendar)) != self.offset {
+            self.next_review = self.now;
+        }
     }
 
     /// What a shard's calendar should be stepped to, if most of the cluster's wall clocks are ahead
@@ -264,6 +269,9 @@ impl Clock {
         self.run_to(mono, wall);
         let now = self.now;
         self.next_wake = now;
+        if pong.is_some() {
+            self.next_review = now;
+        }
         let expiry = now + self.overlap();
         let peer = self.peers.get_mut(&from).ok_or(Error::Stranger)?;
         if let Some(pong) = pong.as_ref().filter(|_| peer.route == Route::Near) {
@@ -299,6 +307,15 @@ impl Clock {
         // Peers would go on using the votes of a clock that stands still.
         assert!(nanos(mono) + SECOND > self.now, "this machine's monotonic clock has gone back");
         self.run_to(mono, wall);
+        if self.now >= self.next_review || self.steady().is_none() {
+            self.review();
+        }
+        self.ping();
+        self.next_wake =
+            self.peers.values().map(|it| it.next_ping).fold(self.next_review, Nanos::min);
+    }
+
+    fn review(&mut self) {
         self.read_walls();
         self.verify_gaps();
         self.seek_witnesses();
@@ -307,9 +324,8 @@ impl Clock {
             self.steer();
         }
         self.prove();
-        self.ping();
-        let tick = self.now + if self.steady().is_some() { TICK } else { FIRST_PING_INTERVAL };
-        self.next_wake = self.peers.values().map(|peer| peer.next_ping).fold(tick, Nanos::min);
+        self.next_review =
+            self.now + if self.steady().is_some() { TICK } else { FIRST_PING_INTERVAL };
     }
 
     /// The next message to send, and the node that it is for.
@@ -397,6 +413,9 @@ impl Clock {
         self.now = self.now.max(nanos(mono));
         self.wall = plausible(wall);
         self.note_gap(self.now);
+        if slip.is_some() {
+            self.next_review = self.now;
+        }
         if has_skipped {
             self.handle_skip();
         }
