@@ -198,13 +198,14 @@ fn settle(cluster: &Cluster, interrupt: &Interrupt, timeout: Duration) -> Result
     lab::system::raise_file_limit();
     while !interrupt.is_raised() {
         let overview = Overview::new(&config, &survey(&config, &nodes, SURVEY_TIMEOUT)?);
-        // These come with the data or the machine, and waiting does not end them.
+        // These come with the layout, the data or the machine, and waiting does not end them.
         let lasting = [
             Kind::MemoryFull,
             Kind::MemoryNearlyFull,
             Kind::DiskFull,
             Kind::Unclaimed,
             Kind::WallClock,
+            Kind::NoSpareCopy,
         ];
         match overview.findings.iter().find(|finding| !lasting.contains(&finding.kind)) {
             None => break,
