@@ -5,20 +5,34 @@
 //! sending clock messages is *lost*. Whoever notices that marks its last bulletin, and the mark spreads
 //! in the same way. A stopping node marks its own once it closes connections, since a write that then
 //! goes to its address fails just as if it had crashed.
+//!
+//! Each message also has a *summary* of all that its sender knows. While two nodes' summaries are equal, neither
+//! sends the other any edition, so a quiet cluster of any size spends nothing here. If they differ, each sends all
+//! that it knows. That informs a node which is new or has been away.
+
+mod editions;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::NodeId;
-use gateway::{Bulletin, Digest, HostId, HostSet, Mishap, Others};
+use gateway::{Bulletin, Digest, HostSet, Mishap, Others};
 use prost::Message;
+
+use self::editions::{Edition, Editions, Known, Listed};
 
 /// An edition is passed on for this long, and a mishap stays in its node's editions for as long.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 
-/// An edition is forgotten after this long. That also ends the doubt about a lost node's clients.
-const LIFE: Duration = Duration::from_secs(60);
+/// The least time between two messages to one node that have all the editions.
+const ALL_AT_MOST_EVERY: Duration = Duration::from_secs(1);
+
+/// A lost node is forgotten after this long, which ends the doubt about its clients.
+const LOSS_FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// A stopping node renews its own mark this often.
 const REPUBLISH_AFTER: Duration = Duration::from_secs(20);
 
 /// A node is lost once a clock message is this much overdue.
@@ -40,82 +54,21 @@ struct Packet {
     life: u64,
     #[prost(message, repeated, tag = "3")]
     editions: Vec<Edition>,
-}
-
-/// One version of a node's bulletin.
-#[derive(Clone, Message)]
-struct Edition {
-    #[prost(uint32, tag = "1")]
-    node: u32,
-    /// Names one run of that node.
-    #[prost(fixed64, tag = "2")]
-    life: u64,
-    #[prost(uint64, tag = "3")]
-    serial: u64,
-    /// This outranks the same serial without it.
-    #[prost(bool, tag = "4")]
-    is_lost: bool,
-    /// In milliseconds, when the packet left. So no node's clock has to be right.
-    #[prost(uint32, tag = "5")]
-    age: u32,
-    /// The words of a [`HostSet`].
-    #[prost(uint64, repeated, tag = "6")]
-    connected: Vec<u64>,
-    #[prost(message, repeated, tag = "7")]
-    mishaps: Vec<Listed>,
-}
-
-#[derive(Clone, Copy, Message)]
-struct Listed {
-    /// Absent for [`Mishap::Many`].
-    #[prost(fixed32, optional, tag = "1")]
-    host: Option<u32>,
-    #[prost(bool, tag = "2")]
-    is_reset: bool,
-    /// The edition that first had it.
-    #[prost(uint64, tag = "3")]
-    serial: u64,
-}
-
-impl Listed {
-    fn new(mishap: Mishap, serial: u64) -> Listed {
-        let host = match mishap {
-            Mishap::Failed(host) | Mishap::Reset(host) => Some(host.0),
-            Mishap::Many => None,
-        };
-        Listed { host, is_reset: matches!(mishap, Mishap::Reset(_)), serial }
-    }
-
-    fn mishap(&self) -> Mishap {
-        let kind = if self.is_reset { Mishap::Reset } else { Mishap::Failed };
-        self.host.map_or(Mishap::Many, |host| kind(HostId(host)))
-    }
-}
-
-impl Edition {
-    fn connected(&self) -> Option<HostSet> {
-        self.connected.as_slice().try_into().ok().map(HostSet)
-    }
-}
-
-struct Known {
-    edition: Edition,
-    /// When [`Edition::age`] was right.
-    dated: Duration,
-}
-
-impl Known {
-    fn age(&self, now: Duration) -> Duration {
-        Duration::from_millis(self.edition.age.into()) + now.saturating_sub(self.dated)
-    }
+    /// See [`Editions::summary`].
+    #[prost(fixed64, tag = "4")]
+    summary: u64,
 }
 
 /// A node that sends clock messages to this one.
 struct Sender {
     life: u64,
     heard: Duration,
-    /// It is new or has been away, so it needs the editions that are no longer fresh too.
+    /// That of its last message.
+    summary: u64,
+    /// Its summary differed from this node's even after its message, so either may lack an old edition.
     needs_all: bool,
+    /// It is not sent all the editions again before then.
+    next_all: Duration,
 }
 
 pub struct Gossip {
@@ -125,11 +78,13 @@ pub struct Gossip {
     is_closing: bool,
     own_mishaps: BTreeMap<Mishap, (u64, Duration)>,
     serial: u64,
-    /// By life, with this node's own.
-    known: BTreeMap<u64, Known>,
+    /// With this node's own.
+    known: Editions,
     senders: BTreeMap<NodeId, Sender>,
     /// The last digest, with the mishaps that have been heard of since.
     digest: Digest,
+    /// The summary that it was made from, unless it rests on a loss and so changes with time.
+    digested: Option<u64>,
     is_digest_due: bool,
     next_review: Duration,
 }
@@ -143,9 +98,10 @@ impl Gossip {
             is_closing: false,
             own_mishaps: BTreeMap::new(),
             serial: 0,
-            known: BTreeMap::new(),
+            known: Editions::default(),
             senders: BTreeMap::new(),
             digest: Digest::default(),
+            digested: None,
             is_digest_due: false,
             next_review: Duration::ZERO,
         }
@@ -171,28 +127,33 @@ impl Gossip {
         from: NodeId,
         bytes: Bytes,
     ) -> Result<Bytes, prost::DecodeError> {
-        let Packet { clock, life, editions } = Packet::decode(bytes)?;
+        let Packet { clock, life, editions, summary } = Packet::decode(bytes)?;
         editions.into_iter().for_each(|edition| self.learn(now, edition));
         let before = self.senders.remove(&from);
         if let Some(before) = before.as_ref().filter(|it| it.life != life) {
-            self.mark_lost(now, before.life);
+            self.known.mark_lost(now, before.life);
         }
-        let is_informed =
-            |it: Sender| it.life == life && !it.needs_all && now < it.heard + FRESH_FOR / 2;
-        let needs_all = !before.is_some_and(is_informed);
-        self.senders.insert(from, Sender { life, heard: now, needs_all });
+        let next_all = before.filter(|it| it.life == life).map_or(now, |it| it.next_all);
+        let needs_all = summary != self.known.summary() && now >= next_all;
+        self.senders.insert(from, Sender { life, heard: now, summary, needs_all, next_all });
         Ok(clock)
     }
 
     /// Returns what to send over a clock link for this message of the clock's.
     pub fn wrap(&mut self, now: Duration, to: NodeId, clock: Vec<u8>) -> Vec<u8> {
-        let sender = self.senders.get_mut(&to);
-        let needs_all = sender.is_some_and(|it| std::mem::take(&mut it.needs_all));
-        let wanted = self.known.values().filter(|it| needs_all || it.age(now) < FRESH_FOR);
-        let aged =
-            |it: &Known| Edition { age: it.age(now).as_millis() as u32, ..it.edition.clone() };
-        let editions = wanted.map(aged).collect();
-        Packet { clock: clock.into(), life: self.life, editions }.encode_to_vec()
+        let summary = self.known.summary();
+        let editions = match self.senders.get_mut(&to) {
+            Some(sender) if sender.summary == summary => Vec::new(),
+            Some(sender) if sender.needs_all => {
+                (sender.needs_all, sender.next_all) = (false, now + ALL_AT_MOST_EVERY);
+                self.known.iter().map(|it| it.aged(now)).collect()
+            }
+            _ => {
+                let fresh = self.known.iter().filter(|it| it.age(now) < FRESH_FOR);
+                fresh.map(|it| it.aged(now)).collect()
+            }
+        };
+        Packet { clock: clock.into(), life: self.life, editions, summary }.encode_to_vec()
     }
 
     /// Call it as often as the clock advances. `interval` is the time between two of a node's clock
@@ -202,30 +163,34 @@ impl Gossip {
             return;
         }
         self.next_review = now + REVIEW_EVERY;
-        self.senders.retain(|&node, _| interval(node).is_some());
-        // A later edition may still be on its way, and must be marked too. But a node that only this
-        // one cannot hear must not be marked for ever.
-        let has_just_fallen_silent = |(&node, sender): (&NodeId, &Sender)| {
-            let lost_at = sender.heard + interval(node)? + LOST_AFTER;
-            (lost_at..lost_at + FRESH_FOR).contains(&now).then_some(sender.life)
-        };
-        for life in Vec::from_iter(self.senders.iter().filter_map(has_just_fallen_silent)) {
-            self.mark_lost(now, life);
-        }
-        if self.known.get(&self.life).is_some_and(|own| own.age(now) >= REPUBLISH_AFTER) {
+        self.senders.retain(|&node, sender| {
+            let Some(interval) = interval(node) else { return false };
+            // A later edition may still be on its way, and must be marked too. But a node that only this
+            // one cannot hear must not be marked for ever.
+            let lost_at = sender.heard + interval + LOST_AFTER;
+            if (lost_at..lost_at + FRESH_FOR).contains(&now) {
+                self.known.mark_lost(now, sender.life);
+            }
+            true
+        });
+        if self.is_closing
+            && self.known.get(self.life).is_some_and(|it| it.age(now) >= REPUBLISH_AFTER)
+        {
             self.publish(now);
         }
-        self.known.retain(|_, it| it.age(now) < LIFE);
-        self.review_digest(now);
+        if self.digested != Some(self.known.summary()) {
+            self.known.forget_losses(now, LOSS_FORGOTTEN_AFTER);
+            self.review_digest(now);
+        }
     }
 
     /// A node that hosts no shard has no clock links either, so it is lost.
     pub fn note_removed(&mut self, now: Duration, is_removed: impl Fn(NodeId) -> bool) {
-        let editions = self.known.values().map(|it| &it.edition);
+        let editions = self.known.iter().map(|it| &it.edition);
         let removed =
             editions.filter(|it| it.life != self.life && is_removed(NodeId(it.node as usize)));
         for life in Vec::from_iter(removed.map(|it| it.life)) {
-            self.mark_lost(now, life);
+            self.known.mark_lost(now, life);
         }
     }
 
@@ -250,46 +215,41 @@ impl Gossip {
             connected: self.own.0.to_vec(),
             mishaps: mishaps.map(|(&mishap, &(serial, _))| Listed::new(mishap, serial)).collect(),
         };
-        self.known.insert(self.life, Known { edition, dated: now });
+        self.known.insert(now, edition);
     }
 
     fn learn(&mut self, now: Duration, edition: Edition) {
-        let version = |it: &Edition| (it.serial, it.is_lost);
-        let before = self.known.get(&edition.life).map(|it| version(&it.edition));
-        if before.is_some_and(|it| it >= version(&edition)) {
+        let before = self.known.get(edition.life).map(|it| it.edition.version());
+        if before.is_some_and(|it| it >= edition.version()) {
             return;
         } else if edition.life == self.life {
             return self.publish(now);
         }
-        let known = Known { edition, dated: now };
         // A node that has only just started has no follow-up from the time of an old mishap.
         let is_news = |it: &&Listed| match before {
             Some((serial, _)) => it.serial > serial,
-            None => known.age(now) < FRESH_FOR,
+            None => Duration::from_millis(edition.age.into()) < FRESH_FOR,
         };
-        let mishaps = known.edition.mishaps.iter().filter(is_news);
+        let mishaps = edition.mishaps.iter().filter(is_news);
         self.digest.mishaps.extend(mishaps.map(Listed::mishap));
-        self.known.insert(known.edition.life, known);
-    }
-
-    fn mark_lost(&mut self, now: Duration, life: u64) {
-        if let Some(Known { edition, dated }) = self.known.get_mut(&life)
-            && !edition.is_lost
-        {
-            (edition.is_lost, edition.age, *dated) = (true, 0, now);
+        let (life, is_former_self) = (edition.life, edition.node == self.me.0 as u32);
+        self.known.insert(now, edition);
+        // Its peers may all have restarted too, or have forgotten the loss before everyone had heard of it.
+        if is_former_self {
+            self.known.mark_lost(now, life);
         }
     }
 
     fn review_digest(&mut self, now: Duration) {
         let mut digest = Digest::default();
-        for known in self.known.values().filter(|it| it.edition.life != self.life) {
+        for known in self.known.iter().filter(|it| it.edition.life != self.life) {
             let Known { edition, .. } = known;
             let hosts = edition.connected().unwrap_or_default();
             if edition.is_lost {
                 let is_recent = known.age(now) < LOSS_LASTS;
                 let is_successor =
                     |it: &Known| it.edition.node == edition.node && !it.edition.is_lost;
-                if !is_recent && self.known.values().any(is_successor) {
+                if !is_recent && self.known.iter().any(is_successor) {
                     continue;
                 }
                 digest.others = Others::Away;
@@ -301,5 +261,7 @@ impl Gossip {
         let mishaps = std::mem::take(&mut self.digest.mishaps);
         self.is_digest_due |= digest != self.digest || !mishaps.is_empty();
         self.digest = Digest { mishaps, ..digest };
+        let has_loss = self.known.iter().any(|it| it.edition.is_lost);
+        self.digested = (!has_loss).then_some(self.known.summary());
     }
 }
