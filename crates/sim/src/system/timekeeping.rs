@@ -158,13 +158,15 @@ impl World {
     /// Whether a cold start must go wrong: most calendars have yet to follow the wall clocks ahead, or one
     /// has yet to follow them back. The greatest offset counts, and the clock then starts at the disks.
     fn are_calendars_outdated(&self) -> bool {
+        if !self.timekeeping.were_walls_mostly_wrong {
+            return false;
+        }
         let (calendars, (least, most)) = (&self.timekeeping.calendars, self.median_skew());
         let lags =
             |node: &usize| calendars.get(node).map_or(0, |it| it.0) + FOLLOWED_WITHIN_MS < most;
         let leads = |&(_, greatest): &(i64, i64)| greatest > least + FOLLOWED_WITHIN_MS;
-        self.timekeeping.were_walls_mostly_wrong
-            && (2 * self.members().filter(lags).count() > self.members().count()
-                || calendars.values().any(leads))
+        2 * self.members().filter(lags).count() > self.members().count()
+            || calendars.values().any(leads)
     }
 
     /// A jump of both clocks passes for a pause if half of the wall clocks have run ahead too. No minority
