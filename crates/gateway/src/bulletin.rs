@@ -9,6 +9,8 @@ use std::net::IpAddr;
 use std::ops::BitOr;
 use std::time::Duration;
 
+use cluster::NodeId;
+
 /// The least time between two bulletins.
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -110,6 +112,8 @@ pub struct Digest {
     /// The hosts that are connected to another node.
     pub connected: HostSet,
     pub others: Others,
+    /// The nodes that are [away](Others::Away).
+    pub away: Vec<NodeId>,
     /// Those at other nodes, since the last digest.
     pub mishaps: Vec<Mishap>,
 }

@@ -109,6 +109,8 @@ pub enum Rule {
     StepsMakeNoReplyLate,
     /// A failed pipeline has not ended while more of it may be waiting in the socket.
     UnreadInputIsNoPause,
+    /// A home that other nodes have found to be silent is pinged at once, however large the region is.
+    LostHomesArePinged,
     /// Nothing of its shard is served behind a redirected command.
     RedirectsStick,
     /// Nor does this node's own replica answer a read behind it, once the slot has moved here.

@@ -285,6 +285,9 @@ impl Gateway {
     // Other gateways.
 
     pub fn handle_digest(&mut self, digest: Digest) {
+        if Rule::LostHomesArePinged.is_kept() {
+            self.shared.shards.note_away(&digest.away);
+        }
         self.shared.follow_ups.note_digest(digest, &mut self.shared.shards);
     }
 

@@ -2,7 +2,15 @@
 
 use std::time::Duration;
 
+use cluster::NodeId;
+
 use super::link::Link;
+
+/// An idle link does not notice that its peer is paused, so a home is pinged after this much silence.
+const QUIET: Duration = Duration::from_secs(1);
+/// In a large region each is pinged less often, so that pings are this far apart on average. A home that fails is
+/// then noticed by its own peers first, and is said to be away.
+const PING_GAP: Duration = Duration::from_millis(250);
 
 /// How long the other nodes of the region may take to notice that a home has failed.
 const NOTICED_WITHIN: Duration = Duration::from_secs(5);
@@ -23,6 +31,10 @@ pub enum Health {
 pub struct Home {
     /// Its position among the shard's links.
     link: Option<usize>,
+    node: Option<NodeId>,
+    is_away: bool,
+    /// How many homes the region has.
+    homes: u32,
     /// This node has a replica too, so a client gains nothing by going there.
     is_hosted_here: bool,
     /// This node has had a cluster client.
@@ -32,8 +44,18 @@ pub struct Home {
 }
 
 impl Home {
-    pub fn place(&mut self, link: Option<usize>, is_hosted_here: bool) {
-        (self.link, self.is_hosted_here) = (link, is_hosted_here);
+    pub fn place(&mut self, place: Option<(usize, NodeId)>, is_hosted_here: bool, homes: usize) {
+        (self.link, self.node) = place.unzip();
+        (self.is_hosted_here, self.homes) = (is_hosted_here, homes as u32);
+    }
+
+    pub fn note_away(&mut self, away: &[NodeId]) {
+        self.is_away = self.node.is_some_and(|node| away.contains(&node));
+    }
+
+    /// The silence that prompts a ping. This node's own replica costs no packet, and keeps its time fresh.
+    pub fn normal_silence(&self) -> Duration {
+        if self.is_away || self.is_hosted_here { QUIET } else { QUIET.max(PING_GAP * self.homes) }
     }
 
     /// From now on a client may hold a list of masters that this node gave it.

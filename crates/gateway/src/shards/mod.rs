@@ -122,10 +122,16 @@ impl Shards {
     }
 
     pub fn set_homes(&mut self, directory: Option<&Directory>) {
+        let homes = directory.map_or(0, |it| it.homes.iter().flatten().count());
         for (id, shard) in self.ids().zip(&mut self.shards) {
-            let lane = directory.and_then(|it| it.homes[id]).map(|home| home.lane);
-            shard.set_home(lane, directory.is_some_and(|it| it.hosted.contains(&id)));
+            let home = directory.and_then(|it| it.homes[id]);
+            shard.set_home(home, directory.is_some_and(|it| it.hosted.contains(&id)), homes);
         }
+    }
+
+    /// These nodes, and no others, are said to be away.
+    pub fn note_away(&mut self, away: &[cluster::NodeId]) {
+        self.shards.iter_mut().for_each(|shard| shard.note_away(away));
     }
 
     /// Every shard that there has ever been, as [`Shards::iter`] gives them.

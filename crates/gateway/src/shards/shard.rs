@@ -22,7 +22,6 @@ use crate::event::{Event, ReplicaId};
 const QUIET_FOR_READS: Duration = Duration::from_millis(30);
 const QUIET_FOR_WRITES: Duration = Duration::from_millis(170);
 const QUIET_FOR_STATUS: Duration = Duration::from_millis(500);
-const QUIET_FOR_HOME: Duration = Duration::from_secs(1);
 
 /// After this long without a replica to write through, commands are refused without waiting.
 const OUTAGE: Duration = Duration::from_secs(1);
@@ -103,8 +102,12 @@ impl Shard {
         self.session.bounce_setups(completions);
     }
 
-    pub fn set_home(&mut self, lane: Option<Lane>, is_hosted_here: bool) {
-        self.home.place(lane.map(|lane| self.link_of(lane)), is_hosted_here);
+    pub fn set_home(&mut self, home: Option<cluster::Home>, is_hosted_here: bool, homes: usize) {
+        self.home.place(home.map(|it| (self.link_of(it.lane), it.id)), is_hosted_here, homes);
+    }
+
+    pub fn note_away(&mut self, away: &[cluster::NodeId]) {
+        self.home.note_away(away);
     }
 
     pub fn note_home_advertised(&mut self) {
@@ -513,7 +516,7 @@ impl Shard {
             // Its next status is awaited, and will never come if its machine has lost power.
             Some(QUIET_FOR_STATUS)
         } else {
-            self.home.is_at(link).then_some(QUIET_FOR_HOME)
+            self.home.is_at(link).then(|| self.home.normal_silence())
         }
     }
 

@@ -46,7 +46,9 @@ impl Rig {
         let directory = Directory {
             nodes: vec![listing("home"), listing("node")],
             me: 1,
-            homes: [0, 1].map(|node| Some(Home { node, lane: Lane(0) })).into(),
+            homes: [0, 1]
+                .map(|node| Some(Home { id: cluster::NodeId(node), node, lane: Lane(0) }))
+                .into(),
             hosted: vec![ShardId(1)],
         };
         let config = Config::new(NodeId(0), "node".into(), vec![vec![Lane(0), Lane(1)]; 2]);

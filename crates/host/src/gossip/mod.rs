@@ -253,6 +253,7 @@ impl Gossip {
                     continue;
                 }
                 digest.others = Others::Away;
+                digest.away.push(NodeId(edition.node as usize));
             } else if digest.others == Others::None {
                 digest.others = Others::Present;
             }

@@ -117,6 +117,30 @@ fn a_home_that_has_lost_power_is_stood_in_for_and_then_advertised_again() {
     script.end();
 }
 
+/// How many of five paused homes node 0 still advertises after 3 s, in a region so large that it seldom pings them.
+fn paused_homes_advertised(plan: Plan) -> usize {
+    let homes = [1, 2, 3, 4, 5].map(|shard| shard * plan.regions);
+    let mut script = Script::new(plan);
+    let client = script.connect_to_cluster(0, Duration::ZERO);
+    script.wait(1000);
+    homes.iter().for_each(|&home| script.pause(home, 0, millis(5000)));
+    script.wait(3000);
+    let map = script.ask(client, Ask::Setting("CLUSTER SLOTS".into()));
+    assert!(map.contains("[n0 "), "{map}");
+    homes.iter().filter(|home| map.contains(&format!("[n{home} "))).count()
+}
+
+#[test]
+fn a_paused_home_is_noticed_as_soon_in_a_large_region() {
+    assert_eq!(paused_homes_advertised(Plan::new(24, 1)), 0);
+    assert_eq!(paused_homes_advertised(Plan::new(24, 3)), 0);
+    #[cfg(feature = "mutations")]
+    {
+        let gateway_without = Some(gateway::Rule::LostHomesArePinged);
+        assert!(paused_homes_advertised(Plan { gateway_without, ..Plan::new(24, 1) }) > 0);
+    }
+}
+
 fn set_error(history: &mut History, call: CallId, text: &str) {
     history.calls[call].answer.as_mut().unwrap().1 = Answer::Error(text.into());
 }
