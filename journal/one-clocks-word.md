@@ -125,6 +125,21 @@ Default seed 8004934 at `cfe8f316` had a calendar 97 ms ahead. The next commits 
 Going by the latest that most wall clocks may read would be simpler. But one wall clock that had jumped with its voter would then hide the jump whenever another was not heard, and that ends leases early. So a starting node whose own wall clock is among the wrong ones can
 still start behind, by no more than the voter's stalls.
 
+## The sweep after that
+
+At `63760e48`, 6 of 12,000 default seeds missed a late reply or ended a life early. Seed 9200161 of a smaller sweep was a seventh. With the fixes applied to that commit, the first five below have the same history
+up to their fault, and pass.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9004328 | No clock was wrong. Input that had waited in its socket for under 0.2 s counted as fresh, though we promise to know its age to 0.1 s | The limit is 0.1 s |
+| 9006333 | A wall clock was set back during a suspension, in the second after a skip in which order time is not believed | That second is treated like the time before the first status |
+| 9008367 | After a suspension of 3.2 s the node read the statuses that had waited for it. Most were under 0.6 s later than the one before, so they showed nothing | Gains that closely follow each other add up, for the age of a `WB.ONCE` too |
+| 9010942, 526 ms early | With one region of two down, two nodes of the other jumped and the third followed them. It reported no gap, so starting nodes took it for a witness. All wall clocks had also stepped back by 20 s | A move ahead is reported like a gap. Wall clocks that are far behind no longer stop a starting node from taking the gaps off |
+| 9009862 | The judge's. It looked a shard's hosts up in the latest cluster file, which had just dropped that shard, and so allowed nothing for a jump of all its replicas | It uses the node's own file |
+| 9200161 | A wall clock was set back during a suspension of 0.2 s, which order time cannot show | A wall clock that is set back counts as a gap of 0.6 s, unless the calendar follows it |
+| 9004859, 236 ms early | Every node had been starved, so the RTTs and the head start had grown to 500 ms. When the queues drained, the witnesses' allowance was still that long, and one region's clocks had jumped | The allowance needs an RTT that leaves queues out |
+
 ## Short links
 
 Over links of under 50 ms the head start was shorter than the witnesses' allowance. We let one node's two clocks jump in each of the last 49 ms of a lease, and asked that node for it. The table has the most by which the lease was taken early,

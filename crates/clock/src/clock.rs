@@ -680,6 +680,7 @@ impl Clock {
         let may_go_back = !steady.has_moved_within(REST_BEFORE_MOVING_BACK);
         if target > time + MOVE_BEYOND || target < time - MOVE_BEYOND && may_go_back {
             steady.move_to(target);
+            self.gaps.note_move(target - time);
             self.walls_ahead = self.walls_ahead.map(|it| it.less(target - time));
         }
     }

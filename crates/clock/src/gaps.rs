@@ -5,6 +5,7 @@
 //! leaves the same gap, so the node keeps its proof. It only stops vouching for the wall clocks, until they have
 //! answered again. And until a majority has borne its clock out, it tells starting nodes how far ahead that may be.
 
+use crate::view::BORNE_OUT_WITHIN;
 use crate::{MILLISECOND, Nanos, Rule, SECOND};
 
 /// A node that is not stalled takes a turn more often than this.
@@ -40,12 +41,19 @@ impl Gaps {
         gap
     }
 
+    /// The clock has followed others ahead, which may be a few that have jumped.
+    pub fn note_move(&mut self, by: Nanos) {
+        if by > BORNE_OUT_WITHIN && Rule::FollowersNeedWitnesses.is_kept() {
+            self.unwitnessed = (self.unwitnessed + by).min(UNWITNESSED_MAX);
+        }
+    }
+
     /// A majority's clocks have got as far as this node's, by answers that are newer than every gap.
     pub fn note_witnesses(&mut self) {
         self.unwitnessed = 0;
     }
 
-    /// The sum of the gaps since then, which is how far this node's clock may have jumped.
+    /// The sum of the gaps and the moves ahead since then, which is how far this node's clock may have jumped.
     pub fn unwitnessed(&self) -> Nanos {
         self.unwitnessed
     }

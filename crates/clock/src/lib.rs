@@ -155,7 +155,9 @@ enum Rule {
     JoinersTakeNoJump,
     /// They show none if its own agrees with the voters, and those that it does not hear could make that a majority.
     OwnWallBearsVotersOut,
-    /// It takes the voters' calendar with their time.
+    /// A voter that has followed others ahead says that it may have jumped too, until a majority bears it out.
+    FollowersNeedWitnesses,
+    /// A joining node takes the voters' calendar with their time.
     JoinersTakeCalendar,
     /// A cold start waits while the wall clocks that make up a majority are far behind the others.
     WallsMustAgree,

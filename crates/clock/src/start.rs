@@ -491,7 +491,7 @@ fn join(around: &Surroundings, others: Span, listened: Nanos) -> Result<Found, W
     Ok(Found::Anew { time, others: Some(others), offset })
 }
 
-/// Where to start in place of the voters' `time`, if they may have jumped and the wall clocks show as much. Only
+/// Where to start in place of the voters' `time`, if they may have jumped and the wall clocks are behind them. Only
 /// the voters' own gaps can explain that, so no wall clock sets a start back by more than those.
 fn before_jump(around: &Surroundings, time: Nanos, offset: Nanos) -> Option<Nanos> {
     let replicas = &around.replicas;
@@ -499,9 +499,8 @@ fn before_jump(around: &Surroundings, time: Nanos, offset: Nanos) -> Option<Nano
     let by_walls = walls.high.saturating_sub(offset);
     let witnessed = around.region.witnessed_clocks().chain(replicas.witnessed_clocks()).max()?;
     let start = by_walls.max(witnessed);
-    let has_jumped = start < time - BORNE_OUT_WITHIN && by_walls >= witnessed - WITNESSED_WITHIN;
-    let has_jumped =
-        has_jumped && !do_walls_bear_out(around, time.saturating_add(offset), time - start);
+    let has_jumped = start < time - BORNE_OUT_WITHIN
+        && !do_walls_bear_out(around, time.saturating_add(offset), time - start);
     (has_jumped && Rule::JoinersTakeNoJump.is_kept()).then_some(start)
 }
 

@@ -101,8 +101,10 @@ pub enum Rule {
     WallShowsSuspensions,
     /// So does the time for which the kernel has slept, whatever the calendar does.
     KernelsShowSuspensions,
-    /// A wall clock that moves before any replica has told the time may hide a suspension of any length.
+    /// A wall clock that is set may hide any suspension that order time would not show.
     SetClocksMayHideGaps,
+    /// Gains of order time that closely follow each other count as one.
+    GainsAddUp,
     /// What order time gains also counts towards how long a `WB.ONCE` has waited.
     SuspensionsAgeIds,
     /// A leap of the wall clock that the calendar follows counts towards nothing.

@@ -57,6 +57,33 @@ struct Unexplained {
     calendars: BTreeMap<ShardId, Calendar>,
 }
 
+/// Adds up what order time gains in one burst. A node that wakes reads all the statuses that have waited for it, and
+/// each may be only a little later than the one before.
+#[derive(Default)]
+pub struct Burst {
+    ends: Duration,
+    uncounted: Duration,
+    is_leap: bool,
+}
+
+impl Burst {
+    /// Returns how much of a leap this gain has shown, if the burst has gained more than `beyond`.
+    pub fn add(&mut self, now: Duration, gain: Duration, beyond: Duration) -> Option<Duration> {
+        if now >= self.ends || !Rule::GainsAddUp.is_kept() {
+            *self = Burst::default();
+        }
+        if gain.as_nanos() as i128 > LEAP_BEYOND {
+            self.ends = now + BACKLOG;
+        }
+        self.uncounted = self.uncounted.saturating_add(gain);
+        let beyond = if self.is_leap { Duration::from_nanos(LEAP_BEYOND as u64) } else { beyond };
+        (self.uncounted > beyond).then(|| {
+            self.is_leap = true;
+            std::mem::take(&mut self.uncounted)
+        })
+    }
+}
+
 /// A reply that was judged to be in time.
 struct Confirmed {
     shard: ShardId,
@@ -81,6 +108,7 @@ pub struct Suspensions {
     /// When a replica last told the time, and the furthest that any had got by then.
     order_time: Option<(Duration, Time)>,
     relearns_until: Duration,
+    burst: Burst,
     /// What the wall clock has shown and order time has not yet, and when the last of that was. It counts once.
     shown_by_wall: (Duration, Duration),
     confirmed: VecDeque<Confirmed>,
@@ -104,9 +132,11 @@ impl Suspensions {
             self.shown_by_wall = (self.shown_by_wall.0.saturating_add(length), now);
         }
         if gain.abs() > EXPLAINED_WITHIN {
-            // Order time cannot show a gap before it is first told, and a wall clock that was set can hide any.
-            if self.order_time.is_none() && Rule::SetClocksMayHideGaps.is_kept() {
-                self.add(Leap { from, to: now, length: Duration::MAX, is_open: true });
+            // A wall clock that was set can hide any gap. Order time shows only a long one, and none until it is known.
+            let is_known = self.order_time.is_some() && now >= self.relearns_until;
+            let length = if is_known { ORDER_LEAP_BEYOND } else { Duration::MAX };
+            if (gain < 0 || !is_known) && Rule::SetClocksMayHideGaps.is_kept() {
+                self.add(Leap { from, to: now, length, is_open: true });
             }
             let new = || Unexplained { nanos: 0, until: now, calendars: self.calendars.clone() };
             let unexplained = self.unexplained.get_or_insert_with(new);
@@ -148,13 +178,22 @@ impl Suspensions {
         let gain = time.since(expected);
         let length = gain.saturating_sub(*shown);
         *shown = shown.saturating_sub(gain);
-        if length <= ORDER_LEAP_BEYOND + drift || now < self.relearns_until {
+        if now < self.relearns_until {
             return Vec::new();
         }
+        let Some(length) = self.burst.add(now, length, ORDER_LEAP_BEYOND + drift) else {
+            return Vec::new();
+        };
         // A replica that was suspended too may have told the time since, so the gap can be anywhere.
         self.add(Leap { from: Duration::ZERO, to: now, length, is_open: false });
-        let late = self.confirmed.drain(..).filter(|it| it.slack < length);
-        late.map(|it| (it.shard, it.receipt)).collect()
+        let mut late = Vec::new();
+        self.confirmed.retain_mut(|it| {
+            let slack = it.slack.checked_sub(length);
+            late.extend(slack.is_none().then_some((it.shard, it.receipt)));
+            it.slack = slack.unwrap_or_default();
+            slack.is_some()
+        });
+        late
     }
 
     /// How much longer than it seemed the time between these two instants may have been.
@@ -214,5 +253,29 @@ impl Suspensions {
             self.leaps.retain(|leap| !leap.is_open);
             self.shown_by_wall.0 = Duration::ZERO;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The time that is found to be lost, if eight statuses come `spacing` apart and each has gained 0.4 s.
+    fn lost_over_eight_statuses(spacing: Duration) -> Duration {
+        let (mut suspensions, mut now) = (Suspensions::default(), Duration::ZERO);
+        for count in 0..=8 {
+            now += spacing;
+            suspensions.note_order_time(now, Time::ZERO + now + Duration::from_millis(400) * count);
+        }
+        suspensions.lost(now, now)
+    }
+
+    /// Cluster seed 9008367.
+    #[test]
+    fn statuses_that_have_waited_out_a_suspension_show_all_of_it() {
+        assert_eq!(lost_over_eight_statuses(Duration::ZERO), Duration::from_millis(3200));
+        assert_eq!(lost_over_eight_statuses(Duration::from_secs(1)), Duration::ZERO);
+        switch::take_out([Rule::GainsAddUp]);
+        assert_eq!(lost_over_eight_statuses(Duration::ZERO), Duration::ZERO);
     }
 }

@@ -614,6 +614,31 @@ fn starting_nodes_take_no_jump_from_the_only_voter() {
     }
 }
 
+/// Cluster seed 9010942. While one region is down, two nodes of the other jump and the third follows them.
+#[test]
+fn nor_from_one_that_has_followed_a_jump_whatever_the_wall_clocks_then_do() {
+    for step in [0, -20 * SECOND] {
+        switch::take_out::<Rule>([]);
+        assert_needs(Rule::FollowersNeedWitnesses, "has taken the jump", || {
+            let mut world = running(2, 3)?;
+            (world.is_judged, world.ahead_max) = (|node| node < 3, SECOND);
+            world.date_ahead_max = 30 * SECOND;
+            [0, 1, 2].into_iter().for_each(|node| world.nodes[node].clock = None);
+            take_turns(&mut world, 4 * SECOND)?;
+            jump_both(&mut world, &[3, 4], 360 * MILLISECOND);
+            take_turns(&mut world, 4 * SECOND)?;
+            world.nodes.iter_mut().for_each(|node| node.wall_error += step);
+            [0, 1, 2].into_iter().for_each(|node| world.start(node));
+            for _ in 0..1000 {
+                take_turns(&mut world, 10 * MILLISECOND)?;
+                let is_sound = |node| world.ahead(node) < Some(60 * MILLISECOND);
+                expect([0, 1, 2].into_iter().all(is_sound), "a node has taken the jump")?;
+            }
+            expect([0, 1, 2].into_iter().all(|node| world.width(node).is_some()), "no proof")
+        });
+    }
+}
+
 /// Cluster seed 8004934. The only voter has stalled, and two wall clocks of the four that are heard are behind.
 #[test]
 fn two_wall_clocks_of_six_start_no_node_behind_a_voter_that_has_stalled() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use wire::{ONCE_WINDOW, Time};
 
-use crate::suspensions::{BACKLOG, DRIFT_ONE_IN, ORDER_LEAP_BEYOND, RELEARN_FOR};
+use crate::suspensions::{BACKLOG, Burst, DRIFT_ONE_IN, ORDER_LEAP_BEYOND, RELEARN_FOR};
 
 #[derive(Default)]
 pub struct Standstills {
@@ -18,6 +18,7 @@ pub struct Standstills {
     /// The monotonic clock may have jumped, which would hide as much of any later gap. So `told` begins anew from this
     /// instant on, when the answers that waited out a pause have been read.
     relearns_at: Option<Duration>,
+    burst: Burst,
     /// When each recent gap showed, and its length. Oldest first.
     gaps: VecDeque<(Duration, Duration)>,
 }
@@ -29,8 +30,8 @@ impl Standstills {
 
     /// A replica that takes writes has told the time.
     pub fn note_time(&mut self, now: Duration, time: Time) {
-        let gap = self.gap_before(now, time);
-        if !gap.is_zero() {
+        let gain = self.told.map_or(Duration::ZERO, |_| time.since(self.least_time(now)));
+        if let Some(gap) = self.burst.add(now, gain, ORDER_LEAP_BEYOND) {
             self.gaps.retain(|&(shown, _)| shown + ONCE_WINDOW > now);
             self.gaps.push_back((now, gap));
         }

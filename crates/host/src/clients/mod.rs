@@ -31,8 +31,9 @@ const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
 const WRITE_BYTES_MAX: usize = 256 << 10;
 /// A turn may also write for as long as it took to make its replies, up to this much.
 const CATCH_UP_MAX: Duration = Duration::from_millis(10);
-/// Input that may have waited in its socket for longer than this is reported to the gateway as old.
-const FRESH_FOR: Duration = Duration::from_millis(200);
+/// Input that may have waited in its socket for longer than this is reported to the gateway as old. So a
+/// reply's age can be too low by this much.
+const FRESH_FOR: Duration = Duration::from_millis(100);
 /// The most sockets that one turn checks for the delivery of a pop's reply. See `delivery`.
 const LOOKS_MAX: usize = 256;
 /// A connection that is being closed, and takes no bytes for this long, is reset.

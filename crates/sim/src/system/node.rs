@@ -110,7 +110,7 @@ pub struct Node {
 /// Everything that a crash loses.
 pub struct Process {
     pub id: ProcessId,
-    file: ClusterFile,
+    pub file: ClusterFile,
     pub gateway_side: GatewaySide,
     pub replica_side: ReplicaSide<Hosted>,
     pub inbox: VecDeque<Input>,

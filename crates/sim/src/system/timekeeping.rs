@@ -208,7 +208,7 @@ impl World {
         }
         let plan = self.plan();
         let allowance = |hosted: &Hosted| {
-            let hosts = self.file.hosts(hosted.shard);
+            let hosts = process.file.hosts(hosted.shard);
             let unsound = hosts.iter().filter(|it| self.timekeeping.disturbed.contains_key(it));
             let trips = hosts.iter().map(|&host| plan.delay(process.id.node, host));
             match 2 * unsound.count() > hosts.len() {

@@ -9,9 +9,20 @@ use crate::script::{Script, millis, write};
 
 /// Pops through node 0, with a fault `after` this many milliseconds of the pop's sending.
 fn pop_through(plan: Plan, after: u64, fault: fn(&mut World)) -> Verdict<Tally> {
+    pop_after(plan, |_| (), after, fault)
+}
+
+/// The same, with an `earlier` fault just before the pop.
+fn pop_after(
+    plan: Plan,
+    earlier: fn(&mut Script),
+    after: u64,
+    fault: fn(&mut World),
+) -> Verdict<Tally> {
     let mut script = Script::new(plan);
     let (client, tag) = (script.client(0), script.tag(1));
     assert_eq!(script.ask(client, write(format!("RPUSH {tag}q i1"))), "1");
+    earlier(&mut script);
     let pop = script.send(client, vec![write(format!("LPOP {tag}q"))]);
     script.wait(after);
     fault(&mut script);
@@ -135,6 +146,49 @@ fn a_reply_is_late_though_its_node_had_no_clock_to_show_the_suspension() {
         let why = pop_through_new_node(Plan { gateway_without, ..Plan::new(1, 3) }).unwrap_err();
         assert!(why.to_string().contains("came late, and is not in doubt"), "{why}");
     }
+}
+
+/// Seed 9006333. Order time is not believed for a second after a jump.
+#[test]
+fn nor_had_one_whose_monotonic_clock_had_just_jumped() {
+    let fault = |world: &mut World| {
+        suspend(world);
+        world.skew(0, -20_000);
+    };
+    let jump = |script: &mut Script| {
+        script.jump_monotonic(0, millis(2000));
+        script.wait(500);
+    };
+    assert_eq!(pop_after(Plan::new(2, 3), jump, 0, fault).unwrap().unclaimed, 1);
+}
+
+/// Seed 9200161.
+#[test]
+fn a_wall_clock_that_is_set_back_hides_no_short_suspension() {
+    let fault = |world: &mut World| {
+        world.stall_clients(0, millis(2300));
+        world.suspend(0, millis(500));
+        world.skew(0, -20_000);
+    };
+    assert_eq!(pop_through(Plan::new(2, 3), 20, fault).unwrap().unclaimed, 1);
+    #[cfg(feature = "mutations")]
+    assert_needs(gateway::Rule::SetClocksMayHideGaps, "came late, and is not in doubt", fault);
+}
+
+#[test]
+fn but_it_puts_no_prompt_reply_in_doubt() {
+    let faults: [fn(&mut World); 2] = [|it| it.skew(0, -20_000), |it| it.step_all_walls(-20_000)];
+    for fault in faults {
+        assert_eq!(pop_through(Plan::new(2, 3), 20, fault).unwrap().unclaimed, 0);
+    }
+}
+
+/// Seed 9004328. The request waits in its socket for under 0.2 s, which used not to count.
+#[test]
+fn a_short_wait_in_the_socket_counts_towards_the_age_of_a_reply() {
+    let pause = |script: &mut Script| script.pause(0, 0, millis(160));
+    let stall = |world: &mut World| world.stall_clients(0, millis(2120));
+    assert_eq!(pop_after(Plan::new(2, 3), pause, 0, stall).unwrap().unclaimed, 1);
 }
 
 /// Seeds 61337 and 61390, with `--only --clocks --weather stormy`.
