@@ -212,8 +212,11 @@ impl Owners {
         let is_active = |shard| self.states.get(&shard) == Some(&ShardState::Active);
         self.map.set_active(|map, shard| is_active(shard) || !map.slots(shard).is_empty());
         // A founding shard counts as active even if nobody has said so, and may be long gone.
-        let named = self.reports.iter().flat_map(|it| &it.holdings).flat_map(|it| &it.active);
-        let mut named = named.map(|&shard| ShardId(shard as usize));
+        let mut lists =
+            Vec::from_iter(self.reports.iter().flat_map(|it| &it.holdings).map(|it| &it.active));
+        // Nearly all shards name the same ones.
+        lists.dedup();
+        let mut named = lists.into_iter().flatten().map(|&shard| ShardId(shard as usize));
         self.knows_every_owner = named.all(|shard| self.map.has(shard) || self.is_closed(shard));
     }
 

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use cluster::NodeId;
 use gateway::{Bulletin, Digest, HostSet, Mishap, Others};
 use prost::Message;
+use rustc_hash::FxHashSet;
 
 use self::editions::{Edition, Editions, Known, Listed};
 
@@ -242,14 +243,14 @@ impl Gossip {
 
     fn review_digest(&mut self, now: Duration) {
         let mut digest = Digest::default();
+        let present = self.known.iter().filter(|it| !it.edition.is_lost);
+        let present = FxHashSet::from_iter(present.map(|it| it.edition.node));
         for known in self.known.iter().filter(|it| it.edition.life != self.life) {
             let Known { edition, .. } = known;
             let hosts = edition.connected().unwrap_or_default();
             if edition.is_lost {
                 let is_recent = known.age(now) < LOSS_LASTS;
-                let is_successor =
-                    |it: &Known| it.edition.node == edition.node && !it.edition.is_lost;
-                if !is_recent && self.known.iter().any(is_successor) {
+                if !is_recent && present.contains(&edition.node) {
                     continue;
                 }
                 digest.others = Others::Away;
