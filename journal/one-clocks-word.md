@@ -140,6 +140,9 @@ up to their fault, and pass.
 | 9200161 | A wall clock was set back during a suspension of 0.2 s, which order time cannot show | A wall clock that is set back counts as a gap of 0.6 s, unless the calendar follows it |
 | 9004859, 236 ms early | Every node had been starved, so the RTTs and the head start had grown to 500 ms. When the queues drained, the witnesses' allowance was still that long, and one region's clocks had jumped | The allowance needs an RTT that leaves queues out |
 
+Seed 9300135 with `--clocks` was the judge's. A lone node was paused while its wall clock stepped back by 100 ms, which is just what a jump of its monotonic clock looks like. It took the jump out, so order time
+lost 100 ms and lives lasted that much longer. The judge now allows that loss if every node was paused.
+
 ## Short links
 
 Over links of under 50 ms the head start was shorter than the witnesses' allowance. We let one node's two clocks jump in each of the last 49 ms of a lease, and asked that node for it. The table has the most by which the lease was taken early,

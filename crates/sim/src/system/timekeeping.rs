@@ -13,6 +13,8 @@ use super::{Verdict, World, promise};
 const GAIN_MAX: Duration = Duration::from_millis(40);
 /// A node cannot see a jump of its monotonic clock that is no longer than this.
 pub const UNSEEN_JUMP: Duration = Duration::from_millis(21);
+/// A node takes a jump of up to this length out of its clock, and drops the clock after a longer one.
+const UNDONE_JUMP: Duration = Duration::from_millis(200);
 /// A jump of a monotonic clock is noticed for certain from this size on.
 pub const NOTICED_JUMP: Duration = Duration::from_millis(600);
 /// The calendar steps only when it is 50 ms off.
@@ -41,6 +43,8 @@ pub struct Timekeeping {
     /// read, so it may start that much behind, and nothing moves order time forward afterwards.
     cold_start_lags: Vec<Duration>,
     is_starting_cold: bool,
+    /// See [`Timekeeping::note_unwitnessed_step_back`].
+    taken_for_jumps: Duration,
     /// Order time may have leapt with reason.
     is_excused: bool,
 }
@@ -73,9 +77,16 @@ impl Timekeeping {
         self.disturbed.is_empty() && !self.is_excused
     }
 
-    /// How far order time may trail the true time, for the lags under which it has started.
-    pub fn lost_in_cold_starts(&self) -> Duration {
-        self.cold_start_lags.iter().sum()
+    /// The wall clocks have gone back while every node was paused. Each sees its monotonic clock gain on its wall
+    /// clock, and takes that out as a short jump. No voter is left to say otherwise.
+    pub fn note_unwitnessed_step_back(&mut self, by: Duration) {
+        self.taken_for_jumps += if by <= UNDONE_JUMP { by } else { Duration::ZERO };
+    }
+
+    /// How far order time may trail the true time, for the lags under which it has started and the jumps that
+    /// it seemed to make.
+    pub fn time_lost(&self) -> Duration {
+        self.cold_start_lags.iter().sum::<Duration>() + self.taken_for_jumps
     }
 
     /// The simulator itself makes time leap.

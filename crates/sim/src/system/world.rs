@@ -435,6 +435,10 @@ impl World {
         self.net.trace(|| format!("every wall clock is off by {millis} ms"));
         self.clock_jumps += 1;
         self.timekeeping.note_walls_mostly_wrong();
+        if self.nodes.iter().flat_map(|it| &it.process).all(|it| !it.is_running(self.net.now)) {
+            let back = self.nodes.iter().map(|it| it.skew - millis * 1_000_000).fold(0, i64::max);
+            self.timekeeping.note_unwitnessed_step_back(Duration::from_nanos(back as u64));
+        }
         self.nodes.iter_mut().for_each(|node| node.set_skew(millis * 1_000_000));
     }
 
@@ -658,7 +662,7 @@ impl World {
             self.history.note_lane(hosted.shard, id.node, now, is_open);
             // A replica whose node does not know the time takes no writes.
             if order.open_term().is_some() && has_true_time && clocks.cluster_time != Time::ZERO {
-                let lost = self.timekeeping.lost_in_cold_starts();
+                let lost = self.timekeeping.time_lost();
                 let behind = wall(now, 0).since(order.clock(clocks));
                 promise!(
                     "clocks",
