@@ -17,14 +17,15 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.
 - **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.
   The simulator then judges no expiry for the rest of the run.
+- **A cold start counts each region's wall clocks equally**, so a minority of the nodes can end lives early if one of them is alone in its region. [Three of seven did](tracing-a-sweep.md#two-cold-starts-that-never-met), by their error of 5 s.
 - **A slot can have two owners** if an operator excuses the very shard that has it, or puts every earlier shard and its cluster file back to before that shard was added, and leaves it running.
   [That entry](asking-every-shard.md#what-no-system-could-tell) says why.
 - **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
 
 ## Errors with no fault, and stalls
 
-- A shard that is split evenly between two clocks far apart [may never recover](tracing-a-sweep.md#two-cold-starts-that-never-met) while most wall clocks are wrong
-  (seed 52134 with `--only --resizing --clocks --weather stormy`, at `c475b46`).
+- While a cluster of one region has an added shard in two, wrong wall clocks can leave it with [two clocks that never meet](tracing-a-sweep.md#two-cold-starts-that-never-met), and it stops serving.
+  To cure it, set the wall clocks right, stop every node, and start the first region before the other.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order.
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.

@@ -181,7 +181,7 @@ Short jumps have since got [an entry of their own](one-clocks-word.md), which al
   catches up, and a date can be ahead for a moment (clock seed 907, by 274 ms). A starting vote covers only the delays within its own region, and only up to its own wall clock.
   So a late answer within *another* region, or a wall clock that is behind, can still part two starts that do not hear each other's votes.
 - A node can leave and rejoin for ever if it and a voter far ahead have different calendars, because it takes sides by its own and steers by the voter's. Cluster seed 52134
-  (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong.
+  (`--only --resizing --clocks --weather stormy`) shows this, with most wall clocks wrong. [A later search](tracing-a-sweep.md#two-cold-starts-that-never-met) says what is left of it.
 - If both clocks of *most* nodes jump alike, that passes for a pause, even against a sound voter, which then seems to have been suspended. Keys age by the jump.
 - Clock seed 605, where half of a cluster started 190 ms behind, has passed since starting votes cover late answers. It was not traced, so that may be luck.
 - Half of a cluster that is cleared, loses the time, and stays cut off from the other half, starts cold though the cluster runs. If most wall clocks have stepped ahead since its calendars last did, it starts

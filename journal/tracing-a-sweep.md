@@ -33,7 +33,15 @@ clocks, which meant the lone node in the extra region, and dropped again before 
 | **Both** | Passes | Passes |
 
 Seed 52134 (`--only --resizing --clocks --weather stormy`, at `c475b46`) fails with all three. There a shard of two is split evenly, and a tie between regions is broken by how far
-the wall clocks are from one *node's* clock, which is not its region's. So that node is outvoted whichever side it joins. We did not try to mend that.
+the wall clocks are from one *node's* clock, which is not its region's. So that node is outvoted whichever side it joins. Ties are now broken by the region's clock.
+
+That did not end such stalls. We scripted 2,200 random runs at `bca52e80`, each with two shards in one or two regions, an added shard, and up to 23 wrong wall clocks, jumps, cuts and restarts.
+Seven never became whole, and all seven had been founded in one region. A node there has no replica elsewhere, so it follows only its region. Its neighbour hosts the added shard, and follows that shard's
+tie. If the two go different ways, neither hears a reason to move. Four recovered once the wall clocks were right, and the other three once the first region had been started alone.
+
+We built no cure. If the added shard always yields to the first region, one jumped node with no replica drags every clock with it. If the region yields, new nodes can do the same. Both end lives early, which is worse than a stall.
+
+Four other runs ended lives early, by 5 or 15 s. The one that we traced started cold while three of seven wall clocks were ahead. One of those was alone in its region, and regions count equally, so they were a majority.
 
 ## The judge was wrong
 
