@@ -42,10 +42,11 @@ fn pop_through(cluster: &TestCluster, faults: &[&str]) {
     assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
 }
 
-/// Each region writes a value of many packets, and the next region reads it.
+/// Each region writes a value of many packets, and the next region reads it. Every second value is too
+/// large for a heartbeat, and takes the bulk link.
 fn pass_values_around(cluster: &TestCluster) {
     for (turn, region) in REGIONS.iter().enumerate() {
-        let value = region.repeat(5000);
+        let value = region.repeat([5000, 100_000][turn % 2]);
         assert_eq!(call(&mut cluster.client(region), &format!("SET k {value}")), Reply::OK);
         let reader = REGIONS[(turn + 1) % REGIONS.len()];
         assert!(call(&mut cluster.client(reader), "GET k") == Reply::bulk(&value));

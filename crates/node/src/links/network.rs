@@ -86,7 +86,7 @@ impl Links {
         let channel = Channel { kind: Kind::Live, shard, node };
         let Some(quic) = &self.quic else { return Default::default() };
         let carrier = self.mesh.link(channel).map(|id| quic.carrier(id));
-        (carrier.unwrap_or_default(), quic.packets(channel))
+        (carrier.unwrap_or_default(), quic.packets(shard, node))
     }
 
     pub fn ignored_packets(&self) -> u64 {

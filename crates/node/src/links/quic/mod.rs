@@ -1,4 +1,4 @@
-//! Runs the [`transport`] beside each live link whose two ends have agreed on QUIC.
+//! Runs the [`transport`] beside each live or bulk link whose two ends have agreed on QUIC.
 //!
 //! The TCP link stays in the [`Table`], and its life is the link's life. But all its messages pass
 //! through the transport, which chooses what carries them.
@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{NodeId, ShardId};
 use monitor::packets::Packets;
 use monitor::report;
 use rustc_hash::FxHashMap;
@@ -29,7 +30,7 @@ use self::worker::{Command, Counts, Output};
 use super::{End, Event, LinkId, Table};
 use crate::Wake;
 use crate::clock::Clock;
-use crate::net::hello::{Channel, Identity};
+use crate::net::hello::{Identity, Kind};
 use crate::poller::Poller;
 
 /// A link has fallen back once it has been on TCP for this long, which allows for two handshakes.
@@ -180,7 +181,9 @@ impl Quic {
 
     pub fn tick(&mut self, now: Duration, table: &Table) {
         self.close_dropped_links(table);
-        self.links.values_mut().for_each(|link| link.tick(now));
+        // A bulk link shares its live link's path, so that one speaks for both.
+        let live = self.links.values_mut().filter(|link| link.end.channel.kind == Kind::Live);
+        live.for_each(|link| link.tick(now));
     }
 
     pub fn next_wake(&self) -> Duration {
@@ -195,9 +198,9 @@ impl Quic {
         }
     }
 
-    /// The counts of all links that this channel has had.
-    pub fn packets(&self, channel: Channel) -> Packets {
-        self.counts.by_channel.get(&channel).copied().unwrap_or_default()
+    /// The counts of all links that there have been to this replica.
+    pub fn packets(&self, shard: ShardId, node: NodeId) -> Packets {
+        self.counts.by_peer.get(&(shard, node)).copied().unwrap_or_default()
     }
 
     pub fn ignored_packets(&self) -> u64 {

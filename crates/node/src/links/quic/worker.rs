@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{NodeId, ShardId};
 use monitor::packets::Packets;
 use rustc_hash::FxHashMap;
 use transport::{Credentials, Endpoint, Event, Peer};
@@ -37,7 +38,7 @@ pub enum Output {
 /// They are since the process began.
 #[derive(Clone, Default)]
 pub struct Counts {
-    pub by_channel: FxHashMap<Channel, Packets>,
+    pub by_peer: FxHashMap<(ShardId, NodeId), Packets>,
     pub ignored_packets: u64,
 }
 
@@ -154,7 +155,7 @@ impl Worker {
 
 impl Counts {
     fn add(&mut self, channel: Channel, stats: transport::Stats) {
-        let total = self.by_channel.entry(channel).or_default();
+        let total = self.by_peer.entry((channel.shard, channel.node)).or_default();
         *total = total.plus(Packets {
             sent: stats.sent_packets,
             lost: stats.lost_packets,
