@@ -15,6 +15,8 @@ pub struct Conditions {
     pub loss: f64,
     /// Every packet is lost for this long, about every 2 s.
     pub burst: Duration,
+    /// Each packet is held back by up to this long, by itself, so that they overtake each other.
+    pub scatter: Duration,
     pub reordered: f64,
     pub doubled: f64,
     pub corrupted: f64,
@@ -45,11 +47,12 @@ impl Route {
         packet: &[u8],
         dice: &mut Dice,
     ) -> Vec<(Duration, Vec<u8>)> {
-        let Conditions { reordered, doubled, corrupted, payload_max, .. } = self.conditions;
+        let Conditions { scatter, reordered, doubled, corrupted, payload_max, .. } = self.conditions;
         if self.loses(now, dice) || payload_max.is_some_and(|most| packet.len() > most) {
             return Vec::new();
         }
         let held = if dice.chance(reordered) { dice.up_to(HELD_MAX) } else { Duration::ZERO };
+        let held = if scatter.is_zero() { held } else { held + dice.up_to(scatter) };
         let mut copies = vec![(held, packet.to_vec())];
         if dice.chance(doubled) {
             copies.push((dice.up_to(HELD_MAX), packet.to_vec()));

@@ -185,8 +185,9 @@ fn every_message_arrives_intact_whatever_happens_to_the_packets() {
             let [loss, reordered, doubled, corrupted] =
                 [(); 4].map(|()| dice.pick(&[0.0, 0.0, 0.01, 0.05, 0.3]));
             let burst = dice.millis(&[0, 10, 100]);
+            let scatter = ms(seed % 3 * 5);
             let payload_max = dice.pick(&[None, None, None, Some(0), Some(500), Some(1300)]);
-            let conditions = Conditions { loss, burst, reordered, doubled, corrupted, payload_max };
+            let conditions = Conditions { loss, burst, scatter, reordered, doubled, corrupted, payload_max };
             link.impair_from(dice.below(2), conditions);
             link.run_for(dice.up_to(seconds(2)));
         }

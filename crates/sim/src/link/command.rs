@@ -26,6 +26,12 @@ pub struct Measure {
     /// Lose every packet for this many ms, about every 2 s
     #[arg(long, default_value_t = 0)]
     burst: u64,
+    /// Hold each packet back by up to this many ms, which reorders them
+    #[arg(long, default_value_t = 0)]
+    scatter: u64,
+    /// Add up to this many ms to the one-way trip, anew every 100 ms, without reordering
+    #[arg(long, default_value_t = 0)]
+    jitter: u64,
     /// The rate of a bottleneck, in MB a second
     #[arg(long, default_value_t = 1000.0)]
     bottleneck: f64,
@@ -68,8 +74,9 @@ impl Measure {
         let mut link = Link::new(Duration::from_millis(rtt), seed);
         link.set_parity(!self.no_parity);
         link.run_for(Duration::from_secs(3));
-        let burst = Duration::from_millis(self.burst);
-        link.impair(Conditions { loss: self.loss / 100.0, burst, ..Conditions::default() });
+        let [burst, scatter, jitter] = [self.burst, self.scatter, self.jitter].map(Duration::from_millis);
+        link.set_jitter(jitter);
+        link.impair(Conditions { loss: self.loss / 100.0, burst, scatter, ..Conditions::default() });
         link.limit(self.bottleneck * 1e6, Duration::from_millis(self.queue));
         link.offer(rate * 1e6);
         self.rival.into_iter().for_each(|algorithm| link.add_rival(algorithm));

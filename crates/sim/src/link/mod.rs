@@ -23,6 +23,7 @@ use crate::route::{Bottleneck, Conditions, Route};
 const HEADER_BYTES: usize = 28;
 /// As between heartbeats in a busy shard.
 const MESSAGE_GAP: Duration = Duration::from_millis(2);
+const JITTER_PERIOD: Duration = Duration::from_millis(100);
 const SMALLEST_MESSAGE: usize = 200;
 const LINK: transport::LinkId = 1;
 
@@ -31,6 +32,7 @@ pub struct Link {
     now: Duration,
     dice: Dice,
     round_trip: Duration,
+    jitter: Jitter,
     ends: [End; 2],
     /// It limits only what end 0 sends.
     bottleneck: Bottleneck,
@@ -48,6 +50,27 @@ struct End {
     /// When it sent each message, and how many of them have arrived.
     sent: Vec<Duration>,
     arrived: usize,
+}
+
+/// A delay that comes and goes, as in queues that other traffic fills but does not overflow.
+#[derive(Default)]
+struct Jitter {
+    most: Duration,
+    delay: Duration,
+    next_change: Duration,
+    /// For each end, when its last packet left.
+    last_left: [Duration; 2],
+}
+
+impl Jitter {
+    /// When a packet leaves that would otherwise leave at `time`.
+    fn hold(&mut self, end: usize, time: Duration, dice: &mut Dice) -> Duration {
+        if !self.most.is_zero() && self.next_change <= time {
+            (self.delay, self.next_change) = (dice.up_to(self.most), time + JITTER_PERIOD);
+        }
+        self.last_left[end] = self.last_left[end].max(time + self.delay);
+        self.last_left[end]
+    }
 }
 
 enum Arrival {
@@ -89,6 +112,7 @@ impl Link {
             now: Duration::ZERO,
             dice,
             round_trip,
+            jitter: Jitter::default(),
             ends,
             bottleneck: Bottleneck::new(1e9, Duration::from_millis(50)),
             rival: None,
@@ -118,6 +142,10 @@ impl Link {
 
     pub fn limit(&mut self, bytes_per_second: f64, queue: Duration) {
         self.bottleneck = Bottleneck::new(bytes_per_second, queue);
+    }
+
+    pub fn set_jitter(&mut self, most: Duration) {
+        self.jitter.most = most;
     }
 
     pub fn reroute(&mut self, round_trip: Duration) {
@@ -222,7 +250,9 @@ impl Link {
                 None => return self.report.dropped_packets += 1,
             }
         }
-        for (held, bytes) in self.ends[from].route.carry(left, packet, &mut self.dice) {
+        let copies = self.ends[from].route.carry(left, packet, &mut self.dice);
+        let left = self.jitter.hold(from, left, &mut self.dice);
+        for (held, bytes) in copies {
             self.post(left + held, 1 - from, Arrival::Packet(bytes));
         }
     }
