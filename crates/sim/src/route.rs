@@ -47,7 +47,8 @@ impl Route {
         packet: &[u8],
         dice: &mut Dice,
     ) -> Vec<(Duration, Vec<u8>)> {
-        let Conditions { scatter, reordered, doubled, corrupted, payload_max, .. } = self.conditions;
+        let Conditions { scatter, reordered, doubled, corrupted, payload_max, .. } =
+            self.conditions;
         if self.loses(now, dice) || payload_max.is_some_and(|most| packet.len() > most) {
             return Vec::new();
         }

@@ -83,6 +83,23 @@ fn a_burst_costs_no_round_trip_once_one_has_been_seen() {
 }
 
 #[test]
+fn packets_that_overtake_each_other_are_not_taken_for_lost() {
+    let mut link = loaded(Conditions { scatter: ms(10), ..Conditions::default() });
+    let report = link.run_for(seconds(5));
+    assert!(report.delay(1.0) < ms(12) && report.expansion() < 1.08, "{report}");
+}
+
+#[test]
+fn loss_and_bursts_are_masked_while_the_delay_varies() {
+    for conditions in [losing(0.01), Conditions { burst: ms(10), ..Conditions::default() }] {
+        let mut link = loaded(conditions);
+        link.set_jitter(ms(10));
+        let report = link.run_for(seconds(15));
+        assert!(report.delay(0.999) < ms(30), "{report}");
+    }
+}
+
+#[test]
 fn a_sudden_load_on_an_idle_link_waits_for_no_window() {
     let mut link = Link::new(ms(150), 1);
     link.run_for(seconds(10));
@@ -106,9 +123,10 @@ fn at_a_bottleneck_the_sender_slows_down_and_sends_no_parity() {
 
 #[test]
 fn a_bottleneck_is_shared_with_tcp() {
-    for algorithm in [Algorithm::Cubic, Algorithm::Bbr] {
+    for (algorithm, queue) in [(Algorithm::Cubic, 50), (Algorithm::Cubic, 10), (Algorithm::Bbr, 50)]
+    {
         let mut link = loaded(Conditions::default());
-        link.limit(2.0 * MB, ms(50));
+        link.limit(2.0 * MB, ms(queue));
         link.add_rival(algorithm);
         link.run_for(seconds(10));
         let report = link.run_for(seconds(30));
@@ -187,7 +205,8 @@ fn every_message_arrives_intact_whatever_happens_to_the_packets() {
             let burst = dice.millis(&[0, 10, 100]);
             let scatter = ms(seed % 3 * 5);
             let payload_max = dice.pick(&[None, None, None, Some(0), Some(500), Some(1300)]);
-            let conditions = Conditions { loss, burst, scatter, reordered, doubled, corrupted, payload_max };
+            let conditions =
+                Conditions { loss, burst, scatter, reordered, doubled, corrupted, payload_max };
             link.impair_from(dice.below(2), conditions);
             link.run_for(dice.up_to(seconds(2)));
         }

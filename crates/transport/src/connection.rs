@@ -15,9 +15,6 @@ use crate::redundancy::{Groups, Repeats};
 use crate::window::Window;
 use crate::{Error, Stats};
 
-/// Once a narrowed window has held messages back, nothing redundant is sent for this long.
-const CONGESTION_MEMORY: Duration = Duration::from_secs(10);
-
 /// The connection has failed, or the other end is not who it should be or has broken the protocol.
 pub struct Broken;
 
@@ -43,7 +40,6 @@ pub struct Connection {
     repeats: Repeats,
     /// Whether quinn has more to send than its window or its pacing lets it.
     is_held_back: bool,
-    last_congested: Option<Duration>,
     last_acknowledged: Duration,
     lost_packets: u64,
     parity_bytes: u64,
@@ -71,7 +67,6 @@ impl Connection {
             groups: Groups::default(),
             repeats: Repeats::default(),
             is_held_back: false,
-            last_congested: None,
             last_acknowledged: now,
             lost_packets: 0,
             parity_bytes: 0,
@@ -88,10 +83,6 @@ impl Connection {
 
     pub fn round_trip(&self) -> Duration {
         self.quinn.rtt()
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.last_congested.is_some()
     }
 
     pub fn window(&self) -> &Window {
@@ -150,7 +141,7 @@ impl Connection {
         let offset = self.written;
         self.written += chunk.len() as u64;
         self.feedback.note_written(chunk.len());
-        if quic.has_parity && self.last_congested.is_none() {
+        if quic.has_parity && !self.window.is_congested() {
             if self.losses.feared() > 0.0 {
                 self.groups.add(now, offset, &chunk);
             }
@@ -165,10 +156,8 @@ impl Connection {
     pub fn transmit(&mut self, now: Duration, quic: &mut Quic) {
         let (packets, largest) = self.flush(now, quic);
         self.groups.note_packets(packets, largest);
-        self.last_congested.take_if(|at| *at + CONGESTION_MEMORY < now);
         if self.is_held_back {
             // quinn sends datagrams ahead of the stream, so any that we added would delay messages.
-            self.last_congested = self.window.is_narrowed().then_some(now);
             return;
         }
         self.feedback.note_caught_up();
@@ -202,8 +191,8 @@ impl Connection {
             round_trip: self.round_trip(),
             window_bytes: self.window.bytes(),
             packet_bytes: self.quinn.current_mtu().into(),
-            is_congested: self.last_congested.is_some(),
-            is_repeating: self.last_congested.is_none() && self.losses.repeat_delay().is_some(),
+            is_congested: self.window.is_congested(),
+            is_repeating: !self.window.is_congested() && self.losses.repeat_delay().is_some(),
             sent_packets: earlier.sent_packets + quinn.path.sent_packets,
             lost_packets: earlier.lost_packets + quinn.path.lost_packets,
             sent_bytes: earlier.sent_bytes + quinn.udp_tx.bytes,
@@ -221,7 +210,7 @@ impl Connection {
         let lost = self.quinn.stats().path.lost_packets;
         let newly_lost = lost - std::mem::replace(&mut self.lost_packets, lost);
         if let Some(flight) = self.feedback.advance(now, newly_lost, self.round_trip()) {
-            let is_congested = self.window.handle_flight(now, flight, self.losses.random());
+            let is_congested = self.window.handle_flight(now, flight, self.losses.feared());
             self.losses.handle_flight(now, flight, is_congested);
             self.feedback.set_window(self.window.bytes());
         }

@@ -15,7 +15,7 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 const FLIGHT_MIN: Duration = Duration::from_millis(50);
 /// Packets that are lost together within less time than this are left to parity.
 const BURST_MIN: Duration = Duration::from_millis(5);
-const GAPS_MAX: usize = 16;
+const GAPS_MAX: usize = 32;
 
 /// What became of the packets whose fate was learnt in about one round trip.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +45,11 @@ impl Flight {
         self.acked_packets + self.lost_packets
     }
 
+    /// The losses apart from its run. A full queue drops packets here and there.
+    pub fn scattered_losses(&self) -> u64 {
+        self.lost_packets.saturating_sub(self.run.map_or(0, |run| run.packets))
+    }
+
     /// In bytes delivered a second.
     pub fn rate(&self) -> f64 {
         self.acked_bytes as f64 / self.length.as_secs_f64()
@@ -63,10 +68,33 @@ struct Notes {
     flight_began: Duration,
     /// When the latest packet that has been acknowledged was sent.
     newest_acked: Option<Instant>,
-    /// The last few stretches of sending time from which no packet has been acknowledged.
-    gaps: VecDeque<(Instant, Instant)>,
-    /// If packets have just been found lost in such a gap, how far into it the last was sent.
-    run_length: Option<Duration>,
+    /// The last few, the latest first.
+    gaps: VecDeque<Gap>,
+    /// When the last of the packets that have just been found lost was sent.
+    newest_lost: Option<Instant>,
+}
+
+/// A stretch of sending time from which no packet was acknowledged in its turn.
+struct Gap {
+    from: Instant,
+    to: Instant,
+    lost_packets: u64,
+}
+
+impl Notes {
+    /// Returns whether the packets belong to a run, of which quinn may yet find more.
+    fn add_losses(&mut self, packets: u64) -> bool {
+        self.flight.lost_packets += packets;
+        let Some(sent) = self.newest_lost.take() else { return false };
+        let gap = self.gaps.iter_mut().find(|gap| gap.from < sent && sent <= gap.to);
+        let Some(gap) = gap else { return false };
+        gap.lost_packets += packets;
+        let run = Run { packets: gap.lost_packets, length: sent - gap.from };
+        if run.length >= BURST_MIN && self.flight.run.is_none_or(|it| it.packets < run.packets) {
+            self.flight.run = Some(run);
+        }
+        true
+    }
 }
 
 impl Feedback {
@@ -107,17 +135,12 @@ impl Feedback {
     /// quinn's smoothed round trip. Returns the flight if it is over.
     pub fn advance(&self, now: Duration, lost_packets: u64, smoothed: Duration) -> Option<Flight> {
         let notes = &mut *self.notes();
-        notes.flight.lost_packets += lost_packets;
-        if let Some(length) = notes.run_length.take()
-            && notes.flight.run.is_none_or(|run| run.packets < lost_packets)
-        {
-            notes.flight.run = Some(Run { packets: lost_packets, length });
-        }
+        let is_in_run = notes.add_losses(lost_packets);
         // When packets are few, every sample includes the receiver's delay in acknowledging.
         // quinn's estimate leaves that out.
         notes.flight.round_trip = notes.flight.round_trip.min(smoothed);
         let length = now - notes.flight_began;
-        if length < notes.flight.round_trip.max(FLIGHT_MIN) {
+        if length < notes.flight.round_trip.max(FLIGHT_MIN) * if is_in_run { 2 } else { 1 } {
             return None;
         }
         notes.flight_began = now;
@@ -139,7 +162,7 @@ impl Controller for Feedback {
         notes.flight.round_trip = notes.flight.round_trip.min(now - sent);
         if let Some(before) = notes.newest_acked.filter(|&before| before + BURST_MIN <= sent) {
             notes.gaps.truncate(GAPS_MAX - 1);
-            notes.gaps.push_front((before, sent));
+            notes.gaps.push_front(Gap { from: before, to: sent, lost_packets: 0 });
         }
         notes.newest_acked = notes.newest_acked.max(Some(sent));
     }
@@ -147,9 +170,7 @@ impl Controller for Feedback {
     fn on_congestion_event(&mut self, _: Instant, last_sent: Instant, _: bool, lost_bytes: u64) {
         let notes = &mut *self.notes();
         notes.flight.lost_bytes += lost_bytes;
-        let gap =
-            notes.gaps.iter().find(|&&(from, to)| from + BURST_MIN <= last_sent && last_sent <= to);
-        notes.run_length = notes.run_length.max(gap.map(|&(from, _)| last_sent - from));
+        notes.newest_lost = Some(last_sent);
     }
 
     fn on_mtu_update(&mut self, _: u16) {}

@@ -107,7 +107,7 @@ pub struct Stats {
     pub window_bytes: u64,
     /// The largest UDP payload that the path is known to carry.
     pub packet_bytes: usize,
-    /// Whether congestion has lately held messages back. There is no parity meanwhile.
+    /// Whether the path has lately been congested. There is no parity meanwhile.
     pub is_congested: bool,
     /// Whether everything is sent twice, because the path has had a burst of loss.
     pub is_repeating: bool,

@@ -47,7 +47,7 @@ impl Losses {
         self.overall.add(age, flight.lost_packets, flight.packets());
         self.last_loss.take_if(|at| *at + LOSS_MEMORY < now);
         self.bursts.take_if(|(at, _)| *at + BURST_MEMORY < now);
-        if is_congested {
+        if is_congested || !flight.has_caught_up {
             return;
         }
         let burst = flight.run.filter(|&run| self.is_burst(run));
@@ -55,8 +55,7 @@ impl Losses {
             let usual = self.bursts.map_or(length, |(_, usual)| (3 * usual + length) / 4);
             self.bursts = Some((now, usual));
         }
-        // The last packets of a burst are found lost after the rest, and would pass for random.
-        let lost = if burst.is_some() { 0 } else { flight.lost_packets };
+        let lost = if burst.is_some() { flight.scattered_losses() } else { flight.lost_packets };
         self.random.add(age, lost, flight.packets());
         self.random_of_late.add(flight.packets() as f64 / AVERAGE_PACKETS, lost, flight.packets());
         self.packets += flight.packets();
@@ -70,12 +69,11 @@ impl Losses {
         self.overall.get()
     }
 
-    /// The share that is lost at random.
-    pub fn random(&self) -> f64 {
+    fn random(&self) -> f64 {
         self.last_loss.map_or(0.0, |_| self.random.get().max(self.random_of_late.get()))
     }
 
-    /// The share that parity should be ready for.
+    /// The share that is taken to be lost at random.
     pub fn feared(&self) -> f64 {
         self.random().max(if self.packets < PRESUMED_PACKETS { PRESUMED_LOSS } else { 0.0 })
     }
@@ -88,6 +86,18 @@ impl Losses {
     fn is_burst(&self, run: Run) -> bool {
         run.packets >= BURST_PACKETS_MIN && self.random().powf(run.packets as f64) < BURST_CHANCE
     }
+}
+
+/// The chance that more than `lost` of so many packets are lost.
+pub fn chance_of_more(lost: usize, packets: usize, loss: f64) -> f64 {
+    let loss = loss.min(0.99);
+    let mut exactly = (1.0 - loss).powi(packets as i32);
+    let mut more = 1.0 - exactly;
+    for count in 1..=lost.min(packets) {
+        exactly *= (packets + 1 - count) as f64 / count as f64 * loss / (1.0 - loss);
+        more -= exactly;
+    }
+    more
 }
 
 impl Share {

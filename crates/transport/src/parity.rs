@@ -18,6 +18,7 @@ use bytes::Bytes;
 
 use crate::Error;
 use crate::format::{Datagram, Shape};
+use crate::losses::chance_of_more;
 
 /// The unit in which the library codes.
 const BLOCK: usize = 64;
@@ -78,17 +79,6 @@ impl Shape {
 /// The most blocks that a packet can touch.
 fn columns_for(packet_bytes: usize) -> usize {
     (packet_bytes.div_ceil(BLOCK) + 1).min(COLUMNS_MAX)
-}
-
-/// The chance that more than `lost` of so many packets are lost.
-fn chance_of_more(lost: usize, packets: usize, loss: f64) -> f64 {
-    let mut exactly = (1.0 - loss).powi(packets as i32);
-    let mut more = 1.0 - exactly;
-    for count in 1..=lost {
-        exactly *= (packets + 1 - count) as f64 / count as f64 * loss / (1.0 - loss);
-        more -= exactly;
-    }
-    more
 }
 
 /// The parity of the group `bytes`, which begins at `offset`, in parts of at most `room` bytes.

@@ -27,6 +27,9 @@ const ACK_PACKETS: u32 = 10;
 const ACK_DELAY: Duration = Duration::from_millis(20);
 /// Until one has been measured, a handshake's lost packet is sent again after three times this.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Only time tells that a packet is lost, and not that others have overtaken it. A path that reorders
+/// packets would otherwise seem to lose most of them.
+const LOST_AFTER_ROUND_TRIPS: f32 = 1.25;
 const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 
 pub struct Quic {
@@ -184,6 +187,7 @@ impl Quic {
 fn settings(feedback: &Feedback) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold((ACK_PACKETS - 1).into()).max_ack_delay(Some(ACK_DELAY));
+    acks.reordering_threshold(VarInt::from_u32(0));
     // The outbox has the limit that counts.
     let stream_bytes = 2 * UNCONFIRMED_BYTES_MAX as u32;
     let mut config = TransportConfig::default();
@@ -199,6 +203,8 @@ fn settings(feedback: &Feedback) -> Arc<TransportConfig> {
         // Packets stay at QUIC's least size. Larger ones would save 1% of the bytes, and would stall
         // the link for seconds when its path shrinks.
         .mtu_discovery_config(None)
+        .packet_threshold(u32::MAX)
+        .time_threshold(LOST_AFTER_ROUND_TRIPS)
         .initial_rtt(INITIAL_ROUND_TRIP)
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(feedback.clone()));

@@ -1,7 +1,8 @@
-//! The congestion controller: CUBIC, deaf to any loss that comes without a queue, and with a floor.
+//! The congestion controller: CUBIC, deaf to random loss, and with a floor.
 //!
 //! Delay alone never shrinks the window, so a longer route costs nothing. Loss alone does not
-//! either, unless it is heavy. The two together are what a full queue gives every flow in it.
+//! either, unless it is heavy. A loss counts if it comes with two of three signs: a longer round
+//! trip, more losses than usual, and a backlog.
 //!
 //! What happens then depends on whether the load fits. Writes come at their own rate, and cannot
 //! slow down as a download does. So while the link keeps up with them, the floor leaves room for
@@ -12,6 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::feedback::Flight;
+use crate::losses::chance_of_more;
 
 /// The window of a path that has shown no congestion, or this many times the load if that is more.
 /// Writes cannot wait for a slow start, and the node's admission of writes limits what it sends.
@@ -22,10 +24,12 @@ const LEAST_BYTES: f64 = 32e3;
 
 /// A round trip that is this much longer than the shortest of late has met a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(4);
-/// How long the shortest round trip and the highest rate are remembered.
+/// How long the shortest round trip, the highest rate and congestion are remembered.
 const MEMORY: Duration = Duration::from_secs(10);
 /// The flights over which the load is judged, so that a pause does not pass for a low rate.
 const LOAD_FLIGHTS: usize = 8;
+/// Losses are not random if chance would give so many less often than this.
+const UNUSUAL_CHANCE: f64 = 1e-3;
 /// Losing this share for so many flights is congestion even without a queue, as behind a policer.
 const HEAVY_LOSS: f64 = 0.1;
 const HEAVY_FLIGHTS: usize = 3;
@@ -40,8 +44,8 @@ const STRAIN_MAX: Duration = Duration::from_secs(2);
 /// CUBIC's constants from RFC 9438, in bytes and seconds, but growing a quarter as fast. The floor
 /// already gives us half of the path, so a TCP flow should win most of the rest.
 const KEPT_SHARE: f64 = 0.7;
-const CUBIC_GAIN: f64 = 0.4 * 1452.0 / 4.0;
-const RENO_GAIN: f64 = 0.53 * 1452.0 / 4.0;
+const CUBIC_GAIN: f64 = 0.4 * 1200.0 / 4.0;
+const RENO_GAIN: f64 = 0.53 * 1200.0 / 4.0;
 /// A large window would take a minute to come back. So if other flows have had this long to fill the
 /// path, and there is no queue, it also doubles at this pace.
 const QUIET_TIME: Duration = Duration::from_secs(8);
@@ -52,6 +56,7 @@ pub struct Window {
     bytes: f64,
     flights: Flights,
     cut: Option<Cut>,
+    last_congested: Option<Duration>,
     /// The time spent falling behind, less the other time.
     strain: Duration,
     /// While it yields, the rate that the floor allows, in bytes a second.
@@ -64,6 +69,7 @@ impl Default for Window {
             bytes: OPEN_BYTES,
             flights: Flights::default(),
             cut: None,
+            last_congested: None,
             strain: Duration::ZERO,
             yielded_rate: None,
         }
@@ -75,9 +81,10 @@ impl Window {
         self.bytes as u64
     }
 
-    /// Whether congestion has made it smaller than it would be.
-    pub fn is_narrowed(&self) -> bool {
-        self.cut.is_some()
+    /// Whether congestion has lately come twice, or has caused a backlog. One stray signal is not
+    /// worth going without parity.
+    pub fn is_congested(&self) -> bool {
+        self.last_congested.is_some()
     }
 
     /// Returns whether the flight's losses were due to congestion. `usual_loss` is the share that
@@ -89,10 +96,16 @@ impl Window {
         let load = self.flights.load_bytes();
 
         let is_sizeable = (flight.acked_bytes + flight.lost_bytes) as f64 > LEAST_BYTES / 2.0;
-        let has_overflowed = has_queue && is_unusual(flight, usual_loss);
+        let signs = [has_queue, is_unusual(flight, usual_loss), !flight.has_caught_up];
+        let has_overflowed = flight.lost_packets > 0 && signs.iter().filter(|&&it| it).count() >= 2;
         let is_congested = is_sizeable && (has_overflowed || self.flights.have_heavy_loss());
         // The flight after a cut tells of packets that were sent before it.
-        if is_congested && self.cut.is_none_or(|cut| cut.flights_since > 1) {
+        let is_news = is_congested && self.cut.is_none_or(|cut| cut.flights_since > 1);
+        self.last_congested.take_if(|at| *at + MEMORY < now);
+        if self.cut.is_some_and(|cut| !flight.has_caught_up || is_news && now < cut.at + MEMORY) {
+            self.last_congested = Some(now);
+        }
+        if is_news {
             // A window far above the load must come down at once, or the cut would change nothing.
             self.cut = Some(Cut::new(now, self.bytes.min(KEEPING_UP_GAIN * load)));
         }
@@ -134,10 +147,11 @@ impl Window {
     }
 }
 
-/// Whether the flight lost more than chance explains, by three standard deviations.
+/// Whether the flight lost more than chance explains.
 fn is_unusual(flight: Flight, usual_loss: f64) -> bool {
-    let expected = usual_loss * flight.packets() as f64;
-    flight.lost_packets as f64 > expected + 3.0 * expected.sqrt()
+    let (lost, packets) = (flight.scattered_losses() as usize, flight.packets() as usize);
+    lost as f64 > usual_loss * packets as f64
+        && chance_of_more(lost - 1, packets, usual_loss) < UNUSUAL_CHANCE
 }
 
 /// The flights of late, the latest first, each with the time when it ended.

@@ -204,6 +204,21 @@ fn a_new_connection_overtakes_a_slow_tcp_connection_and_no_message_comes_twice()
     assert_eq!(pair.ends[DIALLER].stats(0).unwrap().fallbacks, 1);
 }
 
+#[test]
+fn a_megabyte_on_a_new_link_waits_only_for_the_handshake() {
+    let mut pair = Pair::plain();
+    pair.ends[DIALLER].send(pair.now, 0, vec![1; 1 << 20].into());
+    pair.held_frames = Some(Vec::new());
+    pair.run(5);
+    let invitation = pair.held_frames.as_mut().unwrap().pop().unwrap().1;
+    pair.give_frame(DIALLER, invitation);
+    pair.run(10);
+    // With no acknowledgement to open a window, it must all leave.
+    pair.passes_udp = false;
+    pair.run(50);
+    assert!(pair.packets[ACCEPTOR].iter().map(Vec::len).sum::<usize>() > 1 << 20);
+}
+
 /// The round trip that spans it would otherwise slow the connection's pace almost to nothing.
 #[test]
 fn a_link_survives_a_suspension() {

@@ -74,9 +74,15 @@ impl Measure {
         let mut link = Link::new(Duration::from_millis(rtt), seed);
         link.set_parity(!self.no_parity);
         link.run_for(Duration::from_secs(3));
-        let [burst, scatter, jitter] = [self.burst, self.scatter, self.jitter].map(Duration::from_millis);
+        let [burst, scatter, jitter] =
+            [self.burst, self.scatter, self.jitter].map(Duration::from_millis);
         link.set_jitter(jitter);
-        link.impair(Conditions { loss: self.loss / 100.0, burst, scatter, ..Conditions::default() });
+        link.impair(Conditions {
+            loss: self.loss / 100.0,
+            burst,
+            scatter,
+            ..Conditions::default()
+        });
         link.limit(self.bottleneck * 1e6, Duration::from_millis(self.queue));
         link.offer(rate * 1e6);
         self.rival.into_iter().for_each(|algorithm| link.add_rival(algorithm));

@@ -105,7 +105,7 @@ impl Attempt {
             }
             if record.seen > self.confirmed {
                 (self.confirmed, self.last_progress) = (record.seen, now);
-                self.was_congested = self.connection.is_congested();
+                self.was_congested = self.connection.window().is_congested();
                 outbox.confirm(record.seen);
             }
             let seen = record.number + u64::from(!record.message.is_empty());
