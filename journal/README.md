@@ -11,6 +11,8 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
 - [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
 - [large-messages.md](large-messages.md): large envelopes in pieces, and deadlines that follow progress
+- [transport.md](transport.md): parity on a QUIC stream, and why repeats beat relaying through bursts
+- [congestion.md](congestion.md): a congestion controller for writes that cannot slow down
 - [head-starts.md](head-starts.md): stamping ahead of the clock, so that reads need not wait
 - [stragglers.md](stragglers.md): how a replica learns that it is the slow one
 - [safety-and-liveness.md](safety-and-liveness.md): keeping the heuristics from the safety rules' state

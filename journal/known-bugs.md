@@ -32,6 +32,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard hands slots over just afterwards, and its answer is slower than the news of that.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
+- A TCP flow with BBR, such as a rebuild's, that fills a bottleneck with a short queue [delays live messages](congestion.md#what-is-still-weak) through it by up to 2 s at the p99, though they keep their rate.
+- The first lost packet or burst on a link that has long been clean [costs a round trip](transport.md#what-is-still-weak).
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
 ## How often default seeds fail
