@@ -60,7 +60,7 @@ pub enum Unsighted {
 
 impl Unsighted {
     /// A reply may also have keys and scores. Its items are taken to be the longest strings that the
-    /// request did not have.
+    /// request did not have, and numbers only if there are too few others.
     pub fn of(request: &Op, reply: &[u8], items: usize) -> Unsighted {
         let decoded = (reply.len() <= REPLY_MAX).then(|| Reply::decode(reply));
         let Some(Ok(Some((reply, _)))) = decoded else { return Unsighted::Unknown };
@@ -70,7 +70,7 @@ impl Unsighted {
         asked.sort_unstable();
         strings.retain(|it| asked.binary_search(it).is_err());
         let mut places = Vec::from_iter(0..strings.len());
-        places.sort_by_key(|&place| Reverse(strings[place].len()));
+        places.sort_by_key(|&place| (is_number(strings[place]), Reverse(strings[place].len())));
         let Some(longest) = places.get_mut(..items) else { return Unsighted::Unknown };
         longest.sort_unstable();
         Unsighted::Items(longest.iter().map(|&place| Words::of(strings[place])).collect())
@@ -90,6 +90,12 @@ impl Unsighted {
         let place = items.iter().take(LOOK_AHEAD).position(|it| it.are_in(value));
         place.and_then(|place| items.remove(place)).is_some()
     }
+}
+
+fn is_number(string: &[u8]) -> bool {
+    const LONGEST_SCORE: usize = 32;
+    string.len() <= LONGEST_SCORE
+        && str::from_utf8(string).is_ok_and(|text| text.parse::<f64>().is_ok())
 }
 
 fn gather<'a>(reply: &'a Reply, strings: &mut Vec<&'a [u8]>) {
@@ -118,5 +124,14 @@ mod tests {
         assert!(!Words::of(b"7").are_in(&job));
         assert!(!Words::of(b"7:7").are_in(&Words::of(b"7:8")));
         assert!(!Words::of(b"--").are_in(&Words::of(b"++")));
+    }
+
+    /// Default seeds 10001189 and 10002041.
+    #[test]
+    fn a_score_is_not_taken_for_an_item_that_is_shorter() {
+        let request = Op::Command(["zpopmin", "due"].map(Into::into).into_iter().collect());
+        let reply = b"*2\r\n$12\r\n1800000000.5\r\n$2\r\nm4\r\n";
+        let mut unsighted = Unsighted::of(&request, reply, 1);
+        assert!(unsighted.sight_in(&Words::of(b"m4")) && unsighted.is_empty());
     }
 }
