@@ -49,3 +49,4 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `a3349f07` | 7,860 from 7000000 | 31 | [Most came from two new changes](tracing-a-sweep.md#the-next-sweep), and are fixed |
 | `cfe8f316` | 7,674 from 8000000 | 8 | [All are traced](tracing-a-sweep.md#the-third-sweep). Two left a hole in a pipeline, and two missed a late reply |
 | `63760e48` | 12,000 from 9000000 | 12 | [Two lost a job](tracing-a-sweep.md#the-fourth-sweep), three missed a late reply, and three ended a life early |
+| `b6b00b0b` | About 7,900 from 10000000 | 7 | One stopped a node, one left a hole, and one ended a life early. [Three were harmless](tracing-a-sweep.md#the-fifth-sweep) |

@@ -96,6 +96,15 @@ At `63760e48`, 12 of 12,000 seeds failed. Six concerned clocks and suspensions, 
 The `FLUSHALL` is still not exact, since a gateway cannot tell whether a late shard changed before its part or just after. To know that, the shard's reply would have to name the slots that it
 had, which changes the log's meaning for the sake of an answer that is true anyway.
 
+## The fifth sweep
+
+At `b6b00b0b`, 7 of about 7,900 seeds failed. Three are told here.
+
+| Seeds | What the judge saw | Cause | Cure |
+|---|---|---|---|
+| 10001189, 10002041 | A job in doubt for no reason, in a polite restart | The node took the longest strings of a reply for its items, and a score was as long as a member. It then never [sighted](pools-across-nodes.md#a-stopped-node-is-a-lost-node) that score | Numbers come last |
+| 10011330 | A client that never got its answers | The judge allowed 75 s for any pipeline. This one had 803 calls, each write was an upload, and outboxes held 30 bytes, so it got four answers a second | It allows half a second for each call, if that is more |
+
 ## What a seed costs
 
 A profile of 30 seeds is flat: copying took 8%, the hash that compares replicas' states 3%, and nothing else over 2.5%. The judge does not show. The slowest seeds have large values, and one

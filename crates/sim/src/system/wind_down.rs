@@ -124,7 +124,9 @@ impl World {
             if self.is_open(connection) && !waits_for_ever(self, connection) {
                 let is_done =
                     |it: &World| !it.is_open(connection) || it.unanswered(connection) == 0;
-                let is_done = self.run_until(3 * RECOVERY, is_done)?;
+                // With the smallest outboxes and uploads, each call of a pipeline can take two commits.
+                let needed = SECOND / 2 * self.unanswered(connection) as u32;
+                let is_done = self.run_until(needed.max(3 * RECOVERY), is_done)?;
                 promise!("progress", is_done, "c{connection} never gets its answers");
             }
             self.hang_up(connection, false);
