@@ -120,6 +120,19 @@ fn blocked_udp_falls_back_to_tcp_and_returns() {
 }
 
 #[test]
+fn the_padding_that_warms_tcp_up_is_not_taken_for_messages() {
+    let cluster = start_on_quic();
+    let mut client = cluster.client("eu");
+    let write = format!("SET big {}", "x".repeat(1 << 20));
+    while of_link(&cluster, "peer_udp_bytes_total", "eu", "ap") < 8e6 {
+        assert_eq!(call(&mut client, &write), Reply::OK);
+    }
+    cluster.slow("all", None, Impairment { block_udp: true, ..Impairment::default() }).unwrap();
+    pass_values_around(&cluster);
+    assert!(REGIONS.iter().all(|it| !cluster.log(&format!("{it}-0")).contains("no link with")));
+}
+
+#[test]
 fn a_path_may_shrink_in_the_middle_of_a_run() {
     let cluster = start_on_quic();
     let shrink = |bytes| {

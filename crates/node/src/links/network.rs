@@ -86,7 +86,7 @@ impl Links {
         let channel = Channel { kind: Kind::Live, shard, node };
         let Some(quic) = &self.quic else { return Default::default() };
         let carrier = self.mesh.link(channel).map(|id| quic.carrier(id));
-        (carrier.unwrap_or_default(), quic.packets(shard, node))
+        (carrier.unwrap_or_default(), quic.packets(channel))
     }
 
     pub fn ignored_packets(&self) -> u64 {
@@ -160,7 +160,7 @@ impl Links {
         self.table.tick(polled);
         self.mesh.tick(polled, &mut self.table);
         if let Some(quic) = &mut self.quic {
-            quic.tick(polled, &self.table);
+            quic.tick(polled, &mut self.table);
         }
         self.listener.retry();
     }

@@ -127,6 +127,11 @@ impl Outbox {
         }
     }
 
+    /// Adds about this many bytes of keep-alives.
+    pub fn pad(&mut self, bytes: usize) {
+        (0..bytes / HEADER_BYTES).for_each(|_| self.push(|_| {}));
+    }
+
     pub fn push_shared(&mut self, body: Bytes) {
         if body.len() < SHARED_BYTES_MIN {
             return self.push(|out| out.extend_from_slice(&body));

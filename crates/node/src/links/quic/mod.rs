@@ -18,7 +18,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{NodeId, ShardId};
 use monitor::packets::Packets;
 use monitor::report;
 use rustc_hash::FxHashMap;
@@ -30,11 +29,16 @@ use self::worker::{Command, Counts, Output};
 use super::{End, Event, LinkId, Table};
 use crate::Wake;
 use crate::clock::Clock;
-use crate::net::hello::{Identity, Kind};
+use crate::net::hello::{Channel, Identity, Kind};
 use crate::poller::Poller;
 
 /// A link has fallen back once it has been on TCP for this long, which allows for two handshakes.
 const FALLEN_BACK_AFTER: Duration = Duration::from_secs(5);
+/// A TCP connection that has carried nothing takes six round trips to reach a busy link's rate. So
+/// each carries this much padding, once, and the kernel remembers what the path took.
+const WARM_UP_BYTES: usize = 768 << 10;
+/// That waits until QUIC has sent the peer this much, so an idle or a narrow link is spared it.
+const WARM_UP_AFTER_BYTES: u64 = 4 << 20;
 
 pub struct Quic {
     runner: Runner,
@@ -52,6 +56,8 @@ struct Link {
     peer: String,
     on_tcp_since: Option<Duration>,
     has_fallen_back: bool,
+    /// The count of bytes to its peer at which its TCP connection is warmed up, until it has been.
+    warm_up_at: Option<u64>,
 }
 
 impl Quic {
@@ -134,7 +140,8 @@ impl Quic {
         let peer = Peer { name: config.certified_name(node), role };
         self.runner.push(Command::Open(end.id, end.channel, peer));
         let peer = config.nodes[node].name.clone();
-        let link = Link { end, peer, on_tcp_since: Some(now), has_fallen_back: false };
+        let warm_up_at = Some(self.counts.of(end.channel).bytes + WARM_UP_AFTER_BYTES);
+        let link = Link { end, peer, on_tcp_since: Some(now), has_fallen_back: false, warm_up_at };
         self.links.insert(end.id, link);
     }
 
@@ -179,11 +186,18 @@ impl Quic {
         }
     }
 
-    pub fn tick(&mut self, now: Duration, table: &Table) {
+    pub fn tick(&mut self, now: Duration, table: &mut Table) {
         self.close_dropped_links(table);
-        // A bulk link shares its live link's path, so that one speaks for both.
-        let live = self.links.values_mut().filter(|link| link.end.channel.kind == Kind::Live);
-        live.for_each(|link| link.tick(now));
+        for (&id, link) in &mut self.links {
+            let sent = self.counts.of(link.end.channel).bytes;
+            if link.on_tcp_since.is_none() && link.warm_up_at.take_if(|at| *at <= sent).is_some() {
+                table.send(now, id, |outbox| outbox.pad(WARM_UP_BYTES));
+            }
+            // A bulk link shares its live link's path, so that one speaks for both.
+            if link.end.channel.kind == Kind::Live {
+                link.note_fallback(now);
+            }
+        }
     }
 
     pub fn next_wake(&self) -> Duration {
@@ -198,9 +212,8 @@ impl Quic {
         }
     }
 
-    /// The counts of all links that there have been to this replica.
-    pub fn packets(&self, shard: ShardId, node: NodeId) -> Packets {
-        self.counts.by_peer.get(&(shard, node)).copied().unwrap_or_default()
+    pub fn packets(&self, channel: Channel) -> Packets {
+        self.counts.of(channel)
     }
 
     pub fn ignored_packets(&self) -> u64 {
@@ -221,7 +234,7 @@ impl Link {
         }
     }
 
-    fn tick(&mut self, now: Duration) {
+    fn note_fallback(&mut self, now: Duration) {
         let is_overdue = self.on_tcp_since.is_some_and(|since| now >= since + FALLEN_BACK_AFTER);
         if is_overdue && !std::mem::replace(&mut self.has_fallen_back, true) {
             let (peer, shard) = (&self.peer, self.end.channel.shard);

@@ -38,7 +38,7 @@ pub enum Output {
 /// They are since the process began.
 #[derive(Clone, Default)]
 pub struct Counts {
-    pub by_peer: FxHashMap<(ShardId, NodeId), Packets>,
+    by_peer: FxHashMap<(ShardId, NodeId), Packets>,
     pub ignored_packets: u64,
 }
 
@@ -154,6 +154,11 @@ impl Worker {
 }
 
 impl Counts {
+    /// Those of all links that there have been to this channel's replica, live and bulk.
+    pub fn of(&self, channel: Channel) -> Packets {
+        self.by_peer.get(&(channel.shard, channel.node)).copied().unwrap_or_default()
+    }
+
     fn add(&mut self, channel: Channel, stats: transport::Stats) {
         let total = self.by_peer.entry((channel.shard, channel.node)).or_default();
         *total = total.plus(Packets {
