@@ -1,0 +1,110 @@
+# Putting QUIC into the node
+
+**The decision.** A QUIC connection accompanies each live and each bulk TCP link between regions, and the TCP link's life stays the link's life. A thread of its own does the work
+on packets. Packets never grow beyond 1,200 bytes. The TCP connection is warmed up once, so that it can take over at full rate. Whatever stays on TCP asks for BBR.
+[The transport](transport.md) is a pure crate, and has its own entry. This one is about what real sockets and real kernels added.
+
+All runs here crossed [real packets](lossy-network.md), unless they say otherwise. They shared 32 cores with other work, at the load that is given, so a difference of
+less than a fifth means nothing. Each number is one run.
+
+## What it bought
+
+`unshare -rn waybill measure lossy --rate 10000 --bench '--duration 10'`, at a load of 35 to 52. The new build was not a release build.
+
+| Pop p99 (read p99), ms | No loss | 0.1% | 1% | Bursts of 10 ms |
+|---|---|---|---|---|
+| Before, TCP with BBR | 198 (29) | 326 (120) | 1,346 (586), and 21,570 failed | 293 (105) |
+| QUIC with parity | 194 (19) | 163 (4) | 171 (9) | 227 (35) |
+
+With `--rate 6000 --bottleneck 6000000`, a CUBIC flow got 82% of the link beside QUIC, and 79% beside our TCP. Our pop p99 was 190 ms and 325.
+
+## TCP stays the link
+
+We could have replaced the TCP link with QUIC. We kept it because it already admits a peer, settles crossed dials, and tells at once of a process that has died.
+Its hello offers QUIC, and its answer takes the offer. So a node with `links.transport = "tcp"`, or an older one, needs no other code.
+
+That left one trap. While QUIC carries the messages, TCP has only four keep-alives a second, and so repairs a loss by its timers. We reckoned that two losses in a row would outlast
+the link's limit of one second's silence, which at 1% would drop some link of a shard every few minutes. A message that comes by QUIC now excuses the socket's silence for ten seconds.
+
+## Which thread
+
+At the peak the replica thread already uses 0.85 of a core. These are `perf`'s samples of four nodes in 5 s, at 25,000 pops a second through the plain proxy, at a load of 75 to 130.
+TCP had no TLS here, and QUIC always encrypts.
+
+| | Replica | QUIC | Gateway | Log | All, over TCP's |
+|---|---|---|---|---|---|
+| TCP | 2,934 | | 3,324 | 922 | |
+| QUIC on the replica thread (`7f88329c`) | 3,739 | | 3,279 | 909 | 1.10 |
+| TCP, again | 2,916 | | 3,559 | 881 | |
+| **QUIC on its own thread** | 2,043 | 1,213 | 2,917 | 810 | 0.95, or 1.16 if the gateway's share is taken as the unit |
+
+So a thread takes work off the replicas, where the first design added a quarter to it. A node that is so short of cores that it [rests](pacing.md) would only pay for the wake-ups,
+and runs the same `Worker` on its replica thread.
+
+The thread endangered a rule: after a pause, no timer may fire before the sockets have been read. So if either thread has been held up for 20 ms, the replica thread gives the
+worker a turn itself. Its first version waited for the worker's lock. A flooded thread takes its lock again before a waiter wakes, so it now tries the lock, and stops once the
+other thread has done the turn for it. We found that by reading, not by a failure.
+
+## A path that shrinks
+
+We began with QUIC's discovery of the packet size, up to 1,452 bytes. Then all paths were made to drop packets above 1,280 bytes, at 6,000 pops a second and a load of 55.
+
+| | Slowest pop, ms | Failed | Seals heard of |
+|---|---|---|---|
+| Discovery (before `471b178d`) | 2,150 | 31,740 | 20 |
+| **No discovery**, with 1,232 bytes | 259 | 0 | 0 |
+
+Small packets still passed, so the link looked alive for three round trips. Fixed packets avoid the problem, for about 1% more bytes and a fifth more packets. We then took QUIC's own least size, 1,200, so that
+any path that passes a handshake passes everything. Live and gateway links on TCP keep their segments within 1,280 bytes too, because they give up sooner than the kernel tries smaller ones.
+Bulk links and transfers wait long enough for `tcp_mtu_probing`, which we now ship. A path that silently drops even 1,280 bytes passes neither carrier's full packets, and we do nothing about that.
+
+## Bulk links
+
+We had meant to leave them on TCP, as "catching up". But whatever exceeds 128 KiB in one heartbeat takes the bulk link, so every burst of writes met a slow start there. At a load of 34 to 54:
+
+| | TCP (before `ca38f53d`) | **QUIC** | TCP, 1% loss | **QUIC, 1% loss** |
+|---|---|---|---|---|
+| A pipeline of 20,000 pushes, 4 MB, on a new link, ms | 652 | 256 | 626 | 314 |
+| The same again, 1.5 s later | 375 | 161 | 598 | 199 |
+| The first push of 8 MiB, and how long it held another writer | 1,128; 387 | 609; 33 | refused; 482 | refused; 155 |
+| The same under `WB.HOLD` | 1,640 | 1,659 | 6,951 | 3,939 |
+| A region is current after a cut of 6 s, s | 3.3 | 2.6 | 4.2 | 2.1 |
+| The slowest pop elsewhere meanwhile, ms | 781 | 555 | 876 | 374 |
+
+A push of 60 MiB was refused on either carrier, as it was before QUIC. The commands were `measure large push-8 --packets` and `measure heal --packets --rate 10000 --cut 6`. A bulk link is a second connection, and not a second stream, so that the
+transport needed no change and a heartbeat shares no window with it.
+
+## Falling back to a cold connection
+
+The simulator said that blocking UDP costs a round trip and 100 ms. On real TCP it cost two seconds, because the connection had carried only keep-alives, and began with ten segments.
+No socket option sets the first window. But BBR never forgets a rate while its sender is idle, so we show it one: 768 KiB of keep-alives, once, when QUIC has sent that peer 4 MiB.
+`ss` showed the same estimate and window 36 s later.
+
+All UDP was blocked with `measure lossy none --bench "--fault '6:slow all --block-udp'"`, at a load of 115 to 250.
+
+| Slowest pop in ms; failed | Cold | **Warmed up** |
+|---|---|---|
+| 15,000 pops a second | 2,232; 131 and 1,929; 5,388 | 488; 0 and 394; 0 |
+| 25,000 | 2,417; 20,094 | 771; 0 |
+| 15,000, with 0.1% loss | | 2,445; 44,011 in a run of 45 s. After `e6758896`, 974; 0 and 653; 0 in runs of 12 s |
+
+We did not trace the bad run. The machine's load was 150, and the transport then still took jitter for congestion, on which it waits a second before it falls back.
+
+## Floods
+
+A stranger sent one node packets of 1,200 bytes over loopback, while the cluster served 3,000 pops a second at a load of 49. It got no answer, no lane was sealed, no link fell back and no pop failed.
+
+| Packets a second | Pop p99, ms | The QUIC thread, in cores |
+|---|---|---|
+| None | 175 | 0.08 |
+| 275,000 | 332 | 0.5 |
+| 6,800,000, most of which the kernel dropped | 302 | 0.7 |
+
+The delay is that of the peers' packets, which share the socket's buffer. A connected socket for each peer would keep them apart. We did not build that, since the peer port belongs behind a firewall.
+
+## What stays on TCP
+
+A rebuild of 600 MB took 20.3 s with no loss and 23.5 s at 0.1% (`measure rebuild --packets --megabytes 600 --rate 2000`, at a load of 70 to 230). Its stripes took 8.0 s and 10.6.
+The clock's votes last 2 s, and a majority of them is enough, so a ping that is sent again costs nothing. A gateway on a detour pays a round trip for each loss, and drops its link only after 3 s of silence.
+
+A node tries BBR on a spare socket when it starts or reloads, so `status` can name a refusal before any link is slow. Over loopback it asks for nothing, so a local cluster is healthy on any kernel.
