@@ -18,9 +18,9 @@ had become the limit: a connection with a backlog gave every read a floor in the
 |---|---|---|
 | Keep a lead for as long as a connection streams | Every hot read waits for the slowest recent hop, and a loop must track that. [It was tried](hot-reads.md), and left a median of 66 to 134 ms | Not built again |
 | Snapshot the keyspace on a grid of times | It would serve scripts and `SCAN` too. But each write after a snapshot copies a row of 128 slots and a path of a tree | Not built |
-| Keep versions only of keys that a read has found too new | Writes to other keys pay nothing. But each first miss outdates every hot read in flight behind it | Not built |
+| Keep versions of every key, while any read comes late | One streaming reader could triple the cost of a shard's writes: see below | Built, in `25b4f0e4` |
 | Keep versions, with no clock at the gateway, and repeat as of the needed time | Nothing new is assumed, and no read runs more than twice | Built. It is what a node without a proof does |
-| **Keep versions, and choose the time first** | Overlapping reads rest on the proof across shards | Chosen |
+| **Keep versions of the keys that are being read, and choose the time first** | Overlapping reads rest on the proof across shards | Chosen |
 
 ## The design
 
@@ -29,6 +29,20 @@ every flush, sweep, move and restore would have to be in it. Here a missing vers
 `Writer::prepare_change`, and no rule for the time of a slot's *take*: a key's stamp moves with it, and what it held at a time does not depend on where.
 
 **A version is a reference count.** Entries were copy-on-write already, for checkpoints. A large collection pays one path for each envelope that edits it. A long string would be copied whole, so it has no versions.
+
+**Only keys in demand get versions.** We guessed that a version would add 0.2 µs to a write, and at first kept them for all keys. It is more, unless the key is written several times in an envelope
+(`cargo run --release -p waybill-keyspace --example versions`, one run on a busy machine):
+
+| Nanoseconds for a write | With no version | With one |
+|---|---|---|
+| `INCR` of 10 keys | 208 | 246 |
+| `RPUSH` to one list | 105 | 181 |
+| `INCR` of 200,000 keys | 556 | 1,890 |
+| `HSET` of 200,000 keys | 656 | 1,949 |
+| `RPUSH` to 1,000 lists | 143 | 1,847 |
+
+So each read with a time sets a bit for its key, which lasts 10 to 20 s, and other keys pay only for testing theirs. A key's first read can now miss, but a key that is seldom read is seldom written in those few milliseconds.
+The bits also replaced the timer that switched versions on.
 
 **One trap.** Two lanes can have envelopes with one time, and the second then gets a stamp that is a nanosecond later. Its run may have been seen in another shard with the earlier stamp. So a version ends
 at the envelope's order time, and not at its stamp.
@@ -58,8 +72,16 @@ In the simulator, one connection streams 5,000 reads a second of two keys that a
 | 10,000 | 1,325 / 2,067 | 15.1 / 40 | 1.00 |
 | 40,000 | 9,380 / 18,425 | 20.2 / 43 | 1.00 |
 
+`waybill bench mixed --small-keys --keys 100000 --connections 64 --duration 5` has Zipf keys and many overlapping reads. It ran through gateways, with 16 nodes and the generator on 8 cores of a machine at a load of over 100. One run of each:
+
+| Operations offered a second | Before: reads done in each second | Worst p99 of a second, ms | Run for each offered | Now: reads done | Worst p99 | Run for each |
+|---|---|---|---|---|---|---|
+| 100,000 | 82,000 to 101,000 | 259 | 1.14 | 89,000 to 90,000 | 65 | 1.00 |
+| 300,000 | 138,000, falling to 44,000 | Over 1,670 | 1.06, with most of them late | 196,000 to 335,000 | 635 | 1.00 |
+
 ## What is still weak
 
 - A stream of read-only scripts, or of `DBSIZE`, on hot keys still takes the old path. In the simulator's scene it runs 1.7 reads for each, with a p99 of 66 ms (2.1 and 72 before).
 - The loop that steers the lead is still there, for those.
+- A write to a key that is being read with times costs up to 1.7 µs more.
 - An absent key shares its stamp with its slot. So its answer is late if another key of that slot was removed after the read's time.

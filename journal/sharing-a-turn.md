@@ -62,6 +62,6 @@ A new connection counts as a reader. As a writer, each connection of a flood wou
 | 1,000, of 1 | 12.5; 146 / 214 | 13.6; 138 / 198 | 13.3; 138 / 206 |
 | Reads a second, in the two floods | 1.02 and 1.19 million | 1.02 and 1.11 | 0.80 and 0.86 |
 
-The last design keeps a debt, and was better in one median and worse in the tails, so it was removed. It is in `DEBT`.
+The last design keeps a debt, and was better in one median and worse in the tails, so it was removed. It is in `0f96b1b4`.
 
 A connection that mixes a flood of reads with a write now and then counts as a writer, and shares the writers' line as before.

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use cluster::Database;
 use timestamp::Time;
 use waybill_keyspace::{Effects, Keyspace, Versions, lookup};
 
@@ -11,18 +12,26 @@ const WRITES: u64 = 1_000_000;
 const ENVELOPE: u64 = 100;
 
 /// Nanoseconds for each write. `#` in the command stands for one of `keys` numbers.
-fn cost(command: &str, keys: u64, keeps: bool) -> u64 {
+fn cost(command: &str, keys: u64, are_read: bool) -> u64 {
     let args = |step: u64| -> Vec<Bytes> {
         let text = command.replace('#', &(step * 7919 % keys).to_string());
         text.split(' ').map(|word| Bytes::copy_from_slice(word.as_bytes())).collect()
     };
     let all = Vec::from_iter((0..WRITES).map(args));
     let (mut keyspace, mut effects) = (Keyspace::new(0..16384), Effects::default());
-    effects.versions = keeps.then(Box::<Versions>::default);
+    let (versions, exists) =
+        (Box::<Versions>::default(), lookup(b"exists").expect("it is a command"));
+    for args in all.iter().take(if are_read { keys as usize } else { 0 }) {
+        let (args, meter) = (["exists".into(), args[1].clone()], Default::default());
+        keyspace.read_as_of(&versions, (Database::ZERO, Time::ZERO), exists, &args, 0, &meter);
+    }
+    effects.versions = Some(versions);
     let began = Instant::now();
     for (envelope, writes) in (1..).zip(all.chunks(ENVELOPE as usize)) {
         let time = Time::from_nanos(envelope * 1_000_000);
-        effects.versions.iter_mut().for_each(|versions| versions.begin(time));
+        let versions = effects.versions.as_mut().expect("they were just put there");
+        versions.advance(time);
+        versions.begin(time);
         for args in writes {
             effects.meter = Default::default();
             effects.ready.clear();
@@ -34,10 +43,15 @@ fn cost(command: &str, keys: u64, keeps: bool) -> u64 {
 }
 
 fn main() {
-    let commands =
-        [("incr k#", 10), ("incr k#", 200_000), ("hset k# f v", 200_000), ("rpush k# job", 1), ("rpush k# job", 1000)];
+    let commands = [
+        ("incr k#", 10),
+        ("incr k#", 200_000),
+        ("hset k# f v", 200_000),
+        ("rpush k# job", 1),
+        ("rpush k# job", 1000),
+    ];
     for (command, keys) in commands {
-        let [without, with] = [false, true].map(|keeps| cost(command, keys, keeps));
-        println!("{command}, {keys} keys: {without} ns, and {with} with versions");
+        let [without, with] = [false, true].map(|are_read| cost(command, keys, are_read));
+        println!("{command}, {keys} keys: {without} ns, and {with} if they are read as of a time");
     }
 }

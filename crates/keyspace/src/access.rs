@@ -189,6 +189,7 @@ impl<'a> Reader<'a> {
         let place = Place::new(self.keyspace, self.database, key)?;
         let slot = self.keyspace.slot(place.slot);
         let (mut entry, mut absent_since) = (slot.entries.get(place.position, key), slot.removed);
+        self.versions.inspect(|versions| versions.note_read(place));
         if let Some(versions) = self.versions
             && entry.map_or(absent_since, |it| it.label().stamp) > self.time
             && let Some(version) = versions.at(place, self.time)
@@ -432,7 +433,7 @@ impl<'a> Writer<'a> {
             self.save(place);
         }
         if let Some(versions) = &mut self.effects.versions {
-            versions.keep(self.keyspace.slot(place.slot), place);
+            versions.note_write(self.keyspace.slot(place.slot), place);
         }
         self.meter().check().is_ok().then(|| self.keyspace.used_bytes())
     }

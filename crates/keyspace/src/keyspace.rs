@@ -156,9 +156,9 @@ impl Keyspace {
         Keyspace::run_read(reader, command, args)
     }
 
-    /// Runs a read as of a `time` that this keyspace has passed. Returns `None` if a key has changed since,
+    /// Runs a read as of a `time` that this keyspace may have passed. Returns `None` if a key has changed since,
     /// and `versions` lacks what it held.
-    pub fn read_past(
+    pub fn read_as_of(
         &self,
         versions: &Versions,
         (database, time): (Database, Time),

@@ -24,6 +24,7 @@ mod chunks;
 mod collections;
 mod command;
 mod commands;
+mod demand;
 pub mod errors;
 mod guard;
 mod keyspace;

@@ -2,7 +2,8 @@
 //!
 //! A version is positive evidence: this key held this from one time until another. So any number may be
 //! missing, and a read that finds none only gets a later answer. No write sees them, and replicas need not
-//! keep the same ones.
+//! keep the same ones. Only keys that have lately been read in this way get any, since a version can cost more
+//! than its write.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use timestamp::Time;
 
 use crate::access::Place;
 use crate::collections::Named;
+use crate::demand::Demand;
 use crate::reaper;
 use crate::slot::Slot;
 use crate::value::{Entry, Value};
@@ -66,6 +68,7 @@ pub struct Versions {
     by_key: FxHashMap<Address, VecDeque<Version>>,
     oldest_first: VecDeque<(Time, Address)>,
     bytes: usize,
+    demand: Demand,
     /// The order time of the writes that are being applied.
     time: Time,
 }
@@ -74,14 +77,31 @@ impl Versions {
     /// The writes that follow take effect at `time`, which must never decrease.
     pub fn begin(&mut self, time: Time) {
         self.time = time;
+    }
+
+    /// Forgets what is too old at this order time.
+    pub fn advance(&mut self, time: Time) {
+        self.demand.advance(time);
         let age = |versions: &Versions| versions.oldest_first.front().map(|it| time.since(it.0));
         if age(self) > Some(VERSIONS_KEPT_FOR + BUNCH) {
             self.drop_while(|it| age(it) > Some(VERSIONS_KEPT_FOR));
         }
     }
 
-    /// Keeps what a key holds, because it is about to change.
-    pub(crate) fn keep(&mut self, slot: &Slot, place: Place) {
+    /// The key is being read as of a time.
+    pub(crate) fn note_read(&self, place: Place) {
+        self.demand.note(place.position);
+    }
+
+    /// Keeps what a key holds if it is in demand, because it is about to change.
+    #[inline]
+    pub(crate) fn note_write(&mut self, slot: &Slot, place: Place) {
+        if self.demand.has(place.position) {
+            self.keep(slot, place);
+        }
+    }
+
+    fn keep(&mut self, slot: &Slot, place: Place) {
         let entry = slot.entries.get(place.position, place.key);
         let (since, until) = (entry.map_or(slot.removed, |it| it.label().stamp), self.time.nanos());
         let is_long = |it: &Entry| matches!(it.value(), Value::String(it) if it.as_slice().len() > STRING_BYTES_MAX);
@@ -151,7 +171,11 @@ mod tests {
             (Keyspace::new(0..16384), Some(Box::<Versions>::default()));
         let run = |step: u64| {
             let time = Time::from_nanos(step * 1_000_000);
-            versions.iter_mut().for_each(|it| it.begin(time));
+            if let Some(versions) = &mut versions {
+                versions.advance(time);
+                versions.begin(time);
+                versions.demand.note(crate::collections::position_of(b"a"));
+            }
             let words = if step == 1 { first } else { command };
             let args = Vec::from_iter(words.iter().map(|it| Bytes::copy_from_slice(it)));
             let mut effects = Effects { versions: versions.take(), ..Effects::default() };
@@ -176,5 +200,16 @@ mod tests {
     fn nothing_piles_up_for_a_long_string_or_for_writes_that_change_nothing() {
         assert!(peak(&[b"setrange", b"a", b"100000", b"x"], &[b"append", b"a", b"x"], 100) < 500);
         assert!(peak(&[b"lpop", b"a"], &[b"lpop", b"a"], 100) < 500);
+    }
+
+    #[test]
+    fn a_key_that_nobody_reads_has_none() {
+        assert_eq!(peak(&[b"incr", b"b"], &[b"incr", b"b"], 100), 0);
+        let mut demand = Demand::default();
+        demand.note(7);
+        for (seconds, is_in_demand) in [(1, true), (10, true), (11, false)] {
+            demand.advance(Time::ZERO + Duration::from_secs(seconds));
+            assert_eq!(demand.has(7), is_in_demand);
+        }
     }
 }

@@ -376,7 +376,7 @@ impl Replica {
         if Rule::TimeNeedsWitnesses.is_kept() {
             self.reached = self.reached.min(self.order.witnessed_time(now));
         }
-        self.state.keep_versions(self.reads.needs_versions(now.mono));
+        self.state.forget_old_versions(self.order.applied_time());
         self.apply_commits(now);
         self.exchange_maps(now);
         self.publish_status(now);

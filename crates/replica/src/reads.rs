@@ -59,9 +59,6 @@ const LOCAL_WORK: u64 = 4 << 20;
 /// A gateway's time that is further ahead of this replica's `latest` would make its read wait for too long.
 const AHEAD_MAX: Duration = Duration::from_millis(50);
 
-/// Writes keep old versions for this long after a read has come too late for its time.
-const VERSIONS_NEEDED_FOR: Duration = Duration::from_secs(10);
-
 /// The parts of the replica that a read consults.
 pub struct View<'a> {
     pub now: Now,
@@ -197,7 +194,6 @@ pub struct Reads {
     /// False only when the simulator breaks that rule.
     has_floor: bool,
     is_proved_across_shards: bool,
-    needs_versions_until: Duration,
     unapplied: UnappliedWrites,
     /// One wait list for each [`Obstacle`]. Their thresholds are the read's arrival, its floor, and
     /// the time of the write that it waits for.
@@ -225,11 +221,6 @@ impl Reads {
 
     pub fn set_proved_across_shards(&mut self, is_proved: bool) {
         self.is_proved_across_shards = is_proved;
-    }
-
-    /// Whether the state should keep what it overwrites.
-    pub fn needs_versions(&self, now: Duration) -> bool {
-        now < self.needs_versions_until
     }
 
     /// The read's floor by its gateway's time, if this replica may take that in place of its own.
@@ -498,12 +489,9 @@ impl Reads {
         let wanted = if wishes.validity { view.order.horizon() } else { floor };
         let unchanged_through = self.unchanged_through(database, op, floor, wanted, view)?;
         let salt = self.waits.answered;
-        let mut reading = None;
-        if wishes.exact_time && floor < view.state.tables.stamp {
-            self.needs_versions_until = view.now.mono + VERSIONS_NEEDED_FOR;
-            reading = view.state.read_past(database, op, floor, salt);
-            self.waits.looked_back += u64::from(reading.is_some());
-        }
+        let reading =
+            wishes.exact_time.then(|| view.state.read_as_of(database, op, floor, salt)).flatten();
+        self.waits.looked_back += u64::from(reading.is_some() && floor < view.state.tables.stamp);
         let reading = reading.or_else(|| view.state.read_if_owned(database, op, floor, salt));
         let reading = reading.ok_or(Obstacle::Elsewhere)?;
         self.waits.work += reading.work as u64;

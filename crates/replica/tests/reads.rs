@@ -115,12 +115,10 @@ impl Shard {
         self.answer().expect("it is answered")
     }
 
-    /// Has the first replica keep old versions, by sending it a read that comes late.
+    /// Has the first replica keep old versions of the keys that these tests use, by reading them.
     fn keep_versions(&mut self) {
         self.replicas[0].set_proved_across_shards(true);
-        let time = self.now.cluster_time;
-        self.apply(&["incr other"]);
-        self.ask_as_of("get other", time);
+        self.ask_as_of("exists a b list hash", self.now.cluster_time);
     }
 
     /// Writes in a session of its own, and waits for that. Returns the write's time.

@@ -90,9 +90,15 @@ impl State {
         self.if_owned(database, op, self.read(database, op, time, salt))
     }
 
-    /// Runs a read as of a `time` that this state has passed. Returns `None` unless it names its keys,
+    /// Runs a read as of a `time` that this state may have passed. Returns `None` unless it names its keys,
     /// they are owned, and what they held then is known.
-    pub fn read_past(&self, database: Database, op: &Op, time: Time, salt: u64) -> Option<Reading> {
+    pub fn read_as_of(
+        &self,
+        database: Database,
+        op: &Op,
+        time: Time,
+        salt: u64,
+    ) -> Option<Reading> {
         let (Op::Command(args), Some(versions)) = (op, &self.versions) else { return None };
         let command = keyspace::lookup_at(self.level(), &args[0])?;
         let is_plain = !matches!(command.group, Group::PubSub | Group::Scripting);
@@ -101,7 +107,7 @@ impl State {
         }
         let meter = Meter::at(self.level());
         let reading =
-            self.keyspace.read_past(versions, (database, time), command, args, salt, &meter)?;
+            self.keyspace.read_as_of(versions, (database, time), command, args, salt, &meter)?;
         self.if_owned(database, op, reading)
     }
 

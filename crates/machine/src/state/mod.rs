@@ -99,6 +99,7 @@ pub struct State {
     /// What the last envelope published.
     publications: Vec<wire::Publication>,
     grown_streams: Vec<u64>,
+    /// Absent only while an envelope is being applied.
     versions: Option<Box<Versions>>,
     pub ops_applied: u64,
     pub trail: Trail,
@@ -126,7 +127,7 @@ impl State {
             notified: Vec::new(),
             publications: Vec::new(),
             grown_streams: Vec::new(),
-            versions: None,
+            versions: Some(Box::default()),
             ops_applied: 0,
             trail: Trail::default(),
             builders: Builders::default(),
@@ -141,7 +142,7 @@ impl State {
         use std::mem::replace;
         tables.levels.assert_supported();
         self.builders.clear();
-        self.versions = None;
+        self.versions = Some(Box::default());
         keyspace.set_owned(tables.moves.owned.clone(), tables.moves.owned_since);
         tables.calendar.show_to(&mut keyspace);
         (replace(&mut self.keyspace, keyspace), replace(&mut self.tables, tables))
@@ -195,9 +196,9 @@ impl State {
         responses
     }
 
-    /// Says whether to keep what envelopes overwrite, for [`State::read_past`].
-    pub fn keep_versions(&mut self, is_wanted: bool) {
-        self.versions = is_wanted.then(|| self.versions.take().unwrap_or_default());
+    /// Forgets the versions for [`State::read_as_of`] that are too old at this order time.
+    pub fn forget_old_versions(&mut self, time: Time) {
+        self.versions.iter_mut().for_each(|versions| versions.advance(time));
     }
 
     /// The work that the last envelope took beyond what its size accounts for, in estimated
