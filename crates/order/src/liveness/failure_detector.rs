@@ -60,13 +60,14 @@ impl FailureDetector {
         if stall > patience / 2 || !majority_ticked_within(view, patience) {
             self.lanes.iter_mut().for_each(|lane| lane.forgive(now));
         }
-        let may_judge = majority_ticked_within(view, patience / 2);
+        // Heartbeats that have been queued for many seconds still tick, but their echoes are stale.
+        let may_judge = || majority_ticked_within(view, patience / 2) && view.hears_majority();
         let mut suspicions = [None; MAX_REPLICAS];
         for lane in view.config.others() {
             let patience = patience_for(view, lane);
             self.lanes[lane].observe(view, repair, lane);
             suspicions[lane] =
-                self.lanes[lane].judge(view, lane, patience, alarm).filter(|_| may_judge);
+                self.lanes[lane].judge(view, lane, patience, alarm).filter(|_| may_judge());
         }
         suspicions
     }
@@ -142,8 +143,9 @@ impl LaneWatch {
         let transfer = transfer_allowance(view.lanes[lane].frontier().1);
         // An owner that has restarted, or whose heartbeats withhold promises, bears witness itself.
         let vouched = view.peers[lane].time;
-        let is_attested =
-            || vouched == Time::ZERO || vouched > self.promise.1 || !is_heard_by_all(view, lane);
+        let is_attested = || {
+            vouched == Time::ZERO || vouched > self.promise.1 || is_missed_by_another(view, lane)
+        };
         if now >= silent_at && is_attested() {
             Some(Suspicion::Silent)
         } else if now >= self.kept_up + with_detour * 2 {
@@ -159,18 +161,21 @@ impl LaneWatch {
 /// Whether every other peer says that it does not hear the lane's owner. None of them can then
 /// relay anything new, so there is no need to wait for a detour.
 fn is_heard_by_none(view: &View, lane: usize) -> bool {
-    let is_deaf = |peer| view.is_present(peer) && view.gossip[peer].is_deaf_to(lane);
-    let deaf = view.config.others().filter(|&peer| peer != lane && is_deaf(peer)).count();
+    let deaf =
+        view.config.others().filter(|&peer| peer != lane && misses(view, peer, lane)).count();
     deaf > 0 && deaf + 2 == view.config.replicas
 }
 
-/// Whether there are other peers, and they all say that they hear the lane's owner. One fence is enough
-/// to end a term, so a replica whose own links or CPU are slow must not go by its own ears alone.
+/// Whether some other peer says that it does not hear the lane's owner either. One fence is enough to
+/// end a term, so a replica whose own links or CPU are slow must not go by its own ears alone.
 ///
-/// Their word comes no later than the owner's last promises would by a detour, so it hardly delays a failover.
-fn is_heard_by_all(view: &View, lane: usize) -> bool {
-    let witnesses = || view.config.others().filter(|&peer| peer != lane && view.is_present(peer));
-    witnesses().next().is_some() && witnesses().all(|peer| !view.gossip[peer].is_deaf_to(lane))
+/// That word comes when the owner's last promises would by a detour, so it hardly delays a failover.
+fn is_missed_by_another(view: &View, lane: usize) -> bool {
+    view.config.others().any(|peer| peer != lane && misses(view, peer, lane))
+}
+
+fn misses(view: &View, peer: usize, lane: usize) -> bool {
+    view.is_present(peer) && view.gossip[peer].is_deaf_to(lane)
 }
 
 /// Whether a lane stands still here through my own fault: I cannot take its envelopes, a third
