@@ -130,7 +130,8 @@ impl LaneWatch {
         let now = view.now.mono;
         let ticked = view.links[lane].last_tick();
         // If the direct link stalls, promises need this long to arrive through a third replica.
-        let with_detour = patience.max(view.detour(lane) + view.heartbeat_interval() * 3);
+        let detour = view.detour(lane) + view.heartbeat_interval() * 3;
+        let with_detour = patience.max(detour);
         // An owner whose heartbeats still come may be limiting its promises because of overlapping
         // reservations, so it gets up to twice as long.
         let quiet_since = ticked.clamp(self.promise_moved, self.promise_moved + with_detour);
@@ -140,6 +141,8 @@ impl LaneWatch {
         }
         alarm.set(silent_at);
 
+        // Gaps in its own heartbeats earn it nothing here, since a queue on its way out makes those.
+        let may_trail_for = view.network.patience_for_lanes().max(detour) * 2;
         let transfer = transfer_allowance(view.lanes[lane].frontier().1);
         // An owner that has restarted, or whose heartbeats withhold promises, bears witness itself.
         let vouched = view.peers[lane].time;
@@ -148,7 +151,7 @@ impl LaneWatch {
         };
         if now >= silent_at && is_attested() {
             Some(Suspicion::Silent)
-        } else if now >= self.kept_up + with_detour * 2 {
+        } else if now >= self.kept_up + may_trail_for {
             Some(Suspicion::Trailing)
         } else if now >= self.usable_moved + with_detour * 2 + view.widest_rtt() + transfer {
             Some(Suspicion::Incomplete)

@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use super::network::Gossip;
 use super::repair::Repair;
 use super::view::{LEFT_BEHIND_FROM, View};
 use crate::safety::commit::Progress;
@@ -42,7 +41,8 @@ impl Pace {
         self.has_caught_up = is_current(view, repair) || (self.has_caught_up && is_still_close());
         let allowed = if self.is_left_behind { LEFT_BEHIND_UNTIL } else { LEFT_BEHIND_FROM };
         let reach = view.core.applied_time() + allowed;
-        self.is_left_behind = view.config.others().any(|it| presumably_applied(view, it) > reach);
+        let furthest = view.config.others().map(|peer| view.gossip[peer].applied).max();
+        self.is_left_behind = furthest.is_some_and(|it| it + inbound_delay(view) > reach);
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -54,19 +54,17 @@ impl Pace {
     }
 }
 
-/// How far a peer's latest heartbeat would say that it has applied, if nothing had held that up.
+/// By how much even the freshest of my peers' heartbeats is older than its route explains.
 ///
-/// A replica with a queue on its way in hears of its peers' progress as late as it gets their envelopes.
+/// A replica with queues on its way in hears of its peers' progress as late as it gets their envelopes.
 /// If it took their word as it stands, it would never find itself behind.
-fn presumably_applied(view: &View, peer: usize) -> Time {
-    let Gossip { applied, applied_as_of, .. } = view.gossip[peer];
-    let is_gone = !view.is_present(peer) && view.config.others().any(|it| view.is_present(it));
-    if is_gone || applied_as_of == Time::ZERO {
-        return applied;
-    }
-    let usual_age =
-        view.links[peer].route_rtt().unwrap_or_default() / 2 + view.heartbeat_interval();
-    applied + view.core.cluster_time(view.now).since(applied_as_of).saturating_sub(usual_age)
+fn inbound_delay(view: &View) -> Duration {
+    let delay = |peer: usize| {
+        let as_of = Some(view.gossip[peer].applied_as_of).filter(|&it| it != Time::ZERO)?;
+        let usual = view.links[peer].route_rtt()? / 2 + view.heartbeat_interval();
+        Some(view.core.cluster_time(view.now).since(as_of).saturating_sub(usual))
+    };
+    view.config.others().filter_map(delay).min().unwrap_or_default()
 }
 
 /// Whether this replica is close enough behind the majority for others to wait on its lane.
