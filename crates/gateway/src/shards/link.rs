@@ -16,6 +16,12 @@ const LATE_AFTER: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
+/// A link is *backlogged* while a ping is this long past its RTT, whatever else comes meanwhile. The
+/// replica may well have sent its gateways away by then, but that status waits in the same queue.
+const BACKLOGGED_AFTER: Duration = Duration::from_millis(150);
+/// While a write is overdue, the link is pinged this often.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+
 /// The wait before dialling again, while commands need the link and while none does.
 const URGENT_REDIAL_AFTER: Duration = Duration::from_millis(100);
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
@@ -55,6 +61,10 @@ pub struct Link {
     /// Since when a ping has been out and nothing at all has been heard.
     doubted_since: Option<Duration>,
     is_silent: bool,
+    /// Since when a ping has been out, leaving out the time in which this node did not run.
+    pong_awaited_since: Option<Duration>,
+    is_backlogged: bool,
+    next_probe: Duration,
     /// The round and the departure of a reservation that is being timed.
     reserve_sent: Option<(u64, Duration)>,
     smoothed_rtt: Option<Duration>,
@@ -74,6 +84,9 @@ impl Link {
             ping_sent: None,
             doubted_since: None,
             is_silent: false,
+            pong_awaited_since: None,
+            is_backlogged: false,
+            next_probe: Duration::ZERO,
             reserve_sent: None,
             smoothed_rtt: None,
             last_rtt: None,
@@ -97,11 +110,11 @@ impl Link {
     }
 
     pub fn is_late(&self, now: Duration) -> bool {
-        self.has_been_doubted(now, LATE_AFTER)
+        self.is_overdue(self.doubted_since, now, LATE_AFTER)
     }
 
     pub fn is_dead(&self, now: Duration) -> bool {
-        self.has_been_doubted(now, DEAD_AFTER)
+        self.is_overdue(self.doubted_since, now, DEAD_AFTER)
     }
 
     pub fn takes_reads(&self) -> bool {
@@ -114,7 +127,7 @@ impl Link {
 
     /// Among the replicas that take writes, those with the least of this are used.
     pub fn reluctance(&self) -> u8 {
-        if self.status.leaving { 2 } else { self.status.slow.into() }
+        if self.status.leaving { 2 } else { (self.status.slow || self.is_backlogged).into() }
     }
 
     /// An estimate of the order time that the replica would give a batch now.
@@ -180,7 +193,10 @@ impl Link {
     /// Takes any response as a sign of life, and notes the status and the RTT if it shows them.
     pub fn hear(&mut self, now: Duration, response: &Response) {
         let asked = match response {
-            Response::Pong(_) => self.ping_sent.take(),
+            Response::Pong(_) => {
+                (self.pong_awaited_since, self.is_backlogged) = (None, false);
+                self.ping_sent.take()
+            }
             Response::Reserved(reservation) => {
                 let timed = self.reserve_sent.take_if(|(round, _)| *round <= reservation.round);
                 timed.filter(|(round, _)| *round == reservation.round).map(|(_, sent)| sent)
@@ -217,7 +233,7 @@ impl Link {
         if !self.is_up() {
             return;
         }
-        if let Some(since) = &mut self.doubted_since {
+        for since in self.doubted_since.iter_mut().chain(&mut self.pong_awaited_since) {
             *since = now.min(*since + lost);
         }
         // On a busy machine every answer is late, and a ping for each would only add to the load.
@@ -227,19 +243,32 @@ impl Link {
             Some(silence) if now >= self.quiet_since + silence + slowness => self.ping(now, outbox),
             Some(_) => {}
         }
-        self.is_silent = self.has_been_doubted(now, SILENT_AFTER);
+        self.is_silent = self.is_overdue(self.doubted_since, now, SILENT_AFTER);
+        self.is_backlogged = self.is_overdue(self.pong_awaited_since, now, BACKLOGGED_AFTER);
+    }
+
+    /// Finds out whether the link is backlogged. Call it while a write is overdue.
+    pub fn probe(&mut self, now: Duration, outbox: &mut Outbox) {
+        if now >= self.next_probe {
+            self.next_probe = now + PROBE_EVERY;
+            self.send_ping(now, outbox);
+        }
     }
 
     pub fn ping(&mut self, now: Duration, outbox: &mut Outbox) {
         self.doubted_since.get_or_insert(now);
+        self.send_ping(now, outbox);
+    }
+
+    fn send_ping(&mut self, now: Duration, outbox: &mut Outbox) {
         if self.ping_sent.is_none() {
-            self.ping_sent = Some(now);
+            (self.ping_sent, self.pong_awaited_since) = (Some(now), Some(now));
             self.send(Request::Ping(()), outbox);
         }
     }
 
-    fn has_been_doubted(&self, now: Duration, patience: Duration) -> bool {
+    fn is_overdue(&self, since: Option<Duration>, now: Duration, patience: Duration) -> bool {
         let rtt = self.smoothed_rtt.unwrap_or(MAX_RTT);
-        self.doubted_since.is_some_and(|since| now >= since + rtt + patience)
+        since.is_some_and(|since| now >= since + rtt + patience)
     }
 }

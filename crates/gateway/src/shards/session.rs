@@ -162,6 +162,11 @@ impl Session {
         self.open.front().unwrap_or(&self.next).seq
     }
 
+    /// When the oldest open batch was first sent.
+    pub fn oldest_sent(&self) -> Option<Duration> {
+        self.open.front().map(|batch| batch.sent)
+    }
+
     pub fn has_room(&self) -> bool {
         self.window.has_room(self.next.bytes)
     }

@@ -412,6 +412,11 @@ impl Shard {
         let clock = self.write_link.map(|link| self.links[link].order_time(now));
         self.session.expire(now, clock, completions);
         self.reads.expire(now, self.is_out(now), completions);
+        if let Some((link, sent)) = self.write_link.zip(self.session.oldest_sent())
+            && now >= sent + QUIET_FOR_WRITES + self.links[link].rtt()
+        {
+            self.links[link].probe(now, outbox);
+        }
         for link in 0..self.links.len() {
             let silence = self.normal_silence(link);
             self.links[link].watch(now, lost, silence, outbox);

@@ -57,6 +57,12 @@ fn a_replica_with_a_slow_way_in_stops_no_loader() {
     assert_passes(Cause::SlowNode { region: 2, shortage: Shortage::Inbound, severity: 10 }, true);
 }
 
+/// Its gateways heard too late that its lane had closed, since its status waited behind its replies.
+#[test]
+fn nor_does_one_with_a_slow_way_out() {
+    assert_passes(Cause::SlowNode { region: 3, shortage: Shortage::Packets, severity: 10 }, false);
+}
+
 #[test]
 fn nodes_that_all_wait_for_their_cores_close_no_lane() {
     assert_passes(Cause::BusyNodes { longest_waits: [60, 60, 60, 60] }, false);
