@@ -245,3 +245,18 @@ fn a_shard_with_no_room_waits_with_its_lanes_open() {
     assert!(shard.lag_millis(0) < 3 * u128::from(DELAY_MS));
     assert!(shard.replicas.iter().all(|order| order.open_term() == Some(1)));
 }
+
+/// Seed 10006148. The checkpoint comes over another connection, and passes the news of the seal.
+#[test]
+fn a_checkpoint_beyond_a_replicas_own_promise_ends_its_term() {
+    let mut shard = Shard::start(10);
+    let promised = shard.replicas[SLOW].promised();
+    shard.replicas[SLOW].limit_promises(Some(promised));
+    shard.cut_for(1000);
+    assert_eq!(shard.replicas[SLOW].open_term(), Some(1));
+    let (now, cut) = (shard.now(), shard.replicas[0].cut());
+    assert!(shard.replicas[SLOW].install(now, cut));
+    assert_eq!(shard.replicas[SLOW].open_term(), None);
+    shard.replicas[SLOW].limit_promises(None);
+    shard.run_until(5000, Shard::has_reopened);
+}

@@ -140,6 +140,10 @@ impl Core {
         let is_ahead = self.is_behind(cut);
         if is_ahead {
             self.skip_to(cut);
+            // No horizon passes an open lane's promise. So my term is sealed, though I have yet to hear it.
+            if self.open_term().is_some() && cut.applied_time > self.promised() {
+                self.tenure.abandon();
+            }
             // Heartbeats report the positions as of the last write, so there has to be one.
             self.log(Record::Ceiling(self.clock.ceiling));
             self.emit(Event::Installed { time: cut.applied_time });
