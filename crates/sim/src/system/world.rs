@@ -302,6 +302,12 @@ impl World {
         cpu.map_or(Duration::ZERO, |cpu| cpu.used(side))
     }
 
+    /// How many items are in the ledgers of a running node's replicas.
+    pub fn unclaimed(&self, node: usize) -> usize {
+        let process = self.nodes[node].process.as_ref().expect("it runs");
+        process.replica_side.hosted().iter().map(|it| it.replica.stats().unclaimed).sum()
+    }
+
     /// Silently loses what one node sends to another. Cuts add up.
     pub fn cut(&mut self, from: usize, to: usize) {
         self.fault(|| format!("cut n{from} > n{to}"));
