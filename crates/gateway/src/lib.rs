@@ -161,7 +161,10 @@ impl Gateway {
 
     /// The client's next input may have waited in its socket since then, as when the node was paused.
     pub fn handle_unread_since(&mut self, id: ClientId, since: Duration) {
-        self.with_client(id, |client, _| client.input.backdate(since));
+        self.with_client(id, |client, _| {
+            client.input.backdate(since);
+            client.pipeline.note_slowed(since);
+        });
     }
 
     /// Says whether the client's socket has input that the node has not had time to read.
@@ -338,6 +341,10 @@ impl Gateway {
         while let Some(shard) = self.shared.shards.changed(position) {
             self.steer(now, shard);
             position += 1;
+        }
+        for position in 0..position {
+            let shard = self.shared.shards.changed(position).expect("it has been steered");
+            self.serve_waiters(now, shard, local);
         }
         for id in self.scheduler.take_ready() {
             if self.scheduler.is_ready(id) {
@@ -617,11 +624,10 @@ impl Gateway {
         }
     }
 
-    /// Lets a shard change replicas, and wakes the clients that waited for it.
+    /// Lets a shard change replicas.
     fn steer(&mut self, now: Duration, shard: ShardId) {
         let Shared { server, shards, .. } = &mut self.shared;
-        let is_awaited = self.scheduler.is_waiting_for(shard);
-        if is_awaited {
+        if self.scheduler.is_waiting_for(shard) {
             shards.get_mut(shard).note_demand(now);
             self.next_tick = self.next_tick.min(now + server.config.busy_tick);
         }
@@ -640,8 +646,42 @@ impl Gateway {
             });
             shards.resend(now, shard, ops.collect());
         }
-        if is_awaited && shards.get(shard).is_ready() {
-            self.scheduler.wake_waiters(shard);
+    }
+
+    /// Serves the clients that wait for a shard, for as long as it has room. They go ahead of those that
+    /// have only just asked, and each gets an equal part, so that a long pipeline keeps no other waiting.
+    fn serve_waiters(&mut self, now: Duration, shard: ShardId, local: ReadLocal) {
+        if !self.shared.shards.get(shard).is_ready() {
+            return;
+        }
+        let waiters = Vec::from_iter(self.scheduler.waiters_of(shard));
+        for (served, &id) in waiters.iter().enumerate() {
+            self.serve_rationed(now, id, &[shard], waiters.len() - served, local);
+            if !self.shared.shards.get(shard).is_ready() {
+                break;
+            }
+        }
+    }
+
+    /// Lets a client take one of so many `parts` of the room in these shards. If it wants more, it is
+    /// served again after the others.
+    fn serve_rationed(
+        &mut self,
+        now: Duration,
+        id: ClientId,
+        shards: &[ShardId],
+        parts: usize,
+        local: ReadLocal,
+    ) {
+        shards.iter().for_each(|&shard| self.shared.shards.get_mut(shard).ration(parts));
+        self.serve(now, id, local);
+        for &shard in shards {
+            let shard = self.shared.shards.get_mut(shard);
+            let was_crowded = shard.is_crowded();
+            shard.ration(1);
+            if was_crowded && !shard.is_crowded() {
+                self.scheduler.wake(id);
+            }
         }
     }
 
@@ -712,8 +752,10 @@ impl Gateway {
     /// If the round is over, serves its clients while its shards still take the run.
     fn conclude_round(&mut self, now: Duration, local: ReadLocal) {
         let Some(members) = self.shared.shards.conclude_round(now) else { return };
-        for id in self.scheduler.end_round() {
-            self.serve(now, id, local);
+        let mut clients = self.scheduler.end_round();
+        clients.sort_by_cached_key(|id| self.clients.get(id).map(|it| it.pipeline.last_logged()));
+        for (served, &id) in clients.iter().enumerate() {
+            self.serve_rationed(now, id, &members, clients.len() - served, local);
         }
         for shard in members {
             self.shared.shards.release(now, shard);

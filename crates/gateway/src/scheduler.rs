@@ -102,16 +102,6 @@ impl Scheduler {
         self.waiters_of(shard).next().is_some()
     }
 
-    /// Wakes the clients that wait for a shard. It may have room for only a few, so they go ahead of
-    /// the clients that have only just asked.
-    pub fn wake_waiters(&mut self, shard: ShardId) {
-        let waiters: Vec<ClientId> = self.waiters_of(shard).collect();
-        for id in &waiters {
-            self.entries.get_mut(id).expect("a waiter has its client").is_ready = true;
-        }
-        self.ready.splice(..0, waiters);
-    }
-
     /// Wakes the clients that wait for any shard, since they may need another now.
     pub fn wake_all_waiters(&mut self) {
         self.waiting.clone().into_iter().for_each(|(_, _, id)| self.wake(id));
@@ -161,7 +151,8 @@ impl Scheduler {
         assert!(entries().all(|(id, entry)| !entry.is_ready || self.ready.contains(id)));
     }
 
-    fn waiters_of(&self, shard: ShardId) -> impl Iterator<Item = ClientId> {
+    /// The clients that wait for a shard, in the order in which to serve them.
+    pub fn waiters_of(&self, shard: ShardId) -> impl Iterator<Item = ClientId> {
         let from = self.waiting.range((shard, Duration::ZERO, 0)..);
         from.take_while(move |waiter| waiter.0 == shard).map(|waiter| waiter.2)
     }

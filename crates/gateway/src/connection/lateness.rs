@@ -6,8 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A write is answered within 1.5 s, and the least patient stock client waits for this long.
-const LATE_AFTER: Duration = Duration::from_secs(2);
+use crate::pipeline::LATE_AFTER;
 
 /// Input that arrives within this long shares one mark, and so counts as slightly older than it is.
 const MARK_SPACING: Duration = Duration::from_millis(100);

@@ -12,6 +12,12 @@ use super::command::{ANSWER_WITHIN, Command, Deadline};
 /// `UNKNOWN`. This allows for a detour through another region.
 const LAST_COMMIT: Duration = Duration::from_millis(400);
 
+/// A shard that keeps writes waiting has a queue of its own, so its commits take longer.
+const LAST_COMMIT_UNDER_LOAD: Duration = Duration::from_millis(650);
+
+/// A write is answered within 1.5 s, and the least patient stock client waits for this long.
+pub const LATE_AFTER: Duration = Duration::from_secs(2);
+
 /// An upload needs all the time that it can get, and its fragments have just shown that commits work.
 const LAST_COMMIT_OF_UPLOAD: Duration = Duration::from_millis(250);
 
@@ -42,6 +48,11 @@ impl Pipeline {
         self.extension.last_send = self.extension.last_send.min(time);
     }
 
+    /// The commands that had arrived by `time` wait for room in a shard, or for this node to read them.
+    pub fn note_slowed(&mut self, time: Duration) {
+        self.slowed_at = self.slowed_at.max(Some(time));
+    }
+
     /// When the command must have its reply. Absent while its deadline is suspended.
     #[inline]
     pub(super) fn deadline(&self, command: &Command) -> Option<Duration> {
@@ -53,9 +64,25 @@ impl Pipeline {
     #[inline]
     pub(super) fn leave_by(&self, command: &Command) -> Option<Duration> {
         let Deadline::At(own) = command.own_deadline() else { return None };
-        let commit = if command.is_large() { LAST_COMMIT_OF_UPLOAD } else { LAST_COMMIT };
+        let is_slowed = self.slowed_at >= Some(command.waiting_since());
+        let commit = match (command.is_large(), is_slowed) {
+            (true, _) => LAST_COMMIT_OF_UPLOAD,
+            (false, true) => LAST_COMMIT_UNDER_LOAD,
+            (false, false) => LAST_COMMIT,
+        };
         let extended = self.extension.until.saturating_sub(commit).min(self.extension.last_send);
-        Some(own.saturating_sub(commit).max(extended))
+        let last = own.saturating_sub(commit).max(extended);
+        Some(if is_slowed { last.min(self.late_at(command).saturating_sub(commit)) } else { last })
+    }
+
+    /// A pop that is answered after this puts its job in the ledger, whatever replies came before it. A
+    /// connection that has chosen to wait takes that risk.
+    fn late_at(&self, command: &Command) -> Duration {
+        if !command.plan().takes() || self.holds_writes() || self.policy.is_strict {
+            return Duration::MAX;
+        }
+        let blocks_for = command.plan().blocks_for().unwrap_or_default();
+        (command.waiting_since() + LATE_AFTER).saturating_add(blocks_for)
     }
 
     /// Whether it is a write that has too little time left to be sent now.

@@ -90,6 +90,9 @@ impl Pipeline {
             if let Err(wait) = sent {
                 self.waits_for_window = matches!(wait, Wait::Shard(it) if shards.get(it).is_open());
                 self.waits_for_shard = matches!(wait, Wait::Shard(_)) && !self.waits_for_window;
+                if matches!(wait, Wait::Shard(it) if shards.get(it).is_crowded()) {
+                    self.note_slowed(now);
+                }
                 self.waits_for_window |= wait == Wait::Move && shards.has_brakes();
                 return wait;
             }

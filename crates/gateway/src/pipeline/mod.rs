@@ -55,6 +55,7 @@ use abort::{Abort, HOLD_ERROR_FOR};
 use command::ANSWER_WITHIN;
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
 use deadlines::Extension;
+pub use deadlines::LATE_AFTER;
 pub use dispatch::Wait;
 pub use failure::Failure;
 pub use pacing::Pacer;
@@ -114,6 +115,8 @@ pub struct Pipeline {
     run_end: u64,
     last_logged: Duration,
     extension: Extension,
+    /// Commands that had arrived by this time have been kept waiting by load.
+    slowed_at: Option<Duration>,
     /// The next command's shard takes writes, but has no room for it yet.
     waits_for_window: bool,
     /// The next command's shard takes no writes.
@@ -146,6 +149,7 @@ impl Pipeline {
             run_end: 0,
             last_logged: Duration::ZERO,
             extension: Extension::default(),
+            slowed_at: None,
             waits_for_window: false,
             waits_for_shard: false,
             floor: Time::ZERO,

@@ -109,6 +109,8 @@ pub struct Session {
     /// Batches that are sent and not fully answered. Their seqs are consecutive.
     open: VecDeque<OpenBatch>,
     window: Window,
+    /// The connection that is being served may fill the window only this far.
+    ration: usize,
     upload_window: UploadWindow,
     deadlines: TimeLimits,
     waiters: Waiters,
@@ -135,6 +137,7 @@ impl Session {
             next_ops: OpsWriter::default(),
             open: VecDeque::new(),
             window: Window::default(),
+            ration: usize::MAX,
             upload_window: UploadWindow::default(),
             deadlines: TimeLimits::default(),
             waiters: Waiters::new(),
@@ -168,7 +171,17 @@ impl Session {
     }
 
     pub fn has_room(&self) -> bool {
-        self.window.has_room(self.next.bytes)
+        self.used() < self.window.limit().min(self.ration)
+    }
+
+    /// Lets the next writes take one of this many equal parts of the room, or all of it if there is one.
+    pub fn ration(&mut self, parts: usize) {
+        let room = self.window.limit().saturating_sub(self.used());
+        self.ration = if parts > 1 { self.used() + room.div_ceil(parts) } else { usize::MAX };
+    }
+
+    fn used(&self) -> usize {
+        self.window.in_flight() + self.next.bytes
     }
 
     pub fn is_batch_full(&self) -> bool {

@@ -130,6 +130,11 @@ impl Shard {
         self.is_open && self.reservation == Reservation::None && self.session.has_room()
     }
 
+    /// Whether it takes writes, but this gateway may have no more in flight.
+    pub fn is_crowded(&self) -> bool {
+        self.is_open && !self.session.has_room()
+    }
+
     /// The time of the run that is being gathered here, if it has room for another write.
     pub fn run_time(&self) -> Option<Time> {
         self.running().filter(|_| self.session.has_room())
@@ -394,6 +399,11 @@ impl Shard {
     }
 
     // What the gateway drives.
+
+    /// See [`Session::ration`].
+    pub fn ration(&mut self, parts: usize) {
+        self.session.ration(parts);
+    }
 
     /// See [`Link::ask_time_again`].
     pub fn ask_time_again(&mut self, now: Duration, outbox: &mut Outbox) {

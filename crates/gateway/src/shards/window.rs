@@ -48,8 +48,8 @@ impl Default for Window {
 }
 
 impl Window {
-    pub fn has_room(&self, unsent: usize) -> bool {
-        self.in_flight + unsent < self.limit
+    pub fn limit(&self) -> usize {
+        self.limit
     }
 
     pub fn in_flight(&self) -> usize {
@@ -122,7 +122,7 @@ mod tests {
         let mut flying = VecDeque::new();
         let (mut now, mut free, mut busy, mut slowest) = Default::default();
         while now < end {
-            while window.has_room(0) {
+            while window.in_flight < window.limit {
                 window.open(BATCH);
                 free = Duration::max(free, now) + service;
                 flying.push_back((now, free + COMMIT));
@@ -164,7 +164,7 @@ mod tests {
         let mut flying = VecDeque::new();
         let (mut now, mut free, mut last_given_up) = Default::default();
         while now < Duration::from_secs(30) {
-            while window.has_room(0) {
+            while window.in_flight < window.limit {
                 window.open(BATCH);
                 free = Duration::max(free, now) + service;
                 flying.push_back((now, free + COMMIT));
