@@ -348,9 +348,6 @@ impl Pipeline {
             (None, None) => unreachable!("a command for several shards needs a run"),
             (None, Some(shard)) => {
                 self.writes.note_logged(number, shard, seq);
-                if self.policy.follows_redirects {
-                    shards.get_mut(shard).note_direct_write(now);
-                }
                 // It will probably change shard again, and a question sent now needs no packet.
                 if is_after_another_shard {
                     shards.get_mut(shard).want_time_bound(seq);

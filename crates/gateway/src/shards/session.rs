@@ -83,6 +83,7 @@ struct OpenBatch {
     due: Option<Duration>,
     /// Its size in the window, which leaves out a fragment.
     bytes: usize,
+    ahead: usize,
     scripts: u32,
     /// How much of a large op its fragment holds, if it has one.
     fragment_bytes: usize,
@@ -210,13 +211,8 @@ impl Session {
         &mut self.deliveries
     }
 
-    pub fn note_direct_write(&mut self, now: Duration) {
-        self.window.note_direct_write(now);
-    }
-
     /// Batches take another path from now on, so their past latency is no guide.
     pub fn forget_path(&mut self) {
-        self.window.forget_path();
         self.upload_window.forget_path();
     }
 
@@ -322,6 +318,7 @@ impl Session {
         batch.attempt = self.attempt;
         let life = batch.due.map_or(COPY_LIFE, |due| due.saturating_sub(now).min(COPY_LIFE));
         self.window.open(batch.bytes);
+        batch.ahead = self.window.in_flight();
         self.open.push_back(batch);
         let ops = self.next_ops.finish();
         Some(Submit { at: run, ..self.copy(now, clock, life, self.open.len() - 1, ops) })
@@ -380,7 +377,7 @@ impl Session {
         done: &mut Vec<Completion>,
     ) {
         if outcomes.is_restart && outcomes.number > self.received {
-            return self.restart(now, outcomes, done);
+            return self.restart(outcomes, done);
         }
         // Outcomes are taken only in order. A duplicate comes from a replica that we have left, and
         // a gap is filled by the replica that the session attaches to next.
@@ -449,7 +446,7 @@ impl Session {
             if !is_abandoned && !is_ancient {
                 break;
             }
-            self.give_up_oldest(now, self.latest_limit(), done);
+            self.give_up_oldest(self.latest_limit(), done);
         }
         if now > self.last_sent + SESSION_LIFE * 3 / 4 {
             report_unknown(self.waiters.give_up_all(self.next.seq), self.latest_limit(), done);
@@ -463,16 +460,16 @@ impl Session {
     }
 
     /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
-    fn restart(&mut self, now: Duration, restart: &Outcomes, done: &mut Vec<Completion>) {
+    fn restart(&mut self, restart: &Outcomes, done: &mut Vec<Completion>) {
         self.received = restart.number;
         // These took effect before the restart or never, so their clients need wait for no lease.
         report_unknown(self.waiters.give_up_all(self.next.seq), restart.time, done);
         while self.open.front().is_some_and(|oldest| oldest.seq < restart.first.seq) {
-            self.give_up_oldest(now, restart.time, done);
+            self.give_up_oldest(restart.time, done);
         }
         // A batch that was partly answered must not be answered again from its beginning.
         if self.open.front().is_some_and(|oldest| oldest.has_outcomes) {
-            self.give_up_oldest(now, self.latest_limit(), done);
+            self.give_up_oldest(self.latest_limit(), done);
         }
     }
 
@@ -481,11 +478,11 @@ impl Session {
         self.deadlines.latest().max(self.waiters.leases.latest())
     }
 
-    fn give_up_oldest(&mut self, now: Duration, lapses_at: Time, done: &mut Vec<Completion>) {
+    fn give_up_oldest(&mut self, lapses_at: Time, done: &mut Vec<Completion>) {
         report_unknown(self.open[0].awaited(), lapses_at, done);
         self.waiters.give_up_batch(self.base());
         let oldest = self.open.pop_front().expect("a batch is open");
-        self.window.give_up(oldest.bytes, now);
+        self.window.give_up(oldest.bytes);
     }
 
     /// Outcomes come in order, so an op that has its first one can only be in the oldest batch.
@@ -504,7 +501,7 @@ impl Session {
     fn close_oldest(&mut self, now: Duration) {
         let oldest = self.open.pop_front().expect("a batch is open");
         let was_sent_once = oldest.attempt == self.attempt;
-        self.window.close(oldest.bytes, oldest.sent, now, was_sent_once);
+        self.window.close(oldest.bytes, oldest.ahead, oldest.sent, now, was_sent_once);
         if let bytes @ 1.. = oldest.fragment_bytes {
             let in_flight = bytes + self.open_fragment_bytes();
             self.upload_window.note_commit(bytes, in_flight, oldest.sent, now, was_sent_once);

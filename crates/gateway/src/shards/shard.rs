@@ -251,11 +251,6 @@ impl Shard {
         self.links.iter().any(|link| link.replica().lane == lane)
     }
 
-    /// Notes a cluster client's write. All of this region's writes to its slot come to this gateway.
-    pub fn note_direct_write(&mut self, now: Duration) {
-        self.session.note_direct_write(now);
-    }
-
     pub fn abandon(&mut self, handle: Handle) {
         match handle {
             Handle::Read(id) => _ = self.reads.finish(id),
