@@ -655,8 +655,8 @@ impl Gateway {
             return;
         }
         let waiters = Vec::from_iter(self.scheduler.waiters_of(shard));
-        for &id in &waiters {
-            self.serve_rationed(now, id, &[shard], waiters.len(), local);
+        for (served, &id) in waiters.iter().enumerate() {
+            self.serve_rationed(now, id, &[shard], waiters.len() - served, local);
             if !self.shared.shards.get(shard).is_ready() {
                 break;
             }
@@ -754,8 +754,8 @@ impl Gateway {
         let Some(members) = self.shared.shards.conclude_round(now) else { return };
         let mut clients = self.scheduler.end_round();
         clients.sort_by_cached_key(|id| self.clients.get(id).map(|it| it.pipeline.last_logged()));
-        for &id in &clients {
-            self.serve_rationed(now, id, &members, clients.len(), local);
+        for (served, &id) in clients.iter().enumerate() {
+            self.serve_rationed(now, id, &members, clients.len() - served, local);
         }
         for shard in members {
             self.shared.shards.release(now, shard);

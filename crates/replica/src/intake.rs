@@ -13,7 +13,6 @@ use order::{Now, Order, Time};
 use prost::Message;
 use wire::{Malformed, OwnerMap, RESERVATION_LIFE, Reserve, Submit};
 
-use crate::admission::Admission;
 use crate::payload::{Payload, check_batch, memory_limit};
 use crate::state::{Announcement, CalendarStep};
 use crate::{Config, LinkId};
@@ -52,7 +51,6 @@ pub struct Intake {
     /// An earlier value for `next_append`, which applies once the next envelope has
     /// [`HURRY_BYTES`].
     next_hurried_append: Duration,
-    admission: Admission,
 }
 
 impl Intake {
@@ -69,12 +67,7 @@ impl Intake {
             askers: BTreeMap::new(),
             next_append: Duration::ZERO,
             next_hurried_append: Duration::ZERO,
-            admission: Admission::default(),
         }
-    }
-
-    pub fn admission(&mut self) -> &mut Admission {
-        &mut self.admission
     }
 
     /// Queues a batch for the lane. Returns false if it belongs to a run that came too late for its
@@ -95,14 +88,12 @@ impl Intake {
         // shrink.
         order.observe(floor);
         let Some(time) = submit.at else {
-            self.admission.note_batch(now.mono, link, submit.weight as usize, None);
             self.push(now, submit, order);
             return Ok(true);
         };
         if self.reservations.get(&link).is_none_or(|reservation| time <= reservation.time) {
             return Ok(false);
         }
-        self.admission.note_batch(now.mono, link, submit.weight as usize, Some(time));
         self.stamped.entry(time).or_default().batches.push(submit.batch);
         Ok(true)
     }
@@ -163,7 +154,6 @@ impl Intake {
         self.stamped.clear();
         self.reservations.clear();
         self.askers.clear();
-        self.admission.clear();
         order.limit_promises(None);
     }
 
@@ -219,7 +209,6 @@ impl Intake {
         if let Some(payload) = self.unstamped.take() {
             let time = order.clock(now).next();
             order.observe(time);
-            self.admission.note_stamp(time);
             (self.unstamped_bytes, self.unstamped_scripts) = (0, 0);
             let previous = self.stamped.insert(time, payload);
             assert!(previous.is_none(), "the clock is above every stamped envelope");

@@ -16,7 +16,6 @@
 //! the order's own outputs. It calls `advance` again no later than [`Replica::next_wake`].
 
 pub mod checkpoint;
-mod admission;
 mod consent;
 mod effort;
 mod fair_queue;
@@ -277,8 +276,6 @@ impl Replica {
 
     pub fn handle_link_opened(&mut self, now: Now, link: LinkId) {
         self.links.open(link);
-        self.intake.admission().open_link(now.mono, link);
-        self.send_allowances();
         if self.status.serving {
             self.links.send(link, Response::Holdings(self.holdings()));
         }
@@ -293,7 +290,6 @@ impl Replica {
     pub fn handle_link_closed(&mut self, link: LinkId) {
         self.links.close(link);
         self.tail.forget_link(link);
-        self.intake.admission().close_link(link);
         self.intake.release(link);
     }
 
@@ -382,8 +378,6 @@ impl Replica {
         }
         self.state.forget_old_versions(self.order.applied_time());
         self.apply_commits(now);
-        self.intake.admission().advance(now.mono, self.state.tables.stamp);
-        self.send_allowances();
         self.exchange_maps(now);
         self.publish_status(now);
         let (reads, mut view) = self.reads_with_view(now);
@@ -577,12 +571,6 @@ impl Replica {
         };
         for (link, response) in self.tail.end_turn(view) {
             self.links.send(link, response);
-        }
-    }
-
-    fn send_allowances(&mut self) {
-        for (link, bytes) in self.intake.admission().take_news() {
-            self.links.send(link, Response::Allowance(bytes as u32));
         }
     }
 

@@ -85,9 +85,6 @@ pub enum Response {
     Errand(Errand),
     #[prost(message, tag = "30")]
     MapExchange(MapExchange),
-    /// The [weight](Submit::weight) of the batches that the gateway may have in flight here.
-    #[prost(uint32, tag = "19")]
-    Allowance(u32),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -157,9 +154,6 @@ pub struct Submit {
     /// How many of the batch's ops run scripts.
     #[prost(uint32, tag = "4")]
     pub scripts: u32,
-    /// What it counts for against its gateway's allowance: its bytes, and more for each op.
-    #[prost(uint32, tag = "5")]
-    pub weight: u32,
 }
 
 impl Submit {
@@ -254,7 +248,7 @@ struct RequestFrame {
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 19, 30, 41")]
+    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 30, 41")]
     response: Option<Response>,
 }
 

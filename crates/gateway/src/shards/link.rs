@@ -30,11 +30,6 @@ const REDIAL_AFTER: Duration = Duration::from_millis(500);
 const MAX_SLOWNESS: Duration = Duration::from_millis(70);
 const MAX_RTT: Duration = Duration::from_millis(500);
 
-/// Holds until the replica tells its own.
-const FIRST_ALLOWANCE: usize = 4 << 20;
-/// An allowance counts bytes for about this long, which is from their arrival to their commit.
-const USUAL_COMMIT: Duration = Duration::from_millis(150);
-
 /// What the links have for the gateway's caller.
 #[derive(Default)]
 pub struct Outbox {
@@ -74,8 +69,6 @@ pub struct Link {
     reserve_sent: Option<(u64, Duration)>,
     smoothed_rtt: Option<Duration>,
     last_rtt: Option<Duration>,
-    least_rtt: Option<Duration>,
-    allowance: usize,
 }
 
 impl Link {
@@ -97,8 +90,6 @@ impl Link {
             reserve_sent: None,
             smoothed_rtt: None,
             last_rtt: None,
-            least_rtt: None,
-            allowance: FIRST_ALLOWANCE,
         }
     }
 
@@ -164,13 +155,6 @@ impl Link {
         self.smoothed_rtt.min(self.last_rtt).unwrap_or_default()
     }
 
-    /// The weight of the batches that may be unanswered. A far replica's allowance is stretched by what is
-    /// on the way there and back.
-    pub fn allowance(&self) -> usize {
-        let on_the_way = self.allowance as f64 * self.least_rtt.unwrap_or_default().div_duration_f64(USUAL_COMMIT);
-        self.allowance.saturating_add(on_the_way as usize).max(1)
-    }
-
     pub fn dial(&mut self, now: Duration, is_urgent: bool, outbox: &mut Outbox) {
         let wait = if is_urgent { URGENT_REDIAL_AFTER } else { REDIAL_AFTER };
         let is_due = match self.phase {
@@ -222,7 +206,6 @@ impl Link {
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_RTT);
             self.last_rtt = Some(sample);
-            self.least_rtt = Some(self.least_rtt.map_or(sample, |least| least.min(sample)));
             self.smoothed_rtt =
                 Some(self.smoothed_rtt.map_or(sample, |old| (old * 3 + sample) / 4));
         }
@@ -232,9 +215,6 @@ impl Link {
             self.is_status_outdated = false;
             let date = status.date.filter(|_| status.serving);
             self.date = date.map(|date| (date, now)).or(self.date);
-        }
-        if let Response::Allowance(bytes) = *response {
-            self.allowance = bytes as usize;
         }
         self.quiet_since = now;
         self.doubted_since = None;

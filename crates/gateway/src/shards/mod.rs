@@ -39,6 +39,7 @@ mod time_limits;
 mod upload_turns;
 mod upload_window;
 mod waiters;
+mod window;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -19,6 +19,7 @@ use super::time_limits::{COPY_LIFE, TimeLimits};
 use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
+use super::window::Window;
 
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -80,8 +81,9 @@ struct OpenBatch {
     floor: Time,
     /// The earliest [`Write::due`] of its ops.
     due: Option<Duration>,
-    /// Its [weight](Submit::weight), which leaves out a fragment.
+    /// Its size in the window, which leaves out a fragment.
     bytes: usize,
+    ahead: usize,
     scripts: u32,
     /// How much of a large op its fragment holds, if it has one.
     fragment_bytes: usize,
@@ -107,10 +109,8 @@ pub struct Session {
     next_ops: OpsWriter,
     /// Batches that are sent and not fully answered. Their seqs are consecutive.
     open: VecDeque<OpenBatch>,
-    /// The weight of the open batches, and the most that the replica allows.
-    in_flight: usize,
-    allowance: usize,
-    /// The connection that is being served may fill the allowance only this far.
+    window: Window,
+    /// The connection that is being served may fill the window only this far.
     ration: usize,
     upload_window: UploadWindow,
     deadlines: TimeLimits,
@@ -137,8 +137,7 @@ impl Session {
             next: OpenBatch { seq: 1, ..OpenBatch::default() },
             next_ops: OpsWriter::default(),
             open: VecDeque::new(),
-            in_flight: 0,
-            allowance: 0,
+            window: Window::default(),
             ration: usize::MAX,
             upload_window: UploadWindow::default(),
             deadlines: TimeLimits::default(),
@@ -173,21 +172,17 @@ impl Session {
     }
 
     pub fn has_room(&self) -> bool {
-        self.used() < self.allowance.min(self.ration)
+        self.used() < self.window.limit().min(self.ration)
     }
 
-    pub fn set_allowance(&mut self, bytes: usize) {
-        self.allowance = bytes;
-    }
-
-    /// Lets the next writes take one of this many equal parts of the allowance, or all of it if there is one.
+    /// Lets the next writes take one of this many equal parts of the room, or all of it if there is one.
     pub fn ration(&mut self, parts: usize) {
-        let part = self.allowance.div_ceil(parts);
-        self.ration = if parts > 1 { self.used() + part } else { usize::MAX };
+        let room = self.window.limit().saturating_sub(self.used());
+        self.ration = if parts > 1 { self.used() + room.div_ceil(parts) } else { usize::MAX };
     }
 
     fn used(&self) -> usize {
-        self.in_flight + self.next.bytes
+        self.window.in_flight() + self.next.bytes
     }
 
     pub fn is_batch_full(&self) -> bool {
@@ -322,7 +317,8 @@ impl Session {
         batch.sent = now;
         batch.attempt = self.attempt;
         let life = batch.due.map_or(COPY_LIFE, |due| due.saturating_sub(now).min(COPY_LIFE));
-        self.in_flight += batch.bytes;
+        self.window.open(batch.bytes);
+        batch.ahead = self.window.in_flight();
         self.open.push_back(batch);
         let ops = self.next_ops.finish();
         Some(Submit { at: run, ..self.copy(now, clock, life, self.open.len() - 1, ops) })
@@ -370,7 +366,7 @@ impl Session {
         }
         let mut batch = self.header(now, clock, must_settle);
         self.waiters.fill(now, clock, &mut batch);
-        Some(Submit { batch, floor: Time::ZERO, at: None, scripts: 0, weight: 0 })
+        Some(Submit { batch, floor: Time::ZERO, at: None, scripts: 0 })
     }
 
     pub fn receive(
@@ -460,7 +456,7 @@ impl Session {
     pub fn check_invariants(&self) {
         let seqs = self.open.iter().chain([&self.next]).map(|batch| batch.seq);
         assert!(seqs.eq(self.base()..=self.next.seq), "open batches are consecutive");
-        assert_eq!(self.in_flight, self.open.iter().map(|batch| batch.bytes).sum());
+        assert_eq!(self.window.in_flight(), self.open.iter().map(|batch| batch.bytes).sum());
     }
 
     /// The shard has gone back to an earlier state. Gives up on the ops that it will never answer.
@@ -486,7 +482,7 @@ impl Session {
         report_unknown(self.open[0].awaited(), lapses_at, done);
         self.waiters.give_up_batch(self.base());
         let oldest = self.open.pop_front().expect("a batch is open");
-        self.in_flight -= oldest.bytes;
+        self.window.give_up(oldest.bytes);
     }
 
     /// Outcomes come in order, so an op that has its first one can only be in the oldest batch.
@@ -505,7 +501,7 @@ impl Session {
     fn close_oldest(&mut self, now: Duration) {
         let oldest = self.open.pop_front().expect("a batch is open");
         let was_sent_once = oldest.attempt == self.attempt;
-        self.in_flight -= oldest.bytes;
+        self.window.close(oldest.bytes, oldest.ahead, oldest.sent, now, was_sent_once);
         if let bytes @ 1.. = oldest.fragment_bytes {
             let in_flight = bytes + self.open_fragment_bytes();
             self.upload_window.note_commit(bytes, in_flight, oldest.sent, now, was_sent_once);
@@ -538,8 +534,7 @@ impl Session {
         let batch =
             Batch { seq, born, deadline, ops, repeats, keys, places, ranks, chained, ..header };
         self.deadlines.add(now, life, deadline);
-        let OpenBatch { scripts, bytes, .. } = self.open[position];
-        Submit { batch, floor, at: None, scripts, weight: bytes as u32 }
+        Submit { batch, floor, at: None, scripts: self.open[position].scripts }
     }
 
     fn header(&mut self, now: Duration, clock: Time, settle: bool) -> Batch {

@@ -382,8 +382,7 @@ impl Shard {
             Response::Settled(serial) => self.session.deliveries().settled(serial),
             Response::TimeBound(bound) => self.time_bounds.note(bound),
             // The link has taken what these say.
-            Response::Status(_) | Response::Pong(_) => {}
-            Response::Allowance(_) | Response::Progress(()) => {}
+            Response::Status(_) | Response::Pong(_) | Response::Progress(()) => {}
             Response::Reserved(_)
             | Response::Grown(_)
             | Response::Holdings(_)
@@ -450,7 +449,6 @@ impl Shard {
             return None;
         };
         self.closed_since = None;
-        self.session.set_allowance(self.links[best].allowance());
         let write_link_works = self.write_link.is_some_and(|link| self.links[link].takes_writes());
         // Moving by choice is not worth refusing a write, so pinned batches are left to finish.
         let stays = self.write_link == Some(best) || self.session.base() < self.pinned_below;
