@@ -655,15 +655,15 @@ impl Gateway {
             return;
         }
         let waiters = Vec::from_iter(self.scheduler.waiters_of(shard));
-        for (served, &id) in waiters.iter().enumerate() {
-            self.serve_rationed(now, id, &[shard], waiters.len() - served, local);
+        for &id in &waiters {
+            self.serve_rationed(now, id, &[shard], waiters.len(), local);
             if !self.shared.shards.get(shard).is_ready() {
                 break;
             }
         }
     }
 
-    /// Lets a client take one of so many `parts` of the room in these shards. If it wants more, it is
+    /// Lets a client take one of so many `parts` of these shards' windows. If it wants more, it is
     /// served again after the others.
     fn serve_rationed(
         &mut self,
@@ -754,8 +754,8 @@ impl Gateway {
         let Some(members) = self.shared.shards.conclude_round(now) else { return };
         let mut clients = self.scheduler.end_round();
         clients.sort_by_cached_key(|id| self.clients.get(id).map(|it| it.pipeline.last_logged()));
-        for (served, &id) in clients.iter().enumerate() {
-            self.serve_rationed(now, id, &members, clients.len() - served, local);
+        for &id in &clients {
+            self.serve_rationed(now, id, &members, clients.len(), local);
         }
         for shard in members {
             self.shared.shards.release(now, shard);

@@ -53,6 +53,11 @@ impl Pipeline {
         self.slowed_at = self.slowed_at.max(Some(time));
     }
 
+    #[inline]
+    pub(super) fn is_slowed(&self, command: &Command) -> bool {
+        self.slowed_at >= Some(command.waiting_since())
+    }
+
     /// When the command must have its reply. Absent while its deadline is suspended.
     #[inline]
     pub(super) fn deadline(&self, command: &Command) -> Option<Duration> {
@@ -64,7 +69,7 @@ impl Pipeline {
     #[inline]
     pub(super) fn leave_by(&self, command: &Command) -> Option<Duration> {
         let Deadline::At(own) = command.own_deadline() else { return None };
-        let is_slowed = self.slowed_at >= Some(command.waiting_since());
+        let is_slowed = self.is_slowed(command);
         let commit = match (command.is_large(), is_slowed) {
             (true, _) => LAST_COMMIT_OF_UPLOAD,
             (false, true) => LAST_COMMIT_UNDER_LOAD,

@@ -9,6 +9,8 @@ pub enum Failure {
     /// The shard that was thought to have its slot has not, and no other has claimed it.
     NoOwner,
     Overloaded,
+    /// It waited too long for room in its shard, or for this node to read it.
+    Crowded,
     Full,
     /// A later command of the connection has already taken effect.
     Overtaken,
@@ -75,6 +77,9 @@ impl Failure {
                  have forgotten it, so run `waybill status`"
             }
             Failure::Overloaded => "not applied: this node is overloaded",
+            Failure::Crowded => {
+                "not applied: more is being written to the key's shard than can be committed in time"
+            }
             Failure::Overtaken => {
                 "not applied: a replica failed or was too busy, and later commands of this \
                  pipeline have already taken effect"

@@ -429,8 +429,9 @@ impl Pipeline {
         self.writes.note_head(self.queue.head());
         if let Stage::Read(parts) | Stage::Applied(parts) = command.stage() {
             self.raise_floor(parts.time(), shards);
-            // Once a write has failed, the rest of its pipeline is owed a prompt answer too.
-            if !self.is_aborting() {
+            // Once a write has failed, the rest of its pipeline is owed a prompt answer too. But writes
+            // that only wait for their turn would all be refused, and each refusal would renew the abort.
+            if !self.is_aborting() || self.has_unsent_writes() && !self.waits_for_shard {
                 self.extension.note_reply(now);
             }
         }
@@ -622,6 +623,8 @@ impl Pipeline {
             Failure::OutOfTime
         } else if was_too_slow && command.is_large() {
             Failure::SlowUpload
+        } else if was_too_slow && command.plan().is_write() && self.is_slowed(command) {
+            Failure::Crowded
         } else if command.plan().is_write() {
             Failure::Unavailable
         } else {

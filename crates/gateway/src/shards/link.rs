@@ -69,6 +69,7 @@ pub struct Link {
     reserve_sent: Option<(u64, Duration)>,
     smoothed_rtt: Option<Duration>,
     last_rtt: Option<Duration>,
+    least_rtt: Option<Duration>,
 }
 
 impl Link {
@@ -90,6 +91,7 @@ impl Link {
             reserve_sent: None,
             smoothed_rtt: None,
             last_rtt: None,
+            least_rtt: None,
         }
     }
 
@@ -155,6 +157,11 @@ impl Link {
         self.smoothed_rtt.min(self.last_rtt).unwrap_or_default()
     }
 
+    /// The RTT with no queue on the way, as far as that has been seen.
+    pub fn least_rtt(&self) -> Duration {
+        self.least_rtt.unwrap_or_default()
+    }
+
     pub fn dial(&mut self, now: Duration, is_urgent: bool, outbox: &mut Outbox) {
         let wait = if is_urgent { URGENT_REDIAL_AFTER } else { REDIAL_AFTER };
         let is_due = match self.phase {
@@ -206,6 +213,7 @@ impl Link {
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_RTT);
             self.last_rtt = Some(sample);
+            self.least_rtt = Some(self.least_rtt.map_or(sample, |least| least.min(sample)));
             self.smoothed_rtt =
                 Some(self.smoothed_rtt.map_or(sample, |old| (old * 3 + sample) / 4));
         }

@@ -110,7 +110,8 @@ impl Shards {
             if id.0 == self.shards.len() {
                 // A shard has a link even if it is never dialled.
                 let lanes = if lanes.is_empty() { &[Lane(0)] } else { &lanes[..] };
-                self.shards.push(Shard::new(id, lanes, Session::new(self.session, &config.name)));
+                let session = Session::new(self.session, &config.name, config.nearest_lanes.len());
+                self.shards.push(Shard::new(id, lanes, session));
                 self.is_changed.push(false);
             }
             if lanes.is_empty() {

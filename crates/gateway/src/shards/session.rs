@@ -19,7 +19,7 @@ use super::time_limits::{COPY_LIFE, TimeLimits};
 use super::upload_turns::Applicant;
 use super::upload_window::UploadWindow;
 use super::waiters::Waiters;
-use super::window::Window;
+use super::window::{Departure, Window};
 
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -83,14 +83,13 @@ struct OpenBatch {
     due: Option<Duration>,
     /// Its size in the window, which leaves out a fragment.
     bytes: usize,
-    ahead: usize,
     scripts: u32,
     /// How much of a large op its fragment holds, if it has one.
     fragment_bytes: usize,
     /// The order time of its first copy. A shard that has forgotten the session refuses old batches.
     born: Time,
     /// When the first copy was sent, and in which attempt.
-    sent: Duration,
+    sent: Departure,
     attempt: u64,
 }
 
@@ -130,14 +129,14 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(id: u64, node: &str) -> Session {
+    pub fn new(id: u64, node: &str, shards: usize) -> Session {
         Session {
             id,
             node: Bytes::copy_from_slice(node.as_bytes()),
             next: OpenBatch { seq: 1, ..OpenBatch::default() },
             next_ops: OpsWriter::default(),
             open: VecDeque::new(),
-            window: Window::default(),
+            window: Window::new(shards),
             ration: usize::MAX,
             upload_window: UploadWindow::default(),
             deadlines: TimeLimits::default(),
@@ -168,17 +167,17 @@ impl Session {
 
     /// When the oldest open batch was first sent.
     pub fn oldest_sent(&self) -> Option<Duration> {
-        self.open.front().map(|batch| batch.sent)
+        self.open.front().map(|batch| batch.sent.at)
     }
 
     pub fn has_room(&self) -> bool {
         self.used() < self.window.limit().min(self.ration)
     }
 
-    /// Lets the next writes take one of this many equal parts of the room, or all of it if there is one.
+    /// Lets the next writes take one of this many equal parts of the window.
     pub fn ration(&mut self, parts: usize) {
-        let room = self.window.limit().saturating_sub(self.used());
-        self.ration = if parts > 1 { self.used() + room.div_ceil(parts) } else { usize::MAX };
+        let part = self.window.limit().div_ceil(parts);
+        self.ration = if parts > 1 { self.used() + part } else { usize::MAX };
     }
 
     fn used(&self) -> usize {
@@ -209,6 +208,11 @@ impl Session {
 
     pub fn deliveries(&mut self) -> &mut Deliveries {
         &mut self.deliveries
+    }
+
+    /// Batches go to a replica that is this far away.
+    pub fn set_trip(&mut self, rtt: Duration) {
+        self.window.set_trip(rtt);
     }
 
     /// Batches take another path from now on, so their past latency is no guide.
@@ -314,11 +318,9 @@ impl Session {
         // `clock` can be far behind if the link died unnoticed and the cluster's clock then jumped.
         // No copy is applied below the floor, so the batch is no older than that.
         batch.born = clock.max(batch.floor);
-        batch.sent = now;
+        batch.sent = self.window.open(now, batch.bytes);
         batch.attempt = self.attempt;
         let life = batch.due.map_or(COPY_LIFE, |due| due.saturating_sub(now).min(COPY_LIFE));
-        self.window.open(batch.bytes);
-        batch.ahead = self.window.in_flight();
         self.open.push_back(batch);
         let ops = self.next_ops.finish();
         Some(Submit { at: run, ..self.copy(now, clock, life, self.open.len() - 1, ops) })
@@ -439,7 +441,8 @@ impl Session {
     /// Gives up the batches that nobody waits for, and whatever the shard may have forgotten.
     pub fn expire(&mut self, now: Duration, clock: Option<Time>, done: &mut Vec<Completion>) {
         while let Some(oldest) = self.open.front() {
-            let is_abandoned = now >= oldest.sent + COPY_LIFE && oldest.awaited().next().is_none();
+            let is_abandoned =
+                now >= oldest.sent.at + COPY_LIFE && oldest.awaited().next().is_none();
             // After a leap of the clocks, a shard that does not know the session refuses old batches,
             // since it may have applied and forgotten them.
             let is_ancient = clock.is_some_and(|it| it.since(oldest.born) >= SESSION_LIFE);
@@ -501,10 +504,10 @@ impl Session {
     fn close_oldest(&mut self, now: Duration) {
         let oldest = self.open.pop_front().expect("a batch is open");
         let was_sent_once = oldest.attempt == self.attempt;
-        self.window.close(oldest.bytes, oldest.ahead, oldest.sent, now, was_sent_once);
+        self.window.close(now, oldest.bytes, oldest.sent, was_sent_once);
         if let bytes @ 1.. = oldest.fragment_bytes {
             let in_flight = bytes + self.open_fragment_bytes();
-            self.upload_window.note_commit(bytes, in_flight, oldest.sent, now, was_sent_once);
+            self.upload_window.note_commit(bytes, in_flight, oldest.sent.at, now, was_sent_once);
         }
     }
 
@@ -579,7 +582,7 @@ mod tests {
     /// closed its lane and moved the session again.
     #[test]
     fn the_fragments_of_a_command_that_has_ended_are_not_sent_again_for_ever() {
-        let (mut session, now) = (Session::new(1, "n0"), Duration::ZERO);
+        let (mut session, now) = (Session::new(1, "n0", 1), Duration::ZERO);
         for index in 0..2 {
             let purpose = Purpose::Fragment(index);
             let ticket = Ticket::Command { client: 1, number: 0, purpose };

@@ -374,6 +374,7 @@ impl Shard {
             Response::Unanswerable(id) => self.reads.note_refusal(now, id, link),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
                 let clock = self.links[link].order_time(now);
+                self.session.set_trip(self.links[link].least_rtt());
                 self.session.receive(now, clock, &outcomes, completions);
             }
             Response::Outcomes(_) => self.hang_up(now, link, outbox),

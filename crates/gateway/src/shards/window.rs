@@ -1,28 +1,55 @@
 //! Limits how much a gateway has in flight to one shard, to what that has shown it can commit in time.
+//!
+//! Every replica must apply whatever any gateway sends. Past the shard's capacity, more writes only
+//! make all of them late, and they end as `UNKNOWN`. So the excess waits in its own gateway, where it can
+//! still be refused for certain.
+//!
+//! By Little's law, each commit shows a rate: the bytes that were in flight when its batch left, over the
+//! time that it took. The window moves towards that rate times the time that a commit is allowed. So it grows
+//! by no more than the shard has shown room for, and it needs no floor.
 
 use std::time::Duration;
 
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
+/// How long a commit is allowed to take. It is the same for all gateways, and not measured from the quickest
+/// that each has seen, or one that began behind a queue would crowd out the others.
+const ALLOWED: Duration = Duration::from_millis(350);
+/// Where regions are very far apart, a commit is allowed this much more than the quickest instead.
+const QUEUEING: Duration = Duration::from_millis(100);
+/// A commit that is this close to the quickest has met no queue, so twice as much is worth a try.
+const NO_QUEUE: Duration = Duration::from_millis(30);
 
-const LEAST_BYTES: usize = 16 << 10;
+/// The first windows of a region's gateways come to this together, since all may begin at once. In a large
+/// cluster each still gets `FIRST_BYTES_MIN`.
+const FIRST_REGION_BYTES: usize = 512 << 10;
+const FIRST_BYTES_MIN: usize = 128 << 10;
 const MOST_BYTES: usize = 48 << 20;
-const STANDING: Duration = Duration::from_millis(100);
+
+/// Every commit counts for this many more bytes. That favours small windows, so that gateways come to
+/// equal shares.
+const BONUS_BYTES: usize = 8 << 10;
+
+/// When a batch left, and what was then in flight with it.
+#[derive(Clone, Copy, Default)]
+pub struct Departure {
+    pub at: Duration,
+    in_flight: usize,
+}
 
 pub struct Window {
     in_flight: usize,
     limit: usize,
-    late: Option<(Duration, usize)>,
-}
-
-impl Default for Window {
-    fn default() -> Window {
-        Window { in_flight: 0, limit: knob("FIRST", 1024.0) as usize * 1024, late: None }
-    }
+    /// The RTT to the replica that takes the batches, and the quickest commit less that.
+    trip: Duration,
+    quickest: Duration,
 }
 
 impl Window {
+    /// A region has about as many gateways as the cluster has `shards`.
+    pub fn new(shards: usize) -> Window {
+        let limit = (FIRST_REGION_BYTES / shards.max(1)).max(FIRST_BYTES_MIN);
+        Window { in_flight: 0, limit, trip: Duration::ZERO, quickest: Duration::MAX }
+    }
+
     pub fn limit(&self) -> usize {
         self.limit
     }
@@ -31,31 +58,123 @@ impl Window {
         self.in_flight
     }
 
-    pub fn open(&mut self, bytes: usize) {
-        self.in_flight += bytes;
+    pub fn set_trip(&mut self, rtt: Duration) {
+        self.trip = rtt;
     }
 
-    pub fn close(&mut self, bytes: usize, ahead: usize, sent: Duration, now: Duration, was_sent_once: bool) {
+    pub fn open(&mut self, now: Duration, bytes: usize) -> Departure {
+        self.in_flight += bytes;
+        Departure { at: now, in_flight: self.in_flight }
+    }
+
+    /// A batch that was sent more than once was held up by a fault, which is no sign of load.
+    pub fn close(&mut self, now: Duration, bytes: usize, left: Departure, was_sent_once: bool) {
+        // The commits of a whole flight together move the window all the way.
+        let weight = bytes as f64 / left.in_flight.max(self.in_flight).max(1) as f64;
         self.in_flight -= bytes;
         if !was_sent_once {
             return;
         }
-        let took = now.saturating_sub(sent).max(Duration::from_millis(1));
-        let allowed = Duration::from_millis(450);
-        let fitting = (ahead as f64 * allowed.div_duration_f64(took)) as usize;
-        if took <= allowed {
-            (self.limit, self.late) = (self.limit.max(fitting).min(MOST_BYTES), None);
-            return;
+        let took = now.saturating_sub(left.at);
+        let at_replica = took.saturating_sub(self.trip);
+        self.quickest = self.quickest.min(at_replica);
+        let allowed = self.trip + ALLOWED.max(self.quickest + QUEUEING);
+        let mut factor = allowed.div_duration_f64(took);
+        if at_replica <= ALLOWED.min(self.quickest + NO_QUEUE) {
+            factor = factor.max(2.0);
         }
-        let (since, best) = self.late.get_or_insert((now, 0));
-        *best = fitting.max(*best);
-        if now >= *since + STANDING {
-            (self.limit, self.late) = (self.limit.min(*best).max(LEAST_BYTES), None);
+        let fitting = ((left.in_flight + BONUS_BYTES) as f64 * factor).min(MOST_BYTES as f64);
+        let limit = self.limit as f64;
+        if fitting > limit || took > allowed {
+            self.limit = ((limit + (fitting - limit) * weight) as usize).max(BONUS_BYTES);
         }
     }
 
+    /// A batch got no answer in time. It may still be queued on the link, so sending as much again would
+    /// make that late too. How long it was waited for says nothing about the path, so the window begins anew.
     pub fn give_up(&mut self, bytes: usize) {
         self.in_flight -= bytes;
-        self.limit = LEAST_BYTES;
+        self.limit = self.limit.min(FIRST_BYTES_MIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::VecDeque;
+
+    const BATCH: usize = 16 << 10;
+    const PATIENCE: Duration = Duration::from_millis(1400);
+
+    /// What one gateway got in the second half of a run.
+    #[derive(Clone, Copy, Debug, Default)]
+    struct Share {
+        /// Of the shard's capacity.
+        used: f64,
+        slowest: Duration,
+    }
+
+    /// Keeps the windows full against a shard that takes `service` for each batch. Each gateway's commits
+    /// take so many milliseconds more.
+    fn saturate(service: Duration, commits: &[u64], first: usize) -> Vec<Share> {
+        let (half, end) = (Duration::from_secs(30), Duration::from_secs(60));
+        let mut windows = Vec::from_iter(commits.iter().map(|_| Window::new(1)));
+        windows.iter_mut().for_each(|window| window.limit = first);
+        let mut flying = vec![VecDeque::new(); commits.len()];
+        let mut shares = vec![Share::default(); commits.len()];
+        let (mut now, mut free) = (Duration::ZERO, Duration::ZERO);
+        while now < end {
+            for ((window, flying), &commit) in windows.iter_mut().zip(&mut flying).zip(commits) {
+                while window.in_flight < window.limit {
+                    free = free.max(now) + service;
+                    let answered = free + Duration::from_millis(commit);
+                    flying.push_back((answered.min(now + PATIENCE), window.open(now, BATCH)));
+                }
+            }
+            let next = (0..commits.len()).min_by_key(|&it| flying[it][0].0).unwrap();
+            let left;
+            (now, left) = flying[next].pop_front().unwrap();
+            if now < left.at + PATIENCE {
+                windows[next].close(now, BATCH, left, true);
+            } else {
+                windows[next].give_up(BATCH);
+            }
+            if now > half {
+                shares[next].used += service.div_duration_f64(end - half);
+                shares[next].slowest = shares[next].slowest.max(now - left.at);
+            }
+        }
+        shares
+    }
+
+    #[test]
+    fn a_saturated_shard_stays_busy_and_its_commits_stay_quick() {
+        for service in [100, 1000, 5000].map(Duration::from_micros) {
+            for commit in [1, 110, 300, 600] {
+                let Share { used, slowest } = saturate(service, &[commit], FIRST_BYTES_MIN)[0];
+                let limit = ALLOWED.max(Duration::from_millis(commit) + QUEUEING) + QUEUEING / 2;
+                // The largest window is less than the quickest shard could take over the longest path.
+                assert!(used > 0.95 || service.as_micros() == 100 && commit > 110, "{used}");
+                assert!(slowest < limit, "{service:?}, {commit}: {slowest:?}");
+            }
+        }
+    }
+
+    /// The link takes twice as long for the window as a batch is waited for.
+    #[test]
+    fn a_link_that_has_become_too_narrow_is_not_kept_clogged() {
+        let service = PATIENCE * 2 / ((4 << 20) / BATCH) as u32;
+        let Share { used, slowest } = saturate(service, &[110], 4 << 20)[0];
+        assert!(used > 0.95 && slowest < ALLOWED + QUEUEING, "{used}, {slowest:?}");
+    }
+
+    /// Each used to keep 256 KiB in flight, which here takes 1.6 s.
+    #[test]
+    fn many_gateways_share_a_narrow_shard() {
+        let commits = [110, 150].repeat(10);
+        let shares = saturate(Duration::from_millis(5), &commits, FIRST_BYTES_MIN);
+        for Share { used, slowest } in shares {
+            assert!(used > 0.5 / 20.0 && slowest < PATIENCE / 2, "{used}, {slowest:?}");
+        }
     }
 }
