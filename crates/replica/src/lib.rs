@@ -675,6 +675,7 @@ impl Replica {
         Status {
             clock: self.order.clock(now),
             date: (now.cluster_time != Time::ZERO).then(|| self.calendar().date(now.cluster_time)),
+            peers_rtt_ms: self.order.widest_route_rtt().as_millis() as u32,
             ..self.status
         }
     }

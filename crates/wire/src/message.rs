@@ -238,6 +238,9 @@ pub struct Status {
     pub calendar: crate::Calendar,
     #[prost(message, required, tag = "25")]
     pub scripts: crate::ScriptsStatus,
+    /// The RTT to its farthest peer, without any queue. Its commits need take no longer.
+    #[prost(uint32, tag = "29")]
+    pub peers_rtt_ms: u32,
 }
 
 #[derive(Message)]

@@ -210,9 +210,9 @@ impl Session {
         &mut self.deliveries
     }
 
-    /// Batches go to a replica that is this far away.
-    pub fn set_trip(&mut self, rtt: Duration) {
-        self.window.set_trip(rtt);
+    /// See [`Window::set_path`].
+    pub fn set_path(&mut self, to_replica: Duration, to_peers: Duration) {
+        self.window.set_path(to_replica, to_peers);
     }
 
     /// Batches take another path from now on, so their past latency is no guide.

@@ -374,7 +374,8 @@ impl Shard {
             Response::Unanswerable(id) => self.reads.note_refusal(now, id, link),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
                 let clock = self.links[link].order_time(now);
-                self.session.set_trip(self.links[link].least_rtt());
+                let to_peers = Duration::from_millis(self.links[link].status().peers_rtt_ms.into());
+                self.session.set_path(self.links[link].least_rtt(), to_peers);
                 self.session.receive(now, clock, &outcomes, completions);
             }
             Response::Outcomes(_) => self.hang_up(now, link, outbox),

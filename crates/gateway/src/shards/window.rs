@@ -10,13 +10,13 @@
 
 use std::time::Duration;
 
-/// How long a commit is allowed to take. It is the same for all gateways, and not measured from the quickest
-/// that each has seen, or one that began behind a queue would crowd out the others.
-const ALLOWED: Duration = Duration::from_millis(350);
-/// Where regions are very far apart, a commit is allowed this much more than the quickest instead.
-const QUEUEING: Duration = Duration::from_millis(100);
-/// A commit that is this close to the quickest has met no queue, so twice as much is worth a try.
-const NO_QUEUE: Duration = Duration::from_millis(30);
+/// A commit is allowed this much beyond the RTT to the shard's farthest replica, which counts as at least
+/// `RTT_MIN`. That is the same for all gateways. If each went by the quickest commit that it had seen, one that
+/// began behind a queue would crowd out the others.
+const QUEUEING: Duration = Duration::from_millis(200);
+const RTT_MIN: Duration = Duration::from_millis(150);
+/// A commit that takes less than this beyond that RTT has met no queue, so twice as much is worth a try.
+const NO_QUEUE: Duration = Duration::from_millis(50);
 
 /// The first windows of a region's gateways come to this together, since all may begin at once. In a large
 /// cluster each still gets `FIRST_BYTES_MIN`.
@@ -38,16 +38,15 @@ pub struct Departure {
 pub struct Window {
     in_flight: usize,
     limit: usize,
-    /// The RTT to the replica that takes the batches, and the quickest commit less that.
-    trip: Duration,
-    quickest: Duration,
+    /// The time of a commit that meets no queue, or a little more.
+    path: Duration,
 }
 
 impl Window {
     /// A region has about as many gateways as the cluster has `shards`.
     pub fn new(shards: usize) -> Window {
         let limit = (FIRST_REGION_BYTES / shards.max(1)).max(FIRST_BYTES_MIN);
-        Window { in_flight: 0, limit, trip: Duration::ZERO, quickest: Duration::MAX }
+        Window { in_flight: 0, limit, path: RTT_MIN }
     }
 
     pub fn limit(&self) -> usize {
@@ -58,8 +57,9 @@ impl Window {
         self.in_flight
     }
 
-    pub fn set_trip(&mut self, rtt: Duration) {
-        self.trip = rtt;
+    /// Takes the RTTs to the replica that gets the batches, and from there to its farthest peer.
+    pub fn set_path(&mut self, to_replica: Duration, to_peers: Duration) {
+        self.path = to_replica + to_peers.max(RTT_MIN);
     }
 
     pub fn open(&mut self, now: Duration, bytes: usize) -> Departure {
@@ -76,13 +76,9 @@ impl Window {
             return;
         }
         let took = now.saturating_sub(left.at);
-        let at_replica = took.saturating_sub(self.trip);
-        self.quickest = self.quickest.min(at_replica);
-        let allowed = self.trip + ALLOWED.max(self.quickest + QUEUEING);
-        let mut factor = allowed.div_duration_f64(took);
-        if at_replica <= ALLOWED.min(self.quickest + NO_QUEUE) {
-            factor = factor.max(2.0);
-        }
+        let allowed = self.path + QUEUEING;
+        let least_factor = if took < self.path + NO_QUEUE { 2.0 } else { 0.0 };
+        let factor = allowed.div_duration_f64(took).max(least_factor);
         let fitting = ((left.in_flight + BONUS_BYTES) as f64 * factor).min(MOST_BYTES as f64);
         let limit = self.limit as f64;
         if fitting > limit || took > allowed {
@@ -119,7 +115,10 @@ mod tests {
     fn saturate(service: Duration, commits: &[u64], first: usize) -> Vec<Share> {
         let (half, end) = (Duration::from_secs(30), Duration::from_secs(60));
         let mut windows = Vec::from_iter(commits.iter().map(|_| Window::new(1)));
-        windows.iter_mut().for_each(|window| window.limit = first);
+        for window in &mut windows {
+            window.set_path(Duration::ZERO, Duration::from_millis(commits[commits.len() - 1]));
+            window.limit = first;
+        }
         let mut flying = vec![VecDeque::new(); commits.len()];
         let mut shares = vec![Share::default(); commits.len()];
         let (mut now, mut free) = (Duration::ZERO, Duration::ZERO);
@@ -152,7 +151,7 @@ mod tests {
         for service in [100, 1000, 5000].map(Duration::from_micros) {
             for commit in [1, 110, 300, 600] {
                 let Share { used, slowest } = saturate(service, &[commit], FIRST_BYTES_MIN)[0];
-                let limit = ALLOWED.max(Duration::from_millis(commit) + QUEUEING) + QUEUEING / 2;
+                let limit = RTT_MIN.max(Duration::from_millis(commit)) + QUEUEING * 3 / 2;
                 // The largest window is less than the quickest shard could take over the longest path.
                 assert!(used > 0.95 || service.as_micros() == 100 && commit > 110, "{used}");
                 assert!(slowest < limit, "{service:?}, {commit}: {slowest:?}");
@@ -165,7 +164,7 @@ mod tests {
     fn a_link_that_has_become_too_narrow_is_not_kept_clogged() {
         let service = PATIENCE * 2 / ((4 << 20) / BATCH) as u32;
         let Share { used, slowest } = saturate(service, &[110], 4 << 20)[0];
-        assert!(used > 0.95 && slowest < ALLOWED + QUEUEING, "{used}, {slowest:?}");
+        assert!(used > 0.95 && slowest < RTT_MIN + QUEUEING * 3 / 2, "{used}, {slowest:?}");
     }
 
     /// Each used to keep 256 KiB in flight, which here takes 1.6 s.

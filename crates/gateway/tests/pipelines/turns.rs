@@ -39,8 +39,14 @@ fn clients_take_turns_at_a_full_window_whichever_connected_first() {
 
 #[test]
 fn small_scripts_fill_batches_and_the_window_by_their_number() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::without_uploads();
     let client = rig.client();
+    // 200 KB in 18 ms open the window to about 4 MB.
+    let value = "x".repeat(200_000);
+    rig.send(client, &format!("*3\r\n$3\r\nSET\r\n$3\r\n{FIRST}\r\n$200000\r\n{value}\r\n"));
+    sent(&mut rig);
+    rig.now += Duration::from_millis(18);
+    rig.tell(NEAR[0], 1, 1, Outcome::Replied);
     rig.send(client, &format!("EVALSHA {} 1 {FIRST}\r\n", "0".repeat(40)).repeat(5000));
     rig.advance();
     let requests = std::iter::from_fn(|| rig.gateway.poll_request());

@@ -354,6 +354,13 @@ impl Order {
         self.straggler.is_me()
     }
 
+    /// The RTT to the farthest peer for which one is known.
+    pub fn widest_route_rtt(&self) -> Duration {
+        let view = self.view();
+        let rtts = view.config.others().filter_map(|peer| view.links[peer].measured_rtt());
+        rtts.max().unwrap_or_default()
+    }
+
     /// A snapshot for operators.
     pub fn status(&self, now: Now) -> Status {
         let (view, clock) = (self.view(), self.clock(now));
