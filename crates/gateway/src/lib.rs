@@ -163,7 +163,10 @@ impl Gateway {
     pub fn handle_unread_since(&mut self, id: ClientId, since: Duration) {
         self.with_client(id, |client, _| {
             client.input.backdate(since);
-            client.pipeline.note_slowed(since);
+            // Otherwise the socket was left unread because of the client's own earlier commands.
+            if client.input.resumed() < since {
+                client.pipeline.note_slowed(since);
+            }
         });
     }
 
