@@ -2,7 +2,8 @@
 //!
 //! What moves as one is a *unit*: a slot of database 0, or all of another database. A unit's *cost*
 //! is its share of the cluster's bytes plus its share of the load, and the plan evens out the cost.
-//! So a slot that alone costs as much as a shard should is given a shard to itself.
+//! So a slot that alone costs as much as a shard should is given a shard to itself. So is one that the
+//! operator names, and it keeps that shard in later plans for as long as it is busy.
 //!
 //! ```text
 //! unit      the units, and what each costs
@@ -72,6 +73,13 @@ pub enum Refusal {
         ByteSize(*needed), ByteSize(*room)
     )]
     UnitTooLarge { unit: String, from: ShardId, needed: u64, room: u64 },
+    #[error("no shard owns slot {0}")]
+    NoSuchSlot(u16),
+    #[error(
+        "{unit} cannot have a shard to itself, since no other shards have room for the rest below \
+         {FULLEST_PERCENT}% of limits.max_memory. Add a shard first, with `waybill add-shards`"
+    )]
+    NoShardToSpare { unit: String },
 }
 
 impl Shard {
@@ -81,7 +89,8 @@ impl Shard {
     }
 }
 
-pub fn plan(shards: &[Shard]) -> Result<Plan, Refusal> {
+/// `isolated` is a slot whose unit is to have a shard to itself, whatever it costs.
+pub fn plan(shards: &[Shard], isolated: Option<u16>) -> Result<Plan, Refusal> {
     let (draining, staying): (Vec<_>, Vec<_>) = shards.iter().partition(|it| it.is_draining);
     if staying.is_empty() {
         return Err(Refusal::NoShardStays);
@@ -91,5 +100,5 @@ pub fn plan(shards: &[Shard]) -> Result<Plan, Refusal> {
     if needed > room {
         return Err(Refusal::TooMuchData { needed, room });
     }
-    planner::plan(shards, unit::divide(shards, staying.len()))
+    planner::plan(shards, unit::divide(shards, staying.len()), isolated)
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use cluster::SlotSet;
 
-use crate::unit::Unit;
+use crate::unit::{BUSY, Unit};
 use crate::{Move, Plan, Refusal, Shard};
 
 // All three are shares of the cost that a shard should have.
@@ -18,6 +18,9 @@ const TOLERANCE: f64 = 0.08;
 const SLIVER: f64 = 0.02;
 /// A unit that costs more is a *lump*. It is placed by itself, and not with its neighbours.
 const LUMP: f64 = 0.05;
+
+/// A unit keeps a shard to itself while it has this share of the mean shard's load.
+const STILL_BUSY: f64 = 0.5;
 
 /// A shard, as the plan would leave it so far.
 struct Bin {
@@ -38,7 +41,11 @@ struct Planner<'a> {
     alone: Vec<(Unit, usize)>,
 }
 
-pub fn plan(shards: &[Shard], units: Vec<Vec<Unit>>) -> Result<Plan, Refusal> {
+pub fn plan(
+    shards: &[Shard],
+    units: Vec<Vec<Unit>>,
+    isolated: Option<u16>,
+) -> Result<Plan, Refusal> {
     let bin = |(shard, kept): (&Shard, Vec<Unit>)| Bin {
         cost: cost(&kept),
         kept,
@@ -48,6 +55,10 @@ pub fn plan(shards: &[Shard], units: Vec<Vec<Unit>>) -> Result<Plan, Refusal> {
     };
     let bins = Vec::from_iter(shards.iter().zip(units).map(bin));
     let mut planner = Planner { shards, bins, target: 0.0, alone: Vec::new() };
+    planner.keep_isolated();
+    if let Some(slot) = isolated {
+        planner.isolate_slot(slot)?;
+    }
     while planner.isolate_costliest() {}
     if !planner.is_balanced() {
         planner.spread_lumps()?;
@@ -57,15 +68,45 @@ pub fn plan(shards: &[Shard], units: Vec<Vec<Unit>>) -> Result<Plan, Refusal> {
 }
 
 impl Planner<'_> {
+    /// Leaves alone each unit that has a shard to itself and is still busy.
+    fn keep_isolated(&mut self) {
+        let loads = self.shards.iter().map(|shard| shard.load);
+        let least = (STILL_BUSY * loads.sum::<f64>() / self.shards.len() as f64).max(BUSY);
+        for bin in Vec::from_iter(self.open()) {
+            if let [unit] = &self.bins[bin].kept[..]
+                && unit.load >= least
+            {
+                self.isolate(unit.clone());
+            }
+        }
+    }
+
+    fn isolate_slot(&mut self, slot: u16) -> Result<(), Refusal> {
+        if self.alone.iter().any(|(unit, _)| unit.slots.contains(&slot)) {
+            return Ok(());
+        }
+        let mut units = self.bins.iter().flat_map(|bin| &bin.kept);
+        let unit =
+            units.find(|unit| unit.slots.contains(&slot)).ok_or(Refusal::NoSuchSlot(slot))?;
+        let refusal = Refusal::NoShardToSpare { unit: unit.name() };
+        if self.isolate(unit.clone()) { Ok(()) } else { Err(refusal) }
+    }
+
     /// Sets the target, and gives the costliest unit a shard to itself if it reaches that alone.
     fn isolate_costliest(&mut self) -> bool {
-        let open = Vec::from_iter(self.open());
-        self.target = self.bins.iter().map(|bin| cost(&bin.kept)).sum::<f64>() / open.len() as f64;
+        let open = self.open().count() as f64;
+        self.target = self.bins.iter().map(|bin| cost(&bin.kept)).sum::<f64>() / open;
         let units = self.bins.iter().flat_map(|bin| &bin.kept);
         let Some(unit) = units.max_by(|a, b| a.cost.total_cmp(&b.cost)).cloned() else {
             return false;
         };
-        if unit.cost < self.target || open.len() == 1 {
+        unit.cost >= self.target && self.isolate(unit)
+    }
+
+    /// Sets a shard aside for the unit, the one for which the least must move. Fails if none can be spared.
+    fn isolate(&mut self, unit: Unit) -> bool {
+        let open = Vec::from_iter(self.open());
+        if open.len() == 1 {
             return false;
         }
         // What must move if this is the shard: all else in it, and the unit if it is elsewhere.

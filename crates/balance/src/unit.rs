@@ -11,7 +11,7 @@ use crate::Shard;
 const EMPTY_UNIT_BYTES: f64 = 4096.0;
 /// Load counts as fully as size once the mean shard has this many commands a second. An idle
 /// cluster is not rearranged around its one client.
-const BUSY: f64 = 1000.0;
+pub const BUSY: f64 = 1000.0;
 
 #[derive(Clone)]
 pub struct Unit {

@@ -28,7 +28,11 @@ fn put(shards: &mut [Shard], slot: u16, bytes: u64, load: f64) {
 
 /// Plans, checks what holds of every plan, and carries it out.
 fn rebalance(shards: &mut [Shard]) -> Result<Plan, Refusal> {
-    let plan = plan(shards)?;
+    isolate(shards, None)
+}
+
+fn isolate(shards: &mut [Shard], slot: Option<u16>) -> Result<Plan, Refusal> {
+    let plan = plan(shards, slot)?;
     for shard in &*shards {
         let taken: u64 = plan.moves.iter().filter(|it| it.to == shard.id).map(|it| it.bytes).sum();
         assert!(taken == 0 || shard.used_bytes + taken <= shard.max_bytes / 10 * 9);
@@ -93,6 +97,36 @@ fn a_very_hot_slot_gets_a_shard_to_itself_and_keeps_it() {
 }
 
 #[test]
+fn a_slot_that_the_operator_isolates_keeps_its_shard_for_as_long_as_it_is_busy() {
+    let mut shards = cluster(4, 0);
+    shards.iter_mut().for_each(|shard| shard.load = 10_000.0);
+    put(&mut shards, 100, 0, 12_000.0);
+    assert_eq!(plan(&shards, None).unwrap().alone, []);
+    let alone = vec![(SlotSet::from(100..101), ShardId(0))];
+    assert_eq!(isolate(&mut shards, Some(100)).unwrap().alone, alone);
+    assert_eq!(shards[0].slots, alone[0].0);
+    for slot in [None, Some(100)] {
+        assert_eq!(
+            isolate(&mut shards, slot),
+            Ok(Plan { moves: Vec::new(), alone: alone.clone() })
+        );
+    }
+    (shards[0].load, shards[0].slot_loads) = Default::default();
+    assert_eq!(rebalance(&mut shards).unwrap().alone, []);
+    assert!(shards[0].slots.len() > SLOTS / 5);
+}
+
+#[test]
+fn a_slot_is_isolated_only_if_the_rest_has_somewhere_to_go() {
+    let mut shards = cluster(2, 0);
+    shards.iter_mut().for_each(|shard| shard.max_bytes = GIB);
+    for shards in [shards, cluster(1, 0)] {
+        assert!(matches!(plan(&shards, Some(100)), Err(Refusal::NoShardToSpare { .. })));
+    }
+    assert_eq!(plan(&cluster(2, 0), Some(u16::MAX)), Err(Refusal::NoSuchSlot(u16::MAX)));
+}
+
+#[test]
 fn two_hot_slots_are_parted_but_a_light_load_moves_nothing() {
     for (load, is_parted) in [(20_000.0, true), (20.0, false)] {
         let mut shards = cluster(2, 0);
@@ -107,11 +141,11 @@ fn a_plan_that_does_not_fit_is_refused_with_the_reason() {
     let mut shards = cluster(3, 0);
     shards[2].is_draining = true;
     shards.iter_mut().for_each(|shard| shard.max_bytes = GIB / 2);
-    assert!(matches!(plan(&shards), Err(Refusal::TooMuchData { .. })));
+    assert!(matches!(plan(&shards, None), Err(Refusal::TooMuchData { .. })));
 
     shards.iter_mut().for_each(|shard| shard.max_bytes = 2 * GIB);
     put(&mut shards, Database::new(3).unwrap().slots().start + 7, 3 * GIB / 2, 0.0);
-    let why = plan(&shards).unwrap_err().to_string();
+    let why = plan(&shards, None).unwrap_err().to_string();
     assert!(why.contains("database 3 of shard 2 holds 1.5 GiB"), "{why}");
 }
 

@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::overview::{Answer, describe_healing};
 use crate::report::{Activity, ClockWait, Founding, Phase, Replica, Report};
 use crate::shard::{Member, Shard, State};
-use crate::{slots, words};
+use crate::{hot_slots, slots, words};
 
 const DETAILS_MAX: usize = 3;
 const NEARLY_FULL: f64 = 0.85;
@@ -59,6 +59,7 @@ pub enum Kind {
     NoClockProof,
     ClockError,
     WallClock,
+    HotSlot,
     Errors,
     Unclaimed,
     SetAside,
@@ -152,6 +153,9 @@ impl Kind {
                  and for a round trip in the cluster file that is below the real one."),
             Kind::WallClock => ("The wall clock is off on",
                 "No promise is at risk, but TIME and EXPIREAT follow most of the wall clocks. Fix NTP."),
+            Kind::HotSlot => ("One slot is filling the nodes of",
+                "The command gives it a shard to itself, and moves the rest to the others. If those are busy too, \
+                 or there are none, run `waybill add-shards` first."),
             Kind::Errors => ("Clients are getting errors from",
                 "TRYAGAIN and OOM are safe to send again; UNKNOWN only under WB.ONCE."),
             Kind::Unclaimed => ("Unclaimed jobs in",
@@ -196,6 +200,9 @@ pub fn examine(config: &Config, answers: &[Answer], shards: &[Shard]) -> Vec<Fin
         |shard: &Shard| shard.members.iter().any(|it| wait_of(it) == Some(ClockWait::WallClocks));
     for (kind, shard, detail) in slots::check(shards, awaits_walls) {
         examiner.note(kind, Subject::Shard(shard), 0.0, detail);
+    }
+    for (shard, busy, detail) in hot_slots::check(shards, answers) {
+        examiner.note(Kind::HotSlot, Subject::Shard(shard), busy, detail);
     }
     for node in config.node_ids() {
         let Ok(report) = &answers[node] else { continue };

@@ -11,6 +11,7 @@
 //! shard               the state of each replica, from its own word and its peers'
 //! clocks              the clock error, and the wall clocks' offsets
 //! load                commands by shard, and the hottest slots and keys
+//! hot_slots           a slot that is filling its shard's nodes
 //! overview            regions, links and shards, side by side
 //! findings            what is wrong, worst first
 //! stop                whether some nodes can be stopped now
@@ -20,6 +21,7 @@
 mod clocks;
 mod findings;
 pub mod histogram;
+mod hot_slots;
 pub mod info;
 pub mod load;
 pub mod metrics;

@@ -100,6 +100,15 @@ pub struct Process {
     pub resident_bytes: u64,
     pub user_cpu_s: f64,
     pub system_cpu_s: f64,
+    pub busy: Busy,
+}
+
+/// The share of the last second in which each serving thread ran, or waited for a core.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Busy {
+    pub gateway: f64,
+    pub replicas: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! Made-up reports from 240 nodes, for troubles that are hard to stage with real processes.
 
 use cluster::{Config, Lane, NodeId, ShardId};
+use waybill_monitor::load::{Hot, Rate};
 use waybill_monitor::packets::Packets;
 use waybill_monitor::report::{
-    Activity, Carrier, Clock, ClockWait, Data, LaneState, Need, Peer, Phase, Replica, Slots,
+    Activity, Busy, Carrier, Clock, ClockWait, Data, LaneState, Need, Peer, Phase, Replica, Slots,
     Transfer,
 };
 use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
@@ -370,4 +371,27 @@ fn the_whole_map_is_checked_but_not_for_slots_that_are_changing_hands() {
         slots.in_motion = (0..8 * u16::from(shard == 0)).into();
     });
     assert_eq!(during_a_move, []);
+}
+
+#[test]
+fn a_slot_that_fills_a_node_is_named_with_its_cure_until_it_has_a_shard_to_itself() {
+    let mut fleet = Fleet::new();
+    let rate = |writes| Rate { writes, reads: 0.0 };
+    let hot = Hot { shard: ShardId(7), slot: 2000, rate: rate(12_000.0), ..Hot::default() };
+    for region in 0..4 {
+        let load = &mut fleet.report(region, 9).load;
+        (load.shards, load.slots) = ([(ShardId(7), rate(15_000.0))].into(), vec![hot.clone()]);
+        fleet.replica(region, 7).ownership.owned = (1900..2100).into();
+    }
+    // This gateway's commands are for other shards.
+    fleet.report(2, 7).process.busy = Busy { gateway: 0.99, replicas: 0.4 };
+    fleet.expect(&[]);
+
+    fleet.report(2, 7).process.busy.replicas = 0.9;
+    let detail = "shard 7: slot 2000 has 80% of its commands (48.0k/s), and a node is 90% busy; run \
+                  `waybill rebalance --isolate 2000`";
+    fleet.expect(&[(Kind::HotSlot, detail)]);
+
+    (0..4).for_each(|region| fleet.replica(region, 7).ownership.owned = (2000..2001).into());
+    fleet.expect(&[]);
 }

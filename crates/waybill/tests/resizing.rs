@@ -171,6 +171,19 @@ fn a_killed_resize_can_be_cancelled_or_resumed_and_one_that_would_not_fit_is_ref
     assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(900));
 }
 
+#[test]
+fn an_isolated_slot_has_its_shard_to_itself() {
+    let cluster = TestCluster::start_with(2, |options| options.regions = Some(3));
+    let mut client = patient(&cluster, "eu-0");
+    fill(&mut client, 100, 10);
+    let said = run(&cluster, "rebalance --isolate 100").unwrap();
+    assert!(said.contains("Shard 0 is set aside for slot 100."), "{said}");
+    assert_eq!(status(&mut client, 0)["owns"], "100");
+    assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(100));
+    let refusal = run(&cluster, "rebalance --isolate 9000 --drain 0").unwrap_err();
+    assert!(refusal.contains("cannot have a shard to itself"), "{refusal}");
+}
+
 /// The gateway of eu-1 has never had a client. So with eu-0 down, it has no link on which to hear
 /// that shard 0 has gained slots.
 #[test]

@@ -14,6 +14,7 @@
 //! page/        the live page
 //! ```
 
+mod busyness;
 mod connections;
 mod password;
 mod probe;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use cluster::{Lane, ShardId};
 use monitor::info::{self, Sections};
 use monitor::packets::Packets;
-use monitor::report::{Activity, Process, Report};
+use monitor::report::{Activity, Busy, Process, Report};
 use monitor::traffic::Traffic;
 use rustix::param::{clock_ticks_per_second, page_size};
 use tikv_jemalloc_ctl::{epoch, stats};
@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Probe;
+use super::busyness::Busyness;
 use crate::clock::Clock;
 use crate::net::hello::Identity;
 
@@ -83,6 +84,7 @@ impl Reporter {
 
     pub async fn run(&self) {
         let (mut last_work, mut next_measure) = (None, Duration::ZERO);
+        let mut busyness = Busyness::default();
         loop {
             let mut report = self.report().await;
             let applied: u64 = report.replicas.iter().map(|it| it.data.ops_applied).sum();
@@ -90,7 +92,7 @@ impl Reporter {
             if work != last_work || self.clock.mono() >= next_measure {
                 last_work = work;
                 next_measure = self.clock.mono() + IDLE_MEASURE;
-                report.process = measure_process();
+                report.process = measure_process(busyness.measure(self.clock.mono()));
                 self.past().process = report.process;
             }
             if report.replicas.is_empty() {
@@ -187,7 +189,7 @@ impl Past {
 }
 
 /// Measures the process's memory and CPU time. A figure that is not available is zero.
-fn measure_process() -> Process {
+fn measure_process(busy: Busy) -> Process {
     let allocated = epoch::advance().and_then(|_| stats::allocated::read());
     let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
     // The fields are numbered as in proc(5). The second is a name, and may hold spaces.
@@ -201,5 +203,6 @@ fn measure_process() -> Process {
         resident_bytes: field(24) * page_size() as u64,
         user_cpu_s: field(14) as f64 / clock_ticks_per_second() as f64,
         system_cpu_s: field(15) as f64 / clock_ticks_per_second() as f64,
+        busy,
     }
 }

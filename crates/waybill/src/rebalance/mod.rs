@@ -48,11 +48,14 @@ pub struct Args {
     /// Move all slots off these shards, so that they can be removed
     #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
     drain: Vec<ShardId>,
+    /// Give this slot a shard to itself. `waybill status` names one that needs it
+    #[arg(long, value_name = "SLOT")]
+    isolate: Option<u16>,
     /// Only show the plan
     #[arg(long)]
     dry_run: bool,
     /// Cancel the moves that are under way. Those that have ended stay done
-    #[arg(long, conflicts_with_all = ["drain", "dry_run"])]
+    #[arg(long, conflicts_with_all = ["drain", "isolate", "dry_run"])]
     cancel: bool,
     #[command(flatten)]
     pace: Pace,
@@ -71,6 +74,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
         let mut session = Session::open(&config, &credentials, self.pace)?;
+        session.isolated = self.isolate;
         if self.cancel {
             return cancelling::cancel(&config, &mut session.admin);
         } else if self.dry_run {
@@ -88,6 +92,7 @@ pub struct Session<'a> {
     config: &'a Config,
     admin: Admin<'a>,
     pace: u64,
+    isolated: Option<u16>,
 }
 
 impl<'a> Session<'a> {
@@ -95,7 +100,7 @@ impl<'a> Session<'a> {
         node::raise_file_limit();
         let answers = survey(config, &Vec::from_iter(config.node_ids()), SURVEY_TIMEOUT)?;
         let admin = Admin::new(config, credentials, survey::serving_nodes(config, &answers)?);
-        Ok(Session { config, admin, pace: pace.pace.0 })
+        Ok(Session { config, admin, pace: pace.pace.0, isolated: None })
     }
 
     /// Returns once the shards are balanced, and those in `draining` hold nothing.
@@ -159,7 +164,7 @@ impl<'a> Session<'a> {
         ensure!(unowned.is_empty(), "no shard in the cluster file owns slots {unowned} just now");
         let answers = survey_slots(config, &Vec::from_iter(config.node_ids()))?;
         let shards = survey::shards(config, &answers, owned, draining)?;
-        let plan = balance::plan(&shards)?;
+        let plan = balance::plan(&shards, self.isolated)?;
         show(&shards, &plan);
         Ok(plan)
     }
