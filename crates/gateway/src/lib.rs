@@ -165,7 +165,7 @@ impl Gateway {
             client.input.backdate(since);
             // Otherwise the socket was left unread because of the client's own earlier commands.
             if client.input.resumed() < since {
-                client.pipeline.note_slowed(since);
+                client.pipeline.note_unread_since(since);
             }
         });
     }

@@ -2,7 +2,9 @@
 //!
 //! A client gives up after a silence, so a command's time runs from its arrival or from the last reply
 //! ahead of it, whichever is later. While replies flow, a pipeline is therefore slowed and not refused.
+//! But not its pops, once load has made them so late that their clients may have stopped waiting.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Pipeline;
@@ -42,20 +44,48 @@ impl Extension {
     }
 }
 
+/// The latest spell in which load has kept a connection's commands waiting.
+#[derive(Default)]
+pub struct Slowdown {
+    span: Option<Range<Duration>>,
+    /// A command was left waiting at the end of that span.
+    goes_on: bool,
+}
+
+impl Slowdown {
+    /// Call this after each attempt to send, with whether a shard had no room for the next write.
+    #[inline]
+    pub fn review(&mut self, now: Duration, is_crowded_out: bool) {
+        if is_crowded_out || self.goes_on {
+            self.note(now, is_crowded_out);
+        }
+    }
+
+    fn note(&mut self, time: Duration, goes_on: bool) {
+        // Between two waits for room, a pipeline may have to wait for a commit.
+        let is_same =
+            |it: &Range<Duration>| self.goes_on || time <= it.end + LAST_COMMIT_UNDER_LOAD;
+        let span = self.span.take().filter(is_same).unwrap_or(time..time);
+        (self.span, self.goes_on) = (Some(span.start..span.end.max(time)), goes_on);
+    }
+}
+
 impl Pipeline {
     /// The connection must end, so replies let no write be sent after `time`.
     pub fn stop_sending_at(&mut self, time: Duration) {
         self.extension.last_send = self.extension.last_send.min(time);
     }
 
-    /// The commands that had arrived by `time` wait for room in a shard, or for this node to read them.
-    pub fn note_slowed(&mut self, time: Duration) {
-        self.slowed_at = self.slowed_at.max(Some(time));
+    /// Input has waited in the socket since then, because this node had no time to read it.
+    pub fn note_unread_since(&mut self, since: Duration) {
+        self.slowdown.note(since, self.slowdown.goes_on);
     }
 
+    /// If load has kept the command waiting, since when it has held up the connection.
     #[inline]
-    pub(super) fn is_slowed(&self, command: &Command) -> bool {
-        self.slowed_at >= Some(command.waiting_since())
+    pub(super) fn slowed_since(&self, command: &Command) -> Option<Duration> {
+        let span = self.slowdown.span.as_ref()?;
+        (span.end >= command.waiting_since()).then_some(span.start)
     }
 
     /// When the command must have its reply. Absent while its deadline is suspended.
@@ -69,25 +99,29 @@ impl Pipeline {
     #[inline]
     pub(super) fn leave_by(&self, command: &Command) -> Option<Duration> {
         let Deadline::At(own) = command.own_deadline() else { return None };
-        let is_slowed = self.is_slowed(command);
-        let commit = match (command.is_large(), is_slowed) {
-            (true, _) => LAST_COMMIT_OF_UPLOAD,
-            (false, true) => LAST_COMMIT_UNDER_LOAD,
-            (false, false) => LAST_COMMIT,
+        let leaving = |commit| {
+            let extended = self.extension.until.saturating_sub(commit);
+            own.saturating_sub(commit).max(extended.min(self.extension.last_send))
         };
-        let extended = self.extension.until.saturating_sub(commit).min(self.extension.last_send);
-        let last = own.saturating_sub(commit).max(extended);
-        Some(if is_slowed { last.min(self.late_at(command).saturating_sub(commit)) } else { last })
+        if command.is_large() {
+            return Some(leaving(LAST_COMMIT_OF_UPLOAD));
+        }
+        let Some(since) = self.slowed_since(command) else { return Some(leaving(LAST_COMMIT)) };
+        // Time that was lost in other ways, as behind a blocking pop, is no reason to refuse it sooner.
+        let early =
+            leaving(LAST_COMMIT_UNDER_LOAD).max(since + ANSWER_WITHIN - LAST_COMMIT_UNDER_LOAD);
+        let late = self.late_at(command, since) - LAST_COMMIT_UNDER_LOAD;
+        Some(leaving(LAST_COMMIT).min(early).min(late))
     }
 
     /// A pop that is answered after this puts its job in the ledger, whatever replies came before it. A
     /// connection that has chosen to wait takes that risk.
-    fn late_at(&self, command: &Command) -> Duration {
+    fn late_at(&self, command: &Command, slowed_since: Duration) -> Duration {
         if !command.plan().takes() || self.holds_writes() || self.policy.is_strict {
             return Duration::MAX;
         }
         let blocks_for = command.plan().blocks_for().unwrap_or_default();
-        (command.waiting_since() + LATE_AFTER).saturating_add(blocks_for)
+        (command.waiting_since().max(slowed_since) + LATE_AFTER).saturating_add(blocks_for)
     }
 
     /// Whether it is a write that has too little time left to be sent now.

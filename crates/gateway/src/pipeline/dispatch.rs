@@ -90,14 +90,14 @@ impl Pipeline {
             if let Err(wait) = sent {
                 self.waits_for_window = matches!(wait, Wait::Shard(it) if shards.get(it).is_open());
                 self.waits_for_shard = matches!(wait, Wait::Shard(_)) && !self.waits_for_window;
-                if matches!(wait, Wait::Shard(it) if shards.get(it).is_crowded()) {
-                    self.note_slowed(now);
-                }
+                let is_crowded_out = matches!(wait, Wait::Shard(it) if shards.get(it).is_crowded());
+                self.slowdown.review(now, is_crowded_out);
                 self.waits_for_window |= wait == Wait::Move && shards.has_brakes();
                 return wait;
             }
             self.queue.advance_cursor();
         }
+        self.slowdown.review(now, false);
         self.cancel_if_due(now, shards);
         Wait::Input
     }

@@ -54,8 +54,8 @@ pub use abort::PAUSE;
 use abort::{Abort, HOLD_ERROR_FOR};
 use command::ANSWER_WITHIN;
 pub use command::{Arrival, Command, Interruption, Parts, Stage};
-use deadlines::Extension;
 pub use deadlines::LATE_AFTER;
+use deadlines::{Extension, Slowdown};
 pub use dispatch::Wait;
 pub use failure::Failure;
 pub use pacing::Pacer;
@@ -115,8 +115,7 @@ pub struct Pipeline {
     run_end: u64,
     last_logged: Duration,
     extension: Extension,
-    /// Commands that had arrived by this time have been kept waiting by load.
-    slowed_at: Option<Duration>,
+    slowdown: Slowdown,
     /// The next command's shard takes writes, but has no room for it yet.
     waits_for_window: bool,
     /// The next command's shard takes no writes.
@@ -149,7 +148,7 @@ impl Pipeline {
             run_end: 0,
             last_logged: Duration::ZERO,
             extension: Extension::default(),
-            slowed_at: None,
+            slowdown: Slowdown::default(),
             waits_for_window: false,
             waits_for_shard: false,
             floor: Time::ZERO,
@@ -431,7 +430,9 @@ impl Pipeline {
             self.raise_floor(parts.time(), shards);
             // Once a write has failed, the rest of its pipeline is owed a prompt answer too. But writes
             // that only wait for their turn would all be refused, and each refusal would renew the abort.
-            if !self.is_aborting() || self.has_unsent_writes() && !self.waits_for_shard {
+            let is_oom = || parts.answers().any(|(_, answer)| wire::is_oom(&answer.reply));
+            if !self.is_aborting() || self.has_unsent_writes() && !self.waits_for_shard && !is_oom()
+            {
                 self.extension.note_reply(now);
             }
         }
@@ -623,7 +624,8 @@ impl Pipeline {
             Failure::OutOfTime
         } else if was_too_slow && command.is_large() {
             Failure::SlowUpload
-        } else if was_too_slow && command.plan().is_write() && self.is_slowed(command) {
+        } else if was_too_slow && command.plan().is_write() && self.slowed_since(command).is_some()
+        {
             Failure::Crowded
         } else if command.plan().is_write() {
             Failure::Unavailable

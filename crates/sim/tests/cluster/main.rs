@@ -1,6 +1,7 @@
 //! The whole cluster in the simulator: a bounded number of seeds, scripts for single promises,
 //! proof that the judge can say no, and garbage at every door.
 
+mod admission;
 mod clocks;
 mod features;
 mod follow_ups;

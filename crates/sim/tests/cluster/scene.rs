@@ -43,9 +43,14 @@ impl Scene {
         span
     }
 
+    /// Ends the load, and waits for its last replies.
+    pub fn finish_load(&mut self) {
+        self.load.finish(&mut self.script).unwrap();
+    }
+
     /// Waits for the load's last replies, and holds the run against every other promise.
     pub fn end(mut self) {
-        self.load.finish(&mut self.script).unwrap();
+        self.finish_load();
         self.script.end();
     }
 }

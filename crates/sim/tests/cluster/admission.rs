@@ -1,0 +1,99 @@
+//! A cluster slows writers that send more than it can carry, and refuses a pop before that takes a job.
+
+use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::system::judge::overload::{check_goodput, check_recovery, check_unnoticed};
+use waybill_sim::system::load::{Command, Traffic};
+use waybill_sim::system::{Capacity, Plan};
+
+use crate::scene::Scene;
+
+/// Each link between regions carries this many bytes a second.
+fn on_links_of(bytes_per_second: u32, shards: usize) -> Scene {
+    let link = Bandwidth { bytes_per_second, ..Bandwidth::UNLIMITED };
+    Scene::new(Plan { bandwidths: vec![Some(link); 4], ..Plan::finite(shards, 4) })
+}
+
+/// Runs until every call has its answer, and returns how many of them failed.
+fn failures(mut scene: Scene, time: u64) -> usize {
+    let start = scene.run(time).start;
+    scene.finish_load();
+    let measure = scene.load.measure(&(start..scene.now()), |_| true);
+    println!("{measure}");
+    assert!(measure.done() > 0);
+    scene.end();
+    measure.failed()
+}
+
+#[test]
+fn a_burst_on_a_narrow_link_that_has_been_idle_is_slowed_and_not_refused() {
+    let mut scene = on_links_of(1_000_000, 1);
+    scene.add(Traffic::bulk_loader(0, 0, 300));
+    assert_eq!(failures(scene, 1), 0);
+}
+
+#[test]
+fn loaders_that_begin_together_at_every_gateway_are_slowed_and_not_refused() {
+    let mut scene = on_links_of(2_000_000, 4);
+    (0..16).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
+    assert_eq!(failures(scene, 2000), 0);
+}
+
+#[test]
+fn many_loaders_at_one_gateway_take_turns() {
+    let mut scene = on_links_of(4_000_000, 1);
+    scene.add(Traffic { connections: 16, ..Traffic::bulk_loader(0, 0, 150) });
+    assert_eq!(failures(scene, 1), 0);
+}
+
+/// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
+#[test]
+fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
+    let mut scene = Scene::new(Plan::finite(2, 4));
+    let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
+    (0..4).for_each(|node| scene.set_capacity(node, capacity));
+    for node in 0..8 {
+        for (command, rate) in [(Command::Push, 17.5), (Command::Pop, 17.0)] {
+            scene.add(Traffic {
+                connections: 100,
+                depth: 1,
+                ..Traffic::new(node, 0, command, rate)
+            });
+        }
+    }
+    scene.add_queue(1, 20.0);
+    let is_hot = |it: &Traffic| it.shard == 0 && it.command == Command::Pop;
+    scene.run(500);
+    let mut spans = vec![scene.run(2000)];
+    for (factor, time) in [(1.9, 2000), (2.2, 10_000)] {
+        scene.load.scale_rate(|it| it.shard == 0, factor);
+        spans.push(scene.run(time));
+    }
+    scene.load.scale_rate(|it| it.shard == 0, 1.0 / 1.9 / 2.2);
+    let after = scene.run(6500);
+    scene.run(500);
+
+    let (load, history) = (&scene.load, &scene.history);
+    let pops = load.measure(&spans[2], is_hot);
+    println!("{pops}; {} unclaimed", scene.unclaimed(0));
+    assert!(pops.refused > pops.done() / 2, "it was not overloaded");
+    assert!(scene.unclaimed(0) <= pops.done() / 100);
+    check_goodput(load, is_hot, &spans).unwrap();
+    check_unnoticed(load, |it| it.shard == 1, &spans[0], &spans[2]).unwrap();
+    check_recovery(load, history, is_hot, &spans[0], &after).unwrap();
+    scene.end();
+}
+
+/// The pops stand behind their own connection's pushes, which the link takes 3 s to carry.
+#[test]
+fn a_pipelined_pop_that_would_be_late_is_refused_before_it_takes_a_job() {
+    let mut scene = on_links_of(1_000_000, 1);
+    let push = format!("RPUSH {{}}jobs {}", "x".repeat(10_000));
+    let command = Command::Any(vec![push, "LPOP {}jobs".into()]);
+    scene.add(Traffic { command, ..Traffic::bulk_loader(0, 0, 600) });
+    let span = scene.run(1);
+    scene.load.scale_rate(|_| true, 0.0);
+    scene.run(8000);
+    assert!(scene.load.measure(&span, |_| true).done() > 100);
+    assert_eq!(scene.unclaimed(0), 0);
+    scene.end();
+}
