@@ -354,10 +354,10 @@ impl Order {
         self.straggler.is_me()
     }
 
-    /// The RTT to the farthest peer for which one is known.
+    /// The RTT to the farthest peer for which one is known, without any queue on the way.
     pub fn widest_route_rtt(&self) -> Duration {
         let view = self.view();
-        let rtts = view.config.others().filter_map(|peer| view.links[peer].measured_rtt());
+        let rtts = view.config.others().filter_map(|peer| view.links[peer].route_rtt());
         rtts.max().unwrap_or_default()
     }
 
