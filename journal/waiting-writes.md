@@ -30,7 +30,7 @@ replaced a similar rule for pipelines of reads alone, which went through the who
 
 - **A write behind others is never refused early.** If it is too late to send, it waits for the next reply. If none comes, it fails with those ahead of it.
 - **After a failure, replies earn nothing.** Otherwise a connection that uses a dead shard and a live one would have its errors
-  drawn out, by 1.4 s for each reply from the live one.
+  drawn out, by 1.4 s for each reply from the live one. Writes that only wait their turn [have since been spared](admission.md#one-failure-never-ended).
 - **A copy runs out at its writes' earliest deadline**, if that is sooner than 0.7 s. Uploads had an expiry of their own for this, which is gone.
 - **A node that is stopping goes on sending for its grace period**, which is 60 s. With 2.5 s, a long strict pipeline was still refused in a polite restart.
 - **Once half of a node's memory for commands is in use**, a connection that holds more than a thousandth of it is not parsed until it has shrunk.
@@ -79,5 +79,5 @@ Nor does a write leave in its last 0.4 s. One that is refused is safe to send ag
 - Another client's costly commands could get a pipeline across shards refused with no fault, as in seed 32003 with `--uploads --large-values`.
   [The shard now goes on with cheap ops](cutting-one-pipeline.md#costly-commands). Carrying the rest over to its next envelope would have broken the pipeline's order.
 - A client whose timeout covers a whole pipeline, as go-redis's does, can now reach it while replies flow. It could before, in a bulk load.
-- A pop that is answered over 2 s after it arrived is still listed as in doubt, even if replies flowed all that time.
+- A pop that is answered over 2 s after it arrived is still listed as in doubt, even if replies flowed all that time. One that load has made so late [is now refused](admission.md#pops-that-would-be-late).
 - A connection that never pauses can still leave a hole once its cut has lapsed. We see no way around that but to close it. A strict pipeline has none.

@@ -33,8 +33,8 @@ fn a_burst_on_a_narrow_link_that_has_been_idle_is_slowed_and_not_refused() {
 
 #[test]
 fn loaders_that_begin_together_at_every_gateway_are_slowed_and_not_refused() {
-    let mut scene = on_links_of(2_000_000, 4);
-    (0..16).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
+    let mut scene = on_links_of(1_500_000, 6);
+    (0..24).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
     assert_eq!(failures(scene, 2000), 0);
 }
 
@@ -83,13 +83,13 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     scene.end();
 }
 
-/// The pops stand behind their own connection's pushes, which the link takes 3 s to carry.
+/// The pops stand behind their own connection's pushes, which the link takes 4 s to carry.
 #[test]
 fn a_pipelined_pop_that_would_be_late_is_refused_before_it_takes_a_job() {
-    let mut scene = on_links_of(1_000_000, 1);
+    let mut scene = on_links_of(8_000_000, 1);
     let push = format!("RPUSH {{}}jobs {}", "x".repeat(10_000));
     let command = Command::Any(vec![push, "LPOP {}jobs".into()]);
-    scene.add(Traffic { command, ..Traffic::bulk_loader(0, 0, 600) });
+    scene.add(Traffic { command, ..Traffic::bulk_loader(0, 0, 6400) });
     let span = scene.run(1);
     scene.load.scale_rate(|_| true, 0.0);
     scene.run(8000);
