@@ -62,6 +62,9 @@ Any node that is 20 ms behind with its sockets could do the same.
 The gateway is now told which sockets a turn has passed over, and such a client has not paused. One time for the whole node, up to which all input has been read, would
 have been simpler. But on a node that is always behind, it would go on refusing clients that really had paused.
 
+Seed 10014175 at `b6b00b0b` had a hole for a like reason. A jump of the node's clock failed the first writes of a pipeline, and looked like a pause too, while the rest was still on its way.
+After a tick that is 100 ms late, the pause is now counted anew. A shorter jump can still pass for one.
+
 ## A polite restart
 
 A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty.

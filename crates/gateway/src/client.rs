@@ -243,6 +243,13 @@ impl Client {
         self.pipeline.push_reply(reply, Arrival::at(now));
     }
 
+    /// The clock may have jumped, so the rest of a pipeline may be only a moment away.
+    pub fn note_skip(&mut self, now: Duration) {
+        if self.input.is_empty() && (!self.pipeline.is_empty() || self.pipeline.is_aborting()) {
+            self.input.note_unwatched(now);
+        }
+    }
+
     /// The socket has taken more output. `looked` is when it was last checked for input.
     pub fn note_written(&mut self, looked: Duration, now: Duration, bytes: usize) {
         self.output.consume(now, bytes);

@@ -111,6 +111,8 @@ pub enum Rule {
     StepsMakeNoReplyLate,
     /// A failed pipeline has not ended while more of it may be waiting in the socket.
     UnreadInputIsNoPause,
+    /// Nor because the node's clock has skipped, which gave its client no time to send the rest.
+    SkipsAreNoPause,
     /// A home that other nodes have found to be silent is pinged at once, however large the region is.
     LostHomesArePinged,
     /// Nothing of its shard is served behind a redirected command.

@@ -86,6 +86,9 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 
 /// A tick that is this late may be due to a jump of the monotonic clock, and not to a pause.
 const SKIP: Duration = Duration::from_millis(400);
+/// After a tick that is this late, no client counts as having been silent meanwhile. If every late tick did
+/// that, a node that is always behind would see no pipeline end.
+const UNWATCHED: Duration = Duration::from_millis(100);
 
 pub struct Gateway {
     clients: FxHashMap<ClientId, Box<Client>>,
@@ -570,6 +573,9 @@ impl Gateway {
         if lost > SKIP && Rule::SkipsOutdateStatuses.is_kept() {
             self.shared.shards.ask_time_again(now);
             self.shared.suspensions.note_skip(now);
+        }
+        if lost > UNWATCHED && Rule::SkipsAreNoPause.is_kept() {
+            self.clients.values_mut().for_each(|client| client.note_skip(now));
         }
         self.shared.server.sampler.tick(now);
         for decided in self.shared.suspensions.take_decided() {

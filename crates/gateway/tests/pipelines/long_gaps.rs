@@ -102,3 +102,18 @@ fn a_write_that_follows_a_leap_survives_a_link_that_died_before_it() {
     rig.count(NEAR[1], 1);
     assert_eq!(rig.wait(client, 100), [":1", ":1"]);
 }
+
+/// Default seed 10014175. The jump both failed the first write and looked like the end of its pipeline.
+#[test]
+fn a_jump_of_the_clock_in_the_middle_of_a_pipeline_is_no_pause() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.increment(client, FIRST);
+    rig.wait(client, 1);
+    rig.now += Duration::from_secs(10);
+    let mut replies = rig.wait(client, 2);
+    rig.respond(NEAR[0], Response::Pong(open()));
+    rig.increment(client, FIRST);
+    replies.extend(rig.wait(client, 100));
+    assert_eq!(replies, ["-UNKNOWN", "-TRYAGAIN"]);
+}
