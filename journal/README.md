@@ -68,6 +68,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [baseline.md](baseline.md): the first working version, and its numbers
 - [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
+- [admission.md](admission.md): how much a gateway lets into a shard, who goes first, and when a pop is refused
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [detours.md](detours.md): why losing one node was worse than losing a region
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next

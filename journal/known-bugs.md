@@ -21,6 +21,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - **A slot can have two owners** if an operator excuses the very shard that has it, or puts every earlier shard and its cluster file back to before that shard was added, and leaves it running.
   [That entry](asking-every-shard.md#what-no-system-could-tell) says why.
 - **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
+  It can also have one if its node's clock jumps by 20 to 120 ms just as a write fails and the rest is on its way.
 
 ## Errors with no fault, and stalls
 
@@ -37,6 +38,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - Over real packets, a write of 60 MiB is [refused](quic-in-the-node.md#bulk-links) without `WB.HOLD`, and at 1% loss so is one of 8 MiB.
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - A [flood of UDP](quic-in-the-node.md#floods) at a node's peer port doubled the pop p99.
+- A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
+- Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
 ## How often default seeds fail
