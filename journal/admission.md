@@ -69,7 +69,7 @@ Our first rule went by the pop's age alone, and refused one that had only stood 
 ## One failure never ended
 
 After a failed write, replies gave a pipeline no more time. A loader with two seconds of writes queued then had all of them refused, each refusal renewed the cut, and its next writes met the same end.
-Replies now still count while the pipeline has writes that wait their turn at a working shard. On 32 real nodes that shared 4 cores, on a machine with a load of 55, `waybill measure loaders --connections 4 --value-bytes 2000` went from 37% failed to 12%.
+Replies now still count while the pipeline has writes that wait their turn at a working shard. On 32 real nodes that shared 4 cores, on a machine with a load of 55, `waybill measure loaders --connections 4 --value-bytes 2000` had 37% failed with the earlier gateway, 39% with the new window alone, and 12% with this too. Each is one run.
 
 ## What is left
 
