@@ -72,12 +72,19 @@ In the simulator, one connection streams 5,000 reads a second of two keys that a
 | 10,000 | 1,325 / 2,067 | 15.1 / 40 | 1.00 |
 | 40,000 | 9,380 / 18,425 | 20.2 / 43 | 1.00 |
 
+Later runs at 40,000 a second, at loads of 40 to 70, had p99s of 26, 47, 64, 39, 37 and 83 ms. The last four used an independent client. So the target of 50 ms is met in some runs on a crowded machine, and not in all.
+
 `waybill bench mixed --small-keys --keys 100000 --connections 64 --duration 5` has Zipf keys and many overlapping reads. It ran through gateways, with 16 nodes and the generator on 8 cores of a machine at a load of over 100. One run of each:
 
 | Operations offered a second | Before: reads done in each second | Worst p99 of a second, ms | Run for each offered | Now: reads done | Worst p99 | Run for each |
 |---|---|---|---|---|---|---|
 | 100,000 | 82,000 to 101,000 | 259 | 1.14 | 89,000 to 90,000 | 65 | 1.00 |
 | 300,000 | 138,000, falling to 44,000 | Over 1,670 | 1.06, with most of them late | 196,000 to 335,000 | 635 | 1.00 |
+
+## Whether the simulator would notice
+
+We planted two flaws by hand, and ran default seeds from 0. A replica that used the version before the right one broke the serial order in seed 0. One that did not end an answer's validity with its version broke it in seed 9.
+Four rules have switches: `ReadTimesCoverTheClock`, `ReadTimesNeedProof`, `QuorumReadsIgnoreTimes` and `VersionsEndWithTheOrderTime`.
 
 ## What is still weak
 
