@@ -75,6 +75,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [grid.md](grid.md): 14 packets a turn in place of 118, by way of a node that nobody relies on, and why it was removed
 - [starved.md](starved.md): what a starved or restarting node costs the others
 - [event-loop.md](event-loop.md): always two threads, a pure core between them, and one rule for pacing
+- [idle-cost.md](idle-cost.md): clocks, gossip and pings that cost a node more the larger its cluster was
 - [pacing.md](pacing.md): waking less on a crowded machine, and not sleeping on a roomy one
 
 **Storage**

@@ -15,7 +15,7 @@ a client to change node for each command. So a node redirects only to a neighbou
 serves the key itself. A node never redirects a shard that it hosts, so redirects cannot loop, however much the nodes' views differ.
 
 An idle link costs nothing, and so does not notice that its peer is paused. A node that has a cluster address therefore pings each
-home once a second. At first it began only with its first cluster client, and a stand-in that had had none did not know that it was one.
+home once a second ([less often in a large region](idle-cost.md#every-gateway-pinged-every-neighbour)). At first it began only with its first cluster client, and a stand-in that had had none did not know that it was one.
  We thought of serving the first command and using it as the probe. But `CLUSTER SLOTS` would then have named dead nodes.
 
 ## `MOVED` and a pipeline's order

@@ -1,7 +1,7 @@
 //! One connection to one replica, with its failure detector.
 //!
 //! A gateway has a link to every shard, which is far too many for heartbeats. It pings only when an
-//! answer is overdue, so an idle link costs nothing.
+//! answer is overdue, so an idle link costs nothing unless it leads to a [home](super::home).
 
 use std::collections::VecDeque;
 use std::time::Duration;
