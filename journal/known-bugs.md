@@ -13,7 +13,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 ## Wrong answers
 
 - **A jump of under half a second that no wall clock shows can still end a life early**: by its length if it strikes most of a shard's replicas, and otherwise only if jitter has made the replicas' head starts differ,
-  or a queue has lengthened their RTTs (default seed 9004859 at `63760e48`).
+  or a queue has stood on their links for over 16 s.
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.
 - **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.
   The simulator then judges no expiry for the rest of the run.

@@ -138,7 +138,14 @@ up to their fault, and pass.
 | 9010942, 526 ms early | With one region of two down, two nodes of the other jumped and the third followed them. It reported no gap, so starting nodes took it for a witness. All wall clocks had also stepped back by 20 s | A move ahead is reported like a gap. Wall clocks that are far behind no longer stop a starting node from taking the gaps off |
 | 9009862 | The judge's. It looked a shard's hosts up in the latest cluster file, which had just dropped that shard, and so allowed nothing for a jump of all its replicas | It uses the node's own file |
 | 9200161 | A wall clock was set back during a suspension of 0.2 s, which order time cannot show | A wall clock that is set back counts as a gap of 0.6 s, unless the calendar follows it |
-| 9004859, 236 ms early | Every node had been starved, so the RTTs and the head start had grown to 500 ms. When the queues drained, the witnesses' allowance was still that long, and one region's clocks had jumped | The allowance needs an RTT that leaves queues out |
+| 9004859, 236 ms early | Every node had been starved, so the RTTs and the head start had grown to 500 ms. When the queues drained, the witnesses' allowance was still that long, and one region's clocks had jumped | The RTTs now leave out a queue that has stood for under 16 s |
+
+Two more showed that a minority could still lead a sound node ahead, for good. Each has the same history up to its fault with its fix, and passes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 10008215 at `b6b00b0b`, 172 ms early | A node hosted two shards, so two of its peers were in the region that jumped. With a third region down, they outvoted it | Each region counts once, in steering and among the wall clocks |
+| 2095 at `f6d196b5` (`--only --moves --scripts --sets --clocks --streamed-reads`), 188 ms early | Two replicas of five jumped while two were stalled, and so were most of the voters in touch | A minority of the members is followed only as far as its own gaps cannot explain, or the wall clocks have got |
 
 Seed 9300135 with `--clocks` was the judge's. A lone node was paused while its wall clock stepped back by 100 ms, which is just what a jump of its monotonic clock looks like. It took the jump out, so order time
 lost 100 ms and lives lasted that much longer. The judge now allows that loss if every node was paused.

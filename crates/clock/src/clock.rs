@@ -85,6 +85,7 @@ pub struct Status {
 pub struct Clock {
     me: usize,
     life: u64,
+    own_region: usize,
     region: Roster,
     shards: BTreeMap<usize, Shard>,
     /// The nodes of all hosted shards.
@@ -130,6 +131,7 @@ struct Shard {
 
 struct Peer {
     route: Route,
+    region: usize,
     region_size: usize,
     contact: Option<Contact>,
     next_ping: Nanos,
@@ -144,6 +146,7 @@ impl Clock {
             me: config.me,
             life: config.life,
             peers: BTreeMap::new(),
+            own_region: config.regions[config.me],
             region: Roster::new(config.region_of(config.me)),
             shards: BTreeMap::new(),
             replicas: Vec::new(),
@@ -195,6 +198,7 @@ impl Clock {
             let is_near = region == config.regions[me];
             let peer = Peer {
                 route: if is_near { Route::Near } else { Route::Far { stated_rtt } },
+                region,
                 region_size: config.region_of(node).len(),
                 contact: former.remove(&node).and_then(|peer| peer.contact),
                 next_ping: now,
@@ -527,25 +531,32 @@ impl Clock {
     }
 
     fn shard<'a>(&'a self, hosts: &[usize], own: &'a Pong) -> Group<'a> {
-        let own_size = self.region.nodes().len();
-        let region_size = |node| self.peers.get(node).map_or(own_size, |it| it.region_size);
-        let nodes_in_regions = hosts.iter().map(region_size).sum();
-        Group { nodes_in_regions, ..self.group(hosts, own, SHARD_VOTE_LIFE) }
+        let others = hosts.iter().filter_map(|node| self.peers.get(node));
+        let mut regions = Vec::from_iter(others.map(|it| (it.region, it.region_size)));
+        regions.push((self.own_region, self.region.nodes().len()));
+        regions.sort_unstable();
+        regions.dedup();
+        let nodes_in_regions = regions.iter().map(|(_, size)| size).sum();
+        Group {
+            regions: regions.len(),
+            nodes_in_regions,
+            ..self.group(hosts, own, SHARD_VOTE_LIFE)
+        }
     }
 
     fn group<'a>(&'a self, nodes: &[usize], own: &'a Pong, life: Nanos) -> Group<'a> {
         let member = |node: &usize| {
             if *node == self.me {
-                return Some(Member::own(own, self.region.nodes().len()));
+                return Some(Member::own(own, self.own_region, self.region.nodes().len()));
             }
             let peer = &self.peers[node];
             let reading = peer.contact.as_ref()?.read(self.now, life, peer.route)?;
-            Some(Member { reading, region_size: peer.region_size })
+            Some(Member { reading, region: peer.region, region_size: peer.region_size })
         };
         let date = self.date_less_mono.map(|it| it + self.now);
         let mut heard = Vec::with_capacity(nodes.len());
         heard.extend(nodes.iter().filter_map(member));
-        Group { members: nodes.len(), nodes_in_regions: 0, heard, date }
+        Group { members: nodes.len(), regions: 1, nodes_in_regions: nodes.len(), heard, date }
     }
 
     /// The longest time between two pings of this peer, or `None` if the node is no peer.
@@ -648,11 +659,12 @@ impl Clock {
     fn steer(&mut self) {
         let own = self.pong();
         let time = own.voter.expect("the clock has started").time;
-        let replicas = self.shard(&self.replicas, &own);
+        let replicas = self.shard(&self.replicas, &own).by_region();
         let median = replicas.median(|voter| voter.region_time).expect("we vote");
         let stands_firm = replicas.may_ignore(median, time, self.walls_ahead);
         let median = if stands_firm { Span::point(time) } else { median };
         let target = median.nearest(time);
+        let furthest = replicas.furthest_to_follow(time, self.offset);
         let is_outvoted = replicas.is_half_far_from(time);
         let ahead = |wall: Nanos| Some((wall - time).saturating_sub(self.offset?));
         let pull = ahead(replicas.wall_of_those_heard().middle());
@@ -677,6 +689,7 @@ impl Clock {
         }
         let Keeping::Running(steady) = &mut self.keeping else { return };
         steady.trim(gap / (TRIM_TIME / 1_000_000));
+        let target = target.min(furthest);
         let may_go_back = !steady.has_moved_within(REST_BEFORE_MOVING_BACK);
         if target > time + MOVE_BEYOND || target < time - MOVE_BEYOND && may_go_back {
             steady.move_to(target);

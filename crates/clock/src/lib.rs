@@ -125,6 +125,10 @@ enum Rule {
     AnyWallDelays,
     /// A minority of the members moves a clock far back only if the wall clocks side with it.
     MinoritiesSetNothingBack,
+    /// It moves one ahead no further than its own gaps cannot explain, unless the wall clocks have got there.
+    MinoritiesLeadNoFurther,
+    /// A region counts once in steering, however many of a node's peers it has.
+    RegionsCountOnce,
     /// A wide tie stays open while the wall clocks in touch could favour either half.
     DoubtfulTiesStay,
     StartLessCalendar,

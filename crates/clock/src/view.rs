@@ -1,5 +1,7 @@
 //! All that a node knows at one instant, and the conclusions that it draws. Nothing here has state.
 
+use std::cmp::Reverse;
+
 use crate::message::{Pong, Saved, Voter};
 use crate::peer::Reading;
 use crate::span::{Span, Tally, median};
@@ -19,7 +21,9 @@ const REGION_WEIGHT: u64 = 720_720;
 /// The members of a region or a shard that are in touch, this node included.
 pub struct Group<'a> {
     pub members: usize,
-    /// For a shard, the sum of the sizes of the members' regions.
+    /// How many regions the members are in, and how many nodes those have. A node that hosts several shards
+    /// can have several peers in one region.
+    pub regions: usize,
     pub nodes_in_regions: usize,
     pub heard: Vec<Member<'a>>,
     /// A date that most of the cluster's wall clocks have reached, if enough of them are heard.
@@ -29,17 +33,28 @@ pub struct Group<'a> {
 #[derive(Clone, Copy)]
 pub struct Member<'a> {
     pub reading: Reading<'a>,
+    pub region: usize,
     pub region_size: usize,
 }
 
 impl<'a> Member<'a> {
     /// This node, which needs no ping.
-    pub fn own(pong: &'a Pong, region_size: usize) -> Member<'a> {
-        Member { reading: Reading { pong, gained: Span::point(0) }, region_size }
+    pub fn own(pong: &'a Pong, region: usize, region_size: usize) -> Member<'a> {
+        Member { reading: Reading { pong, gained: Span::point(0) }, region, region_size }
     }
 }
 
 impl Group<'_> {
+    /// The same with one member for each region, which is a voter if any is.
+    pub fn by_region(mut self) -> Self {
+        if self.regions < self.members && Rule::RegionsCountOnce.is_kept() {
+            self.heard.sort_by_key(|it| (it.region, it.reading.pong.voter.is_none()));
+            self.heard.dedup_by_key(|it| it.region);
+            self.members = self.regions;
+        }
+        self
+    }
+
     pub fn is_majority_heard(&self) -> bool {
         self.heard.len() > self.members / 2
     }
@@ -147,6 +162,23 @@ impl Group<'_> {
             && Rule::MinoritiesSetNothingBack.is_kept()
     }
 
+    /// How far a clock that reads `time` may follow the others ahead. If they are a minority of the members, that
+    /// is only as far as their own gaps cannot explain, or most of the wall clocks have got.
+    pub fn furthest_to_follow(&self, time: Nanos, offset: Option<Nanos>) -> Nanos {
+        let ahead = self.readings().filter_map(|it| {
+            let voter = it.pong.voter?;
+            let clock = voter.region_time.plus(it.gained).high;
+            (clock > time + BORNE_OUT_WITHIN).then_some(clock - voter.unwitnessed)
+        });
+        let ahead = Vec::from_iter(ahead);
+        if 2 * ahead.len() >= self.members || !Rule::MinoritiesLeadNoFurther.is_kept() {
+            return Nanos::MAX;
+        }
+        let by_walls = self.date.zip(offset).map(|(date, offset)| date.saturating_sub(offset));
+        let unexplained = ahead.iter().copied().max().map_or(Nanos::MAX, |it| it.max(time));
+        by_walls.map_or(unexplained, |it| it.max(unexplained))
+    }
+
     /// Whether half of the members in touch have regions that are [`FAR`] from `time`. Fewer may yet be
     /// outvoted themselves, by those that are looking for the time.
     pub fn is_half_far_from(&self, time: Nanos) -> bool {
@@ -198,7 +230,7 @@ impl Group<'_> {
     pub fn median_wall(&self) -> Option<Span> {
         let walls = self.region_walls(|member| member.region_size, gained);
         // With all of them heard, waiting would show no more. Shares are rounded down by under one each.
-        let are_all_heard = walls.weight() + walls.count() >= self.members as u64 * REGION_WEIGHT;
+        let are_all_heard = walls.weight() + walls.count() >= self.regions as u64 * REGION_WEIGHT;
         let low = walls.reached_by(self.half_of_walls())?.middle();
         let high =
             if are_all_heard { low } else { walls.unpassed_by(self.half_of_walls())?.middle() };
@@ -252,7 +284,7 @@ impl Group<'_> {
     }
 
     fn half_of_walls(&self) -> u64 {
-        if Rule::MajorityOfWalls.is_kept() { self.members as u64 * REGION_WEIGHT / 2 } else { 0 }
+        if Rule::MajorityOfWalls.is_kept() { self.regions as u64 * REGION_WEIGHT / 2 } else { 0 }
     }
 
     /// The wall clocks of the members' regions, each plus a shift. Each region's weight is split into
@@ -263,7 +295,10 @@ impl Group<'_> {
         shift: impl Fn(Reading) -> Option<Span>,
     ) -> Walls<'_> {
         let members = self.heard.iter().filter_map(|member| Some((member, shift(member.reading)?)));
-        let walls = members.map(|(member, shift)| {
+        let mut members = Vec::from_iter(members);
+        members.sort_by_key(|(it, _)| (it.region, Reverse(it.reading.pong.region_walls.len())));
+        members.dedup_by_key(|(it, _)| it.region);
+        let walls = members.into_iter().map(|(member, shift)| {
             // By its cluster file, the member's region may have more nodes than by ours.
             let walls = &member.reading.pong.region_walls;
             let listed = if Rule::WallListsCountWhole.is_kept() { walls.len() } else { 0 };

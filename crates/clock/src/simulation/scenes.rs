@@ -639,6 +639,24 @@ fn nor_from_one_that_has_followed_a_jump_whatever_the_wall_clocks_then_do() {
     }
 }
 
+/// Cluster seed 2095, with `--only --moves --scripts --sets --clocks --streamed-reads`.
+#[test]
+fn two_voters_of_five_that_jump_while_two_are_paused_take_no_other_along() {
+    assert_needs(Rule::MinoritiesLeadNoFurther, "has taken the jump", || {
+        let mut world = running(5, 1)?;
+        (world.is_judged, world.ahead_max, world.date_ahead_max) =
+            (|node| node > 1, SECOND, SECOND);
+        [2, 3].into_iter().for_each(|node| world.nodes[node].paused_until = world.now + 5 * SECOND);
+        take_turns(&mut world, 2500 * MILLISECOND)?;
+        jump_both(&mut world, &[0, 1], 150 * MILLISECOND);
+        for _ in 0..1000 {
+            take_turns(&mut world, 10 * MILLISECOND)?;
+            expect(world.ahead(4) < Some(60 * MILLISECOND), "a node has taken the jump")?;
+        }
+        expect((0..5).all(|node| world.ahead(node) < Some(60 * MILLISECOND)), "one stays ahead")
+    });
+}
+
 /// Cluster seed 8004934. The only voter has stalled, and two wall clocks of the four that are heard are behind.
 #[test]
 fn two_wall_clocks_of_six_start_no_node_behind_a_voter_that_has_stalled() {

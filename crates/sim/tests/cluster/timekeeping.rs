@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use waybill_sim::system::history::{Ask, ConnectionId};
-use waybill_sim::system::{Crash, Plan, Side, World};
+use waybill_sim::system::{Capacity, Crash, Plan, Side, World};
 
 use crate::script::{Script, millis, read, write};
 
@@ -527,5 +527,39 @@ fn a_jump_during_the_first_round_trip_ends_no_life_early() {
     {
         let plan = Plan { without: Some(order::Rule::AllowanceIsCapped), ..Plan::new(1, 3) };
         assert!(play(plan).unwrap_err().to_string().contains("early"));
+    }
+}
+
+/// Seed 10008215. Node 2 hosts two shards, whose replicas in the first region are on two nodes. The judge objects
+/// if it follows those.
+#[test]
+fn a_region_that_has_two_of_a_nodes_peers_does_not_outvote_it() {
+    let mut script = Script::new(Plan { spare_shards: 1, spare_nodes: 1, ..Plan::new(1, 3) });
+    script.add_shard(vec![3, 1, 2]);
+    (0..3).for_each(|node| _ = script.reload(node));
+    script.install_file(3);
+    script.start(3);
+    script.wait(8000);
+    assert!(script.is_whole());
+    script.crash(1, Crash::Kill);
+    script.wait(2500);
+    [0, 3].into_iter().for_each(|node| script.jump_both(node, millis(180)));
+    script.wait(5000);
+    assert!(script.date_error(2) < Some(millis(60)), "{:?}", script.date_error(2));
+}
+
+/// Seed 9004859. A queue has stood on every link, and drains just after node 0 has jumped.
+#[test]
+fn a_queue_that_has_just_drained_lets_no_jump_end_a_life_early() {
+    for before in [100, 800] {
+        let mut script = Script::new(Plan { distance: 0.3, ..Plan::finite(1, 3) });
+        script.wait(3000);
+        let narrow = Capacity { network_bytes_per_second: 20e3, ..Capacity::VM };
+        (0..3).for_each(|node| script.set_capacity(node, narrow));
+        script.wait(3500 - before);
+        script.jump_both(0, millis(300));
+        script.wait(before);
+        (0..3).for_each(|node| script.set_capacity(node, Capacity::VM));
+        script.wait(2000);
     }
 }
