@@ -173,4 +173,9 @@ The cap alone changed no p50 or p99 of lone writes and reads, in 13 layouts with
 - A hidden jump of most of a shard's replicas ends its lives early by up to half a second. To those replicas it is a stall, so only lives that all lasted half a second longer would close this.
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
 - If most of the cluster is suspended at once, the calendar steps, and late replies are missed unless the kernels know of it. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
+- Of the first 2,000 seeds of the clock's own simulator, three fail, at `63760e48` and since. Each has a cold start while the wall clocks are mostly wrong or have just stepped.
+  - In 1258 some nodes start 2 s ahead. Their votes cover both times, so no life ends early, but the bounds are still 1 s wide after 15 s.
+  - In 1657 two parts start far apart, and one node is still without a proof after 5 s.
+  - In 1863 two regions restart while the third is cut off, and begin 1.5 s behind it, though above their disks. The judge counts the third's `earliest`, which ran on alone, because the new clocks' ceilings have
+    since raised the disks. By our reading no client can have seen that time, as the third could commit nothing. We have not changed the judge.
 - Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.
