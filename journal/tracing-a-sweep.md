@@ -105,6 +105,9 @@ At `b6b00b0b`, 7 of about 7,900 seeds failed. Three are told here.
 | 10001189, 10002041 | A job in doubt for no reason, in a polite restart | The node took the longest strings of a reply for its items, and a score was as long as a member. It then never [sighted](pools-across-nodes.md#a-stopped-node-is-a-lost-node) that score | Numbers come last |
 | 10011330 | A client that never got its answers | The judge allowed 75 s for any pipeline. This one had 803 calls, each write was an upload, and outboxes held 30 bytes, so it got four answers a second | It allows half a second for each call, if that is more |
 
+Seed 122 at `273cd1ed` had a move that stood still. Its driver's monotonic clock jumped by an hour while a parcel was on its way, so that hour passed for the time of a commit, and
+the next parcels were spaced by it. A long pause would have done the same. Such a sample is now cut to 2 s, and so is its twin in the window for uploads.
+
 ## What a seed costs
 
 A profile of 30 seeds is flat: copying took 8%, the hash that compares replicas' states 3%, and nothing else over 2.5%. The judge does not show. The slowest seeds have large values, and one

@@ -34,6 +34,9 @@ const SLACK: Duration = Duration::from_millis(5);
 /// Stands in for the time of a commit until one has been seen.
 const USUAL_COMMIT: Duration = Duration::from_millis(120);
 
+/// A longer time is this node's own pause or jump, and would space the fragments by as much.
+const LONGEST_COMMIT: Duration = Duration::from_secs(2);
+
 /// After so long without a fragment, the links may have changed, and the window starts anew.
 const MEMORY: Duration = Duration::from_secs(10);
 
@@ -121,7 +124,7 @@ impl UploadWindow {
             }
             return;
         }
-        let took = now.saturating_sub(sent);
+        let took = now.saturating_sub(sent).min(LONGEST_COMMIT);
         if std::mem::take(&mut self.is_quickest_stale) || took < self.quickest {
             self.quickest = took;
         }

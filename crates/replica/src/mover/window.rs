@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use machine::export::PARCEL_BYTES;
+use wire::ERRAND_LIFE;
 
 use super::TICK;
 
@@ -51,7 +52,8 @@ impl Window {
 
     /// A parcel of `bytes` has been applied. It counts among those `in_flight`.
     pub fn note_answer(&mut self, now: Duration, sent: Duration, bytes: usize, in_flight: usize) {
-        let took = now.saturating_sub(sent);
+        // A longer time is this node's own pause or jump, and would space the parcels by as much.
+        let took = now.saturating_sub(sent).min(ERRAND_LIFE);
         // The least window makes no queue. If that is slow too, the path has become longer.
         let is_bare_path = self.limit == PARCEL_BYTES && sent >= self.shrunk;
         let quickest = self.quickest.filter(|_| !is_bare_path).map_or(took, |it| it.min(took));
@@ -74,5 +76,20 @@ impl Window {
     fn shrink(&mut self, now: Duration, factor: f64) {
         self.limit = ((self.limit as f64 * factor) as usize).max(PARCEL_BYTES);
         self.shrunk = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seed 122. The move then stood still for minutes.
+    #[test]
+    fn a_pause_before_an_answer_does_not_hold_up_later_parcels_for_as_long() {
+        let (mut window, later) = (Window::default(), Duration::from_secs(3600));
+        window.note_sent(Duration::ZERO, PARCEL_BYTES);
+        window.note_answer(later, Duration::ZERO, PARCEL_BYTES, PARCEL_BYTES);
+        window.note_sent(later, PARCEL_BYTES);
+        assert!(window.has_room(later + ERRAND_LIFE, 0));
     }
 }
