@@ -4,17 +4,31 @@
 on packets. Packets never grow beyond 1,200 bytes. The TCP connection is warmed up once, so that it can take over at full rate. Whatever stays on TCP asks for BBR.
 [The transport](transport.md) is a pure crate, and has its own entry. This one is about what real sockets and real kernels added.
 
-All runs here crossed [real packets](lossy-network.md), unless they say otherwise. They shared 32 cores with other work, at the load that is given, so a difference of
+All runs here crossed [real packets](lossy-network.md), unless they say otherwise. Apart from those on a quiet machine, they shared 32 cores with other work, at the load that is given, so a difference of
 less than a fifth means nothing. Each number is one run.
 
 ## What it bought
 
-`unshare -rn waybill measure lossy --rate 10000 --bench '--duration 10'`, at a load of 35 to 52. The new build was not a release build.
+On a quiet machine, at 25,000 pops a second, the pop p99 is 162 ms with no loss, at 0.1% and at 1%, and 164 in bursts. With no loss that costs 0.98 times TCP's bytes and 1.16 times its CPU,
+and the peak holds with 1.8 cores in the four QUIC threads. [docs/performance.md](../docs/performance.md#links-that-lose-packets) has every run.
+
+The comparisons are from the busy machine. The first is `unshare -rn waybill measure lossy --rate 10000 --bench '--duration 10'`, at a load of 35 to 52. The new build was not a release build.
 
 | Pop p99 (read p99), ms | No loss | 0.1% | 1% | Bursts of 10 ms |
 |---|---|---|---|---|
 | Before, TCP with BBR | 198 (29) | 326 (120) | 1,346 (586), and 21,570 failed | 293 (105) |
 | QUIC with parity | 194 (19) | 163 (4) | 171 (9) | 227 (35) |
+
+The second has one later build, at a load of 55 to 90, with `--set 'links.transport="tcp"'`, `--set links.parity=false` and `--redis`. Waybill's generators ran up to 200 ms late in it, and Redis's 7 ms.
+
+| Pop p99 (read p99), ms | 0.1% | 1% |
+|---|---|---|
+| TCP with BBR | 448 (137) | 1,395 (333), and 20,467 failed |
+| QUIC without parity | 432 (167) | 1,550 (275), 28,484 failed, and 8,250 found no job |
+| Redis with `WAIT 2` | 318 (180) | 630 (321) |
+| **QUIC with parity** | 200 (21) | 298 (93) |
+
+So QUIC alone buys nothing, and parity is what pays.
 
 With `--rate 6000 --bottleneck 6000000`, a CUBIC flow got 82% of the link beside QUIC, and 79% beside our TCP. Our pop p99 was 190 ms and 325.
 
@@ -105,6 +119,12 @@ The delay is that of the peers' packets, which share the socket's buffer. A conn
 ## What stays on TCP
 
 A rebuild of 600 MB took 20.3 s with no loss and 23.5 s at 0.1% (`measure rebuild --packets --megabytes 600 --rate 2000`, at a load of 70 to 230). Its stripes took 8.0 s and 10.6.
+We did not run it with 5 GB. A move of 74 MiB, whose parcels take the bulk link, took 7.2 s with no loss, 8.8 s at 0.1% and 13.0 s at 1%, at a load of 150.
 The clock's votes last 2 s, and a majority of them is enough, so a ping that is sent again costs nothing. A gateway on a detour pays a round trip for each loss, and drops its link only after 3 s of silence.
 
 A node tries BBR on a spare socket when it starts or reloads, so `status` can name a refusal before any link is slow. Over loopback it asks for nothing, so a local cluster is healthy on any kernel.
+
+## Under other faults
+
+`waybill check --packets` passed three runs: 3 minutes with `--loss 1 --burst 10` and every fault, 3 minutes with `--loss 0.1 --burst 10 --moves` and every fault, and 2 minutes of the faults of packets
+among kills, pauses and cuts. Together they had 3.8 million operations and 117 faults.
