@@ -120,7 +120,8 @@ The delay is that of the peers' packets, which share the socket's buffer. A conn
 
 A rebuild of 600 MB took 20.3 s with no loss and 23.5 s at 0.1% (`measure rebuild --packets --megabytes 600 --rate 2000`, at a load of 70 to 230). Its stripes took 8.0 s and 10.6.
 We did not run it with 5 GB. A move of 74 MiB, whose parcels take the bulk link, took 7.2 s with no loss, 8.8 s at 0.1% and 13.0 s at 1%, at a load of 150.
-The clock's votes last 2 s, and a majority of them is enough, so a ping that is sent again costs nothing. A gateway on a detour pays a round trip for each loss, and drops its link only after 3 s of silence.
+The clock's votes last 2 s, and a majority of them is enough, so a ping that is sent again costs nothing. A gateway on a detour pays a round trip for each loss. Its limits already allowed for that: it leaves a far replica only after a round trip and 200 ms
+of silence, or more, and drops the link after 3 s. With one of ap's two nodes killed, ap's pop p99 was 460, 232 and 620 ms at no loss, 0.1% and 1%, at a load of 80, which shows little but noise.
 
 A node tries BBR on a spare socket when it starts or reloads, so `status` can name a refusal before any link is slow. Over loopback it asks for nothing, so a local cluster is healthy on any kernel.
 

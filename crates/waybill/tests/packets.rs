@@ -200,7 +200,13 @@ fn a_node_that_is_set_to_tcp_works_beside_those_on_quic() {
     let is_on_quic = |(from, to)| of_link(&cluster, "peer_on_quic", from, to);
     assert_eq!([("ap", "eu"), ("eu", "ap")].map(is_on_quic), [0.0; 2]);
     eventually("QUIC elsewhere", || (is_on_quic(("eu", "us-east")) == 1.0).then_some(()));
-    UdpSocket::bind(cluster.peer_addr("ap", "ap").unwrap()).expect("ap has no UDP port");
+
+    // Back on QUIC, it says why it cannot start while another program has its UDP port.
+    let _taken = UdpSocket::bind(cluster.peer_addr("ap", "ap").unwrap()).expect("ap has none");
+    fs::write(cluster.config_path(), file).unwrap();
+    cluster.stop("ap").unwrap();
+    _ = cluster.start("ap");
+    eventually("a refusal", || cluster.log("ap-0").contains("free the port for UDP").then_some(()));
 }
 
 #[test]

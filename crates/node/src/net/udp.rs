@@ -28,7 +28,10 @@ pub struct Udp {
 
 impl Udp {
     pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Udp> {
-        let mut socket = UdpSocket::bind(address)?;
+        let mut socket = UdpSocket::bind(address).map_err(|error| {
+            let advice = "free the port for UDP, or set links.transport = \"tcp\"";
+            io::Error::new(error.kind(), format!("{error}; {advice}"))
+        })?;
         let options = SockRef::from(&socket);
         // Linux grants what its limits allow, and other systems refuse.
         let _ = options.set_recv_buffer_size(BUFFER_BYTES);
