@@ -50,8 +50,8 @@ These ran for 12 s, on an order that still sealed the lanes of narrow links, so 
 | | CPU, 20 gateways | Disks, 20 gateways | Links, 4 gateways | |
 |---|---|---|---|---|
 | The quickest commit plus 150 ms, with a floor | 362; 2,533 | 28; 3,605 | 83; 1,092 | Before |
-| **Each gateway: the rate shown, times a fixed time** | 509; 5 | 259; 6 | 233; 17 | `HASH_B`, then refined |
-| One window for each lane, which its replica divides among the gateways | 535; 225 | 265; 1 | 72; 1,210 | `HASH_C` |
+| **Each gateway: the rate shown, times a fixed time** | 509; 5 | 259; 6 | 233; 17 | `7528dfc7`, then refined |
+| One window for each lane, which its replica divides among the gateways | 535; 225 | 265; 1 | 72; 1,210 | `e9572b4f` |
 
 We expected the replica to win. It has four contenders and not 240, and it learns of a burst in a millisecond. But it does not see what queues before it, on a detour or in its own sockets. And it cannot
 hold back the copies that a gateway sends again. It also took a new message and 250 more lines.
