@@ -71,6 +71,22 @@ Our first rule went by the pop's age alone, and refused one that had only stood 
 After a failed write, replies gave a pipeline no more time. A loader with two seconds of writes queued then had all of them refused, each refusal renewed the cut, and its next writes met the same end.
 Replies now still count while the pipeline has writes that wait their turn at a working shard. On 32 real nodes that shared 4 cores, on a machine with a load of 55, `waybill measure loaders --connections 4 --value-bytes 2000` had 37% failed with the earlier gateway, 39% with the new window alone, and 12% with this too. Each is one run.
 
+## Room for a hot queue
+
+`waybill status` now [names a slot that fills its nodes](../docs/monitoring.md#a-hot-slot), and `waybill rebalance --isolate` gives it a shard. A plain `rebalance` did that only for a slot that
+costs as much as a whole shard, size included, which a short list among gigabytes seldom does. How full a node is comes from the kernel's count of each thread's time on a core and waiting for one, so the loops pay nothing for it.
+
+The other keys gain most. The queue gains only what they had cost its nodes.
+
+| Three shards, before and after | Pops | Pop p99, ms | Other reads' p99 | Other writes' p99 |
+|---|---|---|---|---|
+| Simulated, with the queue overloaded | 1,291 and 1,353 a second | 1,046 and 1,133 | 234 and 2 | 2,366 and 167 |
+| Simulated, at under half of that | All | 168 and 161 | 3 and 2 | 167 and 169 |
+| `waybill measure room --rate 60000 --others 20000`, with the machine's load near 45 | All | 184 and 178 | 59 and 22 | 205 and 175 |
+| The same at a load near 50, when the generator then lagged by 365 ms | All | 193 and 644 | 39 and 194 | 190 and 353 |
+
+The real runs give the worst region, and shared their cores with other work. The last measures only that.
+
 ## What is left
 
 - Most of that 12% had been overtaken when a lane was sealed. A write cannot be sent again once a later one has gone to another shard.
