@@ -100,7 +100,7 @@ All UDP was blocked with `measure lossy none --bench "--fault '6:slow all --bloc
 |---|---|---|
 | 15,000 pops a second | 2,232; 131 and 1,929; 5,388 | 488; 0 and 394; 0 |
 | 25,000 | 2,417; 20,094 | 771; 0 |
-| 15,000, with 0.1% loss | | 2,445; 44,011 in a run of 45 s. After `e6758896`, 974; 0 and 653; 0 in runs of 12 s |
+| 15,000, with 0.1% loss | | 2,445; 44,011 in a run of 45 s. After `e6758896`, 974; 0 and 653; 0 in runs of 12 s, and 588; 0 in one of 45 s at a load of 47 |
 
 We did not trace the bad run. The machine's load was 150, and the transport then still took jitter for congestion, on which it waits a second before it falls back.
 
@@ -129,3 +129,6 @@ A node tries BBR on a spare socket when it starts or reloads, so `status` can na
 
 `waybill check --packets` passed three runs: 3 minutes with `--loss 1 --burst 10` and every fault, 3 minutes with `--loss 0.1 --burst 10 --moves` and every fault, and 2 minutes of the faults of packets
 among kills, pauses and cuts. Together they had 3.8 million operations and 117 faults.
+
+With ap cut off under the whole hot queue (`measure local cut-ap --packets --bench '--rate 8000'`, at a load of 65 to 70), the slowest pop elsewhere took 553 ms with no loss, and 377 at 1%.
+Two runs at 1% in which only 2,000 workers had to make the same 25,000 pops a second took 1.1 and 1.3 s. We have no such run without loss.
