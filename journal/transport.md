@@ -32,7 +32,7 @@ On one link at 2 MB/s and 150 ms, `waybill-sim link --warmup 10 --duration 20` g
 |---|---|---|---|---|---|---|
 | Longest added delay, ms | 0 | 5 | 5 | 5 | 5 | 16 |
 | The same without parity, at `4d555758` | 0 | 153 | 155 | 310 | 460 | 162 |
-| Bytes on the wire for each byte of a message, with IP and UDP headers | 1.06 | 1.18 | 1.29 | 1.49 | 1.91 | 2.21 |
+| Bytes on the wire for each byte of a message, with IP and UDP headers | 1.06 | 1.20 | 1.32 | 1.55 | 2.03 | 2.27 |
 
 ## Parity that does not care where packets begin
 
@@ -60,10 +60,18 @@ start QUIC together with TCP, before either end knows who the other is.
 - **Reordering looked like loss.** By default QUIC calls a packet lost once three later ones have come. With each packet held back by up to 5 ms, the link carried 1.6 MB/s of 2, with a p99 of 3.4 s. The
   first tests had missed it, since they checked only that reordered messages arrive. Now only time counts, and the p99 is 5 ms. A real loss that parity does not cover is repaired a quarter of a round trip later.
 - **Jitter made bursts look like congestion**, so they never earned repeats: a p99 of 158 ms with 10 ms of jitter. One unbroken run of losses is no longer a sign of congestion, and the p99 is 10 ms.
+- **One failed group in 100,000 was too many.** At 1% loss a shard then stalled about once a minute, and a scene of 2.5 s failed when an unrelated change moved its dice. On one link, 1 of 240 runs of 3 s had a
+  stall. At one in a million none did, for 4% more bytes.
+
+On real nodes we then found three more:
+
+- **An idle node cost 65% more CPU than on TCP.** Its 35 heartbeats a second became 212 packets, with parity for loss that was only presumed, and with bare acknowledgements. Both are gone.
+- **An idle bulk link knew nothing of its path's loss**, so its first burst had too little parity. Links to one node now share what they learn.
+- **Random losses in one large message passed for a burst**, since its packets all leave at one instant, at the end of a pause.
 
 A seed with `packets` takes about twice the CPU of one without. Its TCP is simpler than the real one: it is never slow for loss, and it ends as soon as a cut takes a frame.
 
 ## What is still weak
 
-- The first loss on a link that has been clean for three minutes costs a round trip, and so does the first burst after a minute. Parity at all times would cost 12% more bytes at the hot queue's load.
+- The first loss on a link that has been clean for three minutes costs a round trip, and so does the first burst after a minute. Parity at all times would cost 13% more bytes at the hot queue's load.
 - If loss begins on a path whose delay also varies by 10 ms or more, it passes for congestion until it has been learnt. Parity then came 10 to 25 s late.

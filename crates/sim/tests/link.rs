@@ -100,6 +100,15 @@ fn loss_and_bursts_are_masked_while_the_delay_varies() {
 }
 
 #[test]
+fn random_losses_in_a_large_message_are_not_taken_for_a_burst() {
+    let mut link = loaded(losing(0.01));
+    link.set_message_gap(ms(30));
+    link.offer(4.0 * MB);
+    let report = link.run_for(seconds(10));
+    assert!(!link.stats(0).is_repeating && report.delay(1.0) < ms(16), "{report}");
+}
+
+#[test]
 fn a_sudden_load_on_an_idle_link_waits_for_no_window() {
     let mut link = Link::new(ms(150), 1);
     link.run_for(seconds(10));

@@ -9,11 +9,15 @@ use quinn_proto::{ConnectionEvent, ConnectionHandle, Dir, ReadError, StreamId};
 use crate::feedback::Feedback;
 use crate::format::{Datagram, Record};
 use crate::inbound::Inbound;
-use crate::losses::Losses;
+use crate::losses::SharedLosses;
 use crate::quic::{Opened, Quic};
 use crate::redundancy::{Groups, Repeats};
 use crate::window::Window;
 use crate::{Error, Stats};
+
+/// A write that is this small, and comes after such a pause, gets parity only for proven loss.
+const IDLE_BYTES_MAX: usize = 1000;
+const IDLE_PAUSE_MIN: Duration = Duration::from_millis(20);
 
 /// The connection has failed, or the other end is not who it should be or has broken the protocol.
 pub struct Broken;
@@ -31,11 +35,12 @@ pub struct Connection {
     our_stream: Option<StreamId>,
     their_stream: Option<StreamId>,
     inbound: Inbound,
-    /// How much of our stream quinn has been given.
+    /// How much of our stream quinn has been given, and when the last of it.
     written: u64,
+    last_written: Duration,
     feedback: Feedback,
     window: Window,
-    losses: Losses,
+    losses: SharedLosses,
     groups: Groups,
     repeats: Repeats,
     /// Whether quinn has more to send than its window or its pacing lets it.
@@ -50,6 +55,7 @@ impl Connection {
     pub fn new(
         now: Duration,
         window: Window,
+        losses: SharedLosses,
         open: impl FnOnce(&Feedback) -> Option<Opened>,
     ) -> Option<Connection> {
         let feedback = Feedback::new(now, window.bytes());
@@ -61,9 +67,10 @@ impl Connection {
             their_stream: None,
             inbound: Inbound::default(),
             written: 0,
+            last_written: now,
             feedback,
             window,
-            losses: Losses::default(),
+            losses,
             groups: Groups::default(),
             repeats: Repeats::default(),
             is_held_back: false,
@@ -138,14 +145,17 @@ impl Connection {
         if stream.write_chunks(&mut [chunk.clone()]).map(|it| it.bytes) != Ok(chunk.len()) {
             return Err(Broken);
         }
-        let offset = self.written;
+        let (offset, pause) = (self.written, now - std::mem::replace(&mut self.last_written, now));
         self.written += chunk.len() as u64;
         self.feedback.note_written(chunk.len());
         if quic.has_parity && !self.window.is_congested() {
-            if self.losses.feared() > 0.0 {
+            // An idle shard's heartbeats would triple in number, on a path that may lose nothing.
+            let is_idle = chunk.len() < IDLE_BYTES_MAX && pause > IDLE_PAUSE_MIN;
+            let losses = self.losses.get();
+            if (if is_idle { losses.random() } else { losses.feared() }) > 0.0 {
                 self.groups.add(now, offset, &chunk);
             }
-            if let Some(delay) = self.losses.repeat_delay() {
+            if let Some(delay) = losses.repeat_delay() {
                 self.repeats.add(now + delay, offset, chunk);
             }
         }
@@ -163,7 +173,7 @@ impl Connection {
         self.feedback.note_caught_up();
         let room = self.quinn.datagrams().max_size().unwrap_or(0);
         let room = room.saturating_sub(Datagram::HEADER_BYTES_MAX).max(64);
-        let mut datagrams = self.groups.poll(now, self.losses.feared(), room);
+        let mut datagrams = self.groups.poll(now, self.losses.get().feared(), room);
         datagrams.extend(self.repeats.poll(now, room));
         let mut datagrams = datagrams.into_iter().peekable();
         while let Some(datagram) = datagrams.next() {
@@ -178,21 +188,25 @@ impl Connection {
         }
     }
 
-    pub fn next_wake(&mut self, quic: &Quic) -> Duration {
+    /// Unless it has a backlog, quinn's timers may run late by `slack`.
+    pub fn next_wake(&mut self, slack: Duration, quic: &Quic) -> Duration {
         let quinn = self.quinn.poll_timeout().map_or(Duration::MAX, |at| quic.time(at));
-        if self.is_held_back { quinn } else { quinn.min(self.groups.due()).min(self.repeats.due()) }
+        if self.is_held_back {
+            return quinn;
+        }
+        quinn.saturating_add(slack).min(self.groups.due()).min(self.repeats.due())
     }
 
     /// Its own state, with its counts added to those of `earlier`.
     pub fn stats(&self, earlier: Stats) -> Stats {
         let quinn = self.quinn.stats();
         Stats {
-            loss: self.losses.overall(),
+            loss: self.losses.get().overall(),
             round_trip: self.round_trip(),
             window_bytes: self.window.bytes(),
             packet_bytes: self.quinn.current_mtu().into(),
             is_congested: self.window.is_congested(),
-            is_repeating: !self.window.is_congested() && self.losses.repeat_delay().is_some(),
+            is_repeating: !self.window.is_congested() && self.losses.get().repeat_delay().is_some(),
             sent_packets: earlier.sent_packets + quinn.path.sent_packets,
             lost_packets: earlier.lost_packets + quinn.path.lost_packets,
             sent_bytes: earlier.sent_bytes + quinn.udp_tx.bytes,
@@ -210,7 +224,7 @@ impl Connection {
         let lost = self.quinn.stats().path.lost_packets;
         let newly_lost = lost - std::mem::replace(&mut self.lost_packets, lost);
         if let Some(flight) = self.feedback.advance(now, newly_lost, self.round_trip()) {
-            let is_congested = self.window.handle_flight(now, flight, self.losses.feared());
+            let is_congested = self.window.handle_flight(now, flight, self.losses.get().feared());
             self.losses.handle_flight(now, flight, is_congested);
             self.feedback.set_window(self.window.bytes());
         }

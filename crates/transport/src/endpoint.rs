@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::link::{Link, Shared};
+use crate::losses::SharedLosses;
 use crate::quic::{Packet, Quic};
 use crate::{Credentials, Error, Event, LinkId, Peer, Stats, Transmit, parity};
 
@@ -18,6 +19,8 @@ pub struct Endpoint {
     /// A node has a few for each shard that it hosts, so a search through them is cheap.
     links: BTreeMap<LinkId, Link>,
     shared: Shared,
+    /// By the name of each node that has ever been a peer.
+    losses: BTreeMap<String, SharedLosses>,
     /// The latest time that it has been told. An earlier one counts as this.
     now: Duration,
     ignored_packets: u64,
@@ -32,6 +35,7 @@ impl Endpoint {
         Endpoint {
             links: BTreeMap::new(),
             shared: Shared { quic, events: VecDeque::new(), permits },
+            losses: BTreeMap::new(),
             now: Duration::ZERO,
             ignored_packets: 0,
         }
@@ -50,7 +54,8 @@ impl Endpoint {
     /// Takes over a TCP connection that has carried no message yet. The other end must do the same.
     pub fn open(&mut self, now: Duration, link: LinkId, peer: Peer) {
         self.close(now, link);
-        self.links.insert(link, Link::new(self.now, link, peer));
+        let losses = self.losses.entry(peer.name.clone()).or_default().clone();
+        self.links.insert(link, Link::new(self.now, link, peer, losses));
     }
 
     /// Its unconfirmed messages may be lost. Events that are waiting can still name it.

@@ -86,7 +86,7 @@ impl Notes {
     fn add_losses(&mut self, packets: u64) -> bool {
         self.flight.lost_packets += packets;
         let Some(sent) = self.newest_lost.take() else { return false };
-        let gap = self.gaps.iter_mut().find(|gap| gap.from < sent && sent <= gap.to);
+        let gap = self.gaps.iter_mut().find(|gap| gap.from < sent && sent < gap.to);
         let Some(gap) = gap else { return false };
         gap.lost_packets += packets;
         let run = Run { packets: gap.lost_packets, length: sent - gap.from };

@@ -49,7 +49,8 @@ pub type LinkId = u64;
 
 /// The other end of a link.
 pub struct Peer {
-    /// The name that its certificate must have, if the cluster has certificates.
+    /// The name that its certificate must have, if the cluster has certificates. Links to one name
+    /// are taken to share a path.
     pub name: String,
     pub role: Role,
 }

@@ -1,5 +1,6 @@
 //! How a path loses packets when it is not congested: at random, and in bursts.
 
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::feedback::{Flight, Run};
@@ -23,7 +24,25 @@ const BURST_MAX: Duration = Duration::from_millis(40);
 const REPEAT_DELAY_MIN: Duration = Duration::from_millis(15);
 const REPEAT_DELAY_MAX: Duration = Duration::from_millis(45);
 
-#[derive(Default)]
+/// What all connections to one node have learnt. One that is new or idle thus knows its path too.
+#[derive(Clone, Default)]
+pub struct SharedLosses(Arc<Mutex<Losses>>);
+
+impl SharedLosses {
+    pub fn get(&self) -> Losses {
+        *self.lock()
+    }
+
+    pub fn handle_flight(&self, now: Duration, flight: Flight, is_congested: bool) {
+        self.lock().handle_flight(now, flight, is_congested);
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Losses> {
+        self.0.lock().expect("only one thread uses it")
+    }
+}
+
+#[derive(Clone, Copy, Default)]
 pub struct Losses {
     overall: Share,
     random: Share,
@@ -35,14 +54,14 @@ pub struct Losses {
 }
 
 /// A moving average.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Share {
     lost: f64,
     packets: f64,
 }
 
 impl Losses {
-    pub fn handle_flight(&mut self, now: Duration, flight: Flight, is_congested: bool) {
+    fn handle_flight(&mut self, now: Duration, flight: Flight, is_congested: bool) {
         let age = flight.length.div_duration_f64(AVERAGE_TIME);
         self.overall.add(age, flight.lost_packets, flight.packets());
         self.last_loss.take_if(|at| *at + LOSS_MEMORY < now);
@@ -69,7 +88,8 @@ impl Losses {
         self.overall.get()
     }
 
-    fn random(&self) -> f64 {
+    /// The share that has been seen to be lost at random.
+    pub fn random(&self) -> f64 {
         self.last_loss.map_or(0.0, |_| self.random.get().max(self.random_of_late.get()))
     }
 

@@ -28,8 +28,8 @@ const PARITY_ROWS_MAX: usize = 16;
 pub const GROUP_BYTES_MAX: usize = ROWS_MAX * COLUMNS_MAX * BLOCK;
 
 /// The share of groups that may lose more packets than their parity repairs. A busy shard sends
-/// about 2,000 groups a second, so it then stalls about once a minute, for 0.3% of the time.
-const FAILURE_MAX: f64 = 1e-5;
+/// about 2,000 groups a second, so it then stalls about once in ten minutes.
+const FAILURE_MAX: f64 = 1e-6;
 
 /// Has the library compute its tables, which takes some milliseconds, before a message waits for it.
 pub fn prepare() {
@@ -225,6 +225,6 @@ mod tests {
     fn parity_grows_with_the_loss() {
         let rows =
             [1e-5, 1e-3, 1e-2, 1.0].map(|loss| Shape::new(14_000, 10, 1452, loss).parity_rows);
-        assert_eq!(rows, [1, 2, 3, 10]);
+        assert_eq!(rows, [1, 2, 4, 10]);
     }
 }

@@ -219,6 +219,37 @@ fn a_megabyte_on_a_new_link_waits_only_for_the_handshake() {
     assert!(pair.packets[ACCEPTOR].iter().map(Vec::len).sum::<usize>() > 1 << 20);
 }
 
+#[test]
+fn an_idle_link_sends_nothing_but_its_heartbeats() {
+    for gap in [25, 70] {
+        let mut pair = Pair::plain();
+        pair.run(500);
+        let before = pair.packets.each_ref().map(Vec::len);
+        for _ in 0..100 {
+            pair.send(DIALLER, "heartbeat");
+            pair.run(10);
+            pair.send(ACCEPTOR, "heartbeat");
+            pair.run(gap - 10);
+            assert_eq!(pair.carriers(), [Carrier::Quic; 2]);
+        }
+        assert_eq!(pair.packets.each_ref().map(Vec::len), before.map(|count| count + 100), "{gap}");
+    }
+}
+
+#[test]
+fn a_lone_message_is_confirmed_in_time() {
+    let mut pair = Pair::plain();
+    pair.run(500);
+    for length in [1, 2000, 20_000, 200_000] {
+        pair.ends[DIALLER].send(pair.now, 0, vec![1; length].into());
+        for _ in 0..100 {
+            pair.run(5);
+            assert_eq!(pair.carriers(), [Carrier::Quic; 2], "{length}");
+        }
+        assert_eq!(pair.ends[DIALLER].stats(0).unwrap().queued_bytes, 0);
+    }
+}
+
 /// The round trip that spans it would otherwise slow the connection's pace almost to nothing.
 #[test]
 fn a_link_survives_a_suspension() {

@@ -39,6 +39,7 @@ pub struct Link {
     rival: Option<Rival>,
     in_flight: BTreeMap<(Duration, u64), (usize, Arrival)>,
     posted: u64,
+    message_gap: Duration,
     next_message: Duration,
     report: Report,
 }
@@ -118,6 +119,7 @@ impl Link {
             rival: None,
             in_flight: BTreeMap::new(),
             posted: 0,
+            message_gap: MESSAGE_GAP,
             next_message: Duration::ZERO,
             report: Report::default(),
         }
@@ -125,6 +127,11 @@ impl Link {
 
     pub fn offer(&mut self, bytes_per_second: f64) {
         self.ends[0].bytes_per_second = bytes_per_second;
+    }
+
+    /// Sets the mean time between two messages. A longer one makes them larger.
+    pub fn set_message_gap(&mut self, gap: Duration) {
+        self.message_gap = gap;
     }
 
     pub fn set_parity(&mut self, is_on: bool) {
@@ -199,7 +206,7 @@ impl Link {
             }
         }
         if self.next_message <= now {
-            self.next_message += MESSAGE_GAP / 2 + self.dice.up_to(MESSAGE_GAP);
+            self.next_message += self.message_gap / 2 + self.dice.up_to(self.message_gap);
             (0..2).for_each(|end| self.send_message(end));
         }
         (0..2).for_each(|end| self.follow(end));
@@ -215,7 +222,7 @@ impl Link {
     /// Its size is between a half and one and a half times the mean.
     fn send_message(&mut self, from: usize) {
         let end = &mut self.ends[from];
-        let mean = (end.bytes_per_second * MESSAGE_GAP.as_secs_f64()) as usize;
+        let mean = (end.bytes_per_second * self.message_gap.as_secs_f64()) as usize;
         let length = (mean / 2 + self.dice.below(mean + 1)).max(SMALLEST_MESSAGE);
         end.endpoint.send(self.now, LINK, message(end.sent.len(), length));
         end.sent.push(self.now);

@@ -30,6 +30,12 @@ const TRIAL_TIME: Duration = Duration::from_secs(1);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 /// A confirmation waits this long for a message to travel with.
 const CONFIRM_DELAY: Duration = Duration::from_millis(40);
+/// An end that has sent and read this little is *quiet*. It lets confirmations and acknowledgements
+/// wait this much longer, so that an idle shard sends no packets but its heartbeats.
+const QUIET_BYTES_MAX: usize = 2 << 10;
+const QUIET_SLACK: Duration = Duration::from_millis(100);
+/// A sender that has less than this unconfirmed allows for the other end being quiet.
+const LIGHT_BYTES_MAX: usize = 16 << 10;
 
 pub struct Attempt {
     pub connection: Connection,
@@ -41,8 +47,9 @@ pub struct Attempt {
     /// The number of the next message to write, and how far the other end has read.
     written: u64,
     confirmed: u64,
-    /// How far we have read, and when to say so.
+    /// How far we have read, how many bytes since we last said so, and when to say so again.
     seen: u64,
+    seen_bytes: usize,
     confirm_at: Option<Duration>,
     /// A record that must wait until TCP has brought the messages before it.
     early: Option<Record>,
@@ -68,6 +75,7 @@ impl Attempt {
             written: 0,
             confirmed: 0,
             seen: 0,
+            seen_bytes: 0,
             confirm_at: Some(now),
             early: None,
         }
@@ -111,6 +119,7 @@ impl Attempt {
             let seen = record.number + u64::from(!record.message.is_empty());
             if seen > self.seen {
                 self.seen = seen;
+                self.seen_bytes += record.message.len();
                 self.confirm_at.get_or_insert(now + CONFIRM_DELAY);
             }
             if seen > received {
@@ -143,12 +152,14 @@ impl Attempt {
             let messages = outbox.since(self.written);
             let mut records =
                 Vec::from_iter(messages.map(|(number, it)| record(number, it.clone())));
-            if records.is_empty() && self.confirm_at.is_some_and(|at| at <= now) {
+            if records.is_empty()
+                && self.confirm_at.is_some_and(|at| at + self.slack(outbox) <= now)
+            {
                 records.push(record(outbox.end(), Bytes::new()));
             }
             if !records.is_empty() {
                 self.connection.write(now, &records, quic)?;
-                (self.written, self.confirm_at) = (outbox.end(), None);
+                (self.written, self.seen_bytes, self.confirm_at) = (outbox.end(), 0, None);
             }
         }
         self.connection.transmit(now, quic);
@@ -156,11 +167,17 @@ impl Attempt {
     }
 
     pub fn next_wake(&mut self, outbox: &Outbox, quic: &Quic) -> Duration {
+        let slack = self.slack(outbox);
         let confirm_at = self.confirm_at.filter(|_| self.connection.is_established());
         self.connection
-            .next_wake(quic)
+            .next_wake(slack, quic)
             .min(self.deadline(outbox))
-            .min(confirm_at.unwrap_or(Duration::MAX))
+            .min(confirm_at.map_or(Duration::MAX, |at| at + slack))
+    }
+
+    fn slack(&self, outbox: &Outbox) -> Duration {
+        let is_quiet = self.seen_bytes.max(outbox.bytes()) < QUIET_BYTES_MAX;
+        if is_quiet && self.standing == Standing::Trusted { QUIET_SLACK } else { Duration::ZERO }
     }
 
     /// When it loses its standing, unless something is heard.
@@ -176,7 +193,9 @@ impl Attempt {
                     self.last_progress.max(sent) + UNCONFIRMED_ROUND_TRIPS * round_trip;
                 // TCP would fare no better in a full queue, and would add to it.
                 let patience = if self.was_congested { TRIAL_TIME } else { SILENCE_MAX };
-                acknowledgement.min(confirmation) + patience
+                let slack =
+                    if outbox.bytes() < LIGHT_BYTES_MAX { QUIET_SLACK } else { Duration::ZERO };
+                acknowledgement.min(confirmation) + patience + slack
             }
         }
     }

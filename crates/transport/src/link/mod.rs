@@ -15,6 +15,7 @@ use self::attempt::Attempt;
 use self::tcp::Tcp;
 use crate::connection::{Broken, Connection};
 use crate::format::{Control, Invitation, Permit, is_control};
+use crate::losses::SharedLosses;
 use crate::outbox::Outbox;
 use crate::quic::{Packet, Quic};
 use crate::window::Window;
@@ -43,13 +44,14 @@ pub struct Link {
     attempt: Option<Box<Attempt>>,
     /// What the next connection begins with.
     window: Window,
+    losses: SharedLosses,
     /// The carrier that was last announced, and the counts of the connections that are over.
     totals: Stats,
     wake: Duration,
 }
 
 impl Link {
-    pub fn new(now: Duration, id: LinkId, peer: Peer) -> Link {
+    pub fn new(now: Duration, id: LinkId, peer: Peer, losses: SharedLosses) -> Link {
         Link {
             id,
             next_invitation: if peer.role == Role::Acceptor { now } else { Duration::MAX },
@@ -60,6 +62,7 @@ impl Link {
             permit: None,
             attempt: None,
             window: Window::default(),
+            losses,
             totals: Stats::default(),
             wake: now,
         }
@@ -108,9 +111,10 @@ impl Link {
     /// Takes the first packet of the connection that it [awaits](Self::awaits), unless that is
     /// damaged.
     pub fn accept(&mut self, now: Duration, packet: Packet, shared: &mut Shared) -> bool {
-        let connection = Connection::new(now, self.window.clone(), |feedback| {
-            shared.quic.accept(now, packet, feedback)
-        });
+        let connection =
+            Connection::new(now, self.window.clone(), self.losses.clone(), |feedback| {
+                shared.quic.accept(now, packet, feedback)
+            });
         self.attempt = connection.map(|it| Box::new(Attempt::new(now, it)));
         self.wake = now;
         self.attempt.is_some()
@@ -186,9 +190,15 @@ impl Link {
         };
         self.end_attempt(shared);
         self.permit = Some(permit);
-        let connection = Connection::new(now, self.window.clone(), |feedback| {
-            shared.quic.dial(now, (address, &self.peer.name), (permit, &it.certificate), feedback)
-        });
+        let connection =
+            Connection::new(now, self.window.clone(), self.losses.clone(), |feedback| {
+                shared.quic.dial(
+                    now,
+                    (address, &self.peer.name),
+                    (permit, &it.certificate),
+                    feedback,
+                )
+            });
         self.attempt = connection.map(|it| Box::new(Attempt::new(now, it)));
         Ok(())
     }
