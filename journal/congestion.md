@@ -10,7 +10,7 @@ It must ignore random loss and a longer route, carry a sudden load with no slow 
 ## What was compared
 
 These are from `waybill-sim link --warmup 10 --duration 20`: 2 MB/s offered over 150 ms, with a queue of 50 ms at any bottleneck, and one seed. Rates are in MB/s, ours first and then the TCP flow's.
-The first four columns are at commit `4d555758`, with `TRIAL=cubic`, `bbr`, `no-floor` or nothing. The last is the code that followed.
+The first four columns are at commit `4d555758`, with `TRIAL=cubic`, `bbr`, `no-floor` or nothing. The last is at `9785a035`.
 
 | | quinn's CUBIC | quinn's BBR | Ours, with no floor | Ours | Ours, later |
 |---|---|---|---|---|---|
@@ -45,11 +45,13 @@ a load of over 70, and the sender held back while 4 MiB were unconfirmed.
 - **That the window should grow whenever there is no queue.** A CUBIC flow that we had just crowded out needs about 8 s to fill its half, and we took it back first, leaving it 0.62 of 2. Faster growth now waits for 8 s.
 - **That every cut should stop parity.** On a path with jitter, chance gives a cut now and then. It now takes two cuts, or a backlog.
 - **That a queue always shows in the round trip.** One of 10 ms does not, and CUBIC beside us got 0.19 of 1.5. A backlog now counts as a sign too, and it gets 0.66.
+- **That this was enough for short queues.** A change to parity moved the dice, and the test of fairness failed with 0.52 of 2. The first flights of an overload had been learnt as 3.5% of random loss, which hid the later losses, and we
+  had left out CUBIC's fast convergence. With both cured, 16 seeds give the TCP flow 0.92 to 0.98. Alone at such a bottleneck we use 80% of it, where we had used 90%.
 
 ## What is still weak
 
 - **Beside BBR at a bottleneck with a short queue, we keep our rate but not our tail.** That flow does not yield to loss, and we send no parity into congestion.
 - **Before it yields, the sender pushes.** For the first 2 to 5 s of a real overload, up to half of its packets are dropped, and a CUBIC flow beside it needs about 10 s more to recover.
 - **A load that only just fits takes what it needs**, even if that leaves TCP less than a third.
-- **In a queue of 300 ms, an overloaded link leaves a BBR flow only 0.19 of 1.5**, since BBR will not fill a long queue and we do.
+- **In a queue of 300 ms, an overloaded link leaves a BBR flow only 0.38 of 1.5**, since BBR will not fill a long queue and we do.
 - After yielding, the rate needs about 10 s to come back once the bottleneck has gone.

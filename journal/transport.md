@@ -65,9 +65,11 @@ start QUIC together with TCP, before either end knows who the other is.
 
 On real nodes we then found three more:
 
-- **An idle node cost 65% more CPU than on TCP.** Its 35 heartbeats a second became 212 packets, with parity for loss that was only presumed, and with bare acknowledgements. Both are gone.
+- **An idle node cost 65% more CPU than on TCP.** Its 35 heartbeats a second became 212 packets, with parity for loss that was only presumed, and with bare acknowledgements. Both are gone, and it costs 25% more: 16.9 ms a second against 13.5, in a development build on a machine with a load of 42.
 - **An idle bulk link knew nothing of its path's loss**, so its first burst had too little parity. Links to one node now share what they learn.
 - **Random losses in one large message passed for a burst**, since its packets all leave at one instant, at the end of a pause.
+
+The fuzz target ran 355,000 cases in five minutes, and found nothing.
 
 A seed with `packets` takes about twice the CPU of one without. Its TCP is simpler than the real one: it is never slow for loss, and it ends as soon as a cut takes a frame.
 

@@ -96,7 +96,9 @@ impl Window {
         let load = self.flights.load_bytes();
 
         let is_sizeable = (flight.acked_bytes + flight.lost_bytes) as f64 > LEAST_BYTES / 2.0;
-        let signs = [has_queue, is_unusual(flight, usual_loss), !flight.has_caught_up];
+        // A short queue's losses may have been learnt as the usual ones before we yielded.
+        let is_unusual = self.yielded_rate.is_some() || is_unusual(flight, usual_loss);
+        let signs = [has_queue, is_unusual, !flight.has_caught_up];
         let has_overflowed = flight.lost_packets > 0 && signs.iter().filter(|&&it| it).count() >= 2;
         let is_congested = is_sizeable && (has_overflowed || self.flights.have_heavy_loss());
         // The flight after a cut tells of packets that were sent before it.
@@ -107,14 +109,20 @@ impl Window {
         }
         if is_news {
             // A window far above the load must come down at once, or the cut would change nothing.
-            self.cut = Some(Cut::new(now, self.bytes.min(KEEPING_UP_GAIN * load)));
+            let from_bytes = self.bytes.min(KEEPING_UP_GAIN * load);
+            // CUBIC's fast convergence: a window that has not regained its size makes more room.
+            let is_losing = self.cut.is_some_and(|cut| from_bytes < cut.from_bytes);
+            let share = if is_losing { (1.0 + KEPT_SHARE) / 2.0 } else { 1.0 };
+            self.cut = Some(Cut::new(now, share * from_bytes));
         }
         self.follow_strain(now, flight, is_congested);
 
         let open = OPEN_BYTES.max(OPEN_GAIN * load);
         self.cut.take_if(|cut| cut.window(now) >= open);
         self.bytes = self.cut.map_or(open, |cut| cut.window(now).max(self.floor(flight)));
-        is_congested
+        // The first heavy flight cuts no window, but says nothing of random loss either.
+        let is_heavy = flight.scattered_losses() as f64 > HEAVY_LOSS * flight.packets() as f64;
+        is_congested || is_sizeable && is_heavy
     }
 
     fn follow_strain(&mut self, now: Duration, flight: Flight, is_congested: bool) {
