@@ -188,6 +188,8 @@ pub fn giver_is_put_back_while_take_is_on_its_way(plan: Plan) -> Verdict {
     pairs
         .filter(|&pair| pair != (driver, driver + 3))
         .for_each(|(from, to)| scene.world.cut(from, to));
+    // News of the take would make the giver yield before it had served anything more.
+    (3..6).for_each(|from| (0..3).for_each(|to| scene.world.cut(from, to)));
     scene.world.run_for(2 * SECOND)?;
     scene.end("2")
 }
