@@ -113,7 +113,10 @@ impl Planner<'_> {
         let upheaval = |&bin: &usize| {
             let others = self.bins[bin].kept.iter().filter(|it| it.slots != unit.slots);
             let arriving = (bin != unit.owner).then_some(&unit);
-            others.chain(arriving).fold((0, 0), |(bytes, count), it| (bytes + it.bytes, count + 1))
+            // A busy unit is the hardest thing to move, so it goes only if that halves the rest.
+            let weight = if arriving.is_some() { 2 } else { 1 };
+            let add = |(bytes, count), it: &Unit| (bytes + it.bytes * weight, count + weight);
+            others.chain(arriving).fold((0, 0), add)
         };
         // The others must have room for what it gives up, and for all else that has to move.
         let homeless: u64 =
