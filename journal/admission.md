@@ -64,7 +64,8 @@ We also tried pacing a congested window, and closing it while its oldest batch i
 ## Pops that would be late
 
 A reply that comes over 2 s after its pop arrived puts the job in the ledger, even if it is delivered. Replies ahead of a pop used to give it more time without limit. Now a pop is refused once load has held it up for 1.35 s.
-Our first rule went by the pop's age alone, and refused one that had only stood behind its own client's blocking pop. So the time counts from when the connection first had to wait for room, or for its node to read it.
+Our first rule went by the pop's age alone, and refused one that had only stood behind its own client's blocking pop. So the time counts from when the connection first had to wait for room.
+We also counted time in an unread socket. That changed nothing in either load that filled a gateway's thread, and refused pops after any pause of a node, so it is gone.
 
 ## One failure never ended
 

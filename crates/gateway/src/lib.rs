@@ -164,13 +164,7 @@ impl Gateway {
 
     /// The client's next input may have waited in its socket since then, as when the node was paused.
     pub fn handle_unread_since(&mut self, id: ClientId, since: Duration) {
-        self.with_client(id, |client, _| {
-            client.input.backdate(since);
-            // Otherwise the socket was left unread because of the client's own earlier commands.
-            if client.input.resumed() < since {
-                client.pipeline.note_unread_since(since);
-            }
-        });
+        self.with_client(id, |client, _| client.input.backdate(since));
     }
 
     /// Says whether the client's socket has input that the node has not had time to read.

@@ -56,17 +56,13 @@ impl Slowdown {
     /// Call this after each attempt to send, with whether a shard had no room for the next write.
     #[inline]
     pub fn review(&mut self, now: Duration, is_crowded_out: bool) {
-        if is_crowded_out || self.goes_on {
-            self.note(now, is_crowded_out);
+        if !is_crowded_out && !self.goes_on {
+            return;
         }
-    }
-
-    fn note(&mut self, time: Duration, goes_on: bool) {
         // Between two waits for room, a pipeline may have to wait for a commit.
-        let is_same =
-            |it: &Range<Duration>| self.goes_on || time <= it.end + LAST_COMMIT_UNDER_LOAD;
-        let span = self.span.take().filter(is_same).unwrap_or(time..time);
-        (self.span, self.goes_on) = (Some(span.start..span.end.max(time)), goes_on);
+        let is_same = |it: &Range<Duration>| self.goes_on || now <= it.end + LAST_COMMIT_UNDER_LOAD;
+        let span = self.span.take().filter(is_same).unwrap_or(now..now);
+        (self.span, self.goes_on) = (Some(span.start..now), is_crowded_out);
     }
 }
 
@@ -74,11 +70,6 @@ impl Pipeline {
     /// The connection must end, so replies let no write be sent after `time`.
     pub fn stop_sending_at(&mut self, time: Duration) {
         self.extension.last_send = self.extension.last_send.min(time);
-    }
-
-    /// Input has waited in the socket since then, because this node had no time to read it.
-    pub fn note_unread_since(&mut self, since: Duration) {
-        self.slowdown.note(since, self.slowdown.goes_on);
     }
 
     /// If load has kept the command waiting, since when it has held up the connection.

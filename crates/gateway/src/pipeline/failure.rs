@@ -9,7 +9,7 @@ pub enum Failure {
     /// The shard that was thought to have its slot has not, and no other has claimed it.
     NoOwner,
     Overloaded,
-    /// It waited too long for room in its shard, or for this node to read it.
+    /// It waited too long for room in its shard.
     Crowded,
     Full,
     /// A later command of the connection has already taken effect.
