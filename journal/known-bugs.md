@@ -34,6 +34,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard hands slots over just afterwards, and its answer is slower than the news of that.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
 - A TCP flow with BBR, such as a rebuild's, that fills a bottleneck with a short queue [delays live messages](congestion.md#what-is-still-weak) through it by up to 2 s at the p99, though they keep their rate.
+- A live link that nearly fills a bottleneck whose queue holds only a few milliseconds [overfeeds it](congestion.md#what-is-still-weak), and loses up to a third of its packets.
 - The first lost packet or burst on a link that has long been clean [costs a round trip](transport.md#what-is-still-weak).
 - Over real packets, a write of 60 MiB is [refused](quic-in-the-node.md#bulk-links) without `WB.HOLD`, and at 1% loss so is one of 8 MiB.
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.

@@ -742,8 +742,8 @@ impl Process {
                     let work = Work::Message(channel, Weight::Upkeep, message.bytes.len());
                     self.spend(Side::Replicas, work, net);
                     let to = net.plan.host(shard.0, message.to);
-                    match self.links.as_mut().filter(|it| it.reach(to, net)) {
-                        Some(links) => links.send(now.mono, shard.0, to, message, net),
+                    match self.links.as_mut().filter(|it| !message.bulk && it.reach(to, net)) {
+                        Some(links) => links.send(now.mono, shard.0, to, message.bytes, net),
                         None => net.send_to_peer(node, to, shard.0, message),
                     }
                 }

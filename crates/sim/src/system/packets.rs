@@ -1,4 +1,4 @@
-//! Live and bulk links between regions, as the [`transport`] runs them, in a plan with [`Feature::Packets`].
+//! Live links between regions, as the [`transport`] runs them, in a plan with [`Feature::Packets`].
 //!
 //! Each link joins two processes. Its TCP connection opens when either end first has use for it,
 //! and ends at both when it loses a frame, as in a cut. Its UDP packets suffer what their [`Route`]
@@ -57,7 +57,6 @@ struct Path {
 
 struct Connection {
     shard: usize,
-    is_bulk: bool,
     /// The dialler first.
     ends: [ProcessId; 2],
     /// For each end, how many frames it has sent, and how many of those have arrived.
@@ -73,18 +72,15 @@ impl Connection {
 
 impl Paths {
     /// The connection between two processes, which is opened if there is none.
-    fn connect(&mut self, shard: usize, is_bulk: bool, mut ends: [ProcessId; 2]) -> LinkId {
+    fn connect(&mut self, shard: usize, mut ends: [ProcessId; 2]) -> LinkId {
         ends.sort_by_key(|end| end.node);
-        let is_it = |it: &Connection| (it.shard, it.is_bulk, it.ends) == (shard, is_bulk, ends);
-        let open = self.connections.iter().find(|(_, it)| is_it(it));
+        let open = self.connections.iter().find(|(_, it)| (it.shard, it.ends) == (shard, ends));
         if let Some((&link, _)) = open {
             return link;
         }
         self.opened += 1;
-        self.connections.insert(
-            self.opened,
-            Connection { shard, is_bulk, ends, sent: [0; 2], arrived: [0; 2] },
-        );
+        self.connections
+            .insert(self.opened, Connection { shard, ends, sent: [0; 2], arrived: [0; 2] });
         self.opened
     }
 
@@ -112,7 +108,7 @@ impl Links {
         Links { me, endpoint, open: BTreeMap::new() }
     }
 
-    /// Whether a message to that node goes through the transport.
+    /// Whether a live message to that node goes through the transport.
     pub fn reach(&self, node: usize, net: &Network) -> bool {
         net.plan.region(node) != net.plan.region(self.me.node)
             && !net.paths.doubled_nodes.iter().any(|it| [node, self.me.node].contains(it))
@@ -123,15 +119,14 @@ impl Links {
         now: Duration,
         shard: usize,
         node: usize,
-        message: Outgoing,
+        bytes: Bytes,
         net: &mut Network,
     ) {
-        let ends = [self.me, ProcessId { node, boot: net.boots[node] }];
-        let link = net.paths.connect(shard, message.bulk, ends);
+        let link = net.paths.connect(shard, [self.me, ProcessId { node, boot: net.boots[node] }]);
         self.open(now, link, net);
         let carrier = self.endpoint.stats(link).map(|stats| stats.carrier);
         net.paths.messages_by_quic += u64::from(carrier == Some(Carrier::Quic));
-        self.endpoint.send(now, link, message.bytes);
+        self.endpoint.send(now, link, bytes);
     }
 
     /// Gives the transport its share of `inputs`, and returns the rest with the messages that came.
@@ -215,7 +210,7 @@ impl Network {
         let (to, shard, number) =
             (connection.ends[1 - end], connection.shard, connection.sent[end]);
         connection.sent[end] += 1;
-        let message = Outgoing { to: self.plan.region(to.node), bulk: connection.is_bulk, bytes };
+        let message = Outgoing { to: self.plan.region(to.node), bulk: false, bytes };
         let left = self.enqueue(from.node, to.node, shard, &message).map_or(self.now, |it| it.0);
         let frame = Carried::Frame { link, number, bytes: message.bytes };
         self.schedule(left, Event::Left(from, to, frame));

@@ -21,8 +21,8 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// A connection has stalled if an acknowledgement is this overdue, as when UDP is blocked.
 const SILENCE_MAX: Duration = Duration::from_millis(100);
 /// It has also stalled if no message is confirmed for that time and this many round trips, as when
-/// only small packets pass. That allows for a packet that is lost twice.
-const UNCONFIRMED_ROUND_TRIPS: u32 = 3;
+/// only small packets pass. That allows for a lost packet that parity does not repair.
+const UNCONFIRMED_ROUND_TRIPS: u32 = 2;
 /// A connection on trial is given up if it confirms nothing for this long and a round trip.
 const TRIAL_TIME: Duration = Duration::from_secs(1);
 /// A longer round trip comes from a pause or a suspension. quinn would pace its packets by it, and
