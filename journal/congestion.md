@@ -52,7 +52,8 @@ a load of over 70, and the sender held back while 4 MiB were unconfirmed.
 
 - **Beside BBR at a bottleneck with a short queue, we keep our rate but not our tail.** That flow does not yield to loss, and we send no parity into congestion.
 - **A high rate overfeeds a very short queue.** The floor is twice the load, and QUIC paces at two and a half times it. With `--rate 9`, a bottleneck of 10 with a queue of 3 ms dropped 19% of our packets, and one of 14 with 1 ms dropped 32%.
-  On VMs behind such a queue, a load of 5 GB a node lost 4 to 7% of its packets and had lanes sealed, while bulk links were on QUIC too. Pacing by the measured rate, in place of the window, is the next thing to try.
+  On VMs behind such a queue, a load of 5 GB a node lost 4 to 7% of its packets and had lanes sealed, while bulk links were on QUIC too. A floor of 1.1 times the load, while no queue shows, only brought those to 8% and 16%, so we did not keep it.
+  Pacing by the measured rate, in place of the window, is the next thing to try.
 - **Before it yields, the sender pushes.** For the first 2 to 5 s of a real overload, up to half of its packets are dropped, and a CUBIC flow beside it needs about 10 s more to recover.
 - **A load that only just fits takes what it needs**, even if that leaves TCP less than a third.
 - **In a queue of 300 ms, an overloaded link leaves a BBR flow only 0.38 of 1.5**, since BBR will not fill a long queue and we do.
