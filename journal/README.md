@@ -56,7 +56,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [one-loop.md](one-loop.md): one event loop, and what a local read costs
 - [links.md](links.md): links between nodes, and what to do when one goes silent
-- [quic-in-the-node.md](quic-in-the-node.md): a thread for packets, bulk links on QUIC, fixed packets, and a fallback that met a slow start
+- [quic-in-the-node.md](quic-in-the-node.md): a thread for packets, why bulk links went back to TCP, fixed packets, and a fallback that met a slow start
 - [delivery.md](delivery.md): knowing that a pop's reply arrived
 - [follow-ups.md](follow-ups.md): receipts for what a script removes and returns, and a stopping node that waits for the writes behind it
 - [pools-across-nodes.md](pools-across-nodes.md): gossip about client hosts, so that a push which another node fails is not lost without a trace

@@ -1,7 +1,7 @@
 # Putting QUIC into the node
 
-**The decision.** A QUIC connection accompanies each live and each bulk TCP link between regions, and the TCP link's life stays the link's life. A thread of its own does the work
-on packets. Packets never grow beyond 1,200 bytes. The TCP connection is warmed up once, so that it can take over at full rate. Whatever stays on TCP asks for BBR.
+**The decision.** A QUIC connection accompanies each live TCP link between regions, and the TCP link's life stays the link's life. A thread of its own does the work
+on packets. Packets never grow beyond 1,200 bytes. The TCP connection is warmed up once, so that it can take over at full rate. Bulk links stay on TCP, after we tried both. Whatever stays on TCP asks for BBR.
 [The transport](transport.md) is a pure crate, and has its own entry. This one is about what real sockets and real kernels added.
 
 All runs here crossed [real packets](lossy-network.md), unless they say otherwise. Apart from those on a quiet machine, they shared 32 cores with other work, at the load that is given, so a difference of
@@ -74,9 +74,10 @@ Bulk links and transfers wait long enough for `tcp_mtu_probing`, which we now sh
 
 ## Bulk links
 
-We had meant to leave them on TCP, as "catching up". But whatever exceeds 128 KiB in one heartbeat takes the bulk link, so every burst of writes met a slow start there. At a load of 34 to 54:
+Whatever exceeds 128 KiB in one heartbeat takes the bulk link, so every burst of writes meets TCP's slow start there. We therefore gave bulk links a QUIC connection of their own (`ca38f53d`), and
+on wide links it won nearly everywhere. At a load of 34 to 54:
 
-| | TCP (before `ca38f53d`) | **QUIC** | TCP, 1% loss | **QUIC, 1% loss** |
+| | TCP | QUIC | TCP, 1% loss | QUIC, 1% loss |
 |---|---|---|---|---|
 | A pipeline of 20,000 pushes, 4 MB, on a new link, ms | 652 | 256 | 626 | 314 |
 | The same again, 1.5 s later | 375 | 161 | 598 | 199 |
@@ -85,8 +86,19 @@ We had meant to leave them on TCP, as "catching up". But whatever exceeds 128 Ki
 | A region is current after a cut of 6 s, s | 3.3 | 2.6 | 4.2 | 2.1 |
 | The slowest pop elsewhere meanwhile, ms | 781 | 555 | 876 | 374 |
 
-A push of 60 MiB was refused on either carrier, as it was before QUIC. The commands were `measure large push-8 --packets` and `measure heal --packets --rate 10000 --cut 6`. A bulk link is a second connection, and not a second stream, so that the
-transport needed no change and a heartbeat shares no window with it.
+A push of 60 MiB was refused on either carrier, as it was before QUIC. The commands were `measure large push-8 --packets` and `measure heal --packets --rate 10000 --cut 6`.
+
+Then 16 VMs loaded their data through a tunnel with a short queue. QUIC lost 4 to 7% of its packets, lanes were sealed, and a tenth of the writes were refused. Every link that we had tried was either wide, or had a queue of 50 ms.
+So we put `tc qdisc replace dev waybill0 root tbf rate 80mbit burst 32k limit 100k` on each link, and loaded 190 MB with `waybill bench mixed --keys 25000 --preload only`, at a load of 45.
+
+| | Seconds | QUIC's packets lost | Refusals, which the loader repeats |
+|---|---|---|---|
+| Bulk links on QUIC | 36 | 25% | 79,745 |
+| **Bulk links on TCP** | 19 | 1% | 15,792 |
+| Everything on TCP | 17 | | 13,673 |
+
+[Our controller](congestion.md) is made for a modest load that must not wait. Given one that fills the link, it overfeeds a short queue. A slower burst is a smaller harm than that, so bulk links went back to TCP.
+No burst of small writes was refused on either carrier. `Identity::wants_quic` is the one place to change, once the controller paces itself.
 
 ## Falling back to a cold connection
 
@@ -94,13 +106,15 @@ The simulator said that blocking UDP costs a round trip and 100 ms. On real TCP 
 No socket option sets the first window. But BBR never forgets a rate while its sender is idle, so we show it one: 768 KiB of keep-alives, once, when QUIC has sent that peer 4 MiB.
 `ss` showed the same estimate and window 36 s later.
 
-All UDP was blocked with `measure lossy none --bench "--fault '6:slow all --block-udp'"`, at a load of 115 to 250.
+All UDP was blocked with `measure lossy none --bench "--fault '6:slow all --block-udp'"`, at a load of 115 to 250. These builds had bulk links on QUIC too.
 
 | Slowest pop in ms; failed | Cold | **Warmed up** |
 |---|---|---|
 | 15,000 pops a second | 2,232; 131 and 1,929; 5,388 | 488; 0 and 394; 0 |
 | 25,000 | 2,417; 20,094 | 771; 0 |
 | 15,000, with 0.1% loss | | 2,445; 44,011 in a run of 45 s. After `e6758896`, 974; 0 and 653; 0 in runs of 12 s, and 588; 0 in one of 45 s at a load of 47 |
+
+With bulk links on TCP, and warmed up too, the slowest pop took 404 ms at 15,000 pops a second and 385 at 25,000, at a load of 37, and none failed.
 
 We did not trace the bad run. The machine's load was 150, and the transport then still took jitter for congestion, on which it waits a second before it falls back.
 
@@ -119,7 +133,7 @@ The delay is that of the peers' packets, which share the socket's buffer. A conn
 ## What stays on TCP
 
 A rebuild of 600 MB took 20.3 s with no loss and 23.5 s at 0.1% (`measure rebuild --packets --megabytes 600 --rate 2000`, at a load of 70 to 230). Its stripes took 8.0 s and 10.6.
-We did not run it with 5 GB. A move of 74 MiB, whose parcels take the bulk link, took 7.2 s with no loss, 8.8 s at 0.1% and 13.0 s at 1%, at a load of 150.
+We did not run it with 5 GB. A move of 74 MiB took 7.1 s with no loss, 9.1 s at 0.1% and 12.9 s at 1%, at a load of 37.
 The clock's votes last 2 s, and a majority of them is enough, so a ping that is sent again costs nothing. A gateway on a detour pays a round trip for each loss. Its limits already allowed for that: it leaves a far replica only after a round trip and 200 ms
 of silence, or more, and drops the link after 3 s. With one of ap's two nodes killed, ap's pop p99 was 460, 232 and 620 ms at no loss, 0.1% and 1%, at a load of 80, which shows little but noise.
 
@@ -128,7 +142,7 @@ A node tries BBR on a spare socket when it starts or reloads, so `status` can na
 ## Under other faults
 
 `waybill check --packets` passed three runs: 3 minutes with `--loss 1 --burst 10` and every fault, 3 minutes with `--loss 0.1 --burst 10 --moves` and every fault, and 2 minutes of the faults of packets
-among kills, pauses and cuts. Together they had 3.8 million operations and 117 faults.
+among kills, pauses and cuts. Together they had 3.8 million operations and 117 faults. The last two had bulk links on QUIC, as had the runs below.
 
 With ap cut off under the whole hot queue (`measure local cut-ap --packets --bench '--rate 8000'`, at a load of 65 to 70), the slowest pop elsewhere took 553 ms with no loss, and 377 at 1%.
 Two runs at 1% in which only 2,000 workers had to make the same 25,000 pops a second took 1.1 and 1.3 s. We have no such run without loss.

@@ -70,7 +70,7 @@ impl Default for Storage {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Links {
-    /// What carries the messages between replicas. A link uses QUIC only if both of its nodes want that.
+    /// What carries live messages. A link uses QUIC only if both of its nodes want that.
     pub transport: Transport,
     /// Whether QUIC adds parity on a link that loses packets.
     pub parity: bool,

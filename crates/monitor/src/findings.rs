@@ -138,7 +138,7 @@ impl Kind {
                 "These links use TCP, on which a lost packet delays pops and reads by a round trip. \
                  Open the peer port for UDP in both directions, or set links.transport = \"tcp\"."),
             Kind::CongestionControl => ("TCP's congestion control is not the one asked for on",
-                "Rebuilds and detours are slow if a link loses packets. Install deploy/90-waybill.conf and reload, \
+                "Catching up and detours are slow if a link loses packets. Install deploy/90-waybill.conf and reload, \
                  or set links.tcp_congestion = \"system\"."),
             Kind::NoReport => ("No report from",
                 "Their peers hear them, so only their HTTP ports are out of reach from here."),

@@ -123,8 +123,8 @@ fn blocked_udp_falls_back_to_tcp_and_returns() {
 fn the_padding_that_warms_tcp_up_is_not_taken_for_messages() {
     let cluster = start_on_quic();
     let mut client = cluster.client("eu");
-    let write = format!("SET big {}", "x".repeat(1 << 20));
-    while of_link(&cluster, "peer_udp_bytes_total", "eu", "ap") < 8e6 {
+    let write = format!("SET big {}", "x".repeat(100_000));
+    while of_link(&cluster, "peer_udp_bytes_total", "eu", "ap") < 6e6 {
         assert_eq!(call(&mut client, &write), Reply::OK);
     }
     cluster.slow("all", None, Impairment { block_udp: true, ..Impairment::default() }).unwrap();

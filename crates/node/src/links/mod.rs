@@ -10,7 +10,7 @@
 //! link      one connection: handshake, frames, deadlines
 //! table     all connections, and which of them are ready
 //! mesh      re-dials between replicas (a gateway re-dials for itself)
-//! quic      carries the live and bulk links' messages between regions, with TCP as its fallback
+//! quic      carries the messages of live links between regions, with TCP as its fallback
 //! network   the table, the mesh and QUIC together, with the peer port
 //! ```
 

@@ -160,7 +160,8 @@ impl Links {
         self.table.tick(polled);
         self.mesh.tick(polled, &mut self.table);
         if let Some(quic) = &mut self.quic {
-            quic.tick(polled, &mut self.table);
+            let bulk_link = |live| self.mesh.link(Channel { kind: Kind::Bulk, ..live });
+            quic.tick(polled, &mut self.table, bulk_link);
         }
         self.listener.retry();
     }

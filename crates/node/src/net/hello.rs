@@ -180,10 +180,10 @@ impl Identity {
         self.config.nodes[node].region != self.config.nodes[self.me].region
     }
 
-    /// A bulk link gains too, since TCP would begin each burst with a slow start.
+    /// A bulk link stays on TCP, which paces itself better at a bottleneck with a short queue.
     pub fn wants_quic(&self, channel: Channel) -> bool {
         let is_allowed = self.config.links.transport == Transport::Quic;
-        is_allowed && matches!(channel.kind, Kind::Live | Kind::Bulk) && self.is_far(channel.node)
+        is_allowed && channel.kind == Kind::Live && self.is_far(channel.node)
     }
 
     /// Whether a hello that has been admitted offers QUIC, and this node wants it too.

@@ -1,4 +1,4 @@
-//! Runs the [`transport`] beside each live or bulk link whose two ends have agreed on QUIC.
+//! Runs the [`transport`] beside each live link whose two ends have agreed on QUIC.
 //!
 //! The TCP link stays in the [`Table`], and its life is the link's life. But all its messages pass
 //! through the transport, which chooses what carries them.
@@ -29,7 +29,7 @@ use self::worker::{Command, Counts, Output};
 use super::{End, Event, LinkId, Table};
 use crate::Wake;
 use crate::clock::Clock;
-use crate::net::hello::{Channel, Identity, Kind};
+use crate::net::hello::{Channel, Identity};
 use crate::poller::Poller;
 
 /// A link has fallen back once it has been on TCP for this long, which allows for two handshakes.
@@ -186,17 +186,23 @@ impl Quic {
         }
     }
 
-    pub fn tick(&mut self, now: Duration, table: &mut Table) {
+    /// `bulk_link` finds the bulk link beside a live one. It is warmed up too, since the writes that
+    /// gather during a stall are too large for a heartbeat.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        table: &mut Table,
+        bulk_link: impl Fn(Channel) -> Option<LinkId>,
+    ) {
         self.close_dropped_links(table);
         for (&id, link) in &mut self.links {
             let sent = self.counts.of(link.end.channel).bytes;
             if link.on_tcp_since.is_none() && link.warm_up_at.take_if(|at| *at <= sent).is_some() {
-                table.send(now, id, |outbox| outbox.pad(WARM_UP_BYTES));
+                for id in [id].into_iter().chain(bulk_link(link.end.channel)) {
+                    table.send(now, id, |outbox| outbox.pad(WARM_UP_BYTES));
+                }
             }
-            // A bulk link shares its live link's path, so that one speaks for both.
-            if link.end.channel.kind == Kind::Live {
-                link.note_fallback(now);
-            }
+            link.note_fallback(now);
         }
     }
 

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{NodeId, ShardId};
 use monitor::packets::Packets;
 use rustc_hash::FxHashMap;
 use transport::{Credentials, Endpoint, Event, Peer};
@@ -38,7 +37,7 @@ pub enum Output {
 /// They are since the process began.
 #[derive(Clone, Default)]
 pub struct Counts {
-    by_peer: FxHashMap<(ShardId, NodeId), Packets>,
+    by_channel: FxHashMap<Channel, Packets>,
     pub ignored_packets: u64,
 }
 
@@ -154,13 +153,13 @@ impl Worker {
 }
 
 impl Counts {
-    /// Those of all links that there have been to this channel's replica, live and bulk.
+    /// Those of all links that this channel has had.
     pub fn of(&self, channel: Channel) -> Packets {
-        self.by_peer.get(&(channel.shard, channel.node)).copied().unwrap_or_default()
+        self.by_channel.get(&channel).copied().unwrap_or_default()
     }
 
     fn add(&mut self, channel: Channel, stats: transport::Stats) {
-        let total = self.by_peer.entry((channel.shard, channel.node)).or_default();
+        let total = self.by_channel.entry(channel).or_default();
         *total = total.plus(Packets {
             sent: stats.sent_packets,
             lost: stats.lost_packets,
