@@ -12,9 +12,9 @@
 //! its floor. If later writes have been applied already, it is answered from the versions that they replaced.
 //!
 //! Reads have a budget in each turn, so that they delay neither heartbeats nor writes. Those beyond it
-//! queue, and their connections then share the time equally.
+//! queue, and their connections then share the time equally. Reads that come by a detour get what is left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +35,9 @@ use crate::{Config, LinkId, Rule};
 
 /// A read that has waited this long is refused, so that its gateway can try another replica.
 pub const PATIENCE: Duration = Duration::from_millis(1000);
+
+/// A read that has come by a detour is refused this soon, if others have had to queue too.
+const DETOUR_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How often the waiting reads are checked for having timed out.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
@@ -202,6 +205,8 @@ pub struct Reads {
     for_write: WaitList<Time>,
     /// The reads that were put off because the budget was spent, by connection.
     for_budget: FairQueue<(LinkId, u64), Pending>,
+    /// The reads that have come by a detour, oldest first.
+    for_spare_time: VecDeque<Pending>,
     followers: Followers,
     full_budget: Budget,
     budget: Budget,
@@ -268,6 +273,8 @@ impl Reads {
         };
         if self.waiting() >= MAX_WAITING {
             self.refuse(&pending);
+        } else if read.is_detour {
+            self.for_spare_time.push_back(pending);
         } else if self.for_budget.is_empty() && !self.budget.is_spent() {
             let decoded = Decoded::new(&pending.op)?;
             self.spend_on(pending, Ok(decoded), view);
@@ -319,11 +326,27 @@ impl Reads {
             }
             self.for_budget.charge(connection, work);
         }
+        self.serve_detours(view);
         if let Some(floor) = self.for_horizon.lowest() {
             hurry_horizon(floor, view.bounds(), view);
         }
         self.unapplied.forget_through(view.order.applied_time());
         (self.budget, self.local_work) = (self.full_budget, 0);
+    }
+
+    /// Gives the detours what the queue has left of the turn's budget.
+    fn serve_detours(&mut self, view: &mut View) {
+        let have_others_queued = self.budget.reads < self.full_budget.reads;
+        let patience = if have_others_queued { DETOUR_PATIENCE } else { PATIENCE };
+        let is_late = |read: &mut Pending| view.now.mono >= read.arrived + patience;
+        while let Some(read) = self.for_spare_time.pop_front_if(is_late) {
+            self.responses.push((read.link, Response::Crowded(read.id)));
+        }
+        while !self.budget.is_spent()
+            && let Some(read) = self.for_spare_time.pop_front()
+        {
+            self.attempt(read, view);
+        }
     }
 
     /// Tells the followers of these streams to read again.
@@ -345,7 +368,7 @@ impl Reads {
 
     /// Whether [`Reads::end_turn`] has more to do at once.
     pub fn has_backlog(&self) -> bool {
-        !self.for_budget.is_empty()
+        !self.for_budget.is_empty() || !self.for_spare_time.is_empty()
     }
 
     pub fn waiting(&self) -> usize {
@@ -353,6 +376,7 @@ impl Reads {
             + self.for_horizon.len()
             + self.for_write.len()
             + self.for_budget.len()
+            + self.for_spare_time.len()
     }
 
     pub fn waits(&self) -> ReadWaits {

@@ -46,6 +46,9 @@ pub enum Response {
     /// The read with this id cannot be answered here without the risk of a wrong answer.
     #[prost(uint64, tag = "2")]
     Unanswerable(u64),
+    /// The read with this id came by a detour, and the replica has had no time to spare for it.
+    #[prost(uint64, tag = "42")]
+    Crowded(u64),
     #[prost(message, tag = "3")]
     Outcomes(Outcomes),
     /// The batch with this serial was not applied. Another copy may have been.
@@ -123,6 +126,9 @@ pub struct Read {
     /// The gateway's number for the connection. A busy replica shares its time among connections.
     #[prost(uint64, tag = "9")]
     pub client: u64,
+    /// This is not the gateway's nearest replica, so the read gets only the time that others leave.
+    #[prost(bool, tag = "10")]
+    pub is_detour: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -251,7 +257,10 @@ struct RequestFrame {
 
 #[derive(Message)]
 struct ResponseFrame {
-    #[prost(oneof = "Response", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 30, 41")]
+    #[prost(
+        oneof = "Response",
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 16, 17, 18, 30, 41, 42"
+    )]
     response: Option<Response>,
 }
 

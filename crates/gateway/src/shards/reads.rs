@@ -12,6 +12,8 @@ use super::ticket::{Completion, ShardResult, Ticket};
 /// How long a read waits for a replica to ask, and for another once one has refused it.
 const WAIT_FOR_ANY: Duration = Duration::from_millis(1200);
 const WAIT_FOR_ANOTHER: Duration = Duration::from_millis(500);
+/// How long a detour counts as crowded after it has said so.
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 
 struct OpenRead {
     ticket: Ticket,
@@ -33,6 +35,8 @@ pub struct Reads {
     polls_by_link: [usize; cluster::REPLICAS_MAX],
     /// Reads with no replica to ask, by id, each with when it was left so.
     stranded: BTreeMap<u64, (Duration, OpenRead)>,
+    /// For each detour that is crowded: how many reads it may have, and until when.
+    limits: [Option<(usize, Duration)>; cluster::REPLICAS_MAX],
     last_id: u64,
 }
 
@@ -84,6 +88,12 @@ impl Reads {
         }
     }
 
+    /// The link's replica has had no time for a read. For a while, it gets one only for each that it answers.
+    pub fn note_crowded(&mut self, now: Duration, id: u64, link: usize) {
+        self.note_refusal(now, id, link);
+        self.limits[link] = Some((self.count_by_link[link], now + CROWDED_FOR));
+    }
+
     /// The link's replica has come back into service, so it may now answer what it has refused.
     pub fn forget_refusals(&mut self, link: usize) {
         let stranded = self.stranded.values_mut().map(|(_, open)| open);
@@ -113,6 +123,7 @@ impl Reads {
     /// Gives up stranded reads. During an outage no other replica is worth waiting for. A held read
     /// instead becomes free to ask again the replicas that have refused it.
     pub fn expire(&mut self, now: Duration, is_out: bool, completions: &mut Vec<Completion>) {
+        self.limits.iter_mut().for_each(|limit| _ = limit.take_if(|(_, until)| now >= *until));
         let expired = self.stranded.extract_if(.., |_, (since, open)| {
             let wait = if open.refused_by == 0 { WAIT_FOR_ANY } else { WAIT_FOR_ANOTHER };
             let is_over = now >= *since + wait;
@@ -150,12 +161,22 @@ impl Reads {
         Some(open)
     }
 
-    fn send(&mut self, since: Duration, open: OpenRead, links: &mut [Link], outbox: &mut Outbox) {
+    fn send(
+        &mut self,
+        since: Duration,
+        mut open: OpenRead,
+        links: &mut [Link],
+        outbox: &mut Outbox,
+    ) {
+        for (link, limit) in self.limits.iter().enumerate() {
+            let is_full = limit.is_some_and(|(limit, _)| self.count_by_link[link] >= limit);
+            open.refused_by |= u8::from(is_full && !open.may_wait()) << link;
+        }
         let Some(link) = open.choose(links) else {
             self.stranded.insert(open.read.id, (since, open));
             return;
         };
-        links[link].send(Request::Read(open.read.clone()), outbox);
+        links[link].send(Request::Read(Read { is_detour: link > 0, ..open.read.clone() }), outbox);
         self.count_by_link[link] += 1;
         self.polls_by_link[link] += usize::from(open.may_wait());
         self.sent.insert(open.read.id, (link, open));

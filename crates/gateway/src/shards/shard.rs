@@ -372,6 +372,7 @@ impl Shard {
                 completions.extend(ticket.map(|ticket| Completion { ticket, result }));
             }
             Response::Unanswerable(id) => self.reads.note_refusal(now, id, link),
+            Response::Crowded(id) => self.reads.note_crowded(now, id, link),
             Response::Outcomes(outcomes) if outcomes.is_sound() => {
                 let clock = self.links[link].order_time(now);
                 let to_peers = Duration::from_millis(self.links[link].status().peers_rtt_ms.into());

@@ -819,9 +819,9 @@ fn weigh_request(message: &ToReplica) -> Weight {
 }
 
 fn weigh_response(message: &ToGateway) -> Weight {
-    use Response::{Answer, Outcomes, Unanswerable};
+    use Response::{Answer, Crowded, Outcomes, Unanswerable};
     match message {
-        ToGateway::Response(Answer(_) | Unanswerable(_) | Outcomes(_)) => Weight::Load,
+        ToGateway::Response(Answer(_) | Unanswerable(_) | Crowded(_) | Outcomes(_)) => Weight::Load,
         _ => Weight::Upkeep,
     }
 }

@@ -290,7 +290,10 @@ impl Message for Response {
             Response::Answer(it) | Response::Resume(it) => {
                 vec![&mut it.id, it.stamp.as_mut(), it.valid_until.as_mut()]
             }
-            Response::Unanswerable(it) | Response::Rejected(it) | Response::Settled(it) => vec![it],
+            Response::Unanswerable(it)
+            | Response::Crowded(it)
+            | Response::Rejected(it)
+            | Response::Settled(it) => vec![it],
             Response::TimeBound(it) => vec![&mut it.below, it.time.as_mut()],
             Response::Reserved(it) => vec![&mut it.round, it.time.as_mut()],
             Response::Progress(()) | Response::Skipped(()) => Vec::new(),

@@ -101,11 +101,19 @@ fn figures() {
         ("uplinks-30", uplinks_of(30.0), all, 760.0),
         ("busy", connections_of(10).with_cores(0.3), all, 760.0),
         ("busier", connections_of(10).with_cores(0.22), all, 760.0),
+        ("weak-ap", connections_of(20), all, 760.0),
+        ("ra", connections_of(20).with_cores(0.4), all, 1400.0),
+        ("rb", connections_of(20).with_cores(0.5), all, 1800.0),
+        ("rc", connections_of(20).with_cores(0.6), all, 2600.0),
+        ("rd", connections_of(20), all, 4500.0),
         ("busy-reading", connections_of(10).with_cores(0.4), all, 2000.0),
     ];
     let is_picked = |name| std::env::var("CASE").ok().is_none_or(|it| it == name);
     for (name, capacity, producers, reads) in cases.into_iter().filter(|it| is_picked(it.0)) {
         let mut scene = hot_shard(capacity, producers, reads);
+        if name == "weak-ap" {
+            scene.set_capacity(AP, capacity.with_cores(0.1));
+        }
         scene.run(1000);
         cut_and_heal(&mut scene, 10_000);
         let healed = scene.now();
