@@ -29,6 +29,12 @@ fn hot_shard(capacity: Capacity, producers: &[usize], reads_each: f64) -> Scene 
     scene
 }
 
+/// Adds 4 MB a second of envelopes that travel in pieces.
+fn with_large_values(mut scene: Scene) -> Scene {
+    scene.add(Traffic { value_bytes: Some(200_000), ..Traffic::new(5, 0, Command::Set(3), 20.0) });
+    scene
+}
+
 /// Each connection between regions carries this many megabytes a second.
 fn connections_of(megabytes: u32) -> Capacity {
     let inbound = Bandwidth { bytes_per_second: megabytes * 1_000_000, ..Bandwidth::UNLIMITED };
@@ -77,6 +83,33 @@ fn a_replica_that_returns_waits_for_no_peer_whose_link_is_slow() {
     assert!(time_to_count(&mut scene, 3000).is_some());
 }
 
+/// A lane assembles one large envelope at a time, so many that arrive live during a fetch are lost.
+#[test]
+fn a_replica_that_returns_takes_no_round_trip_for_each_large_envelope() {
+    let mut scene = with_large_values(hot_shard(connections_of(20), &[], 10.0));
+    scene.set_capacity(AP, connections_of(6));
+    cut_and_heal(&mut scene, 5000);
+    let time = time_to_count(&mut scene, 14000);
+    panic!("{time:?}");
+}
+
+#[test]
+fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
+    let mut scene = Scene::new(Plan::finite(2, 4));
+    scene.set_capacity(1, Capacity::VM.with_cores(0.2));
+    [5, 7].into_iter().for_each(|node| scene.add(Traffic::new(node, 0, Command::Get(20), 1500.0)));
+    scene.run(300);
+    let before = scene.run(500);
+    scene.crash(AP, Crash::Kill);
+    let after = scene.run(1500);
+    scene.run(700);
+    let [before, own] = [&before, &after].map(|span| scene.load.measure(span, |it| it.node == 5));
+    let detoured = scene.load.measure(&after, |it| it.node == 7);
+    println!("D {before}\nD {own}\nD {detoured}");
+    assert!(own.failed() == 0 && own.percentile(90) < before.percentile(90) * 3, "{own}");
+    assert!(detoured.done() > own.done() * 3 / 4, "{detoured}");
+}
+
 /// The slowest call in each region, in milliseconds, with the failures.
 fn felt(scene: &Scene, span: &Span, command: Command) -> String {
     let in_region = |region| {
@@ -89,31 +122,32 @@ fn felt(scene: &Scene, span: &Span, command: Command) -> String {
 #[test]
 #[ignore = "it only prints figures; CASE picks one"]
 fn figures() {
-    let uplinks_of =
-        |megabytes: f64| Capacity { network_bytes_per_second: megabytes * 1e6, ..Capacity::VM };
-    let all = &[0, 1, 2, 3][..];
-    let cases = [
-        ("roomy", Capacity::VM, all, 760.0),
-        ("connections-20", connections_of(20), all, 760.0),
-        ("connections-10", connections_of(10), all, 760.0),
-        ("one-producer", connections_of(20), &[0], 760.0),
-        ("uplinks-40", uplinks_of(40.0), all, 760.0),
-        ("uplinks-30", uplinks_of(30.0), all, 760.0),
-        ("busy", connections_of(10).with_cores(0.3), all, 760.0),
-        ("busier", connections_of(10).with_cores(0.22), all, 760.0),
-        ("weak-ap", connections_of(20), all, 760.0),
-        ("ra", connections_of(20).with_cores(0.4), all, 1400.0),
-        ("rb", connections_of(20).with_cores(0.5), all, 1800.0),
-        ("rc", connections_of(20).with_cores(0.6), all, 2600.0),
-        ("rd", connections_of(20), all, 4500.0),
-        ("busy-reading", connections_of(10).with_cores(0.4), all, 2000.0),
+    let uplinks_of = |bytes| Capacity { network_bytes_per_second: bytes, ..Capacity::VM };
+    let plain = |capacity, reads| hot_shard(capacity, &[0, 1, 2, 3], reads);
+    let reading = |cores, reads| plain(connections_of(20).with_cores(cores), reads);
+    let cases: [(&str, &dyn Fn() -> Scene); _] = [
+        ("roomy", &|| plain(Capacity::VM, 760.0)),
+        ("connections-20", &|| plain(connections_of(20), 760.0)),
+        ("connections-10", &|| plain(connections_of(10), 760.0)),
+        ("one-producer", &|| hot_shard(connections_of(20), &[0], 760.0)),
+        ("uplinks-40", &|| plain(uplinks_of(40e6), 760.0)),
+        ("uplinks-30", &|| plain(uplinks_of(30e6), 760.0)),
+        ("large-values", &|| with_large_values(hot_shard(connections_of(20), &[0], 10.0))),
+        ("weak-ap", &|| {
+            let mut scene = plain(connections_of(20), 760.0);
+            scene.set_capacity(AP, connections_of(20).with_cores(0.1));
+            scene
+        }),
+        ("busy", &|| plain(connections_of(10).with_cores(0.3), 760.0)),
+        ("reads-70k", &|| reading(0.4, 1400.0)),
+        ("reads-90k", &|| reading(0.5, 1800.0)),
+        ("reads-130k", &|| reading(0.6, 2600.0)),
+        ("reads-225k", &|| reading(1.0, 4500.0)),
+        ("reads-full", &|| plain(connections_of(10).with_cores(0.4), 2000.0)),
     ];
     let is_picked = |name| std::env::var("CASE").ok().is_none_or(|it| it == name);
-    for (name, capacity, producers, reads) in cases.into_iter().filter(|it| is_picked(it.0)) {
-        let mut scene = hot_shard(capacity, producers, reads);
-        if name == "weak-ap" {
-            scene.set_capacity(AP, capacity.with_cores(0.1));
-        }
+    for (name, scene) in cases.into_iter().filter(|it| is_picked(it.0)) {
+        let mut scene = scene();
         scene.run(1000);
         cut_and_heal(&mut scene, 10_000);
         let healed = scene.now();
