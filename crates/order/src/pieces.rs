@@ -68,9 +68,13 @@ impl Piece {
     }
 }
 
-/// Puts one envelope of a lane back together. Of two that arrive at once, the earlier has priority.
+/// Puts a lane's envelopes back together, two at a time: one that is fetched, and one that arrives live.
+/// With only one, each fetch would lose the live ones, and so leave a new gap behind it.
 #[derive(Default)]
-pub(crate) struct Assembly(Option<Partial>);
+pub(crate) struct Assembly {
+    /// In the lane's order.
+    partials: Vec<Partial>,
+}
 
 struct Partial {
     position: Position,
@@ -79,30 +83,40 @@ struct Partial {
 }
 
 impl Assembly {
-    /// How much has arrived of the envelope that is under way.
+    /// How much has arrived of the first envelope that is under way.
     pub fn progress(&self) -> Option<Offset> {
-        let partial = self.0.as_ref()?;
+        let partial = self.partials.first()?;
         Some(Offset { position: partial.position, bytes: partial.record.len() as u64 })
     }
 
-    pub fn discard(&mut self) {
-        self.0 = None;
+    pub fn discard_first(&mut self) {
+        self.partials.remove(0);
     }
 
     /// Returns the record once it is whole. A piece that leaves a hole before it is dropped, and
     /// will be fetched again.
     pub fn add(&mut self, piece: &Piece) -> Option<Bytes> {
         let (position, total) = (piece.position(), piece.total);
-        let has_priority = self.0.as_ref().is_none_or(|partial| position < partial.position);
-        if piece.start.bytes == 0 && has_priority {
-            let record = Vec::with_capacity(total.min(RESERVE_BYTES_MAX) as usize);
-            self.0 = Some(Partial { position, total, record });
-        }
-        let partial = self.0.as_mut().filter(|it| it.position == position && it.total == total)?;
+        let index = match self.partials.binary_search_by_key(&position, |it| it.position) {
+            Ok(index) => index,
+            Err(_) if piece.start.bytes > 0 => return None,
+            Err(index) => self.begin(index, position, total),
+        };
+        let partial = Some(&mut self.partials[index]).filter(|it| it.total == total)?;
         let overlap = (partial.record.len() as u64).checked_sub(piece.start.bytes)?;
         partial.record.extend_from_slice(piece.bytes.get(overlap as usize..)?);
-        let whole = self.0.take_if(|partial| partial.record.len() as u64 == total)?;
-        Some(whole.record.into())
+        (partial.record.len() as u64 == total).then(|| self.partials.remove(index).record.into())
+    }
+
+    /// A third envelope replaces the first if it comes before that, and otherwise the second.
+    fn begin(&mut self, index: usize, position: Position, total: u64) -> usize {
+        let index = index.min(1);
+        if self.partials.len() == 2 {
+            self.partials.remove(index);
+        }
+        let record = Vec::with_capacity(total.min(RESERVE_BYTES_MAX) as usize);
+        self.partials.insert(index, Partial { position, total, record });
+        index
     }
 }
 
@@ -133,11 +147,14 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_envelope_displaces_a_later_one_but_not_the_reverse() {
-        let (earlier, later, mut assembly) = (envelope(1), envelope(2), Assembly::default());
-        for next in [piece(&later, 0, 40), piece(&earlier, 0, 40), piece(&later, 0, 1000)] {
-            assert_eq!(assembly.add(&next), None);
-        }
-        assert_eq!(assembly.add(&piece(&earlier, 40, 1000)), Some(earlier.record));
+    fn a_third_envelope_displaces_the_first_only_if_it_comes_before_it() {
+        let finished = |begun: [u64; 3]| {
+            let mut assembly = Assembly::default();
+            begun.iter().for_each(|&seq| _ = assembly.add(&piece(&envelope(seq), 0, 40)));
+            [1, 2, 3].map(|seq| assembly.add(&piece(&envelope(seq), 40, 1000)).is_some())
+        };
+        assert_eq!(finished([1, 2, 3]), [true, false, true]);
+        assert_eq!(finished([1, 3, 2]), [true, true, false]);
+        assert_eq!(finished([2, 3, 1]), [true, false, true]);
     }
 }

@@ -37,17 +37,21 @@ pub(crate) struct FetchServer {
 }
 
 impl FetchServer {
-    /// Serves `fetch`, in place of the peer's earlier fetch of that lane.
+    /// Serves `fetch`, in place of the peer's earlier fetch of that lane. What it is being sent unasked
+    /// goes on, if that lies well beyond.
     pub fn serve(&mut self, peer: usize, fetch: Fetch) {
-        self.serving.retain(|(other, earlier)| (*other, earlier.lane) != (peer, fetch.lane));
+        let goes_on = |earlier: &Fetch| earlier.id == 0 && fetch.until < earlier.after;
+        self.serving.retain(|(other, it)| (*other, it.lane) != (peer, fetch.lane) || goes_on(it));
         self.serving.push((peer, fetch));
     }
 
     /// Sends `peer` part of a lane as if it had asked for that.
     pub fn send_unasked(&mut self, peer: usize, lane: usize, after: Position, until: Position) {
         let lane = lane as u32;
-        // Two streams of one lane would take turns, and their pieces would arrive mixed.
-        match self.serving.iter_mut().find(|(other, fetch)| (*other, fetch.lane) == (peer, lane)) {
+        // The peer can assemble one stream that it has fetched and one that it has not, but no more.
+        let leads_here =
+            |fetch: &Fetch| fetch.lane == lane && (fetch.id == 0 || fetch.until >= after);
+        match self.serving.iter_mut().find(|(other, fetch)| *other == peer && leads_here(fetch)) {
             Some((_, fetch)) => {
                 fetch.until = fetch.until.max(until);
                 fetch.bytes = fetch.bytes.max(UNASKED_BYTES);

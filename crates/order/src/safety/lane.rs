@@ -188,9 +188,8 @@ impl Lane {
             self.head = Position::new(end.term + 1, 0);
             self.head_time = Time::ZERO;
         }
-        let is_needless = self.partial().is_some_and(|it| self.has_arrived(it.position));
-        if is_needless {
-            self.assembly.discard();
+        while self.partial().is_some_and(|it| self.has_arrived(it.position)) {
+            self.assembly.discard_first();
         }
     }
 

@@ -83,14 +83,13 @@ fn a_replica_that_returns_waits_for_no_peer_whose_link_is_slow() {
     assert!(time_to_count(&mut scene, 3000).is_some());
 }
 
-/// A lane assembles one large envelope at a time, so many that arrive live during a fetch are lost.
+/// A lane once assembled one large envelope at a time, and lost those that arrived live during a fetch.
 #[test]
-fn a_replica_that_returns_takes_no_round_trip_for_each_large_envelope() {
+fn a_replica_that_returns_loses_no_large_envelope_while_it_fetches() {
     let mut scene = with_large_values(hot_shard(connections_of(20), &[], 10.0));
     scene.set_capacity(AP, connections_of(6));
     cut_and_heal(&mut scene, 5000);
-    let time = time_to_count(&mut scene, 14000);
-    panic!("{time:?}");
+    assert!(time_to_count(&mut scene, 4000).is_some());
 }
 
 #[test]
