@@ -283,9 +283,10 @@ impl Hole {
 }
 
 impl Gap {
-    /// The last envelope to fetch, while that is missing.
+    /// The last envelope to fetch. Those that have arrived early continue from there.
     fn end(&self, view: &View, lane: usize) -> Option<u64> {
-        self.goal.filter(|goal| !view.lanes[lane].holds(*goal)).map(|goal| goal.seq)
+        let goal = self.goal.filter(|goal| !view.lanes[lane].holds(*goal))?;
+        Some(view.lanes[lane].fetch_end().map_or(goal, |end| end.min(goal)).seq)
     }
 
     fn first_hole(&self, view: &View, lane: usize) -> Option<Hole> {

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use super::large_gaps::{LargeGaps, least_bytes};
+use super::large_gaps::LargeGaps;
 use super::sources::{
     FetchIds, can_serve, chunk_patience, held_by, is_ahead, is_in_touch, nearest,
 };
@@ -205,7 +205,7 @@ impl LaneRepair {
         if now < due || view.core.is_disk_behind() {
             return None;
         }
-        if large_gaps.adopt(view, lane, fetch_end(view, lane, goal)) {
+        if large_gaps.adopt(view, lane, goal) {
             return None;
         }
         let mut sources = nearest(view, |peer| can_serve(view, peer, lane));
@@ -253,17 +253,13 @@ impl LaneRepair {
     }
 }
 
-fn fetch_end(view: &View, lane: usize, goal: Position) -> Position {
-    view.lanes[lane].fetch_end(least_bytes(view.config) as usize).unwrap_or(goal)
-}
-
 fn new_fetch(view: &View, lane: usize, goal: Position, bytes: usize, ids: &mut FetchIds) -> Fetch {
     let held = &view.lanes[lane];
     Fetch {
         lane: lane as u32,
         id: ids.next(lane),
         after: held.head,
-        until: fetch_end(view, lane, goal),
+        until: held.fetch_end().unwrap_or(goal),
         bytes: bytes as u64,
         resume: held.partial(),
     }

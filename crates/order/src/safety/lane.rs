@@ -274,25 +274,10 @@ impl Lane {
     /// The position at which a fetch can stop, because the early envelopes continue from there.
     /// `None` if those are piling up: the oldest would then be dropped before the fetch reached
     /// them, again and again.
-    ///
-    /// Each gap among them would cost a round trip, so a fetch goes on across a run of fewer than
-    /// `least_run_bytes`.
-    pub fn fetch_end(&self, least_run_bytes: usize) -> Option<Position> {
-        let mut first = self.first_early().filter(|&first| first > self.head)?;
-        if self.early_bytes >= EARLY_BYTES_MAX / 2 {
-            return None;
-        }
-        let (mut next, mut run_bytes) = (first, 0);
-        for (&position, envelope) in &self.early {
-            if position != next {
-                (first, run_bytes) = (position, 0);
-            }
-            (next, run_bytes) = (position.next(), run_bytes + envelope.weight());
-            if run_bytes >= least_run_bytes {
-                break;
-            }
-        }
-        Some(Position::new(first.term, first.seq - 1))
+    pub fn fetch_end(&self) -> Option<Position> {
+        let first = self.first_early().filter(|&first| first > self.head)?;
+        let is_piling_up = self.early_bytes >= EARLY_BYTES_MAX / 2;
+        (!is_piling_up).then_some(Position::new(first.term, first.seq - 1))
     }
 
     pub fn next_unapplied(&self) -> Option<&Envelope> {
