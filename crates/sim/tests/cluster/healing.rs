@@ -104,8 +104,7 @@ fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
     scene.run(700);
     let [before, own] = [&before, &after].map(|span| scene.load.measure(span, |it| it.node == 5));
     let detoured = scene.load.measure(&after, |it| it.node == 7);
-    println!("D {before}\nD {own}\nD {detoured}");
-    assert!(own.failed() == 0 && own.percentile(90) < before.percentile(90) * 3, "{own}");
+    assert!(own.failed() == 0 && own.percentile(50) < before.percentile(50) * 2, "{own}");
     assert!(detoured.done() > own.done() * 3 / 4, "{detoured}");
 }
 
