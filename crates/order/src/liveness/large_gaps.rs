@@ -58,9 +58,6 @@ struct Source {
     pending: Option<Pending>,
     /// When its last chunk came, or when it was asked after a pause.
     heard: Duration,
-    /// What it has brought of these gaps. No portion is larger, since a fetch that is queued on a slow
-    /// link cannot be taken back.
-    brought: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -131,7 +128,6 @@ impl LargeGaps {
         let is_its_portion =
             |it: &&mut Portion| (it.source, it.id) == (author, chunk.id) && !it.is_over;
         let Some(portion) = gap.portions.iter_mut().find(is_its_portion) else { return false };
-        source.brought += bytes;
         portion.arrived += count;
         portion.waiting.push_back(message.clone());
         if chunk.last {
@@ -161,7 +157,6 @@ impl LargeGaps {
     ) -> Vec<(usize, Fetch)> {
         self.forget_what_has_ended(view, alarm);
         if self.gaps.iter().all(|gap| gap.goal.is_none()) {
-            self.sources.iter_mut().for_each(|source| source.brought = 0);
             return Vec::new();
         }
         let mut fetches = Vec::new();
@@ -235,13 +230,14 @@ impl LargeGaps {
 
     fn ask(&mut self, view: &View, peer: usize, hole: Hole, ids: &mut FetchIds) -> Fetch {
         let (Hole { lane, after, .. }, now) = (hole, view.now.mono);
-        // Portions shrink towards the end, so that the peers finish together.
+        // Portions shrink towards the end, so that the peers finish together. One that is queued on a slow
+        // link cannot be taken back.
         let lanes = 0..view.config.replicas;
         let missing: u64 = lanes.map(|lane| self.gaps[lane].missing_bytes(view, lane)).sum();
-        let share = missing / (2 * (view.config.replicas as u64 - 1));
+        let share = missing / (4 * (view.config.replicas as u64 - 1));
         let (source, gap) = (&mut self.sources[peer], &mut self.gaps[lane]);
         let window = view.config.fetch_window_bytes as u64;
-        let bytes = share.min(source.brought).min(window).max(least_bytes(view.config));
+        let bytes = share.min(window).max(least_bytes(view.config));
         let count = bytes.div_ceil(gap.envelope_bytes(view, lane));
         let until = hole.until.min(after.seq + count);
         // The count is an estimate, so the limit on bytes leaves it some room.
@@ -323,7 +319,7 @@ fn sources(view: &View, lane: usize) -> Vec<usize> {
     able
 }
 
-/// The size of a peer's first portion. A gap of two such is large.
+/// The size of the smallest portion. A gap of two such is large.
 pub fn least_bytes(config: &Config) -> u64 {
     (config.fetch_window_bytes as u64).div_ceil(8)
 }

@@ -136,6 +136,17 @@ fn figures() {
             scene.set_capacity(AP, connections_of(20).with_cores(0.1));
             scene
         }),
+        ("peak", &|| {
+            let fast = Capacity {
+                network_bytes_per_second: 2e9,
+                disk_bytes_per_second: 2e9,
+                ..Capacity::VM
+            };
+            let mut scene = hot_shard(fast, &[], 10.0);
+            let writes = |node| Traffic::new(node, 0, Command::Set(3), 350.0);
+            (4..7).for_each(|it| scene.add(Traffic { value_bytes: Some(100_000), ..writes(it) }));
+            scene
+        }),
         ("busy", &|| plain(connections_of(10).with_cores(0.3), 760.0)),
         ("reads-70k", &|| reading(0.4, 1400.0)),
         ("reads-90k", &|| reading(0.5, 1800.0)),
@@ -147,7 +158,7 @@ fn figures() {
     for (name, scene) in cases.into_iter().filter(|it| is_picked(it.0)) {
         let mut scene = scene();
         scene.run(1000);
-        cut_and_heal(&mut scene, 10_000);
+        cut_and_heal(&mut scene, if name == "peak" { 4000 } else { 10_000 });
         let healed = scene.now();
         let counts = time_to_count(&mut scene, 12_000);
         scene.run(4000);
