@@ -1,6 +1,6 @@
 # When a region's load lands on one replica
 
-> **Replaced.** A gateway now always uses the nearest replica that works, even if it is crowded, and [cluster clients](cluster-address.md) are spread over several neighbours instead.
+> **Replaced.** A gateway now always writes through the nearest replica that works, even if it is crowded. Its reads [get only spare time there](returning.md#reads-on-a-detour), and [cluster clients](cluster-address.md) are spread over several neighbours instead.
 
 ## The problem, and how we knew
 

@@ -1,7 +1,7 @@
 # A replica that returns fetches from all its peers
 
 **Decision.** A large gap in the log is cut into portions, and every peer brings as many as it can. An empty replica's stripes work the same way. In both, a peer that has nothing left to bring is asked for what
-a slow one still owes.
+a slow one still owes. Meanwhile the region's reads get only the time that other replicas have to spare.
 
 ## The problem
 
@@ -12,15 +12,17 @@ It fetched every lane from its nearest peer, over one connection. That peer also
 
     cargo test -p waybill-sim --test cluster healing::figures -- --ignored --nocapture
 
-| Case | Until ap counts: the nearest peer | All peers |
-|---|---|---|
-| Nothing is short | 1.5 s | 1.2 s |
-| A connection carries 20 MB a second, as with Linux's default buffers | 4.2 s | 1.9 s |
-| The same, with all pushes in one lane | 5.9 s | 2.8 s |
-| A connection carries 10 MB a second | 7.9 s | 3.8 s |
-| A node can send 40 MB a second | 6.0 s | 2.9 s |
-| A node can send 30 MB a second | not in 12 s | 5.9 s |
-| The nodes have 0.3 of a core for each thread, and 10 MB a second | not in 12 s | 6.9 s |
+| Case | Until ap counts: the nearest peer | All peers, as first built | With all of this entry |
+|---|---|---|---|
+| Nothing is short | 1.5 s | 1.2 s | 1.0 s |
+| A connection carries 20 MB a second, as with Linux's default buffers | 4.2 s | 1.9 s | 1.7 s |
+| The same, with all pushes in one lane | 5.9 s | 2.8 s | 2.0 s |
+| A connection carries 10 MB a second | 7.9 s | 3.8 s | 3.3 s |
+| A node can send 40 MB a second | 6.0 s | 2.9 s | 2.8 s |
+| A node can send 30 MB a second | not in 12 s | 5.9 s | 4.4 s |
+| The nodes have 0.3 of a core for each thread, and 10 MB a second | not in 12 s | 6.9 s | 3.2 s |
+
+Other changes to lanes and write windows landed between the last two columns.
 
 ## Options
 
@@ -35,8 +37,51 @@ It fetched every lane from its nearest peer, over one connection. That peer also
 A portion is a range of seqs, whose size in bytes is estimated from the envelopes seen so far. Chunks that are ahead of the lane wait outside the safety rules, which thus see one stream in order, as before.
 The pile of early envelopes would not have done: it drops its oldest, and a lane assembles only one large envelope at a time.
 
-A source queues a whole portion on its connection at once, and nothing can take it back. So a peer's first portion is 2 MiB, and none is larger than what that peer has already brought. That is one more feedback loop. With a fixed 4 MiB, three peers could bring only 93 MB a second
-over the default links, which is less than a shard writes at its peak. With a fixed 16 MiB, a link of 100 kB a second would be full for five minutes. Both figures are calculated.
+A source queues a whole portion on its connection at once, and nothing can take it back. So we first let a peer's portions grow with what it had brought, from 2 MiB. That was one more feedback loop, and it lost.
+
+| A portion is | Nothing is short | 10 MB a second | The shard writes 105 MB a second, and the cut is 4 s |
+|---|---|---|---|
+| No more than the peer has brought (`fe251632`) | 1.2 s | 3.4 s | 2.8 s |
+| A sixth of what is missing, up to 4 MiB | 1.2 s | 3.1 s | not in 12 s |
+| The same, up to 8 MiB | 0.9 s | 3.3 s | 2.7 s |
+| The same, up to 16 MiB | 0.8 s | 4.0 s | 2.3 s |
+| **A twelfth, up to 16 MiB** | 1.0 s | 3.3 s | 2.6 s |
+
+A peer brings one portion in a round trip, so the limit of 8 MiB would never catch up with that last load over links twice as long.
+
+### A catch-up that chased its tail
+
+With large envelopes the replica came within a second of the others and stayed there. A lane assembled one large envelope at a time, and the earlier one had priority. So each fetch destroyed those that arrived live,
+and left a new gap behind it. We first fetched across the many small gaps in one go (`HOLES`), which cut one case from 8.2 s to 3.7, and made another, with little spare bandwidth, go from 11.9 s to never.
+A lane now assembles two at once, and those cases take 3.4 and 2.7 s. Fetching across gaps then gained 0.2 s at most, and is gone.
+
+### Serving while it is needed
+
+We meant to stop a replica from applying and serving while its majority needs it. That needs no rule. It counts once it *holds* the envelopes, it refuses reads until it has caught up, and a turn applies only 4 ms of work.
+With a tenth of a core, ap counts after 2.3 s, long before it has applied what it missed.
+
+## Reads on a detour
+
+Until ap has caught up, its gateways read from us-west, whose load doubles. Both regions then waited in one queue. Now a read says that it is on a detour, and runs only after the replica's own queue is empty.
+If others have had to queue too, it is refused after 100 ms, and its gateway tries the next replica. The table has the slowest read of us-west's own clients after the heal, with the number that failed.
+
+| Reads a second in each region, and cores for each thread | One queue | Detours last |
+|---|---|---|
+| 38,000 on 0.3 | 2,241 ms (826) | 137 ms (0) |
+| 70,000 on 0.4 | 2,361 ms (586) | 105 ms (0) |
+| 130,000 on 0.6 | 2,377 ms (1,307) | 99 ms (0) |
+| 225,000 on 1 | 1,650 ms (2,228) | 125 ms (0) |
+| 100,000 on 0.4, which is nearly full before the cut | 3,072 ms (6,504) | 2,690 ms (602) |
+
+The last row had 255 ms and no failure once the write windows had changed too. ap's own reads fared about as well as before, or better, since they spread over three replicas.
+
+| Option | Why, or why not |
+|---|---|
+| The replica's priority alone | We meant to stop here, since it did as well in the rows above. But taking a `GET` in and refusing it costs most of what answering does. With one node down and a small neighbour, that neighbour's own reads had a p50 of 448 ms, and 236 failed. |
+| A gateway also leaves a crowded detour alone for a second | It needs no feedback loop, but failed two to eight times as many of ap's reads as the next. |
+| **A gateway also sends a crowded detour one read for each that it answers** | Built. That p50 is 83 ms, against 59 before the fault, and none fails. It is a feedback loop. |
+| Detours get only what is left of one budget, and not of two | More of ap's reads failed, and nobody gained. |
+| A replica's own queue may use the budget that arriving reads have left | It cured the last row, but raised the pop p99 under a flood of reads from 206 to 259 ms. Not kept. |
 
 ## A rebuild
 
@@ -56,3 +101,5 @@ A rebuild of 128 MB on real processes, with links of 20 ms. One run each, at a l
 ## What is still known
 
 A replica that has keys, and is too far behind for the log, copies the changes from one peer. It leaves that peer if it fails, but not if it is slow.
+
+Fetched portions share a peer's uplink equally with its live messages. Where a node can send only 30 or 40 MB a second, pops and reads elsewhere take up to 560 and 380 ms while the catch-up lasts.
