@@ -52,7 +52,7 @@ A peer brings one portion in a round trip, so the limit of 8 MiB would never cat
 ### A catch-up that chased its tail
 
 With large envelopes the replica came within a second of the others and stayed there. A lane assembled one large envelope at a time, and the earlier one had priority. So each fetch destroyed those that arrived live,
-and left a new gap behind it. We first fetched across the many small gaps in one go (`HOLES`), which cut one case from 8.2 s to 3.7, and made another, with little spare bandwidth, go from 11.9 s to never.
+and left a new gap behind it. We first fetched across the many small gaps in one go (`cdb1dced`), which cut one case from 8.2 s to 3.7, and made another, with little spare bandwidth, go from 11.9 s to never.
 A lane now assembles two at once, and those cases take 3.4 and 2.7 s. Fetching across gaps then gained 0.2 s at most, and is gone.
 
 ### Serving while it is needed

@@ -102,6 +102,7 @@ fn wipe_six_large_stripes(regions: &[&str]) -> TestCluster {
         let key = keys.find(|key| Database::ZERO.slot_of(key.as_bytes()) == slot).unwrap();
         assert_eq!(call(&mut client, &format!("SET {key} {value}")), Reply::OK);
     }
+    cluster.assert_replicas_agree();
     for region in regions {
         cluster.kill(region).unwrap();
         cluster.wipe(region).unwrap();
@@ -111,8 +112,9 @@ fn wipe_six_large_stripes(regions: &[&str]) -> TestCluster {
 
 /// Waits until the node is rebuilt, checks that all came in stripes, and returns the line that says so.
 fn await_six_stripes(cluster: &TestCluster, node: &str) -> String {
-    await_log(cluster, node, INSTALLED);
-    let log = cluster.log(node);
+    // A busy node may have needed a copy before it was wiped, too.
+    let since_start = || Some(cluster.log(node).rsplit("listening").next()?.to_owned());
+    let log = eventually(INSTALLED, || since_start().filter(|log| log.contains(INSTALLED)));
     let line = log.lines().find(|line| line.contains("copied stripes")).unwrap();
     assert!(line.contains("bytes=240"), "{line}");
     line.to_owned()
