@@ -119,6 +119,8 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [simulating-the-host.md](simulating-the-host.md): putting storage policy, the delivery check and settings under the simulator
 - [finite-nodes.md](finite-nodes.md): simulated nodes that can be overloaded
 - [one-slow-replica.md](one-slow-replica.md): how a queue on one replica's way in stopped its region and throttled its shard
+- [steady-lanes.md](steady-lanes.md): why a busy shard closed its lanes, and now seldom does
+- [fewer-loops.md](fewer-loops.md): doing without each feedback loop of the order, and which four went
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [drawing-features.md](drawing-features.md): every seed draws its features, and the judge keeps its rules while slots move
 - [tracing-a-sweep.md](tracing-a-sweep.md): the failing seeds of a large sweep, and whether the system or the judge was wrong

@@ -1,7 +1,8 @@
 # One replica with a slow way in stopped its region, and throttled its shard
 
 **Decision.** A replica adds the delay of a peer's heartbeat to what that says, so it finds itself left behind even when the news is as late as the envelopes. Head starts
-follow the routes' RTTs and not their queues, and allow for no replica that is left behind. A replica calls no lane silent whose owner all the others hear.
+follow the routes' RTTs and not their queues, and allow for no replica that is left behind. A replica calls a lane silent only if another misses its owner too. A gateway
+leaves a replica whose replies are queued, without waiting for its word.
 
 ## The problem
 
@@ -34,6 +35,8 @@ There were four faults, and all have one root. Heartbeats carry envelopes, so th
 
 ## Options
 
+Those that were built are behind switches in `1e30c54b`, or are `9b57ab98`.
+
 | | |
 |---|---|
 | Send no envelopes with the heartbeats to a peer that lags | It would remove the root, but only once the queue had drained, and that holds seconds by the time that anyone knows. Every peer also gets the same bytes today, which relaying relies on. Not built |
@@ -41,25 +44,44 @@ There were four faults, and all have one root. Heartbeats carry envelopes, so th
 | Keep the least RTT for ever | A route that grows longer would never be allowed for. We keep it for 16 s, and stop counting a replica that is left behind, which a growing queue makes it well before then |
 | A replica judges no lane while its echoes are late | Built. It cut the seals of healthy lanes from 6 to 1 in 12 drills. That one came 150 ms after the link slowed, before any echo was late. It remains the rule for missing envelopes |
 | A lane is not silent if all the others hear its owner, and I do not | Built. 4 seals. A replica on a slow link hears the owner in fits |
-| **A lane is not silent if all the others hear its owner** | No seals. Failovers take up to 2 ms longer |
+| A lane is not silent if all the others hear its owner | Built. No seals in drills of 12 s, but one in 60 s. The replica was by then half a minute behind, and had no other peer present to ask |
+| **Another replica must miss the owner too, and a majority's echoes must still come** | No seals in 12 s. Failovers take up to 2 ms longer |
+
+## A slow way out
+
+Here the replica knows within half a second, and closes its lane. But the status that says so waits behind its replies, and in one trace reached the gateway 0.4 s later. The gateway
+takes any reply as a sign of life, so it stayed. By the time that it had sent its writes elsewhere, they were a second old and were refused.
+
+So while a write is overdue, the gateway now pings, and takes its writes elsewhere if the answer is 150 ms late. That is a new timer, and had to beat doing without it. In 28 drills that limit
+a node's bytes or packets, 1,798 writes failed without it and 66 with it. Surges and busy shards did about as much work, with the same pop p99.
+
+Those drills showed two more faults. The gaps that a queue makes in a lane's heartbeats earned it more time to trail, so the shard stood still for 0.8 s before it was sealed. And our own
+correction for late heartbeats made all three healthy replicas think that the slow one was ahead of them. It now counts only the delay that all of a replica's links have.
 
 ## Results
 
-These are the 12 drills of `waybill-sim overload --seeds 96 --only Inbound`, in virtual time, on four networks. Times are means over the drills, in ms.
+This is `waybill-sim overload --seeds 96`, in virtual time, with 12 drills of each kind on three distances and three jitters. Before is `1e30c54b` with no switch set, and after is `75008449`, which also has a
+new write window. Times are means over the drills, in ms.
 
-| | Before | After |
-|---|---|---|
-| Writes that failed through the other nodes | 272, in 2 drills | 0 |
-| The least work that a drill got done, of what it did before | 42% | 85% |
-| Pops in the other regions: p50, p99, slowest | 395, 653, 792 | 157, 179, 195 |
-| Pops in the slow node's region: p99 | 944 | 597 |
-| Healthy lanes sealed | 6 | 0 |
+| One node is short of | Writes that failed through other nodes | Least work, of what it did before | Pop p99 in other regions | In its own | Healthy lanes sealed |
+|---|---|---|---|---|---|
+| Bandwidth in | 272; **0** | 42%; 83% | 653; 179 | 944; 646 | 6; 0 |
+| Bandwidth out | 428; **42** | 72%; 79% | 514; 455 | 808; 655 | 0; 0 |
+| Packets out | 844; **35** | 70%; 78% | 548; 497 | 908; 704 | 0; 0 |
+| CPU | 0; 0 | 80%; 77% | 228; 266 | 448; 521 | 0; 0 |
+| Cores | 0; 0 | 84%; 83% | 307; 255 | 543; 470 | 0; 0 |
+| Disk | 0; 0 | 80%; 83% | 224; 216 | 332; 319 | 0; 0 |
 
-The longer memory has a second effect. A node whose messages are all 100 ms late on the way out used to pass for distant, and the others' write p99 was 151 / 197 / 217 ms. For the
+Of all 96 drills, 3 now break a promise, where 28 did. A node that is short of CPU costs a little more than it did. We take that for the price of [closing lanes less readily](steady-lanes.md).
+None of this has been run on real processes with one slow node, since the delay proxy slows whole regions.
+
+The longer memory for RTTs has a second effect. A node whose messages are all 100 ms late on the way out used to pass for distant, and the others' write p99 was 151 / 197 / 217 ms. For the
 first 16 s it is now a straggler, and they have 118 / 142 / 142.
 
 ## What remains
 
-- A node whose way *out* carries a third of its load or less can still fail its region's writes for a moment. It knows at once, but its status waits behind its replies.
+- **The target of no refusal is missed for a slow way out, with doubled RTTs** (seeds 13 and 92). A detour that has to be dialled takes most of a write's 1.4 s there.
+- A node that is slow only under its gateways' load takes them back every 4 s or so, and each time its shard waits about half a second.
+- In seed 67, with one node short of cores, the read p99 of the other shard rose from 2.5 to 61 ms. We have not traced that.
 - When all routes grow longer at once, reads wait for the difference for 16 s, where it was 2.
-- The slow replica's region waits up to a second before its gateways have moved.
+- A replica that has been behind for so long that it needs a checkpoint took 6 s to come back (seed 6 with `--seconds 60`, at `b6b00b0b`).

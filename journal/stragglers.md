@@ -3,6 +3,8 @@
 **Replicas report how late they find each other. One that is late while a majority of the others are not gives up its
 own lane, and keeps it closed until it has recovered.**
 
+> Its thresholds have since [been raised](steady-lanes.md), and a node that is [late on the way out](one-slow-replica.md) now counts too.
+
 ## The problem
 
 A node that was stopped for 150 ms in every 200 kept its lane, because its own stutter stretches the patience that it gets.
