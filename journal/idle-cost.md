@@ -60,6 +60,11 @@ command, or after 15 s at 60 shards.
 It had never reached its verdict. Beside gossip, two things held it up. The judge of clocks found the median of all wall clocks in every turn of the cold start, and then did not use it. And a starting gateway checked every
 shard's list of shards each time that it heard one, which is 16 million look-ups at 250 shards. That was the product's fault, and would have cost a real node too. [docs/scale.md](../docs/scale.md#a-slot-move-in-a-large-simulated-cluster) has the result.
 
+## Under load
+
+We have no result. We ran `load-240` with `--keys 1000000` three times each at `74a93dfa` and `68d6df58`, in turn, on a quiet 32-core machine. The older build filled it and collapsed every time: at most one pop a second,
+a read p50 of 2.2 to 2.6 s, and over 2,000 seals. The newer build had not finished after the 85 s that we allowed a run, so it may have collapsed too. The comparison needs a lower rate, and no such limit.
+
 ## A minute for one region
 
 `waybill measure restart` waited for 60 s before it began. `local up` waits until `status` has no finding that time could end, and did not know that "no copy to spare" lasts. So did every `local up --regions 1`.

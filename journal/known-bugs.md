@@ -46,6 +46,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed.
 - Three of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): two recover slowly, and one seems to be its judge's fault.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
+- 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. No later build has been shown to carry that load.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
 ## How often default seeds fail
