@@ -72,4 +72,4 @@ a read p50 of 2.2 to 2.6 s, and over 2,000 seals. The newer build had not finish
 ## What is left
 
 - The links and shards of a node are each looked at 10 to 20 times a second. That was under 4% of an idle node's samples at 240 nodes.
-- [QUIC](../docs/transport.md) came at the same time, and made an idle node dearer at every size: 20 ms a second against 12, at 16 nodes. Its 35 heartbeats a second became 212 packets, with parity and acknowledgements.
+- [QUIC](../docs/transport.md) came at the same time, and made an idle node dearer at every size: 20 ms a second against 12, at 16 nodes. Its 35 heartbeats a second became 212 packets, with parity and acknowledgements. [Most of that is gone](transport.md).
