@@ -146,3 +146,5 @@ among kills, pauses and cuts. Together they had 3.8 million operations and 117 f
 
 With ap cut off under the whole hot queue (`measure local cut-ap --packets --bench '--rate 8000'`, at a load of 65 to 70), the slowest pop elsewhere took 553 ms with no loss, and 377 at 1%.
 Two runs at 1% in which only 2,000 workers had to make the same 25,000 pops a second took 1.1 and 1.3 s. We have no such run without loss.
+
+On the final design (`03c877f0`), the first of those checks passed again, with 1.7 million operations and 33 faults. A run of 90 s with seed 4 broke no promise, but was inconclusive, since it left the reads of a cut-off region untested.
