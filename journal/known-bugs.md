@@ -27,7 +27,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 - A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload`, seeds 13 and 92 at `75008449`).
 - A shard whose nodes all stall for hundreds of milliseconds still [closes a lane now and then](steady-lanes.md#results).
-- One slow node once [delayed another shard's reads](one-slow-replica.md#what-remains) by up to 85 ms (seed 67 of the same). That is not traced.
+- One slow node once [delayed another shard's reads](one-slow-replica.md#what-remains) by up to 85 ms (seed 67 of the same), probably through the clock's bounds.
 - While a cluster of one region has an added shard in two, wrong wall clocks can leave it with [two clocks that never meet](tracing-a-sweep.md#two-cold-starts-that-never-met), and it stops serving.
   To cure it, set the wall clocks right, stop every node, and start the first region before the other.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.

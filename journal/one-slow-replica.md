@@ -82,6 +82,7 @@ first 16 s it is now a straggler, and they have 118 / 142 / 142.
 
 - **The target of no refusal is missed for a slow way out, with doubled RTTs** (seeds 13 and 92). A detour that has to be dialled takes most of a write's 1.4 s there.
 - A node that is slow only under its gateways' load takes them back every 4 s or so, and each time its shard waits about half a second.
-- In seed 67, with one node short of cores, the read p99 of the other shard rose from 2.5 to 61 ms. We have not traced that.
+- In seed 67, with one node short of cores, the read p99 of the other shard rose from 2.5 to 61 ms. Only the slow node's neighbour in its region was affected, for 0.7 s. Its reads
+  waited although nothing wrote their keys, and its clock's lower bound was tight. We suspect that the slow node's late pings widened the upper bound, but have not shown that.
 - When all routes grow longer at once, reads wait for the difference for 16 s, where it was 2.
 - A replica that has been behind for so long that it needs a checkpoint took 6 s to come back (seed 6 with `--seconds 60`, at `b6b00b0b`).
