@@ -24,6 +24,13 @@ It fetched every lane from its nearest peer, over one connection. That peer also
 
 Other changes to lanes and write windows landed between the last two columns.
 
+Real processes have so far shown much less. These are single runs of `waybill measure heal` on 32 cores at a load of 40 to 110, and the newer build was not a release build.
+
+| Until ap was current | Before | After |
+|---|---|---|
+| `--rate 10000 --kill-after 2`, where nothing is short | 0.9 s | 1.0 s |
+| `--packets --rate 15000 --kill-after 3`, with TCP's send buffers limited to 1 MiB | 3.6 s | 2.9 s |
+
 ## Options
 
 | Option | Why, or why not |
