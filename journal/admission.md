@@ -72,6 +72,12 @@ We also counted time in an unread socket. That changed nothing in either load th
 After a failed write, replies gave a pipeline no more time. A loader with two seconds of writes queued then had all of them refused, each refusal renewed the cut, and its next writes met the same end.
 Replies now still count while the pipeline has writes that wait their turn at a working shard. On 32 real nodes that shared 4 cores, on a machine with a load of 55, `waybill measure loaders --connections 4 --value-bytes 2000` had 37% failed with the earlier gateway, 39% with the new window alone, and 12% with this too. Each is one run.
 
+## A busy gateway missed its reservations
+
+A pipeline across shards is refused if its run comes after a replica has dropped the reservation. That took 60 ms, which a gateway can spend waiting for a core. Small first windows mean more rounds, and so made this likelier.
+With three clusters on two cores of a busy machine, a test that pipelines 9 MB failed 3 times in 12 with the earlier gateway, 9 in 18 with the new one, and once in 12 with reservations of 180 ms, which we kept.
+The price is that a node which freezes in the middle of a round holds up those shards for that long.
+
 ## Room for a hot queue
 
 `waybill status` now [names a slot that fills its nodes](../docs/monitoring.md#a-hot-slot), and `waybill rebalance --isolate` gives it a shard. A plain `rebalance` did that only for a slot that
@@ -90,7 +96,7 @@ The real runs give the worst region, and shared their cores with other work. The
 
 ## What is left
 
-- Most of that 12% had been overtaken when a lane was sealed. A write cannot be sent again once a later one has gone to another shard.
+- Most of that 12% had been overtaken, in a run with 24 logged seals and reservations of 60 ms. A write cannot be sent again once a later one has gone to another shard.
 - A window that has grown is too large for one flight when its path suddenly narrows. And at six times the load, requests alone fill the nodes.
 - A gateway whose own thread is seconds behind with its replies still sends pops.
 - The window takes any slow commit for a queue. If commits average over 350 ms for another reason, such as fsyncs of 200 ms, it shrinks to tens of KB, where the floor used to hold it.

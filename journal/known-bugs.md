@@ -43,7 +43,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - A [flood of UDP](quic-in-the-node.md#floods) at a node's peer port doubled the pop p99.
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
-- Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed.
+- Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 - Three of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): two recover slowly, and one seems to be its judge's fault.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
 - 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. No later build has been shown to carry that load.

@@ -60,8 +60,9 @@ pub const SESSION_LIFE: Duration = LIFETIMES.session();
 /// How long a shard remembers the reply to a `WB.ONCE`.
 pub const ONCE_WINDOW: Duration = LIFETIMES.once();
 
-/// How long a replica keeps a reservation after the run was expected to arrive.
-pub const RESERVATION_LIFE: Duration = Duration::from_millis(60);
+/// How long a replica keeps a reservation after the run was expected to arrive. A run that misses it may have
+/// to be refused, so this outlasts a busy gateway's wait for a core. One that freezes holds up the shard this long.
+pub const RESERVATION_LIFE: Duration = Duration::from_millis(180);
 
 /// Bytes that no gateway or replica of this version would have sent.
 #[derive(Debug, thiserror::Error)]

@@ -22,7 +22,8 @@ use crate::config::Config;
 
 /// How late an answer may be. This is well short of what the replicas allow: a run that misses its
 /// reservation may have to be refused, while a round that is given up only costs time.
-const PATIENCE: Duration = RESERVATION_LIFE.checked_div(3).unwrap();
+const PATIENCE: Duration = Duration::from_millis(20);
+const _: () = assert!(PATIENCE.as_millis() * 3 <= RESERVATION_LIFE.as_millis());
 
 /// An RTT below the first is not worth planning for, and one above the second is another region's.
 const NEGLIGIBLE_RTT: Duration = Duration::from_millis(5);
