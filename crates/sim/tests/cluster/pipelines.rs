@@ -213,8 +213,9 @@ fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
 /// to for silent, and so ended the refusals behind a write that had failed meanwhile.
 #[test]
 fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
-    let run = |plan| {
-        let mut script = Script::new(plan);
+    let run = |take_rules_out: fn()| {
+        let mut script = Script::new(Plan::finite(1, 3));
+        take_rules_out();
         let (clients, tag) = ([0; 10].map(|node| script.client(node)), script.tag(0));
         let (last, others) = clients.split_last().unwrap();
         script.cut_off(0);
@@ -230,11 +231,13 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
         script.finish(calls);
         script.wind_down().and_then(|()| judge(&script))
     };
-    run(Plan::finite(1, 3)).unwrap();
+    run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        let gateway_without = Some(gateway::Rule::UnreadInputIsNoPause);
-        let broken = run(Plan { gateway_without, ..Plan::finite(1, 3) }).unwrap_err();
+        // After so long a stall, either rule keeps the pipeline whole.
+        use gateway::Rule::{SkipsAreNoPause, UnreadInputIsNoPause};
+        run(|| switch::take_out([SkipsAreNoPause])).unwrap();
+        let broken = run(|| switch::take_out([SkipsAreNoPause, UnreadInputIsNoPause])).unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
