@@ -159,6 +159,14 @@ impl World {
         }
     }
 
+    /// A cold start goes by the least that a wall clock can read, and a pause makes an answer as late as a lag does.
+    pub(super) fn note_pause_in_cold_start(&mut self, length: Duration) {
+        if length > Duration::ZERO && self.has_shard_without_time() {
+            let longest = self.timekeeping.cold_start_lags.last_mut();
+            longest.into_iter().for_each(|longest| *longest = length.max(*longest));
+        }
+    }
+
     /// Call it before a turn of this machine. A lone node can lose the time and start cold within one.
     pub(super) fn excuse_quick_cold_start(&mut self, machine: usize) {
         if self.time_on(machine).is_none() && self.has_shard_without_time() {

@@ -23,6 +23,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(7);
 /// In a larger cluster than this, only a sample of the nodes writes to every shard.
 const WRITERS_MAX: usize = 64;
 
+const PARCEL_BYTES: usize = 128 << 10;
+
 /// Longer than any table remembers anything.
 const LEAP: Duration = Duration::from_secs(3 * 86_400);
 
@@ -80,6 +82,9 @@ impl World {
         // been shown in spite of that. What follows allows no error, so this fault must end too.
         if self.plan().log_size < cluster::Storage::default().log_size {
             self.net.longest_checkpoint = Duration::from_millis(1);
+            // One that is under way may still close its lane, which then stays closed for seconds.
+            self.run_for(SECOND)?;
+            self.wait_until_whole()?;
         }
         self.audit()?;
         if self.history.connections.iter().any(|connection| connection.is_cluster) {
@@ -155,13 +160,13 @@ impl World {
             self.hang_up(connection, false);
         }
         let is_moving = |it: &Replica| it.departure().is_some_and(|it| !it.has_ended());
-        // A copy takes time by its size, so it gets more for as long as it reaches slots that it never had.
-        let mut furthest = BTreeMap::new();
-        self.note_copied(&mut furthest);
+        // A copy takes time by its size, so it gets more for as long as its taker gains data.
+        let mut most_held = BTreeMap::new();
+        self.note_copied(&mut most_held);
         let is_over = loop {
             let is_over =
                 self.run_until(RECOVERY, |it| !it.replicas().any(|(_, it)| is_moving(it)))?;
-            if is_over || !self.note_copied(&mut furthest) {
+            if is_over || !self.note_copied(&mut most_held) {
                 break is_over;
             }
         };
@@ -170,13 +175,13 @@ impl World {
         Ok(())
     }
 
-    /// Raises how far each move has been copied. Returns whether any has got further.
-    fn note_copied(&self, furthest: &mut BTreeMap<u64, u32>) -> bool {
+    /// Raises the most that each move's taker has held. Returns whether any has gained a parcel's worth.
+    fn note_copied(&self, most: &mut BTreeMap<u32, usize>) -> bool {
         let departures = self.replicas().filter_map(|(_, replica)| replica.departure());
-        departures.fold(false, |has_advanced, it| {
-            let copied = it.driver.as_ref().map_or(0, |driver| driver.copied_below);
-            let known = furthest.entry(it.id.nanos()).or_default();
-            has_advanced | (std::mem::replace(known, copied.max(*known)) < copied)
+        departures.filter(|it| !it.has_ended()).fold(false, |has_grown, it| {
+            let held = self.freshest(it.taker as usize).map_or(0, Replica::used_bytes);
+            let known = most.entry(it.taker).or_default();
+            has_grown | (std::mem::replace(known, held.max(*known)) + PARCEL_BYTES < held)
         })
     }
 

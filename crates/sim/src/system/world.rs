@@ -627,6 +627,8 @@ impl World {
     fn turn(&mut self, id: ProcessId) -> Verdict {
         let machine = self.machine_of(id);
         self.excuse_quick_cold_start(machine);
+        let coming_pause = self.nodes[machine].process.as_ref().and_then(|it| it.coming_pause);
+        coming_pause.into_iter().for_each(|(_, length)| self.note_pause_in_cold_start(length));
         let (node, now) = (&mut self.nodes[machine], self.net.now);
         if let Some((ppm, since)) = self.drifts.get_mut(&machine) {
             let elapsed = now - std::mem::replace(since, now);
