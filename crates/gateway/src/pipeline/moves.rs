@@ -70,8 +70,8 @@ impl Pipeline {
         match result {
             // It ran at one time in some shards, and later in others. Slots may have passed from
             // one kind to the other in between. Those that moved among the first kind were covered.
-            ShardResult::Answered(_)
-                if has_run && late.any(|it| owners.has_changed(it, version)) =>
+            ShardResult::Answered(ref answer)
+                if has_run && late.any(|it| owners.has_changed(it, version, answer.time)) =>
             {
                 Err(Failure::Unknown)
             }

@@ -24,6 +24,16 @@ struct Report {
     has_unowned: bool,
 }
 
+/// A shard's latest gain or loss of slots.
+#[derive(Clone, Copy, Default)]
+struct Change {
+    /// The versions in which this change, and the one before it, became known.
+    version: u32,
+    previous: u32,
+    /// The order time that a warning had named for it, or zero.
+    not_before: Time,
+}
+
 pub struct Owners {
     map: SlotMap,
     reports: Vec<Report>,
@@ -31,8 +41,7 @@ pub struct Owners {
     states: BTreeMap<ShardId, ShardState>,
     /// See [`Owners::version`], less the map's epoch.
     changes: u32,
-    /// For each shard, the version at which it was last known to gain or lose a slot.
-    changed_in: BTreeMap<ShardId, u32>,
+    last_changes: BTreeMap<ShardId, Change>,
     /// No slot is unowned, or about to be.
     is_steady: bool,
     knows_every_owner: bool,
@@ -48,7 +57,7 @@ impl Owners {
             reports,
             states,
             changes: 0,
-            changed_in: BTreeMap::new(),
+            last_changes: BTreeMap::new(),
             is_steady: true,
             knows_every_owner: true,
             settles_at: Duration::ZERO,
@@ -64,9 +73,13 @@ impl Owners {
         self.map.epoch() + self.changes
     }
 
-    /// Whether the shard may have gained or lost a slot since that version.
-    pub fn has_changed(&self, shard: ShardId, version: u32) -> bool {
-        self.reports[shard].has_unowned || self.changed_in.get(&shard) > Some(&version)
+    /// Whether the shard may have gained or lost a slot since that version, and by that order time.
+    pub fn has_changed(&self, shard: ShardId, version: u32, by: Time) -> bool {
+        let change = self.last_changes.get(&shard).copied().unwrap_or_default();
+        match &self.reports[shard] {
+            Report { holdings: None, has_unowned } => *has_unowned || change.version > version,
+            _ => change.previous > version || change.version > version && change.not_before <= by,
+        }
     }
 
     /// `live` are the shards that exist now, out of the `count` that ever have.
@@ -93,6 +106,9 @@ impl Owners {
         }
         let former = known.as_ref().map_or(self.map.slots(shard), |known| &known.owned);
         let has_changed = *former != holdings.owned;
+        let warning =
+            known.as_ref().filter(|it| it.owned.difference(&it.leaving) == holdings.owned);
+        let not_before = warning.map_or(Time::ZERO, |it| it.give_at);
         let names_others = known.is_none_or(|known| {
             (&known.active, &known.closed) != (&holdings.active, &holdings.closed)
         });
@@ -109,8 +125,15 @@ impl Owners {
         self.pass_on(shard, &holdings);
         if has_changed || self.map.epoch() != epoch {
             self.changes += 1;
-            let version = self.version();
-            self.changed_in.extend(losers.iter().chain([&shard]).map(|&it| (it, version)));
+            if has_changed {
+                self.note_change(shard, not_before);
+            }
+            for &loser in &losers {
+                let said = self.reports[loser].holdings.as_ref();
+                if said.is_none_or(|it| !it.owned.is_disjoint(&gained)) {
+                    self.note_change(loser, Time::ZERO);
+                }
+            }
         }
         losers.into_iter().chain([shard]).for_each(|it| self.review(it));
         if has_new_states {
@@ -183,6 +206,12 @@ impl Owners {
             None => (holdings.is_handing_over, !holdings.leaving.is_empty()),
         };
         is_gone || is_leaving && time.is_some_and(|time| time + MARGIN >= holdings.give_at)
+    }
+
+    fn note_change(&mut self, shard: ShardId, not_before: Time) {
+        let version = self.version();
+        let change = self.last_changes.entry(shard).or_default();
+        *change = Change { version, previous: change.version, not_before };
     }
 
     /// Returns whether any of them is news.
@@ -267,8 +296,30 @@ mod tests {
         let before = owners.version();
         owners.learn(Duration::ZERO, ShardId(2), owning("9", 2));
         owners.learn(Duration::ZERO, ShardId(1), owning("7", 2));
-        let changed = |since| [0, 1, 2].map(|shard| owners.has_changed(ShardId(shard), since));
+        let changed =
+            |since| [0, 1, 2].map(|shard| owners.has_changed(ShardId(shard), since, Time::ZERO));
         assert_eq!([changed(before), changed(owners.version())], [[true, true, false], [false; 3]]);
+    }
+
+    /// Default seed 11028375.
+    #[test]
+    fn a_give_has_changed_nothing_before_the_time_of_its_warning() {
+        let mut owners = Owners::new(1);
+        owners.set_shards(2, ShardId::all(2).collect());
+        let (leaving, give_at) = ("7".parse().unwrap(), Time::from_nanos(10));
+        owners.learn(
+            Duration::ZERO,
+            ShardId(0),
+            Holdings { leaving, give_at, ..owning("0-31743", 1) },
+        );
+        let before = owners.version();
+        owners.learn(Duration::ZERO, ShardId(0), owning("0-6,8-31743", 11));
+        owners.learn(Duration::ZERO, ShardId(1), owning("7", 12));
+        let has_changed =
+            |owners: &Owners, by| owners.has_changed(ShardId(0), before, Time::from_nanos(by));
+        assert_eq!([9, 10].map(|by| has_changed(&owners, by)), [false, true]);
+        owners.learn(Duration::ZERO, ShardId(0), owning("0-31743", 13));
+        assert!(has_changed(&owners, 9));
     }
 
     #[test]
