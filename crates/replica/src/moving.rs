@@ -51,6 +51,11 @@ impl Replica {
         self.state.keyspace.owned()
     }
 
+    /// The order time at which it last gained or lost a slot.
+    pub fn owned_since(&self) -> order::Time {
+        self.state.tables.moves.owned_since()
+    }
+
     pub fn holdings(&self) -> Holdings {
         self.state.tables.moves.holdings(self.order.applied_time())
     }

@@ -56,7 +56,10 @@ impl Services {
         let (key, slots) = ((process.node, process.boot, shard), replica.owned_slots());
         let time = replica.order().applied_time();
         match self.latest.get(&key).map(|&position| &mut self.all[position]) {
-            Some(service) if service.slots == *slots => service.until = time,
+            // A replica that catches up may give slots away and take them back between two looks.
+            Some(service) if service.slots == *slots && replica.owned_since() <= service.from => {
+                service.until = time;
+            }
             _ => {
                 self.latest.insert(key, self.all.len());
                 self.all.push(Service { shard, slots: slots.clone(), from: time, until: time });

@@ -83,6 +83,11 @@ impl Moves {
         self.changed
     }
 
+    /// When the shard last gained or lost a slot.
+    pub fn owned_since(&self) -> Time {
+        self.owned_since
+    }
+
     /// Whether it has given slots away, and does not know yet whether they were taken.
     #[inline]
     pub fn is_handing_over(&self) -> bool {
