@@ -34,7 +34,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
   To serve that command could change its pipeline's order.
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
-- A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard hands slots over just afterwards, and its answer is slower than the news of that.
+- A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots just afterwards with no warning heard, and its answer is slower than the news of that.
+- A lane that has just reopened after a stall can be closed again for seconds, with no new fault ([default seed 11028247](tracing-a-sweep.md#the-sixth-sweep) at `da6deb88`). Its clients take a detour.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
 - A TCP flow with BBR, such as a rebuild's, that fills a bottleneck with a short queue [delays live messages](congestion.md#what-is-still-weak) through it by up to 2 s at the p99, though they keep their rate.
 - A live link that nearly fills a bottleneck whose queue holds only a few milliseconds [overfeeds it](congestion.md#what-is-still-weak), and loses up to a third of its packets.

@@ -108,6 +108,18 @@ At `b6b00b0b`, 7 of about 7,900 seeds failed. Three are told here.
 Seed 122 at `273cd1ed` had a move that stood still. Its driver's monotonic clock jumped by an hour while a parcel was on its way, so that hour passed for the time of a commit, and
 the next parcels were spaced by it. A long pause would have done the same. Such a sample is now cut to 2 s, and so is its twin in the window for uploads.
 
+## The sixth sweep
+
+These failed at `da6deb88`, but for the first, which failed a few commits later.
+
+| Seed | What the judge saw | Cause | Cure |
+|---|---|---|---|
+| 8400076 | Two owners of a slot | The judge's mistake. A replica that was catching up gave slots away and took them back between two looks, and the judge joined its two spans | It asks when the slots last changed |
+| 11028375 | A needless `UNKNOWN` for `FLUSHALL` | The late shard gave slots away 0.2 s or more after its part, and that news passed its answer | A *give* comes no sooner than its warning said |
+| 11019149 | A move that did not end | As in 9001450, but the data came in later passes, which reach no new slot | A copy gets more time while its taker gains data |
+| 11024290 | A clock 13 ms slow | A pause of 14 ms made an answer late in a cold start, which [then begins early](../docs/clocks.md#finding-the-time). The judge allowed that only for lags | It allows for such pauses |
+| 11028247 | A home that was not advertised after the heal | Slow checkpoints beside a log of 16 KB had got its lane closed. Half a second after it reopened, it was found late again. We blamed another checkpoint, but there was none, and we did not trace it further | The run waits for that lane before the audit. The system is unchanged |
+
 ## What a seed costs
 
 A profile of 30 seeds is flat: copying took 8%, the hash that compares replicas' states 3%, and nothing else over 2.5%. The judge does not show. The slowest seeds have large values, and one

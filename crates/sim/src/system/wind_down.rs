@@ -82,7 +82,7 @@ impl World {
         // been shown in spite of that. What follows allows no error, so this fault must end too.
         if self.plan().log_size < cluster::Storage::default().log_size {
             self.net.longest_checkpoint = Duration::from_millis(1);
-            // One that is under way may still close its lane, which then stays closed for seconds.
+            // A lane that has been stalled lately may yet be closed for that, and then stays closed for seconds.
             self.run_for(SECOND)?;
             self.wait_until_whole()?;
         }
