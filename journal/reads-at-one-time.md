@@ -73,6 +73,7 @@ In the simulator, one connection streams 5,000 reads a second of two keys that a
 | 40,000 | 9,380 / 18,425 | 20.2 / 43 | 1.00 |
 
 Later runs at 40,000 a second, at loads of 40 to 70, had p99s of 26, 47, 64, 39, 37 and 83 ms. The last four used an independent client. So the target of 50 ms is met in some runs on a crowded machine, and not in all.
+On a quiet one, three runs at `68d6df58` had p99s of 30, 34 and 28 ms, with 1.00 reads run for each. We have not timed `mixed` since these changes.
 
 `waybill bench mixed --small-keys --keys 100000 --connections 64 --duration 5` has Zipf keys and many overlapping reads. It ran through gateways, with 16 nodes and the generator on 8 cores of a machine at a load of over 100. One run of each:
 
