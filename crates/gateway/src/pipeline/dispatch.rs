@@ -92,6 +92,10 @@ impl Pipeline {
                 self.waits_for_shard = matches!(wait, Wait::Shard(_)) && !self.waits_for_window;
                 let is_crowded_out = matches!(wait, Wait::Shard(it) if shards.get(it).is_crowded());
                 self.slowdown.review(now, is_crowded_out);
+                if wait == Wait::Move && !shards.has_brakes() {
+                    // A hand-over is no load, and must not join the spells before and after it.
+                    self.slowdown = Default::default();
+                }
                 self.waits_for_window |= wait == Wait::Move && shards.has_brakes();
                 return wait;
             }
