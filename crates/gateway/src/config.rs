@@ -113,6 +113,8 @@ pub enum Rule {
     UnreadInputIsNoPause,
     /// Nor because the node's clock has skipped, which gave its client no time to send the rest.
     SkipsAreNoPause,
+    /// Nor if input has come between the last poll and the writing of its error.
+    ErrorsLookForInput,
     /// A home that other nodes have found to be silent is pinged at once, however large the region is.
     LostHomesArePinged,
     /// Nothing of its shard is served behind a redirected command.

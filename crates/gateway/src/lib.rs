@@ -174,6 +174,21 @@ impl Gateway {
         }
     }
 
+    /// Whether the client's writes are being refused behind a failed one. Its socket must then be checked
+    /// for input just before each write, since the refusals can end as the error leaves.
+    pub fn awaits_end_of_pipeline(&self, id: ClientId) -> bool {
+        self.clients.get(&id).is_some_and(|client| client.pipeline.awaits_pause())
+    }
+
+    /// That check has found input, so the client has not paused.
+    pub fn handle_unpolled_input(&mut self, now: Duration, id: ClientId) {
+        if let Some(client) = self.clients.get_mut(&id)
+            && Rule::ErrorsLookForInput.is_kept()
+        {
+            client.input.note_unwatched(now);
+        }
+    }
+
     /// The client will send no more. Its blocked pop and held writes end, and the rest is answered.
     pub fn handle_eof(&mut self, now: Duration, id: ClientId) {
         self.with_client(id, |client, shared| client.end_input(now, &mut shared.shards));

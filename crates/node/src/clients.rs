@@ -82,6 +82,10 @@ impl ClientSocket for Socket {
         Ok(input)
     }
 
+    fn has_input(&self) -> bool {
+        self.has_unread_bytes()
+    }
+
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         Socket::write(self, &[IoSlice::new(bytes)])
     }

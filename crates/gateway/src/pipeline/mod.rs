@@ -489,10 +489,15 @@ impl Pipeline {
         self.abort.is_some()
     }
 
+    /// Whether writes are being refused until the input pauses.
+    pub fn awaits_pause(&self) -> bool {
+        self.abort.as_ref().is_some_and(|abort| abort.awaits_pause())
+    }
+
     /// When it must be looked at again, even if nothing happens.
     pub fn next_timeout(&self, now: Duration) -> Duration {
         let head = self.queue.get(self.queue.head());
-        let awaits_pause = self.abort.as_ref().is_some_and(|abort| abort.awaits_pause())
+        let awaits_pause = self.awaits_pause()
             || head.is_some_and(|head| matches!(head.stage(), Stage::Failed { .. }))
             || self.is_head_cause_of_abort();
         let unsent_write = head.filter(|head| head.is_unsent() && head.plan().is_write());

@@ -48,6 +48,8 @@ pub trait ClientSocket: Connection {
         reader: &'a mut Self::Reader,
         certify: impl FnMut(Option<&str>),
     ) -> io::Result<&'a [u8]>;
+    /// Asks the kernel whether input is waiting, which the last poll may not have reported.
+    fn has_input(&self) -> bool;
     /// Writes once, and returns how much was taken.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize>;
 }

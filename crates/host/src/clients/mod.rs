@@ -349,6 +349,10 @@ impl<S: ClientSocket> Clients<S> {
         let Some(client) = self.clients.get_mut(&id) else { return Ok(()) };
         client.in_writes = false;
         client.kind = if gateway.only_reads(id) { Kind::Reader } else { Kind::Writer };
+        // The machine may have been frozen since the poll, and its clocks with it.
+        if gateway.awaits_end_of_pipeline(id) && client.socket.has_input() {
+            gateway.handle_unpolled_input(clock(), id);
+        }
         let mut left = WRITE_BYTES_MAX;
         // A subscriber's output comes in parts.
         let is_cut_short = loop {

@@ -201,6 +201,11 @@ impl Socket {
         registry.deregister(&mut self.stream)?;
         Stream::new(self.stream.into(), self.tls.map(|session| session.connection))
     }
+
+    /// Whether the kernel holds input, whatever the poll has reported.
+    pub fn has_unread_bytes(&self) -> bool {
+        self.stream.peek(&mut [0]).is_ok_and(|count| count > 0)
+    }
 }
 
 impl Connection for Socket {

@@ -776,6 +776,11 @@ impl Process {
 
     fn finish_turn(&mut self, now: MachineTime, net: &mut Network) {
         if self.begin(Side::Gateway, Stage::Reply, now, net) {
+            for input in &self.inbox {
+                if let Input::Socket(connection, Up::Bytes(_)) = input {
+                    self.sockets.note_unpolled(*connection);
+                }
+            }
             let (began, gateway) = (self.gateway_time(now), self.gateway_side.gateway_mut());
             let calls = self.sockets.write(self.gateway_advanced_at, began, gateway, net);
             self.spend_on_clients(began, calls, net);

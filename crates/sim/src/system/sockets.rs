@@ -42,6 +42,8 @@ enum Incoming {
 struct Socket {
     connection: usize,
     unread: Vec<u8>,
+    /// More has reached the machine since the last poll.
+    has_unpolled: bool,
     incoming: Incoming,
     is_full: bool,
     written: u64,
@@ -115,6 +117,10 @@ impl ClientSocket for Socket {
         Ok(buffer)
     }
 
+    fn has_input(&self) -> bool {
+        self.has_unpolled || !self.unread.is_empty()
+    }
+
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.is_full || bytes.is_empty() {
             return Ok(0);
@@ -178,16 +184,28 @@ impl Sockets {
             Up::Reset => socket.incoming = Incoming::Reset,
             _ if socket.is_hung_up() => return,
             Up::Fin => socket.incoming = Incoming::Finished,
-            Up::Bytes(bytes) => socket.unread.extend(bytes),
+            Up::Bytes(bytes) => {
+                socket.unread.extend(bytes);
+                socket.has_unpolled = false;
+            }
             Up::Connect(..) => {}
         }
         self.clients.handle_ready(now, gateway, client, |_| {});
+    }
+
+    /// Bytes have come for the connection, which the next poll will report.
+    pub fn note_unpolled(&mut self, connection: usize) {
+        let polled = self.open.get(&connection);
+        if let Some(socket) = polled.and_then(|it| self.clients.socket_mut(it.client)) {
+            socket.has_unpolled = true;
+        }
     }
 
     fn accept(&mut self, connection: usize, client: ClientId, dice: Dice) {
         let socket = Socket {
             connection,
             unread: Vec::new(),
+            has_unpolled: false,
             incoming: Incoming::Open,
             is_full: false,
             written: 0,

@@ -1,5 +1,7 @@
 //! Pipelines that were once refused with no fault, or wrongly said to have a hole.
 
+use std::time::Duration;
+
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge;
 use waybill_sim::system::{Feature, Features, Plan};
@@ -238,6 +240,44 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
         use gateway::Rule::{SkipsAreNoPause, UnreadInputIsNoPause};
         run(|| switch::take_out([SkipsAreNoPause])).unwrap();
         let broken = run(|| switch::take_out([SkipsAreNoPause, UnreadInputIsNoPause])).unwrap_err();
+        assert_eq!(broken.promise, "no holes");
+    }
+}
+
+/// Seed 11027340. The machine froze with both its clocks, after a poll and before it wrote an error. The
+/// gateway took the client for silent, although more of the pipeline had come meanwhile.
+#[test]
+fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
+    let begin = || {
+        let mut script = Script::new(Plan::finite(1, 3));
+        let (client, tag) = (script.client(0), script.tag(0));
+        script.cut_off(0);
+        script.wait(600);
+        let failed = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
+        (script, client, tag, failed)
+    };
+    let (mut script, _, _, failed) = begin();
+    script.finish(failed.clone());
+    let error_arrives = script.history.calls[failed.start].answered();
+    // Some of these fall within the turn that writes the error.
+    let run_all = |take_rules_out: fn()| {
+        (0..12).try_for_each(|step| {
+            let (mut script, client, tag, _) = begin();
+            take_rules_out();
+            let wait = error_arrives - Duration::from_micros(200 + 5 * step) - script.now();
+            script.run_for(wait)?;
+            script.suspend(0, millis(500));
+            script.heal();
+            script.wait(100);
+            let calls = script.send(client, vec![write(format!("APPEND {tag}a 2,"))]);
+            script.finish(calls);
+            script.wind_down().and_then(|()| judge(&script)).map(drop)
+        })
+    };
+    run_all(|| {}).unwrap();
+    #[cfg(feature = "mutations")]
+    {
+        let broken = run_all(|| switch::take_out([gateway::Rule::ErrorsLookForInput])).unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
