@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::ShardId;
 use resp::Reply;
-use waybill_sim::system::{Crash, Verdict, World};
+use waybill_sim::system::{Crash, Plan, Verdict, World};
 
 use crate::old_disks::*;
 
@@ -356,4 +356,18 @@ fn a_move_ends_though_its_taker_goes_back_before_take_and_then_forward_again() -
     scene.expect(1, "LLEN LIST", "2")?;
     assert!(scene.owns(0) && !scene.owns(1));
     Ok(())
+}
+
+/// Seed 8400076. The judge saw a replica own the slot before and after, and took it to have served between.
+#[test]
+fn a_replica_that_sleeps_through_a_move_and_the_move_back_has_not_served_meanwhile() -> Verdict {
+    let mut scene = Scene::new(Plan { retained_bytes: 2048, ..plan(2) })?;
+    let sleeper = scene.world.file().hosts(0)[2];
+    scene.world.suspend(sleeper, 12 * SECOND);
+    scene.world.run_for(SECOND)?;
+    scene.move_and_pop()?;
+    scene.expect(1, "WB.MOVE START 1 0 SLOT", "OK")?;
+    scene.world.run_for(7 * SECOND)?;
+    assert!(scene.owns(0));
+    scene.end("1")
 }
