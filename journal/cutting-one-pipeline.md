@@ -65,6 +65,14 @@ have been simpler. But on a node that is always behind, it would go on refusing 
 Seed 10014175 at `b6b00b0b` had a hole for a like reason. A jump of the node's clock failed the first writes of a pipeline, and looked like a pause too, while the rest was still on its way.
 After a tick that is 100 ms late, the pause is now counted anew. A shorter jump can still pass for one.
 
+## A freeze that no clock shows
+
+In seed 11027340 at `da6deb88`, a machine was suspended for 2.4 s with its monotonic clock, after a poll and before it wrote a pipeline's errors. More of the pipeline came meanwhile.
+The gateway saw a client that had been silent for 20 ms, and ended the refusals as the errors left. So a later write to a failed slot got `MOVED`. A plain client's would have been applied, as a fixed scene shows.
+
+Now a node peeks at the socket just before it writes to a connection whose writes are being refused, and input there means that the client has not paused. Other connections pay nothing.
+We did not peek after the write, or wait for the next poll. A nearby client can answer the error by then, and its retry would be refused. A freeze between the peek and the packet's leaving still goes unseen.
+
 ## A polite restart
 
 A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty.

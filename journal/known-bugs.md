@@ -21,7 +21,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - **A slot can have two owners** if an operator excuses the very shard that has it, or puts every earlier shard and its cluster file back to before that shard was added, and leaves it running.
   [That entry](asking-every-shard.md#what-no-system-could-tell) says why.
 - **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
-  It can also have one if its node's clock jumps by 20 to 120 ms just as a write fails and the rest is on its way.
+  It can also have one if its node's clock jumps by 20 to 120 ms just as a write fails and the rest is on its way, or if the machine freezes with its clocks [just as the error leaves](cutting-one-pipeline.md#a-freeze-that-no-clock-shows).
 
 ## Errors with no fault, and stalls
 
@@ -44,6 +44,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - A [flood of UDP](quic-in-the-node.md#floods) at a node's peer port doubled the pop p99.
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
+- A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
+  98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 - Three of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): two recover slowly, and one seems to be its judge's fault.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
