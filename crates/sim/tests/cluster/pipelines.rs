@@ -236,10 +236,11 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
     run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        // After so long a stall, either rule keeps the pipeline whole.
-        use gateway::Rule::{SkipsAreNoPause, UnreadInputIsNoPause};
-        run(|| switch::take_out([SkipsAreNoPause])).unwrap();
-        let broken = run(|| switch::take_out([SkipsAreNoPause, UnreadInputIsNoPause])).unwrap_err();
+        // After so long a stall, any one of three rules keeps the pipeline whole.
+        use gateway::Rule::{self, ErrorsLookForInput, SkipsAreNoPause, UnreadInputIsNoPause};
+        const ALL: [Rule; 3] = [ErrorsLookForInput, SkipsAreNoPause, UnreadInputIsNoPause];
+        run(|| switch::take_out([ErrorsLookForInput, SkipsAreNoPause])).unwrap();
+        let broken = run(|| switch::take_out(ALL)).unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
