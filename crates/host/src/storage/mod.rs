@@ -20,6 +20,7 @@ mod fetch;
 mod loans;
 mod restart;
 mod schedule;
+mod stripe_rate;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -39,6 +40,7 @@ pub use self::fetch::{Changes, Fetch};
 pub use self::loans::{LoanId, Loans};
 pub use self::restart::Restarted;
 use self::schedule::{Schedule, Usage};
+pub use self::stripe_rate::{Commits, StripeRate};
 
 #[derive(Clone, Copy)]
 pub struct Config {

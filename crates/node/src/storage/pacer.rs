@@ -16,6 +16,10 @@ impl Pacer {
         Pacer { bytes_per_second: bytes_per_second as f64, paid_until: Instant::now() }
     }
 
+    pub fn set_rate(&mut self, bytes_per_second: usize) {
+        self.bytes_per_second = bytes_per_second as f64;
+    }
+
     pub fn spend(&mut self, bytes: usize) {
         std::thread::sleep(self.charge(bytes));
     }

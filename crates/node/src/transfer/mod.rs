@@ -6,6 +6,7 @@
 
 mod audit;
 mod fetch;
+mod giving_way;
 pub(crate) mod message;
 mod outlet;
 mod race;

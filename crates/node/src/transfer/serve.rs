@@ -14,6 +14,7 @@ use replica::transfer::Stripe;
 use tracing::{info, warn};
 
 use super::audit::RecentDigests;
+use super::giving_way::GivingWay;
 use super::message::{self, Answer, Ask, Request};
 use super::outlet::{Paced, is_timeout, with_heartbeats};
 use crate::storage::{Host, Pacer, Stream};
@@ -32,13 +33,15 @@ pub struct Acceptor {
     digests: RecentDigests,
     /// All transfers from this replica share this, so that the rate limit applies to their sum.
     pacer: Arc<Mutex<Pacer>>,
+    giving_way: Arc<GivingWay>,
     open_links: Arc<AtomicUsize>,
 }
 
 impl Acceptor {
     pub(crate) fn new(host: Host) -> Acceptor {
         let pacer = Arc::new(Mutex::new(Pacer::new(host.settings.transfer_rate)));
-        Acceptor { host, digests: RecentDigests::default(), pacer, open_links: Arc::default() }
+        let (digests, giving_way) = (RecentDigests::default(), Arc::new(GivingWay::new()));
+        Acceptor { host, digests, pacer, giving_way, open_links: Arc::default() }
     }
 
     pub(crate) fn digests(&self) -> RecentDigests {
@@ -107,8 +110,9 @@ impl Acceptor {
     fn send_stripes(&self, link: &mut Link, mut stripe: Stripe) -> anyhow::Result<()> {
         loop {
             let snapshot = self.host.remote.call(|turn| turn.replica.snapshot())?;
+            let give_way = |bytes| self.giving_way.after(bytes, &self.host.remote);
             // The peer hangs up if another replica is quicker with the stripe.
-            if let Err(problem) = self.send_pieces(link, snapshot, stripe, &[], drop) {
+            if let Err(problem) = self.send_pieces(link, snapshot, stripe, &[], give_way) {
                 info!("did not finish a stripe: {problem:#}");
                 return Ok(());
             }
