@@ -88,6 +88,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [healing.md](healing.md): ten minutes away, and three million held writes
 - [catching-up.md](catching-up.md): a log copied three times, and a donor that was innocent
 - [returning.md](returning.md): catching up from all peers at once, waiting for none, and reads on a detour
+- [giving-way.md](giving-way.md): why a rebuild slows down when its shard's commits are late
 - [rebuilding.md](rebuilding.md): a rebuild that never ended, and how much log a sender must keep
 - [backup-and-recovery.md](backup-and-recovery.md): backups at one point of the order, and recovery from one disk
 - [frozen-meaning.md](frozen-meaning.md): a crate for what is replicated, its numbers by level, and files that pin what a log means

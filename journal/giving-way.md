@@ -1,0 +1,39 @@
+# A rebuild gives way to its shard's commits
+
+**Decision.** A replica that sends stripes lowers their rate whenever its shard's commits are 100 ms late, to no less than 4 MiB a second. A rebuild of a full shard
+then takes longer, and no longer stops most of its pops.
+
+## The problem
+
+[Stripes from all peers](returning.md) and BBR made a rebuild fast enough to fill every sender. We saw it on 16 four-core VMs with 1,500-byte packets, each with 5 GB and the fleet's
+load, when the hot shard's replica in eu was wiped. For as long as the stripes ran, half of the pops in the *other* regions failed, and reads took up to 8 s. No simulator showed it, because
+none runs the stripes, and no run on one machine did, because its senders had cores to spare.
+
+## Options
+
+Each row is one run of `waybill measure fleet run NAME direct`. The figures are those of the other three regions. The hot shard's VMs are full even with no fault, mostly with their tunnels.
+
+| | Build | Rebuild | Pops failed | Slowest pop | Slowest read |
+|---|---|---|---|---|---|
+| No limit but `transfer_rate` | `da6deb88` | 61 s | 50% for 49 s | 3.4 s | 8.0 s |
+| The same | `8d5d6ae4` | 52 s | 67% for 30 s; 12% over 112 s | 3.3 s | 5.2 s |
+| A fixed `transfer_rate` of 8 MiB | `da6deb88` | Over 200 s, by arithmetic | 0 for 19 s, then 2.3% for 10 s | 1.7 s | 2.0 s |
+| **Giving way** | That of this entry | 155 s, of which 112 under load | 6% over 112 s, and at most 11% in any 10 s | 2.4 s | 3.5 s |
+
+A fixed low rate does as well here, but would make every rebuild take minutes, on any hardware. With the loop, an idle shard of the same VMs sent its 5 GB in 25 s.
+
+The signal is the age of the oldest unapplied envelope. A link's RTT would miss a sender that is short of CPU, which is what these were. A shard that has no majority, or has applied nothing of
+what came 3 s ago, sends at full speed, since the rebuild may be what it waits for. Only stripes give way. The copy after them must outrun the writes, or it would never end.
+
+## What is still wrong
+
+- The targets are a slowest pop of 600 ms, 0.1% refused and a rebuild in 90 s. **All three are missed** on these VMs. With three replicas left, every commit waits for the fullest of them.
+- The shard goes without a spare copy for longer: up to 7 minutes for 5 GB, if its commits stay late.
+- A load that begins while stripes run at full speed fails for some seconds: 38% of pops in the first 7 s, in the one run where that happened.
+- The hot shard wrote a whole checkpoint of 5 GB every 77 s, which took 31 to 38 s, because Zipf writes change nearly every slot. We have not measured what that costs its pops.
+- No default seed draws this. Its rule has unit tests, and the real-process tests of rebuilds run through it.
+
+## A wrong guess
+
+The hot node's three threads each waited for a core 40 to 50% of the time, and together used almost exactly one. We took it that the scheduler had stacked them. But neither pinning them to
+cores of their own nor a niceness of -10 changed the waits, or the pop p99 by more than runs differ anyway. Nor did CUBIC in place of BBR for the clients' sockets.
