@@ -165,6 +165,8 @@ enum Rule {
     JoinersTakeCalendar,
     /// A cold start waits while the wall clocks that make up a majority are far behind the others.
     WallsMustAgree,
+    /// A cold start goes no further than most nodes' wall clocks, whatever most regions' read.
+    ColdStartsCountNodes,
     /// A peer's list of wall clocks is weighed by its length, if that is more than this node's file says.
     WallListsCountWhole,
     /// Voters that trail the wall clocks do not refute a clock that has skipped to just where those are.

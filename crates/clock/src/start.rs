@@ -381,9 +381,15 @@ impl Search {
         let may_go_alone = around.is_cleared || !Rule::HalfStartsIfCleared.is_kept();
         let half =
             || around.replicas.wall_of_half().filter(|_| may_go_alone && listened >= VOTES_EXPIRE);
-        let most =
-            order_time(around.replicas.wall_of_majority().or_else(half).ok_or(Wait::Walls)?.high);
-        let heard = order_time(around.replicas.wall_of_those_heard().cautious_guess(around.wall));
+        let mut most = around.replicas.wall_of_majority().or_else(half).ok_or(Wait::Walls)?.high;
+        let mut heard = around.replicas.wall_of_those_heard().cautious_guess(around.wall);
+        // Regions count equally in those, so a few nodes in small ones can be most.
+        if Rule::ColdStartsCountNodes.is_kept() {
+            let (of_heard, of_cluster) = around.replicas.walls_by_node().ok_or(Wait::Walls)?;
+            most = most.min(of_cluster.high);
+            heard = heard.min(of_heard.cautious_guess(around.wall));
+        }
+        let (most, heard) = (order_time(most), order_time(heard));
         if heard > most.max(saved) + WALLS_AGREE_WITHIN && Rule::WallsMustAgree.is_kept() {
             return Err(Wait::Walls);
         }
@@ -433,6 +439,7 @@ impl Surroundings<'_> {
 
     fn walls(&self) -> Walls {
         match (self.replicas.wall_of_majority(), self.replicas.wall_of_half()) {
+            _ if self.replicas.walls_by_node().is_none() => Walls::Fewer,
             (Some(_), _) => Walls::Most,
             (None, Some(_)) => Walls::Half,
             (None, None) => Walls::Fewer,

@@ -1,6 +1,7 @@
 //! All that a node knows at one instant, and the conclusions that it draws. Nothing here has state.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use crate::message::{Pong, Saved, Voter};
 use crate::peer::Reading;
@@ -240,6 +241,21 @@ impl Group<'_> {
     /// The least that each wall clock in the members' regions can read.
     pub fn all_walls(&self) -> impl Iterator<Item = Nanos> {
         self.region_walls(|member| member.region_size, gained).lows()
+    }
+
+    /// The last times that most of the nodes' wall clocks have reached: of those in touch, and of the cluster.
+    ///
+    /// A region that is down may have most of the nodes. So it is enough to hear half of the nodes of the other
+    /// regions, and all that are heard must then have reached the second time.
+    pub fn walls_by_node(&self) -> Option<(Span, Span)> {
+        let walls = self.region_walls(|member| member.region_size, gained).by_node();
+        let sizes = BTreeMap::from_iter(self.heard.iter().map(|it| (it.region, it.region_size)));
+        let heard = walls.count();
+        if 2 * heard < sizes.values().sum::<usize>() as u64 {
+            return None;
+        }
+        let half = (self.nodes_in_regions as u64 / 2).min(heard.checked_sub(1)?);
+        walls.reached_by(heard / 2).zip(walls.reached_by(half))
     }
 
     /// The last time that at least half of the cluster's wall clocks are known to have reached.

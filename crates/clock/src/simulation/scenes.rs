@@ -822,6 +822,56 @@ fn a_joining_node_has_a_calendar_before_its_replica_does() {
     });
 }
 
+/// Stops every node for a minute, and puts the wall clocks of these ahead.
+fn stop_and_set_ahead(world: &mut World, nodes: &[usize], by: Nanos) -> Verdict {
+    world.nodes.iter_mut().for_each(|node| node.clock = None);
+    nodes.iter().for_each(|&node| world.nodes[node].wall_error = by);
+    world.run(60 * SECOND)
+}
+
+/// Node 6 is alone in its region, so three wall clocks of seven are most if regions count equally.
+#[test]
+fn three_wall_clocks_of_seven_move_no_cold_start() {
+    for (by, head_start) in [(5 * SECOND, 0), (DAY, 0), (5 * SECOND, 10 * SECOND)] {
+        switch::set(Rule::ColdStartsCountNodes, true);
+        assert_needs(Rule::ColdStartsCountNodes, "ahead of the right time", || {
+            let mut world = unequal_regions()?;
+            stop_and_set_ahead(&mut world, &[0, 3, 6], by)?;
+            [0, 3, 6].into_iter().for_each(|node| world.start(node));
+            world.run(head_start)?;
+            [1, 2, 4, 5].into_iter().for_each(|node| world.start(node));
+            keep_time(&mut world, &[0, 1, 2, 3, 4, 5, 6], 10 * SECOND)?;
+            widest(&mut world, 0..7).map(drop)
+        });
+    }
+}
+
+#[test]
+fn nor_do_three_of_six() {
+    assert_needs(Rule::ColdStartsCountNodes, "ahead of the right time", || {
+        let mut world = machines(3, 3);
+        world.is_listed = |node| node < 7 && node != 2;
+        world.start_all()?;
+        world.run(6 * SECOND)?;
+        stop_and_set_ahead(&mut world, &[3, 4, 6], 15 * SECOND)?;
+        world.start_all()?;
+        keep_time(&mut world, &[0, 1, 3, 4, 6], 10 * SECOND)?;
+        widest(&mut world, [0, 1, 3, 4, 6].into_iter()).map(drop)
+    });
+}
+
+#[test]
+fn most_regions_start_cold_though_the_one_that_is_down_has_most_of_the_nodes() -> Verdict {
+    let mut world = machines(3, 3);
+    world.is_listed = |node| node <= 3 || node == 6;
+    world.start_all()?;
+    world.run(6 * SECOND)?;
+    stop_and_set_ahead(&mut world, &[6], 5 * SECOND)?;
+    [3, 6].into_iter().for_each(|node| world.start(node));
+    keep_time(&mut world, &[3, 6], 10 * SECOND)?;
+    widest(&mut world, [3, 6].into_iter()).map(drop)
+}
+
 /// Three wall clocks of five are heard, and one of those is a minute behind.
 #[test]
 fn a_cold_start_does_not_go_by_a_wall_clock_that_is_far_behind() {

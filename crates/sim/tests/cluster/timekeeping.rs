@@ -530,6 +530,37 @@ fn a_jump_during_the_first_round_trip_ends_no_life_early() {
     }
 }
 
+/// One node of the added shard is alone in its region. The judge objects if order time starts ahead.
+#[test]
+fn three_wall_clocks_of_seven_end_no_life_early_at_a_cold_start() {
+    let mut plan = Plan::new(2, 2);
+    plan.add_resizing();
+    let mut script = Script::new(plan);
+    let plan = script.plan();
+    let spare = |region| (4..plan.nodes()).find(|&node| plan.region(node) == region).unwrap();
+    let added = [0, 1, 2].map(spare);
+    script.add_shard(added.to_vec());
+    (0..4).for_each(|node| assert!(script.reload(node)));
+    for node in added {
+        script.install_file(node);
+        script.start(node);
+    }
+    script.wait(4000);
+    await_lanes(&mut script);
+    let client = script.client(0);
+    ask(&mut script, client, "SET {b}key 1 PX 60000");
+    let end = script.now() + millis(60_000);
+
+    (0..4).chain(added).for_each(|node| script.crash(node, Crash::Kill));
+    added.into_iter().for_each(|node| script.skew(node, 20_000));
+    added.into_iter().chain(0..4).for_each(|node| script.start(node));
+    script.wait(8000);
+    await_lanes(&mut script);
+    let client = script.client(0);
+    let left = number(&mut script, client, "PTTL {b}key");
+    assert!(script.now() + millis(left as u64 + 100) >= end, "{left} ms are left");
+}
+
 /// Seed 10008215. Node 2 hosts two shards, whose replicas in the first region are on two nodes. The judge objects
 /// if it follows those.
 #[test]
