@@ -17,7 +17,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.
 - **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.
   The simulator then judges no expiry for the rest of the run.
-- **A cold start counts each region's wall clocks equally**, so a minority of the nodes can end lives early if one of them is alone in its region. [Three of seven did](tracing-a-sweep.md#two-cold-starts-that-never-met), by their error of 5 s.
+- **A cold start while a large region is out of touch can rest on a minority of the nodes**, which end lives early if [every wall clock that is heard](tracing-a-sweep.md#a-cold-start-counts-nodes-too) is ahead.
+  A shard also counts no wall clock of a region where it has no replica. One scripted run with jumps and a cut, in the same entry, still ends lives 5 s early and is not traced.
 - **A slot can have two owners** if an operator excuses the very shard that has it, or puts every earlier shard and its cluster file back to before that shard was added, and leaves it running.
   [That entry](asking-every-shard.md#what-no-system-could-tell) says why.
 - **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.

@@ -43,6 +43,23 @@ We built no cure. If the added shard always yields to the first region, one jump
 
 Four other runs ended lives early, by 5 or 15 s. The one that we traced started cold while three of seven wall clocks were ahead. One of those was alone in its region, and regions count equally, so they were a majority.
 
+### A cold start counts nodes too
+
+A cold start now goes no further than most nodes' wall clocks have reached, as well as most regions'. The earlier of two times is safe, since an early start only lets keys live longer.
+
+| Option | Result |
+|---|---|
+| Wait for most of the nodes | Not built. Two small regions could not start while a large one is down. |
+| Count whatever nodes are heard | Not built. The three wrong nodes, one in each region, would start on their own word if they came up first. |
+| Hear half of the nodes of the regions in touch, and go by half of the cluster's nodes, as the calendar does | Cures two of the four runs. In a third, three wall clocks of six were ahead. |
+| **The same, but go by most of the cluster's nodes** | Cures three. Of 400 scripted runs, the same two stall as before, and no other fails. |
+
+Where regions differ in size, a start can now wait for one more node, or for a wall clock that is over 10 s behind while a region is down. If fewer than most nodes are heard and all of those are ahead,
+lives still end early: that is the price of starting without a large region.
+
+The fourth run fails as before, and we have not traced it. It has one founding region, and both clocks of a shard's only replica jump by 5 s while it is cut off. That looks like a case which
+[the design assumes away](../docs/clocks.md#what-is-still-assumed).
+
 ## The judge was wrong
 
 | Seed | Its mistake |

@@ -849,14 +849,16 @@ fn three_wall_clocks_of_seven_move_no_cold_start() {
 #[test]
 fn nor_do_three_of_six() {
     assert_needs(Rule::ColdStartsCountNodes, "ahead of the right time", || {
-        let mut world = machines(3, 3);
-        world.is_listed = |node| node < 7 && node != 2;
+        let mut world = machines(4, 2);
+        world.is_listed = |node| node < 5 || node == 6;
         world.start_all()?;
         world.run(6 * SECOND)?;
-        stop_and_set_ahead(&mut world, &[3, 4, 6], 15 * SECOND)?;
+        // Half of the nodes may step the calendar, which ends no life.
+        world.date_ahead_max += 15 * SECOND;
+        stop_and_set_ahead(&mut world, &[0, 4, 6], 15 * SECOND)?;
         world.start_all()?;
-        keep_time(&mut world, &[0, 1, 3, 4, 6], 10 * SECOND)?;
-        widest(&mut world, [0, 1, 3, 4, 6].into_iter()).map(drop)
+        keep_time(&mut world, &[0, 1, 2, 3, 4, 6], 10 * SECOND)?;
+        widest(&mut world, [0, 1, 2, 3, 4, 6].into_iter()).map(drop)
     });
 }
 
