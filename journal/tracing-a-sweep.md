@@ -57,6 +57,9 @@ A cold start now goes no further than most nodes' wall clocks have reached, as w
 Where regions differ in size, a start can now wait for one more node, or for a wall clock that is over 10 s behind while a region is down. If fewer than most nodes are heard and all of those are ahead,
 lives still end early: that is the price of starting without a large region.
 
+A draft of the scene with six nodes had founding shards in three, two and one of the regions. With the new rule taken out, it broke the order across shards by 0.3 ms as the cluster was founded.
+It did not with the rule, which may be luck. We did not trace that, nor check that a cluster file allows such a shape.
+
 The fourth run fails as before, and we have not traced it. It has one founding region, and both clocks of a shard's only replica jump by 5 s while it is cut off. That looks like a case which
 [the design assumes away](../docs/clocks.md#what-is-still-assumed).
 
