@@ -200,6 +200,7 @@ pub fn play_altered(
         world.plan().moves_slots.then(|| Rebalancer::new(Dice::new(extras.bits())));
     let has_clock_faults = world.plan().features.contains(Feature::Clocks);
     let mut clocks = has_clock_faults.then(|| ClockFaults::new(&world, seed, weather == Stormy));
+    world.net.has_short_queues = true;
     let is_overloaded = world.plan().features.contains(Feature::Overload) && weather == Stormy;
     let mut pressure = is_overloaded.then(|| Pressure::new(&world, seed));
     let loses_packets = world.plan().features.contains(Feature::Packets) && weather == Stormy;

@@ -79,10 +79,10 @@ impl ClockFaults {
         }
     }
 
-    /// The unsound nodes are a minority only if the spare ones and those that are down count too.
-    fn has_half_of_those_up(&self, world: &World) -> bool {
-        let up = (0..world.plan().nodes()).filter(|&node| world.is_up(node));
-        2 * up.clone().filter(|node| self.unsound.contains(node)).count() >= up.count()
+    /// The unsound nodes are most of the cluster, and were drawn as a minority only because spare machines counted.
+    fn has_most_members(&self, world: &World) -> bool {
+        let unsound = world.members().filter(|node| self.unsound.contains(node));
+        2 * unsound.count() > world.members().count()
     }
 
     fn strike(&mut self, fault: Fault, world: &mut World) {
@@ -97,7 +97,7 @@ impl ClockFaults {
             Fault::NudgeBoth => unsound.for_each(|node| world.jump_both(node, length / 10)),
             Fault::Nudge => unsound.for_each(|node| world.jump_monotonic(node, length / 10)),
             // Without the kernel's word, no node could tell this from a step of the wall clocks.
-            Fault::Suspend if self.has_half_of_those_up(world) => {
+            Fault::Suspend if self.has_most_members(world) => {
                 unsound.for_each(|node| world.sleep(node, length));
             }
             Fault::Suspend => unsound.for_each(|node| world.suspend(node, length)),

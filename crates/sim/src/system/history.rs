@@ -171,6 +171,8 @@ pub struct History {
     pub removals: Vec<(usize, Duration)>,
     /// Each node that was asked to leave, and when.
     pub leaves: Vec<(usize, Duration)>,
+    /// The boot that each of those asked to leave.
+    pub leaving_boots: Vec<u64>,
     /// By shard and node, from when to when a replica was down, was leaving or had no open lane.
     pub closures: BTreeMap<(usize, usize), Vec<(Duration, Duration)>>,
     /// Something went wrong on purpose, so errors are allowed.

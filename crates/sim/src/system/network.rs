@@ -134,6 +134,8 @@ pub struct Network {
     pub longest_checkpoint: Duration,
     /// How many checkpoints have been written.
     pub checkpoints: u64,
+    /// No node is overloaded, though they may be finite.
+    pub(super) has_short_queues: bool,
     pub is_traced: bool,
     /// Whether the events of the order are printed, even if nothing else is.
     pub traces_lanes: bool,
@@ -166,6 +168,7 @@ impl Network {
             excuses: BTreeMap::new(),
             longest_checkpoint: Duration::MAX,
             checkpoints: 0,
+            has_short_queues: false,
             is_traced: false,
             traces_lanes: false,
             last_arrivals: vec![vec![Duration::ZERO; nodes]; nodes],
@@ -206,7 +209,7 @@ impl Network {
     /// Whether a state machine is checked after this step. That takes time by what is queued in it, and
     /// an overloaded node has long queues and many steps.
     pub fn checks_invariants(&mut self) -> bool {
-        self.hardware.is_empty() || self.dice.chance(0.03)
+        self.hardware.is_empty() || self.dice.chance(0.03) || self.has_short_queues
     }
 
     pub fn capacity(&self, node: usize) -> Option<Capacity> {

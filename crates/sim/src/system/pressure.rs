@@ -89,6 +89,7 @@ impl Pressure {
             severity /= 50.0;
         }
         let capacity = shortage.capacity(severity);
+        world.net.has_short_queues = false;
         for &node in &nodes {
             world.starve(node, capacity, self.phase_ends);
         }
@@ -101,6 +102,7 @@ impl Pressure {
         if let Phase::Overload { nodes, surge } = std::mem::replace(&mut self.phase, Phase::Calm) {
             nodes.into_iter().for_each(|node| world.set_capacity(node, CAPACITY));
             self.load.scale_rate(|_| true, 1.0 / surge);
+            world.net.has_short_queues = true;
         }
     }
 }

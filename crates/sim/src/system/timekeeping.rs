@@ -253,7 +253,7 @@ impl World {
     }
 
     /// The nodes that serve clients. Spare machines do not count before they have joined.
-    fn members(&self) -> impl Iterator<Item = usize> {
+    pub(super) fn members(&self) -> impl Iterator<Item = usize> {
         let nodes = 0..self.plan().nodes();
         nodes.filter(|node| self.file.has_node(*node) && !self.unbalanced.contains(node))
     }

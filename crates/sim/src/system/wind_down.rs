@@ -129,10 +129,16 @@ impl World {
             if self.is_open(connection) && !waits_for_ever(self, connection) {
                 let is_done =
                     |it: &World| !it.is_open(connection) || it.unanswered(connection) == 0;
-                // With the smallest outboxes and uploads, each call of a pipeline can take two commits.
-                let needed = SECOND / 2 * self.unanswered(connection) as u32;
-                let is_done = self.run_until(needed.max(3 * RECOVERY), is_done)?;
-                promise!("progress", is_done, "c{connection} never gets its answers");
+                let (mut limit, mut waiting) = (3 * RECOVERY, self.unanswered(connection));
+                while !self.run_until(limit, is_done)? {
+                    // Where writes are uploads, each can take two commits. A long pipeline then gets
+                    // more time, but only while it has had two answers a second.
+                    let before = std::mem::replace(&mut waiting, self.unanswered(connection));
+                    let is_steady = self.plan().features.contains(Feature::Uploads)
+                        && SECOND / 2 * (before - waiting) as u32 >= limit;
+                    promise!("progress", is_steady, "c{connection} never gets its answers");
+                    limit = RECOVERY;
+                }
             }
             self.hang_up(connection, false);
         }
@@ -160,13 +166,14 @@ impl World {
             self.hang_up(connection, false);
         }
         let is_moving = |it: &Replica| it.departure().is_some_and(|it| !it.has_ended());
-        // A copy takes time by its size, so it gets more for as long as its taker gains data.
+        // A copy of large values gets more time for as long as its taker gains data.
+        let is_large = self.plan().features.contains(Feature::LargeValues);
         let mut most_held = BTreeMap::new();
         self.note_copied(&mut most_held);
         let is_over = loop {
             let is_over =
                 self.run_until(RECOVERY, |it| !it.replicas().any(|(_, it)| is_moving(it)))?;
-            if is_over || !self.note_copied(&mut most_held) {
+            if is_over || !is_large || !self.note_copied(&mut most_held) {
                 break is_over;
             }
         };

@@ -234,6 +234,7 @@ impl World {
     pub fn leave(&mut self, node: usize) {
         self.net.trace(|| format!("n{node} leaves"));
         self.history.leaves.push((node, self.net.now));
+        self.history.leaving_boots.push(self.net.boots[node]);
         if let Some(process) = self.nodes[node].process.as_mut()
             && process.gateway_side.is_serving()
             && process.paused_until <= self.net.now
@@ -441,7 +442,8 @@ impl World {
         self.net.trace(|| format!("every wall clock is off by {millis} ms"));
         self.clock_jumps += 1;
         self.timekeeping.note_walls_mostly_wrong();
-        if self.nodes.iter().flat_map(|it| &it.process).all(|it| !it.is_running(self.net.now)) {
+        let processes = || self.nodes.iter().flat_map(|it| &it.process);
+        if processes().next().is_some() && processes().all(|it| !it.is_running(self.net.now)) {
             let back = self.nodes.iter().map(|it| it.skew - millis * 1_000_000).fold(0, i64::max);
             self.timekeeping.note_unwitnessed_step_back(Duration::from_nanos(back as u64));
         }

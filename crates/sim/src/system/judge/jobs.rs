@@ -185,12 +185,12 @@ fn longest_follow_up(history: &History, removal: &Call, items: usize) -> Duratio
 fn met_stopped_node(history: &History, follow_up: &FollowUp) -> bool {
     let Some(push) = follow_up.push.map(|push| &history.calls[push]) else { return false };
     let used = &history.connections[push.connection];
-    let has_stopped = |&(node, since): &(usize, Duration)| {
-        node == used.node && used.ended.is_some_and(|ended| since <= ended)
+    let has_stopped = |(&(node, since), &boot): (&(usize, Duration), &u64)| {
+        (node, boot) == (used.node, used.boot) && used.ended.is_some_and(|ended| since <= ended)
     };
     used.node != history.node_of(&history.calls[follow_up.removal])
         && push.answer.is_none()
-        && history.leaves.iter().any(has_stopped)
+        && history.leaves.iter().zip(&history.leaving_boots).any(has_stopped)
 }
 
 /// Whether a node that had been asked to stop was away at some time between these two.
@@ -247,11 +247,15 @@ fn may_be_unfinished(history: &History, removal: &Call, items: usize, length: Du
     });
     let has_waited_elsewhere = history.calls.iter().any(|call| {
         let used = &history.connections[call.connection];
+        // A blocking pop stores nothing, and a node lets go of a write soon after its connection.
+        let left = used.ended.map_or(Duration::MAX, |ended| ended + used.hold + SLOW_AFTER * 2);
+        let waited_until = call.answer.as_ref().map_or(left, |(at, _)| *at);
         used.host == own.host
             && used.node != own.node
             && !call.ask.writes().is_empty()
+            && call.ask.timeout().is_none()
             && call.sent <= end
-            && call.answered() >= removal.sent.max(call.sent + SLOW_AFTER - ARRIVAL_ERROR)
+            && waited_until >= removal.sent.max(call.sent + SLOW_AFTER - ARRIVAL_ERROR)
     });
     let has_pushed_only_some = items > 1 && own.ended.is_some_and(is_meanwhile);
     let was_stopping = history.leaves.iter().any(|&(node, since)| {
