@@ -102,7 +102,7 @@ mod tests {
     const BATCH: usize = 16 << 10;
     const PATIENCE: Duration = Duration::from_millis(1400);
 
-    /// What one gateway got in the second half of a run.
+    /// What one gateway got after the first 5 s of a run.
     #[derive(Clone, Copy, Debug, Default)]
     struct Share {
         /// Of the shard's capacity.
@@ -113,7 +113,7 @@ mod tests {
     /// Keeps the windows full against a shard that takes `service` for each batch. Each gateway's commits
     /// take so many milliseconds more.
     fn saturate(service: Duration, commits: &[u64], first: usize) -> Vec<Share> {
-        let (half, end) = (Duration::from_secs(30), Duration::from_secs(60));
+        let (start, end) = (Duration::from_secs(5), Duration::from_secs(60));
         let mut windows = Vec::from_iter(commits.iter().map(|_| Window::new(1)));
         for window in &mut windows {
             window.set_path(Duration::ZERO, Duration::from_millis(commits[commits.len() - 1]));
@@ -138,8 +138,8 @@ mod tests {
             } else {
                 windows[next].give_up(BATCH);
             }
-            if now > half {
-                shares[next].used += service.div_duration_f64(end - half);
+            if now > start {
+                shares[next].used += service.div_duration_f64(end - start);
                 shares[next].slowest = shares[next].slowest.max(now - left.at);
             }
         }

@@ -9,8 +9,10 @@ pub const PACKET_BYTES: usize = 1500;
 pub enum Algorithm {
     /// Yields to any loss
     Cubic,
-    /// Version 1, as in Linux, which yields to no loss
+    /// Version 1, which yields to no loss, but halves its window for one round in eight
     Bbr,
+    /// The same, but it keeps its window in that round, as Linux does
+    LinuxBbr,
 }
 
 /// What the sender will learn of one packet.
@@ -38,7 +40,8 @@ impl Rival {
     pub fn new(algorithm: Algorithm, round_trip: Duration, start: Duration) -> Rival {
         let model = match algorithm {
             Algorithm::Cubic => Model::Cubic(Cubic { window: 10.0, cut: None, round_trip }),
-            Algorithm::Bbr => Model::Bbr(Bbr::new(round_trip)),
+            Algorithm::Bbr => Model::Bbr(Bbr::new(round_trip, 1.0)),
+            Algorithm::LinuxBbr => Model::Bbr(Bbr::new(round_trip, 2.0)),
         };
         Rival { model, in_flight: VecDeque::new(), delivered: 0, next_send: start }
     }
@@ -122,6 +125,8 @@ impl Cubic {
 /// It is told the path's least RTT, but empties the queue every 10 s as if to measure it.
 struct Bbr {
     round_trip: Duration,
+    /// Its window in the round after a probe, as a multiple of what the path holds.
+    draining_window_gain: f64,
     /// The highest delivery rate in each of the last ten rounds.
     rates: VecDeque<f64>,
     round_began: Duration,
@@ -131,9 +136,16 @@ struct Bbr {
 }
 
 impl Bbr {
-    fn new(round_trip: Duration) -> Bbr {
+    fn new(round_trip: Duration, draining_window_gain: f64) -> Bbr {
         let rates = VecDeque::from([10.0 / round_trip.as_secs_f64()]);
-        Bbr { round_trip, rates, round_began: Duration::ZERO, rounds: 0, plateau: (0.0, 0) }
+        Bbr {
+            round_trip,
+            draining_window_gain,
+            rates,
+            round_began: Duration::ZERO,
+            rounds: 0,
+            plateau: (0.0, 0),
+        }
     }
 
     fn learn(&mut self, now: Duration, fate: &Fate, delivered: u64) {
@@ -157,7 +169,8 @@ impl Bbr {
         let (window_gain, pacing_gain) = match (self.plateau.1, self.rounds % 8) {
             (..3, _) => (2.89, 2.89),
             (_, 0) => (2.0, 1.25),
-            (3, _) | (_, 1) => (1.0, 0.75),
+            (3, _) => (1.0, 0.75),
+            (_, 1) => (self.draining_window_gain, 0.75),
             _ => (2.0, 0.99),
         };
         let is_measuring = self.round_began.as_millis() % 10_000 > 9650;

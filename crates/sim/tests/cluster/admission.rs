@@ -33,9 +33,11 @@ fn a_burst_on_a_narrow_link_that_has_been_idle_is_slowed_and_not_refused() {
 
 #[test]
 fn loaders_that_begin_together_at_every_gateway_are_slowed_and_not_refused() {
-    let mut scene = on_links_of(1_500_000, 6);
-    (0..24).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
-    assert_eq!(failures(scene, 2000), 0);
+    for (bytes_per_second, shards) in [(2_000_000, 4), (1_500_000, 6)] {
+        let mut scene = on_links_of(bytes_per_second, shards);
+        (0..4 * shards).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
+        assert_eq!(failures(scene, 2000), 0);
+    }
 }
 
 #[test]
@@ -83,17 +85,29 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     scene.end();
 }
 
-/// The pops stand behind their own connection's pushes, which the link takes 4 s to carry.
-#[test]
-fn a_pipelined_pop_that_would_be_late_is_refused_before_it_takes_a_job() {
-    let mut scene = on_links_of(8_000_000, 1);
+/// Pipelines pops behind pushes that the link takes seconds to carry. Returns how many jobs are listed.
+fn jobs_stranded_by_a_pipeline(bytes_per_second: u32, depth: usize) -> usize {
+    let mut scene = on_links_of(bytes_per_second, 1);
     let push = format!("RPUSH {{}}jobs {}", "x".repeat(10_000));
     let command = Command::Any(vec![push, "LPOP {}jobs".into()]);
-    scene.add(Traffic { command, ..Traffic::bulk_loader(0, 0, 6400) });
+    scene.add(Traffic { command, ..Traffic::bulk_loader(0, 0, depth) });
     let span = scene.run(1);
     scene.load.scale_rate(|_| true, 0.0);
     scene.run(8000);
     assert!(scene.load.measure(&span, |_| true).done() > 100);
-    assert_eq!(scene.unclaimed(0), 0);
+    let unclaimed = scene.unclaimed(0);
     scene.end();
+    unclaimed
+}
+
+#[test]
+fn a_pipelined_pop_that_would_be_late_is_refused_before_it_takes_a_job() {
+    assert_eq!(jobs_stranded_by_a_pipeline(8_000_000, 6400), 0);
+    assert_eq!(jobs_stranded_by_a_pipeline(2_000_000, 1200), 0);
+}
+
+#[test]
+#[ignore = "a known bug: ten pops are answered after 2.06 s, and their jobs are listed"]
+fn a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too() {
+    assert_eq!(jobs_stranded_by_a_pipeline(1_000_000, 600), 0);
 }

@@ -101,10 +101,17 @@ fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
     let before = scene.run(500);
     scene.crash(AP, Crash::Kill);
     let after = scene.run(1500);
+    let settled = scene.run(1500);
     scene.run(700);
     let [before, own] = [&before, &after].map(|span| scene.load.measure(span, |it| it.node == 5));
     let detoured = scene.load.measure(&after, |it| it.node == 7);
     assert!(own.failed() == 0 && own.percentile(50) < before.percentile(50) * 2, "{own}");
+    // Until the dead replica's lane is sealed, reads wait for that too.
+    let settled = scene.load.measure(&settled, |it| it.node == 5);
+    assert!(
+        settled.failed() == 0 && settled.percentile(90) < before.percentile(90) * 3,
+        "{settled}"
+    );
     assert!(detoured.done() > own.done() * 3 / 4, "{detoured}");
 }
 

@@ -160,6 +160,11 @@ pub fn most_shards_are_put_back(plan: Plan) -> Verdict {
 
 /// The giver goes back to the copy of a move, while *take* is held up on the network.
 pub fn giver_is_put_back_while_take_is_on_its_way(plan: Plan) -> Verdict {
+    put_back_before_take(plan.clone(), false)?;
+    put_back_before_take(plan, true)
+}
+
+fn put_back_before_take(plan: Plan, is_take_hidden: bool) -> Verdict {
     let mut scene = Scene::new(Plan { distance: 0.05, ..plan })?;
     let slot = scene.slot;
     scene.expect(0, "WB.MOVE START 0 1 SLOT", "OK")?;
@@ -189,7 +194,9 @@ pub fn giver_is_put_back_while_take_is_on_its_way(plan: Plan) -> Verdict {
         .filter(|&pair| pair != (driver, driver + 3))
         .for_each(|(from, to)| scene.world.cut(from, to));
     // News of the take would make the giver yield before it had served anything more.
-    (3..6).for_each(|from| (0..3).for_each(|to| scene.world.cut(from, to)));
+    if is_take_hidden {
+        (3..6).for_each(|from| (0..3).for_each(|to| scene.world.cut(from, to)));
+    }
     scene.world.run_for(2 * SECOND)?;
     scene.end("2")
 }

@@ -16,7 +16,7 @@ fn hot_queue(lead: u64, length: u64, change: impl Fn(&mut Conditions)) -> [Measu
         scene.add(Traffic::new(node, 0, Command::Get(1), 50.0));
         scene.add(Traffic::new(node, 0, Command::Set(1), 10.0));
     }
-    scene.run(1000);
+    scene.run(1500);
     assert!(scene.messages_by_quic() > 0);
     scene.impair_packets(|_, _| true, change);
     scene.run(lead);
@@ -25,14 +25,15 @@ fn hot_queue(lead: u64, length: u64, change: impl Fn(&mut Conditions)) -> [Measu
     let measures = [Command::Pop, Command::Get(1)];
     let measures = measures.map(|command| scene.load.measure(&span, |it| it.command == command));
     assert_eq!(scene.load.measure(&span, |_| true).failed(), 0);
+    scene.end();
     measures
 }
 
 #[test]
 fn the_tail_hardly_notices_loss_or_bursts() {
-    let [clean_pops, clean_reads] = hot_queue(1, 1500, |_| {});
+    let [clean_pops, clean_reads] = hot_queue(1, 3000, |_| {});
     for (lead, loss, burst) in [(1000, 0.01, 0), (3500, 0.0, 10)] {
-        let [pops, reads] = hot_queue(lead, 2500, |it| (it.loss, it.burst) = (loss, millis(burst)));
+        let [pops, reads] = hot_queue(lead, 3000, |it| (it.loss, it.burst) = (loss, millis(burst)));
         assert!(pops.percentile(99) < clean_pops.percentile(99) * 11 / 10, "{pops} | {clean_pops}");
         assert!(reads.percentile(99) < clean_reads.percentile(99) + millis(15), "{reads}");
     }
@@ -41,7 +42,7 @@ fn the_tail_hardly_notices_loss_or_bursts() {
 #[test]
 fn blocking_udp_or_shrinking_packets_costs_a_short_wait() {
     for payload_max in [0, 1300, 150] {
-        let [pops, _] = hot_queue(1, 1000, |it| it.payload_max = Some(payload_max));
+        let [pops, _] = hot_queue(1, 2000, |it| it.payload_max = Some(payload_max));
         assert!(pops.percentile(100) < millis(900), "{payload_max}: {pops}");
     }
 }
