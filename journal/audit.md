@@ -612,3 +612,47 @@ An independent check compared the audit's 64 planted histories with those of `wa
 | All wall clocks jump ahead | Not repeated, since that no longer ends a key. `clock-step` injects it, and excuses no expiry |
 
 One rule did not move, though no planted bug needed it: a write that is acknowledged while two of four replicas are killed or paused is no breach in itself. `waybill check` judges a minority only under cuts.
+
+## Tests that changed with overload and the transport
+
+An independent check read every change to an existing fault test, judge, limit, workload and draw since `b738d7e3`.
+
+### Eased where the system was at fault
+
+| Change | With the old test | Now |
+|---|---|---|
+| The scene of late pops went from links of 1 MB/s to 8 | It failed at that very commit, and still does: 10 pops come after 2.06 s. At 0.7 and 0.5 MB/s it is 18 and 11, and from 1.5 up none | A known bug, with the old workload as an ignored test. The scene also runs at 2 MB/s |
+| The model of BBR halves its window for one round in eight, which Linux does not | Without that, our added median is 464 ms against a limit of 80. Its p99 of 896 ms matches the 891 [beside Linux's own](congestion.md) | A known bug already. Both models are rivals, and the harsher is held to the rates alone |
+| The scenes' schedulers push the job's own bytes, which a node can recognise | A crash lists 6 jobs, and not 1 | A known bug. It came with the cure for two losses. A quarter of the seeds' follow-ups still push opaque items |
+
+### Looser than they needed to be, and tightened
+
+| Was | Now |
+|---|---|
+| A suspension was known to the kernel if it struck half of the nodes that were up, so also a true minority beside crashed nodes | Only if it strikes more than half of the members |
+| Any long pipeline had 0.5 s a call, even if it stood still | 75 s, and more only where writes are uploads and it has had two answers a second |
+| Any move had another 25 s if its copy had advanced, which could hide a stall such as seed 122's | Only in runs with large values |
+| Order time might lose a step back while no node was up at all | Some node must be up, and all paused |
+| A blocking pop at another node, or a write whose connection had long ended, excused an entry in doubt | Neither does |
+| A stop of any earlier boot of a node excused an unanswered push | Only that boot's does |
+| Default seeds with finite nodes checked invariants after 3% of their steps | After every step, except during a shortage |
+| The scenes of packets had been shortened, and no longer ended with the judge | Both are back |
+| The write window's tests skipped their first 30 s | 5 s |
+| The scene of a late *take* gained a cut, and that of many loaders had other links | Each plays both ways |
+| The test of detours went from the p90 to the median | It also bounds the p90 once the lane is sealed. Before that, the detour raises the slowest read from 0.52 to 0.88 s |
+
+### Accepted
+
+The old test was wrong, or the rule that it tested had changed by design, in these: the calendar of a replica that replays, a shard's hosts by the node's own file, a backlog that ends with its shortage,
+a starved gateway's last turn, closing a shard before its removal, redirects in two writes, repeated reads, the break between two envelopes, the stripes of a rebuild, slots that are given and taken back between two looks, and the assembly of two envelopes.
+
+### What remains looser
+
+- Most of a cluster that is frozen without its kernels' knowledge is never drawn. It is a known bug.
+- A starved gateway counts as paused for its whole shortage, and a hole may hide in 52 ms there, against 12 elsewhere. A node now looks for input just before it writes an error, so that allowance may be needless. We have not tried without it.
+- Needless entries in doubt are excused while a node is away and for 7 s after, unless all items were sighted, and beside a write that waits 0.9 s at another node. Loss is judged more strictly than before.
+- A move of large values has no fixed limit while its taker gains 128 KiB in each 25 s.
+- Beside a small log, the last reads wait a second and for all lanes. That passes seed 11028247 with the system unchanged, and its cause is an untraced known bug.
+- A pause during a cold start lets order time trail by its whole length, though the seed needed 14 ms. Lives then last longer, and none ends early.
+- A saturated write window may take 450 ms for a commit, where it had 410.
+- Three bounds in `read_load.rs` were set after the fixed system had been seen. Their author reports that all three fail on the old code.

@@ -38,7 +38,9 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots just afterwards with no warning heard, and its answer is slower than the news of that.
 - A lane that has just reopened after a stall can be closed again for seconds, with no new fault ([default seed 11028247](tracing-a-sweep.md#the-sixth-sweep) at `da6deb88`). Its clients take a detour.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
+  A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
 - A TCP flow with BBR, such as a rebuild's, that fills a bottleneck with a short queue [delays live messages](congestion.md#what-is-still-weak) through it by up to 2 s at the p99, though they keep their rate.
+  `waybill-sim link --bottleneck 8 --queue 50 --rival linux-bbr` shows it.
 - A live link that nearly fills a bottleneck whose queue holds only a few milliseconds [overfeeds it](congestion.md#what-is-still-weak), and loses up to a third of its packets.
 - The first lost packet or burst on a link that has long been clean [costs a round trip](transport.md#what-is-still-weak).
 - Over real packets, a write of 60 MiB is [refused](quic-in-the-node.md#bulk-links) without `WB.HOLD`, and at 1% loss so is one of 8 MiB.
@@ -47,6 +49,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
   98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
+- On links of 1 MB/s or less, a pipeline of large pushes and pops can strand jobs with no fault: 10 to 18 pops are answered over 2 s late and listed, where they should be refused.
+  The ignored test `admission::a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too` shows it.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 - Three of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): two recover slowly, and one seems to be its judge's fault.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.

@@ -77,7 +77,7 @@ By those clocks that is exactly a step.
 | Excuse the seed | A laptop that runs a whole cluster does just this when its lid closes. |
 | **Also count what the kernel has slept**, which is `CLOCK_BOOTTIME` less `CLOCK_MONOTONIC` | Built. No step changes it, so it counts whatever the calendar does. |
 
-The simulator's suspensions are still unknown to the kernel, unless they strike half of the running nodes. The judge is unchanged. Most of a cluster that is frozen from outside remains a known bug.
+The simulator's suspensions are still unknown to the kernel, unless they strike most of the cluster's members. The judge is unchanged. Most of a cluster that is frozen from outside remains a known bug.
 No test suspends a real kernel.
 
 In 8000756 a node was suspended just after its start, before any replica had told it the time, and its wall clock was set back by 20 s meanwhile. So neither clock showed the gap. Doubting every pop that

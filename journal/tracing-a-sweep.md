@@ -110,7 +110,7 @@ At `63760e48`, 12 of 12,000 seeds failed. Six concerned clocks and suspensions, 
 |---|---|---|---|
 | 9009191, 9011957 | A job lost | Its push waited at another node, which said nothing until the follow-up had ended | [A slow write counts as failed](pools-across-nodes.md#wrong-guesses) |
 | 9004347 | A needless `UNKNOWN` for `FLUSHALL` | One shard ran it late, and two others then exchanged slots | Only a change in a shard that ran it late counts |
-| 9001450 | A move that did not end | The judge allowed 25 s whatever the size. This move sent 18 MB through logs of 256 KB, and was 0.1 s from its *give* | A copy gets more time while it reaches new slots |
+| 9001450 | A move that did not end | The judge allowed 25 s whatever the size. This move sent 18 MB through logs of 256 KB, and was 0.1 s from its *give* | A copy of large values gets more time while it reaches new slots |
 | 9002124 | An answer after 1.56 s | A starved gateway began a turn of 240 ms, sending 25,695 fragments of 16 bytes again, and the judge excused only the part before the shortage ended | It excuses that turn |
 
 The `FLUSHALL` is still not exact, since a gateway cannot tell whether a late shard changed before its part or just after. To know that, the shard's reply would have to name the slots that it
@@ -123,7 +123,7 @@ At `b6b00b0b`, 7 of about 7,900 seeds failed. Three are told here.
 | Seeds | What the judge saw | Cause | Cure |
 |---|---|---|---|
 | 10001189, 10002041 | A job in doubt for no reason, in a polite restart | The node took the longest strings of a reply for its items, and a score was as long as a member. It then never [sighted](pools-across-nodes.md#a-stopped-node-is-a-lost-node) that score | Numbers come last |
-| 10011330 | A client that never got its answers | The judge allowed 75 s for any pipeline. This one had 803 calls, each write was an upload, and outboxes held 30 bytes, so it got four answers a second | It allows half a second for each call, if that is more |
+| 10011330 | A client that never got its answers | The judge allowed 75 s for any pipeline. This one had 803 calls, each write was an upload, and outboxes held 30 bytes, so it got four answers a second | Where writes are uploads, it gets more time while it has two answers a second |
 
 Seed 122 at `273cd1ed` had a move that stood still. Its driver's monotonic clock jumped by an hour while a parcel was on its way, so that hour passed for the time of a commit, and
 the next parcels were spaced by it. A long pause would have done the same. Such a sample is now cut to 2 s, and so is its twin in the window for uploads.
@@ -137,7 +137,7 @@ These failed at `da6deb88`, but for the first, which failed a few commits later.
 | 8400076 | Two owners of a slot | The judge's mistake. A replica that was catching up gave slots away and took them back between two looks, and the judge joined its two spans | It asks when the slots last changed |
 | 11028375 | A needless `UNKNOWN` for `FLUSHALL` | The late shard gave slots away 0.2 s or more after its part, and that news passed its answer | A *give* comes no sooner than its warning said |
 | 11020254 | A pop refused with no fault | It waited 0.17 s for room, 0.48 s for a hand-over, and 0.14 s for room again. That counted as one spell of load, under which a write is refused sooner | A hand-over ends the spell. Only the replay of this seed shows that; it has no scene |
-| 11019149 | A move that did not end | As in 9001450, but the data came in later passes, which reach no new slot | A copy gets more time while its taker gains data |
+| 11019149 | A move that did not end | As in 9001450, but the data came in later passes, which reach no new slot | A copy of large values gets more time while its taker gains data |
 | 11024290 | A clock 13 ms slow | A pause of 14 ms made an answer late in a cold start, which [then begins early](../docs/clocks.md#finding-the-time). The judge allowed that only for lags | It allows for such pauses |
 | 11028247 | A home that was not advertised after the heal | Slow checkpoints beside a log of 16 KB had got its lane closed. Half a second after it reopened, it was found late again. We blamed another checkpoint, but there was none, and we did not trace it further | The run waits for that lane before the audit. The system is unchanged |
 
