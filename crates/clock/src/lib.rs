@@ -113,6 +113,8 @@ enum Rule {
     WallsBreakTies,
     /// They are held against the region's clock that is tied, and not against the replica that reports it.
     WallsJudgeTheTiedClock,
+    /// Most regions' wall clocks win a tie for the half that is ahead only if half of the nodes' agree.
+    TiesCountNodes,
     /// A minority of voters that trails most of the wall clocks sets no other clock back.
     TrailingVotersYield,
     /// A shard that was added to a cluster starts no clock of its own.

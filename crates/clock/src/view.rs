@@ -228,6 +228,9 @@ impl Group<'_> {
 
     /// From the last time that most of the cluster's wall clocks have reached, to the first that most
     /// have not passed. The fewer are heard, the further a wrong one can put these apart.
+    ///
+    /// Regions count equally, so a few nodes in small ones can be most. So it begins no later than half of the
+    /// nodes have reached.
     pub fn median_wall(&self) -> Option<Span> {
         let walls = self.region_walls(|member| member.region_size, gained);
         // With all of them heard, waiting would show no more. Shares are rounded down by under one each.
@@ -235,7 +238,9 @@ impl Group<'_> {
         let low = walls.reached_by(self.half_of_walls())?.middle();
         let high =
             if are_all_heard { low } else { walls.unpassed_by(self.half_of_walls())?.middle() };
-        Some(Span { low, high: high.max(low) })
+        let by_node = walls.by_node().reached_by(self.just_under_half_of_nodes(&walls)?)?.middle();
+        let first = if Rule::TiesCountNodes.is_kept() { low.min(by_node) } else { low };
+        Some(Span { low: first, high: high.max(low) })
     }
 
     /// The least that each wall clock in the members' regions can read.
@@ -288,10 +293,13 @@ impl Group<'_> {
         if !Rule::CalendarCountsNodes.is_kept() {
             return Some(by_region);
         }
-        // If fewer than half of the nodes are heard, all of those count.
-        let nodes = offsets.count().min(self.nodes_in_regions.div_ceil(2) as u64);
-        let (low, high) = offsets.by_node().bounds(nodes.checked_sub(1)?)?;
+        let (low, high) = offsets.by_node().bounds(self.just_under_half_of_nodes(&offsets)?)?;
         Some(Span { low: by_region.low.min(low), high: by_region.high.max(high) })
+    }
+
+    /// If fewer than half of the nodes are heard, all of those count.
+    fn just_under_half_of_nodes(&self, walls: &Walls) -> Option<u64> {
+        walls.count().min(self.nodes_in_regions.div_ceil(2) as u64).checked_sub(1)
     }
 
     /// A region's shares are rounded down, so they can fall short of its weight by one each.

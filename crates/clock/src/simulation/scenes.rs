@@ -707,6 +707,26 @@ fn a_minority_of_the_nodes_steps_no_calendar_however_small_their_regions() {
     });
 }
 
+/// Cluster seed 11022432. Node 4 is alone in its region, so its wall clock and any other are most by region.
+#[test]
+fn nor_does_it_win_a_tie_for_a_node_that_has_jumped() {
+    assert_needs(Rule::TiesCountNodes, "ahead of the right time", || {
+        let mut world = machines(2, 4);
+        world.is_listed = |node| node < 5;
+        world.start_all()?;
+        world.run(6 * SECOND)?;
+        world.is_judged = |node| node != 4;
+        world.nodes[3].wall_error = 400 * MILLISECOND;
+        take_turns(&mut world, SECOND)?;
+        jump_both(&mut world, &[4], 290 * MILLISECOND);
+        take_turns(&mut world, 5 * SECOND)?;
+        // The tie ends once either wall clock is put right.
+        world.nodes[3].wall_error = 0;
+        take_turns(&mut world, 10 * SECOND)?;
+        expect(widest(&mut world, 0..5)? < 5 * MILLISECOND, "the tie has stayed open")
+    });
+}
+
 /// Cluster seed 7003075. Node 6 follows the two that wake, and its sound wall clock then seems to have stepped.
 #[test]
 fn nor_does_a_node_that_its_waking_peers_have_set_back() {
