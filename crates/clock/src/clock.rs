@@ -126,6 +126,8 @@ enum Keeping {
 struct Shard {
     hosts: Vec<usize>,
     proof: Proof,
+    /// When a majority's votes last went into the proof.
+    last_proved: Nanos,
     is_proved_across_shards: bool,
 }
 
@@ -719,7 +721,19 @@ impl Clock {
             let is_kept = own.voter.is_some() || !Rule::LostTimeEndsProof.is_kept();
             let former = if is_kept { shard.proof } else { Proof::default() };
             // Writes are stamped above `latest`, and a shard's time can never be set back.
-            shard.proof = former.renewed(self.now, votes.filter(|it| it.width() <= FAR));
+            let votes = votes.filter(|it| it.width() <= FAR);
+            // Most of the shard may have restarted unheard, from their disks and so behind this node. If it served
+            // by its `earliest`, it would confirm writes that their reads can still miss.
+            let mut contacts =
+                shard.hosts.iter().filter_map(|it| self.peers.get(it)?.contact.as_ref());
+            let held = votes.and_then(|votes| former.held_for(self.now, votes)).filter(|_| {
+                contacts.any(|it| it.has_new_life_since(shard.last_proved))
+                    && Rule::RunOnAwaitsNewClocks.is_kept()
+            });
+            shard.proof = held.unwrap_or_else(|| former.renewed(self.now, votes));
+            if votes.is_some() && held.is_none() {
+                shard.last_proved = self.now;
+            }
         }
     }
 }

@@ -149,6 +149,8 @@ enum Rule {
     ProofsExpire,
     /// A node that has lost the time keeps no `earliest`.
     LostTimeEndsProof,
+    /// An `earliest` that ran on without votes gives no proof until peers that have restarted have got there.
+    RunOnAwaitsNewClocks,
     /// An overlap of two measurements that is suddenly narrower than both is dropped.
     NarrowOverlapsAreDropped,
     /// A node that may contradict its former votes in a shard waits until they have expired.

@@ -35,6 +35,8 @@ pub struct Contact {
     offset: Span,
     heard: Nanos,
     first_heard: Nanos,
+    /// When the peer was first heard after its last restart or skip.
+    life_heard: Nanos,
     /// False from a skip of our monotonic clock until the next answer.
     is_current: bool,
     /// Our monotonic clock may have stood still until then, so earlier pings seem quicker than they were.
@@ -66,6 +68,7 @@ impl Contact {
             offset,
             heard: now,
             first_heard: now,
+            life_heard: now,
             is_current: true,
             stood_until: Nanos::MIN,
             least_rtt,
@@ -101,6 +104,9 @@ impl Contact {
         }
         if is_timed {
             self.note_round_trip(now, asked, offset);
+        }
+        if pong.life != self.pong.life {
+            self.life_heard = now;
         }
         self.pong = pong;
         self.asked = asked;
@@ -139,6 +145,11 @@ impl Contact {
         };
         let gained = proved.widened(-one_way.min(proved.width() / 2));
         Some(Reading { pong: &self.pong, gained })
+    }
+
+    /// Whether the peer may have lost the time, as has been learnt after this instant.
+    pub fn has_new_life_since(&self, instant: Nanos) -> bool {
+        self.life_heard > instant
     }
 
     pub fn asked(&self) -> Nanos {

@@ -32,6 +32,8 @@ enum Evidence {
     Votes { made: Nanos, span: Span, reached: Nanos },
     /// Too few votes were heard at that instant.
     Past { made: Nanos, reached: Nanos },
+    /// `earliest` ran on without votes, and stands still until they have got there.
+    Held { reached: Nanos },
 }
 
 impl Proof {
@@ -48,6 +50,13 @@ impl Proof {
             None if reached > 0 => Evidence::Past { made: now, reached },
             None => Evidence::None,
         })
+    }
+
+    /// What follows in place of a renewal, if `earliest` has run on without votes, and further than these prove.
+    pub(crate) fn held_for(&self, now: Nanos, votes: Span) -> Option<Proof> {
+        let has_run_on = matches!(self.0, Evidence::Past { .. } | Evidence::Held { .. });
+        let reached = to_nanos(self.at(Duration::from_nanos(now as u64)).earliest);
+        (has_run_on && reached > votes.low).then_some(Proof(Evidence::Held { reached }))
     }
 
     /// The bounds at this instant of the monotonic clock, or when the proof was made if that is later.
@@ -67,6 +76,7 @@ impl Proof {
                 let latest = Some(to_time(span.high.max(earliest)));
                 Bounds { earliest: to_time(earliest), latest }
             }
+            Evidence::Held { reached } => Bounds { earliest: to_time(reached), latest: None },
             Evidence::Past { made, reached } => {
                 let gained = age(made, mono).map_or(0, at_least);
                 Bounds { earliest: to_time(reached + gained), latest: None }

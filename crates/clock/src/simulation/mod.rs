@@ -38,7 +38,7 @@ fn random_faults_break_nothing() {
 
 #[test]
 fn seeds_that_once_failed_pass() -> Verdict {
-    [626, 907].into_iter().try_for_each(run)
+    [119, 626, 907, 935, 1047, 1093, 1588, 1863].into_iter().try_for_each(run)
 }
 
 #[test]

@@ -678,6 +678,22 @@ fn two_wall_clocks_of_six_start_no_node_behind_a_voter_that_has_stalled() {
     });
 }
 
+/// Seed 1863, with the cut healed. One wrong wall clock makes the two start from their disks, behind node 2.
+#[test]
+fn a_node_that_was_cut_off_while_the_others_restarted_does_not_serve_ahead_of_them() {
+    assert_needs(Rule::RunOnAwaitsNewClocks, "`earliest` in its shard", || {
+        let mut world = running(3, 1)?;
+        world.nodes[2].side = 1;
+        world.nodes[0].wall_error = -DAY;
+        (0..2).for_each(|node| world.start(node));
+        world.run(6 * SECOND)?;
+        expect(world.ahead(0).is_some_and(|it| it < -SECOND), "they did not start behind")?;
+        world.nodes[2].side = 0;
+        world.run(10 * SECOND)?;
+        widest(&mut world, 0..3).map(drop)
+    });
+}
+
 /// Regions of three, three and one. Shard 0 is on nodes 0, 3 and 6.
 fn unequal_regions() -> Result<World, String> {
     let mut world = machines(3, 3);

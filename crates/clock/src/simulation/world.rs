@@ -62,6 +62,9 @@ pub struct Node {
     wake: Nanos,
     /// Its `earliest` bound at its last turn.
     earliest: Time,
+    /// What its shard had saved when most of that was without the time, if this node has had no proof since. It serves
+    /// nobody until it has one, so the disks of a new clock do not make its old `earliest` count for more.
+    stranded_at: Option<Time>,
     /// Whether it guarantees the invariant across its region, and across the cluster.
     guarantees: [Guarantee; 2],
 }
@@ -129,6 +132,7 @@ impl World {
             wake: 0,
             disk: Time::ZERO,
             earliest: Time::ZERO,
+            stranded_at: None,
             guarantees: Default::default(),
         };
         let mut trip = |ms: Nanos| match ms {
@@ -165,7 +169,7 @@ impl World {
         let config = self.config(me);
         let node = &mut self.nodes[me];
         (node.started, node.jumped) = (self.now, 0);
-        node.earliest = Time::ZERO;
+        (node.earliest, node.stranded_at) = (Time::ZERO, None);
         node.guarantees = Default::default();
         node.paused_until = 0;
         let mut clock = Clock::new(config, Duration::ZERO, node.wall(self.now), node.disk);
@@ -355,9 +359,24 @@ impl World {
         self.events.insert((at, self.last_event), event);
     }
 
+    /// Keeps [`Node::stranded_at`].
+    fn note_stranded(&mut self, me: usize) {
+        let (now, shard) = (self.now, self.nodes[me].shard);
+        if self.bounds(me).latest.is_some() {
+            self.nodes[me].stranded_at = None;
+            return;
+        }
+        let has_time = |it: &&Node| it.clock.as_ref().and_then(|c| c.time(it.mono(now))).is_some();
+        let voters = self.nodes.iter().filter(|it| it.shard == shard).filter(has_time);
+        if has_time(&&self.nodes[me]) && 2 * voters.count() < self.shape.regions {
+            self.nodes[me].stranded_at = Some(self.saved[shard]);
+        }
+    }
+
     /// Paused nodes count too, since they could wake at any instant and use their old proofs.
     fn check(&mut self) -> Verdict {
         let now = self.now;
+        (0..self.nodes.len()).for_each(|node| self.note_stranded(node));
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let Some(clock) = node.clock.as_ref().filter(|_| (self.is_judged)(index)) else {
                 continue;
@@ -378,7 +397,7 @@ impl World {
                     guarantee.unclaimed = clock.proof(node.shard);
                 }
             }
-            let usable = earliest.min(self.saved[node.shard]);
+            let usable = earliest.min(node.stranded_at.unwrap_or(self.saved[node.shard]));
             let raise = |reached: &mut Time| *reached = usable.max(*reached);
             raise(&mut self.reached_in_shard[node.shard]);
             let counts = |it: Guarantee| {
