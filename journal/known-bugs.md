@@ -52,7 +52,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - On links of 1 MB/s or less, a pipeline of large pushes and pops can strand jobs with no fault: 10 to 18 pops are answered over 2 s late and listed, where they should be refused.
   The ignored test `admission::a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too` shows it.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
-- Three of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): two recover slowly, and one seems to be its judge's fault.
+- Two of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): both recover slowly.
+- If a replica's clocks jump and most regions' wall clocks side with it, but not half of the nodes', a [tie stays open](one-clocks-word.md#a-tie-between-a-large-region-and-a-small-one). Its shard's reads wait longer until a wall clock is put right.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
 - 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. No later build has been shown to carry that load.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.

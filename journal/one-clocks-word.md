@@ -167,15 +167,37 @@ The cap also passes the scene of seed 7007803, as the head start takes the lesse
 
 The cap alone changed no p50 or p99 of lone writes and reads, in 13 layouts with links from the default down to a five-hundredth of it, and with up to 40 ms of jitter.
 
+## A tie between a large region and a small one
+
+In default seed 11022432 at `da6deb88`, a shard had one replica in a region of four nodes, and one that was alone in its region. Both clocks of the lone node jumped by 293 ms, and one wall clock
+of the four was 400 ms ahead. By region those two of five were most, so the jump won the tie. The sound replica followed it and bore it out, and lives ended 278 ms early.
+
+The half that is ahead now also needs half of the nodes' wall clocks, as a step of the calendar does. Where the two counts disagree neither half moves, so that shard's bounds stay wide until a wall clock is put right.
+We did not let the half that is behind win there, since one large region that was suspended could then set the others back. With the fix applied to that commit, the seed has the same history up to the move, and passes.
+
+## A replica that missed a restart
+
+In seed 1863 of the clock's simulator, two regions restart while the third is cut off. One has wrong wall clocks, so they begin at their disks, 1.5 s behind the third. We had read that as the judge's fault.
+An independent check found that both were wrong.
+
+- **The judge** objected during the cut, when the third had no `latest` and could serve nobody. The new clocks had raised the disks, and so made its old `earliest` count. Such a node's `earliest`
+  now counts up to what was saved before the new clocks began, and in full again from its next proof.
+- **The system** broke the invariant once the cut healed, which that seed did not reach. The third had a proof again, with an `earliest` about 1 s above its peers' `latest`, and closed that gap by only an eighth of a second each second.
+  It could have confirmed a write that their reads still missed. We showed the broken bound in a scene, and not a client's stale read.
+
+| Option | Why, or why not |
+|---|---|
+| Drop an `earliest` that ran on, if it is above the new bounds | Tried. The first bounds cover the node's own vote, so it never is. |
+| Drop it if a peer has restarted, and no majority may have got there | Tried. `earliest` then went back in 5 of 2,000 seeds, which the judge forbids. |
+| **Hold it still, with no `latest`, until the votes prove it** | Built. It applies only if a peer has restarted or skipped since the last proof. The other replicas serve meanwhile. |
+
 ## What is still known
 
 - Jitter can raise one replica's head start above another's. A hidden jump of the first can then end the second's lives early, by the difference less a one-way trip, and within the old allowance. We have not tried to bring that about.
 - A hidden jump of most of a shard's replicas ends its lives early by up to half a second. To those replicas it is a stall, so only lives that all lasted half a second longer would close this.
 - After a hidden jump, `earliest` runs on from where it had got at seven eighths of the pace. Peers can answer stale reads until they have caught up with it.
 - If most of the cluster is suspended at once, the calendar steps, and late replies are missed unless the kernels know of it. So are those after a gap of under 0.6 s in which both clocks stood still, or one that stopped a whole shard's too.
-- Of the first 2,000 seeds of the clock's own simulator, three fail, at `63760e48` and since. Each has a cold start while the wall clocks are mostly wrong or have just stepped.
+- Of the first 2,000 seeds of the clock's own simulator, two fail, at `63760e48` and since. Each has a cold start while the wall clocks are mostly wrong or have just stepped.
   - In 1258 some nodes start 2 s ahead. Their votes cover both times, so no life ends early, but the bounds are still 1 s wide after 15 s.
   - In 1657 two parts start far apart, and one node is still without a proof after 5 s.
-  - In 1863 two regions restart while the third is cut off, and begin 1.5 s behind it, though above their disks. The judge counts the third's `earliest`, which ran on alone, because the new clocks' ceilings have
-    since raised the disks. By our reading no client can have seen that time, as the third could commit nothing. We have not changed the judge.
 - Seed 907 of the clock's own simulator passed at `c475b46` already. It is pinned, but its [cause](order-time-and-calendar.md#what-is-still-known) is not mended. Nor have we shown that cluster seed 52134's is, though the new draws pass.
