@@ -654,5 +654,6 @@ a starved gateway's last turn, closing a shard before its removal, redirects in 
 - A move of large values has no fixed limit while its taker gains 128 KiB in each 25 s.
 - Beside a small log, the last reads wait a second and for all lanes. That passes seed 11028247 with the system unchanged, and its cause is an untraced known bug.
 - A pause during a cold start lets order time trail by its whole length, though the seed needed 14 ms. Lives then last longer, and none ends early.
+- The clock's simulator counts a stranded node's `earliest` only up to the disks of the moment when its shard lost the time. Such a node has no `latest` and serves nobody. We read this change and did not test it.
 - A saturated write window may take 450 ms for a commit, where it had 410.
 - Three bounds in `read_load.rs` were set after the fixed system had been seen. Their author reports that all three fail on the old code.
