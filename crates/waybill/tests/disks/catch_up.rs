@@ -10,6 +10,7 @@ use lab::local::{Impairment, REGIONS, free_ports};
 use resp::Reply;
 
 use crate::common::{TestCluster, call, eventually};
+use crate::regrouping::patient;
 use crate::rig::*;
 
 /// The number after `field=` on the node's last line that reports an installed state.
@@ -96,7 +97,7 @@ fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
 /// Writes 4 MB to each of the first six slots, which begin the first six stripes. Then wipes these regions.
 fn wipe_six_large_stripes(regions: &[&str]) -> TestCluster {
     let cluster = start(1, SMALL);
-    let (mut client, value) = (cluster.client("us-east"), "v".repeat(4_000_000));
+    let (mut client, value) = (patient(&cluster, "us-east"), "v".repeat(4_000_000));
     for slot in 0..6 {
         let mut keys = (0..).map(|it| format!("large:{it}"));
         let key = keys.find(|key| Database::ZERO.slot_of(key.as_bytes()) == slot).unwrap();
