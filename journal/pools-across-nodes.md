@@ -83,6 +83,9 @@ The same argument settles lone pops. The contract accounts for a job up to its d
 - A node reported an unanswered write only during an outage of a shard. But a write can be slow while every shard seems open, and fail when its follow-up has ended.
   Default seeds 9009191 and 9011957 at `63760e48` lost a job that way. Now any write counts once it has waited a second. To prolong the follow-up instead would
   spare those entries, but a host that always has a slow write would then keep its receipts for ever.
+- We took a node's clock messages to show that it could still report failures. But they come from the replicas' thread. In default seed 12017646 at `6b06d6e5` a gateway's thread alone stalled for 6 s,
+  and a scheduler died with its first push unread in a socket there. The news came 0.1 s after the follow-up had ended, and 28 jobs were in no ledger. A gateway now repeats its bulletin to its own
+  node every 250 ms, and a node that has none for a second marks itself as lost until the next. Repeats go no further, so a quiet cluster still sends no gossip.
 - A node that the cluster file no longer has was simply forgotten. But it may still have clients, and no link for its bulletins (seeds 3071 and 3104). It now counts as lost.
 - A node's last bulletin first waited until it took no more connections. But a node may leave while it would still take one, and its peers then took a clean restart for a crash (seed 3054).
   That bulletin is gone, since the two now count alike.

@@ -11,8 +11,13 @@ use std::time::Duration;
 
 use cluster::NodeId;
 
+use crate::config::Rule;
+
 /// The least time between two bulletins.
 const INTERVAL: Duration = Duration::from_millis(100);
+
+/// A bulletin without news is repeated this often, to show that the gateway's thread runs.
+const REPEAT_AFTER: Duration = Duration::from_millis(250);
 
 /// A host counts as connected for one or two such periods after its last connection has ended. So
 /// clients that connect for each request cause no new bulletins.
@@ -93,6 +98,9 @@ pub struct Bulletin {
     pub is_closing: bool,
     /// Those since its last bulletin.
     pub mishaps: Vec<Mishap>,
+    /// When to expect the next one. A gateway that stays silent has stalled, and cannot tell of the
+    /// writes that wait in its sockets.
+    pub next_after: Option<Duration>,
 }
 
 /// Whether a write can fail at another node without its saying so.
@@ -129,6 +137,7 @@ pub struct Draft {
     /// What the last bulletin said of the hosts, and of closing.
     published: Option<(HostSet, bool)>,
     next_due: Duration,
+    next_repeat: Duration,
 }
 
 impl Draft {
@@ -151,7 +160,7 @@ impl Draft {
         now >= self.next_due
     }
 
-    /// Returns a bulletin if there is news. `hosts` has the host of each open connection.
+    /// Returns a bulletin if there is news or a repeat is due. `hosts` has the host of each open connection.
     pub fn publish(
         &mut self,
         now: Duration,
@@ -166,10 +175,15 @@ impl Draft {
         let (connected, is_closing) = (self.this_period | self.last_period, self.is_closing);
         let said = (connected, is_closing);
         let has_changed = self.published.replace(said) != Some(said);
-        (has_changed || !self.mishaps.is_empty()).then(|| Bulletin {
+        if !has_changed && self.mishaps.is_empty() && now < self.next_repeat {
+            return None;
+        }
+        self.next_repeat = now + REPEAT_AFTER;
+        Some(Bulletin {
             connected,
             is_closing,
             mishaps: std::mem::take(&mut self.mishaps),
+            next_after: Rule::StallsCountAsLoss.is_kept().then_some(REPEAT_AFTER),
         })
     }
 }

@@ -81,6 +81,8 @@ pub enum Rule {
     LossesRaiseDoubt,
     /// A stopping node counts as lost once it closes connections, though it may run for long after.
     ClosingCountsAsLoss,
+    /// So does a node whose gateway has stalled, though its replicas' thread goes on sending.
+    StallsCountAsLoss,
     /// A follow-up lasts until news of a loss can have come, even if no other node has named its host.
     FollowUpsAwaitNews,
     /// A host that is connected to another node too may be writing there, though it is quiet here.

@@ -4,7 +4,7 @@
 //! cross a region and then a shard, and reach everyone in well under a second. A node that stops
 //! sending clock messages is *lost*. Whoever notices that marks its last bulletin, and the mark spreads
 //! in the same way. A stopping node marks its own once it closes connections, since a write that then
-//! goes to its address fails just as if it had crashed.
+//! goes to its address fails just as if it had crashed. So does a node whose gateway's thread has stalled.
 //!
 //! Each message also has a *summary* of all that its sender knows. While two nodes' summaries are equal, neither
 //! sends the other any edition, so a quiet cluster of any size spends nothing here. If they differ, each sends all
@@ -36,7 +36,7 @@ const LOSS_FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// A stopping node renews its own mark this often.
 const REPUBLISH_AFTER: Duration = Duration::from_secs(20);
 
-/// A node is lost once a clock message is this much overdue.
+/// A node is lost once a clock message, or its own gateway's bulletin, is this much overdue.
 const LOST_AFTER: Duration = Duration::from_millis(750);
 
 /// A loss is announced for at least this long, even if its node has started again.
@@ -77,6 +77,9 @@ pub struct Gossip {
     life: u64,
     own: HostSet,
     is_closing: bool,
+    /// When the gateway counts as stalled, unless another bulletin comes.
+    stalls_at: Option<Duration>,
+    is_stalled: bool,
     own_mishaps: BTreeMap<Mishap, (u64, Duration)>,
     serial: u64,
     /// With this node's own.
@@ -97,6 +100,8 @@ impl Gossip {
             life,
             own: HostSet::default(),
             is_closing: false,
+            stalls_at: None,
+            is_stalled: false,
             own_mishaps: BTreeMap::new(),
             serial: 0,
             known: Editions::default(),
@@ -110,7 +115,13 @@ impl Gossip {
 
     /// Takes this node's own bulletin.
     pub fn handle_bulletin(&mut self, now: Duration, bulletin: Bulletin) {
-        let Bulletin { connected, is_closing, mishaps } = bulletin;
+        let Bulletin { connected, is_closing, mishaps, next_after } = bulletin;
+        self.stalls_at = next_after.map(|it| now + it + LOST_AFTER);
+        let was_stalled = std::mem::take(&mut self.is_stalled);
+        let is_same = self.serial > 0 && (self.own, self.is_closing) == (connected, is_closing);
+        if is_same && mishaps.is_empty() && !was_stalled {
+            return;
+        }
         (self.own, self.is_closing) = (connected, is_closing);
         self.own_mishaps.retain(|_, (_, at)| now < *at + FRESH_FOR);
         for mishap in mishaps {
@@ -174,6 +185,10 @@ impl Gossip {
             }
             true
         });
+        if self.stalls_at.take_if(|at| now >= *at).is_some() {
+            self.is_stalled = true;
+            self.publish(now);
+        }
         if self.is_closing
             && self.known.get(self.life).is_some_and(|it| it.age(now) >= REPUBLISH_AFTER)
         {
@@ -211,7 +226,7 @@ impl Gossip {
             node: self.me.0 as u32,
             life: self.life,
             serial: self.serial,
-            is_lost: self.is_closing,
+            is_lost: self.is_closing || self.is_stalled,
             age: 0,
             connected: self.own.0.to_vec(),
             mishaps: mishaps.map(|(&mishap, &(serial, _))| Listed::new(mishap, serial)).collect(),

@@ -9,7 +9,7 @@ use waybill_sim::require;
 use waybill_sim::system::history::{Answer, Ask, CallId, ConnectionId, FollowUp, Reads};
 use waybill_sim::system::judge::judge;
 use waybill_sim::system::workload::scripted;
-use waybill_sim::system::{Crash, Plan, Verdict, World};
+use waybill_sim::system::{Crash, Plan, Side, Verdict, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -290,6 +290,31 @@ pub fn push_is_slow_at_another_node_and_fails_late(plan: Plan) -> Verdict {
     scene.world.run_for(10 * SECOND)?;
     scene.world.crash(FAR, Crash::Kill);
     scene.end(1)
+}
+
+/// Default seed 12017646 at `6b06d6e5`. The other node's clock messages go on, but it reads the push
+/// only after the follow-up would have ended.
+pub fn client_dies_in_a_push_to_a_stalled_gateway(plan: Plan) -> Verdict {
+    let (mut scene, far) = Scene::split(plan, 2)?;
+    scene.world.stall_thread(FAR, Side::Gateway, 6 * SECOND);
+    scene.remove(2)?;
+    scene.send_push(far);
+    scene.world.hang_up(far, false);
+    scene.world.hang_up(scene.own, false);
+    scene.world.run_for(8 * SECOND)?;
+    scene.end(2)
+}
+
+#[test]
+fn a_node_is_away_while_its_gateway_is_stalled_and_no_longer() -> Verdict {
+    client_dies_in_a_push_to_a_stalled_gateway(plan())?;
+    let (mut scene, far) = Scene::split(plan(), 2)?;
+    scene.world.stall_thread(FAR, Side::Gateway, 3 * SECOND);
+    scene.world.run_for(10 * SECOND)?;
+    scene.remove(2)?;
+    (0..2).try_for_each(|_| scene.push(far))?;
+    scene.world.run_for(8 * SECOND)?;
+    scene.end(0)
 }
 
 pub fn client_dies_in_a_push_to_another_node(plan: Plan) -> Verdict {
