@@ -83,6 +83,14 @@ No test suspends a real kernel.
 In 8000756 a node was suspended just after its start, before any replica had told it the time, and its wall clock was set back by 20 s meanwhile. So neither clock showed the gap. Doubting every pop that
 arrives before the time is first told would list jobs at every restart. Such a pop is now doubted only if the wall clock has moved by over 0.3 s meanwhile, either way, and the calendar does not follow.
 
+### A leap that masks the next gap
+
+In default seed 12019805 at `6b06d6e5`, all wall clocks stepped 20 s ahead, and went back 1.4 s later while one node was suspended for 2.1 s. That node had not matched the first step with the calendar's, because an
+earlier suspension was still part of the same sum. So it took order time's gain for the step, which had counted already, but only for older replies. The step back added 0.6 s, and a reply of 3.45 s passed for one of 1.97 s.
+
+A wall clock that is set back now also adds what order time could not have shown, which is the part of its last leaps that order time had not matched. Forgetting that part at the step back would be simpler,
+but a node that wakes may read the waiting statuses before its clocks. A gap is still masked if it comes within 3 s of such a leap, and the wall clock goes back by no more than the gap and 0.3 s. We have seen no seed do that.
+
 ## Another cluster's backup
 
 A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. On real processes, a key with an hour to live was gone at once after such a restore, from a cluster that had begun with its wall clocks two hours behind.

@@ -105,6 +105,8 @@ pub enum Rule {
     KernelsShowSuspensions,
     /// A wall clock that is set may hide any suspension that order time would not show.
     SetClocksMayHideGaps,
+    /// Such a gap may be longer by what the wall clock had just leapt, which order time would not show again.
+    LeapsMaskOrderTime,
     /// Gains of order time that closely follow each other count as one.
     GainsAddUp,
     /// What order time gains also counts towards how long a `WB.ONCE` has waited.

@@ -111,6 +111,8 @@ pub struct Suspensions {
     burst: Burst,
     /// What the wall clock has shown and order time has not yet, and when the last of that was. It counts once.
     shown_by_wall: (Duration, Duration),
+    /// How much that was at the last turn. Order time may since have gained as much, and shown nothing.
+    masked: Duration,
     confirmed: VecDeque<Confirmed>,
 }
 
@@ -134,7 +136,10 @@ impl Suspensions {
         if gain.abs() > EXPLAINED_WITHIN {
             // A wall clock that was set can hide any gap. Order time shows only a long one, and none until it is known.
             let is_known = self.order_time.is_some() && now >= self.relearns_until;
-            let length = if is_known { ORDER_LEAP_BEYOND } else { Duration::MAX };
+            let masked =
+                if Rule::LeapsMaskOrderTime.is_kept() { self.masked } else { Duration::ZERO };
+            let unseen = ORDER_LEAP_BEYOND.saturating_add(masked);
+            let length = if is_known { unseen } else { Duration::MAX };
             if (gain < 0 || !is_known) && Rule::SetClocksMayHideGaps.is_kept() {
                 self.add(Leap { from, to: now, length, is_open: true });
             }
@@ -147,6 +152,7 @@ impl Suspensions {
         if self.unexplained.take_if(|it| now >= it.until).is_some() {
             self.leaps.iter_mut().for_each(|leap| leap.is_open = false);
         }
+        self.masked = self.shown_by_wall.0;
     }
 
     /// A replica that serves has this calendar. Any shard's will do, since this node's own may be joining,

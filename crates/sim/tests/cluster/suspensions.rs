@@ -175,6 +175,29 @@ fn a_wall_clock_that_is_set_back_hides_no_short_suspension() {
     assert_needs(gateway::Rule::SetClocksMayHideGaps, "came late, and is not in doubt", fault);
 }
 
+/// Seed 12019805. What order time gained was taken for the wall clock's earlier leap, which had counted already.
+#[test]
+fn nor_a_long_one_just_after_it_was_set_ahead() {
+    let ahead = |script: &mut Script| {
+        script.skew(0, 20_000);
+        script.wait(500);
+    };
+    let fault = |world: &mut World| {
+        suspend(world);
+        world.skew(0, 0);
+    };
+    assert_eq!(pop_after(Plan::new(2, 3), ahead, 20, fault).unwrap().unclaimed, 1);
+    let put_right = |world: &mut World| world.skew(0, 0);
+    assert_eq!(pop_after(Plan::new(2, 3), ahead, 20, put_right).unwrap().unclaimed, 0);
+    #[cfg(feature = "mutations")]
+    {
+        let gateway_without = Some(gateway::Rule::LeapsMaskOrderTime);
+        let plan = Plan { gateway_without, ..Plan::new(2, 3) };
+        let why = pop_after(plan, ahead, 20, fault).unwrap_err();
+        assert!(why.to_string().contains("came late, and is not in doubt"), "{why}");
+    }
+}
+
 #[test]
 fn but_it_puts_no_prompt_reply_in_doubt() {
     let faults: [fn(&mut World); 2] = [|it| it.skew(0, -20_000), |it| it.step_all_walls(-20_000)];
