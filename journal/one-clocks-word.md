@@ -91,6 +91,9 @@ earlier suspension was still part of the same sum. So it took order time's gain 
 A wall clock that is set back now also adds what order time could not have shown, which is the part of its last leaps that order time had not matched. Forgetting that part at the step back would be simpler,
 but a node that wakes may read the waiting statuses before its clocks. A gap is still masked if it comes within 3 s of such a leap, and the wall clock goes back by no more than the gap and 0.3 s. We have seen no seed do that.
 
+With the fix, the seed has the same history until the first such reply is held, and lists the job. It then goes another way, and fails because a move does not end in time: the taker's lanes keep
+suspecting each other, as they did from the start of both runs. We have not traced that.
+
 ## Another cluster's backup
 
 A key's expiry is an order time. Two clusters whose calendars differ reach it on different dates, so a shard that is restored beside another cluster's shards would end its lives early or late by the difference. On real processes, a key with an hour to live was gone at once after such a restore, from a cluster that had begun with its wall clocks two hours behind.
