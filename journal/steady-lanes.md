@@ -48,6 +48,16 @@ within 5 s. In 8 drills with a slow way out:
 | The doubling wait | 19 | 4 |
 | **At most once in 4 s** | 17 | 0 |
 
+## Lanes that closed long after the heal
+
+In cluster seeds 12012705, 12013944, 12016683 and 12004058 (at `6b06d6e5`), a healthy replica became a straggler, or stayed one, seconds after the last fault. We suspected the rule for reopening. The cause was an RTT.
+
+When a peer's monotonic clock jumps, or a replica's own is suspended, an echo seems to have been held for longer than it was away. We counted that as an RTT of zero. One such sample is forgiven, but two within
+16 s became the route's RTT. The replica's head start shrank (in 12016683 its clock led by 26 ms, and not by 91), so its promises arrived late and its lane closed each time that it reopened.
+
+Such a sample is now dropped. `crates/order/tests/jumps.rs` fails without that. The four seeds pass, and no serving replica in them reports an RTT of zero, though their runs differ from the first jump on.
+A jump that is shorter than the RTT still shortens a sample by its length, since it cannot be told from a quicker route.
+
 ## Results
 
 In the 12 such drills among 96 seeds, seals fell from 15 to 4, and drills with a lane closed after 4 s from 6 to none. At the commit before, other dice left one. So **a busy shard can still close a lane**,

@@ -136,8 +136,11 @@ impl Network {
         }
         if let Some(echo) = core.my_echo(message, heartbeat).filter(|_| core.is_started()) {
             let elapsed = now - Duration::from_nanos(echo.sent);
-            let rtt = elapsed.saturating_sub(Duration::from_nanos(echo.age));
-            self.links[author].record_rtt(now, rtt);
+            // If the peer held the echo for longer than it was away, its clock jumped or mine stood still.
+            // Taken as an RTT of zero, that would pass for the route and shrink the head start.
+            if let Some(rtt) = elapsed.checked_sub(Duration::from_nanos(echo.age)) {
+                self.links[author].record_rtt(now, rtt);
+            }
         }
     }
 
