@@ -657,3 +657,6 @@ a starved gateway's last turn, closing a shard before its removal, redirects in 
 - The clock's simulator counts a stranded node's `earliest` only up to the disks of the moment when its shard lost the time. Such a node has no `latest` and serves nobody. We read this change and did not test it.
 - A saturated write window may take 450 ms for a commit, where it had 410.
 - Three bounds in `read_load.rs` were set after the fixed system had been seen. Their author reports that all three fail on the old code.
+
+Two tests of rebuilds prepared their data with 4 MB writes and no hold, and one got `UNKNOWN` on a machine with a load of 110. `34e5e5bc` holds those writes. An independent check found that the
+preparation had asserted a timing, and that the tests are as strict about rebuilds as before.

@@ -24,6 +24,11 @@ These are the net lines of the 39 commits that made it, from `git show --numstat
 We had expected the simulator to shrink by as much as `host` grew. But its stand-ins were short because they left things out, and the shipped code
 needs a simulated disk and sockets under it. Each new type also has a constructor and accessors that a shared struct did without.
 
+## Newcomers
+
+One engineer who had not seen the code guessed three of the four replicated crates from the folders, and missed `level`. They could not add a write from CONTRIBUTING.md alone, since it did not say that `Err`
+also carries ordinary replies, nor that the frozen files would change. After that was mended, a second one added a write from the guide alone, and its tests passed the first time.
+
 ## Speed
 
 `scripts/measure local open peak mixed` ran three times for each build, in turn, on a 32-core VM that ran nothing else. The later build also has the bug

@@ -11,19 +11,22 @@ none runs the stripes, and no run on one machine did, because its senders had co
 
 ## Options
 
-Each row is one run of `waybill measure fleet run NAME direct`. The figures are those of the other three regions. The hot shard's VMs are full even with no fault, mostly with their tunnels.
+Each row is one run of `waybill measure fleet run`, on the direct route unless it says otherwise. The figures are those of the other three regions. The hot shard's VMs are full even with no fault, mostly with their tunnels.
 
 | | Build | Rebuild | Pops failed | Slowest pop | Slowest read |
 |---|---|---|---|---|---|
 | No limit but `transfer_rate` | `da6deb88` | 61 s | 50% for 49 s | 3.4 s | 8.0 s |
 | The same | `8d5d6ae4` | 52 s | 67% for 30 s; 12% over 112 s | 3.3 s | 5.2 s |
 | A fixed `transfer_rate` of 8 MiB | `da6deb88` | Over 200 s, by arithmetic | 0 for 19 s, then 2.3% for 10 s | 1.7 s | 2.0 s |
-| **Giving way** | That of this entry | 155 s, of which 112 under load | 6% over 112 s, and at most 11% in any 10 s | 2.4 s | 3.5 s |
+| **Giving way** | `ae170fc9` | 155 s, of which 112 under load | 6% over 112 s, and at most 11% in any 10 s | 2.4 s | 3.5 s |
+| The same through gateways, at 0.1% loss | `ae170fc9` | 166 s | 2.7% over 112 s | 2.1 s | 3.2 s |
 
 A fixed low rate does as well here, but would make every rebuild take minutes, on any hardware. With the loop, an idle shard of the same VMs sent its 5 GB in 25 s.
 
 The signal is the age of the oldest unapplied envelope. A link's RTT would miss a sender that is short of CPU, which is what these were. A shard that has no majority, or has applied nothing of
 what came 3 s ago, sends at full speed, since the rebuild may be what it waits for. Only stripes give way. The copy after them must outrun the writes, or it would never end.
+
+The drills ran this change on top of `312751c0`, before it was rebased.
 
 ## What is still wrong
 

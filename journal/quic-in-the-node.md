@@ -28,6 +28,16 @@ The second has one later build, at a load of 55 to 90, with `--set 'links.transp
 | Redis with `WAIT 2` | 318 (180) | 630 (321) |
 | **QUIC with parity** | 200 (21) | 298 (93) |
 
+On 8 four-core VMs at `25b4f0e4`, with 25,000 pops a second for 15 s, the three took turns. These are the worst region's pop p99s. [docs/scale.md](../docs/scale.md#sixteen-vms-with-ordinary-packets) has later runs on 16.
+
+| Pop p99 (read p99), ms | No loss | 0.1% | 1% |
+|---|---|---|---|
+| TCP with BBR | 337 (62), 335 (75) | 384 (125) | 2,064 (1,239), and 20% failed |
+| QUIC without parity | | 313 (85) | 1,479 (564), and 11% failed |
+| **QUIC with parity** | 169 (8.5), 198 (22) | 166 (12), 172 (9.5) | 170 (8.0), 166 (5.7) |
+
+Two earlier runs with no loss gave 216 and 183. We had loaded the wrong kind of keys for them, so some reads rightly found nothing.
+
 So QUIC alone buys nothing, and parity is what pays.
 
 With `--rate 6000 --bottleneck 6000000`, a CUBIC flow got 82% of the link beside QUIC, and 79% beside our TCP. Our pop p99 was 190 ms and 325.
