@@ -62,8 +62,9 @@ shard's list of shards each time that it heard one, which is 16 million look-ups
 
 ## Under load
 
-We have no result. We ran `load-240` with `--keys 1000000` three times each at `74a93dfa` and `68d6df58`, in turn, on a quiet 32-core machine. The older build filled it and collapsed every time: at most one pop a second,
+We have no comparison. We ran `load-240` with `--keys 1000000` three times each at `74a93dfa` and `68d6df58`, in turn, on a quiet 32-core machine. The older build filled it and collapsed every time: at most one pop a second,
 a read p50 of 2.2 to 2.6 s, and over 2,000 seals. The newer build had not finished after the 85 s that we allowed a run, so it may have collapsed too. The comparison needs a lower rate, and no such limit.
+With no such limit, `b8cf72bc` [collapsed too, and was overloaded at half the rate](../docs/performance.md#240-nodes). The older build has not been run at that rate.
 
 ## A minute for one region
 

@@ -55,7 +55,9 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - Two of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): both recover slowly.
 - If a replica's clocks jump and most regions' wall clocks side with it, but not half of the nodes', a [tie stays open](one-clocks-word.md#a-tie-between-a-large-region-and-a-small-one). Its shard's reads wait longer until a wall clock is put right.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
-- 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. No later build has been shown to carry that load.
+- 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. So did `b8cf72bc`, which was overloaded at half that rate too.
+- A region that returns [waits longer for its slowest pop](../docs/performance.md#since-the-links-use-quic) than at `74a93dfa`: 1.6 s against 0.5 to 0.7 after a restart at peak load, and 0.7 s against 0.3 after a cut. We have not traced it.
+- When us-east is paused, the slowest pop in ap takes [350 to 358 ms](../docs/performance.md#since-the-links-use-quic), and the target is 350. `74a93dfa` took 358 too.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
 ## How often default seeds fail
