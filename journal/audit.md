@@ -660,3 +660,11 @@ a starved gateway's last turn, closing a shard before its removal, redirects in 
 
 Two tests of rebuilds prepared their data with 4 MB writes and no hold, and one got `UNKNOWN` on a machine with a load of 110. `34e5e5bc` holds those writes. An independent check found that the
 preparation had asserted a timing, and that the tests are as strict about rebuilds as before.
+
+## An independent record of clients, at `165d135f`
+
+Someone who had written none of the code listed the documents' promises, and recorded clients with a checker of their own, which caught 14 of 14 planted records. Two shards ran for 309 s at 1% loss with bursts,
+through 11 kills, 11 pauses, 15 cuts, 3 wipes, 5 spells of blocked UDP, 3 slot moves and 2 surges. No promise was broken in 5.5 million operations, of which 2.3 million were overlapping reads. All 264,094 acknowledged jobs were
+accounted for. Builds from the 40 minutes before passed another 20 million operations, and only those met overlapping faults.
+
+It did not check power loss, wrong clocks, expiry, memory limits, pub/sub, old disks, restores, receipts of scripts, cluster clients or TLS.

@@ -3,10 +3,27 @@
 This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## Default seeds that fail, and are not traced
+
+These 28 fail at `4f6026b4`. Either the system or its judge is wrong in each. Some may be bugs that are listed below.
+
+| Verdict | Seeds |
+|---|---|
+| **A scheduler's job is lost** | 13009483 |
+| **A late reply is not in doubt** | 13012134, 13017923 |
+| **Lives end early** | 13000451 (by 5 s), 13016628 (2.5 s), 13012252 (0.4 s), 13016767 and 13017231 (40 ms) |
+| A clock is slow | 13009653, 13013841 |
+| An entry is in doubt for no reason | 13006476, 13016542 |
+| A pop or a large write is refused with no fault | 13005755, 13009479, 13016475; 13006200, 13011519 |
+| A home is not advertised after the heal | 13002147, 13003079, 13019629 |
+| The cluster is not whole at the end | 13006108, 13008421, 13012382, 13016043, 13018384, 13019813, 13019936 |
+| A move does not end | 13013814 |
+
 ## A job can be lost without a ledger entry
 
 - **A late reply is missed if most of the cluster's VMs were frozen at once without their kernels' knowledge**, which [no node can tell from a step](one-clocks-word.md#a-suspension-that-looks-like-a-step) of the wall clocks.
   It is also missed if a frozen machine's wall clock stood still too, and order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known) or had not been told to it yet.
+  By reasoning, it is missed too within 3 s of an unexplained step of the wall clock, if that is then set back by little more than the suspension.
 - **Doubt about a lost or stopped node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
   So can one whose push never reaches any node, which [no design could see](pools-across-nodes.md#what-nothing-can-tell).
 
@@ -26,6 +43,13 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## Errors with no fault, and stalls
 
+- On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
+- A pop that is pipelined behind large values and blocking pops can be refused (12002800, 12006517 and 12009902 at `6b06d6e5`). It seems that one wait for room starts its limit, which then counts the blocked time too.
+- A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
+- In a tie of two voters under long one-way lag, a sound clock can step back to a slow one, by 80 ms in 12016828 at `6b06d6e5`.
+- Two replicas that both lose their disks before the first commit can end in different foundings, and never commit (`waybill-sim order --replay 13131564`; also at `63760e48`).
+  One was given back a disk that still had its founding mark. That was the only failure among about 165,000 ordering seeds at `4f6026b4`.
+- The simulator lets a fetch that began on a throttled link keep that rate after the heal, and so fails 12003480 and 12017401 at `6b06d6e5`.
 - A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload`, seeds 13 and 92 at `75008449`).
 - A shard whose nodes all stall for hundreds of milliseconds still [closes a lane now and then](steady-lanes.md#results).
 - One slow node once [delayed another shard's reads](one-slow-replica.md#what-remains) by up to 85 ms (seed 67 of the same), probably through the clock's bounds.
@@ -56,7 +80,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 - If a replica's clocks jump and most regions' wall clocks side with it, but not half of the nodes', a [tie stays open](one-clocks-word.md#a-tie-between-a-large-region-and-a-small-one). Its shard's reads wait longer until a wall clock is put right.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
 - 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. So did `b8cf72bc`, which was overloaded at half that rate too.
-- A region that returns [waits longer for its slowest pop](../docs/performance.md#since-the-links-use-quic) than at `74a93dfa`: 1.6 s against 0.5 to 0.7 after a restart at peak load, and 0.7 s against 0.3 after a cut. We have not traced it.
+- A region that returns [waits longer for its slowest pop](../docs/performance.md#since-the-links-use-quic) than at `74a93dfa`: 1.6 s against 0.5 to 0.7 after a restart at peak load, and 0.7 s against 0.3 after a cut. We have not traced it. After a cut it is the same with `links.transport = "tcp"`, in two runs of each, so QUIC is not the cause there.
 - When us-east is paused, the slowest pop in ap takes [350 to 358 ms](../docs/performance.md#since-the-links-use-quic), and the target is 350. `74a93dfa` took 358 too.
 - Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
@@ -74,3 +98,6 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `cfe8f316` | 7,674 from 8000000 | 8 | [All are traced](tracing-a-sweep.md#the-third-sweep). Two left a hole in a pipeline, and two missed a late reply |
 | `63760e48` | 12,000 from 9000000 | 12 | [Two lost a job](tracing-a-sweep.md#the-fourth-sweep), three missed a late reply, and three ended a life early |
 | `b6b00b0b` | About 7,900 from 10000000 | 7 | One stopped a node, one left a hole, and one ended a life early. [Three were harmless](tracing-a-sweep.md#the-fifth-sweep) |
+| `da6deb88` | About 7,700 from 11000000 | 8 | One left a hole, and one ended a life early. [Both are fixed](tracing-a-sweep.md#the-sixth-sweep) |
+| `6b06d6e5` | About 19,800 from 12000000 | 18 | One lost a job (`37b7a1f4`), and one missed a late reply (`94d387c5`). Seven probably came from RTTs of zero (`4242029c`). The judges had just been tightened |
+| `4f6026b4` | About 19,500 from 13000000 | 28 | They are listed at the top |
