@@ -32,7 +32,7 @@ impl Commits {
         let Some(oldest) = order.unapplied(Time::ZERO, Time::MAX).map(|it| it.time).min() else {
             return Commits::None;
         };
-        let head_start = order.status(now).head_start;
+        let head_start = order.head_start();
         let waited = (now.cluster_time + head_start).since(oldest);
         if waited > STOPPED_BEYOND || !order.hears_majority() {
             Commits::None
