@@ -628,7 +628,9 @@ impl Client {
         let by = self.departure.deadline().unwrap_or_else(|| self.finish_pipeline(arrival.now));
         self.departure = Departure::TurnedAway { by };
         // The replies to `MULTI` and its commands may still be in the output.
-        !if plan.takes() { arrival.found_connection_idle } else { self.pipeline.is_empty() }
+        let is_first =
+            if plan.takes() { arrival.found_connection_idle } else { self.pipeline.is_empty() };
+        !is_first
     }
 
     /// How many replies it is owed as a subscriber.
