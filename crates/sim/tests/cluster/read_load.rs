@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_sim::system::judge::overload::check_lanes_stay_open;
-use waybill_sim::system::load::{Command, Traffic};
+use waybill_sim::system::load::{Command, Measure, Span, Traffic};
 use waybill_sim::system::{Capacity, Plan, World};
 
 use crate::scene::Scene;
@@ -11,6 +11,16 @@ use crate::script::millis;
 
 fn reads_run(world: &World) -> u64 {
     world.replicas().map(|(_, replica)| replica.effort().reads).sum()
+}
+
+/// Stops a flood of reads, and lets it drain. Returns how pops fared before and during it, and how its reads did.
+fn end_flood(scene: &mut Scene, before: &Span, during: &Span) -> ([Measure; 2], Measure) {
+    scene.load.scale_rate(|it| it.command == Command::Get(10), 0.0);
+    scene.run(1500);
+    let pops = [before, during].map(|it| scene.load.measure(it, |it| it.command == Command::Pop));
+    let reads = scene.load.measure(during, |it| it.command == Command::Get(10));
+    println!("pops: {}\nthen: {}\nreads: {reads}", pops[0], pops[1]);
+    (pops, reads)
 }
 
 /// Node 0 hosts shard 0, and its links to the other shards take a while. One connection streams this
@@ -73,12 +83,7 @@ fn a_flood_of_reads_does_not_delay_the_pops_of_its_shard() {
         scene.add(Traffic { connections: 8, depth: 60, value_bytes: Some(9), ..flood });
     }
     let during = scene.run(2000);
-    scene.load.scale_rate(|it| it.command == Command::Get(10), 0.0);
-    scene.run(1500);
-
-    let pops = [&before, &during].map(|it| scene.load.measure(it, |it| it.command == Command::Pop));
-    let reads = scene.load.measure(&during, |it| it.command == Command::Get(10));
-    println!("pops: {}\nthen: {}\nreads: {reads}", pops[0], pops[1]);
+    let (pops, reads) = end_flood(&mut scene, &before, &during);
     assert!(reads.percentile(50) > millis(200) && reads.goodput > 1000.0, "{reads}");
     // A full turn takes this replica 13 ms, and a pop needs several. In line with the reads it took 0.5 s more.
     assert!(pops[1].failed() == 0 && pops[1].percentile(99) < pops[0].percentile(99) + millis(100));
@@ -125,12 +130,7 @@ fn pops_pass_a_flood_of_reads_at_their_gateway() {
         scene.add(Traffic { connections: 16, depth: 60, value_bytes: Some(9), ..flood });
     }
     let during = scene.run(2000);
-    scene.load.scale_rate(|it| it.command == Command::Get(10), 0.0);
-    scene.run(1500);
-
-    let pops = [&before, &during].map(|it| scene.load.measure(it, |it| it.command == Command::Pop));
-    let reads = scene.load.measure(&during, |it| it.command == Command::Get(10));
-    println!("pops: {}\nthen: {}\nreads: {reads}", pops[0], pops[1]);
+    let (pops, reads) = end_flood(&mut scene, &before, &during);
     // In one line with the readers' sockets, a pop was delayed for as long as a read.
     let delay = pops[1].percentile(99).saturating_sub(pops[0].percentile(99));
     assert!(pops[1].failed() == 0 && delay < reads.percentile(50) / 2, "{delay:?}");
