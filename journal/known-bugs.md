@@ -3,15 +3,24 @@
 This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
-## Default seeds that fail, and are not traced
+## Default seeds that fail
 
-These 28 fail at `4f6026b4`. Either the system or its judge is wrong in each. Some may be bugs that are listed below.
+These 28 fail at `4f6026b4`, and none is fixed. Eight lose a job or give a wrong answer. Their causes come from reading their traces and the code, and no fix has confirmed them.
+
+| Seed | Verdict | Cause |
+|---|---|---|
+| 13009483 | **A scheduler's job is lost** | Its push went to a node that had crashed. News of lost nodes comes through the replicas' thread, which was stalled for 6 s at the node that held the receipt. That gateway never checks the age of its news, and confirmed the receipt |
+| 13012134, 13017923 | **A late reply is not in doubt** | `Suspensions::explain` adds a suspension to unrelated changes of the wall clock. If the sum is within 300 ms of a step of the calendar, it drops every open leap |
+| 13000451 | **Lives end 5 s early** | With two nodes away, a cold start seems to have taken one slow wall clock's time. That clock was corrected, and the next cold start leapt ahead |
+| 13016628 | **Lives end 2.5 s early** | Four of a shard's five replicas were suspended, and the sound one adopted their clock. The judge compared that with another shard's |
+| 13012252 | **Lives end 0.4 s early** | At a cold start, five of eleven wall clocks were ahead. They were five of nine in an added shard's regions, and another shard seems to have joined its clock |
+| 13016767 | **Lives end 40 ms early** | Both clocks of two nodes of six, most of one shard, jumped by 41 ms. A healthy shard followed them for good. We guess that a jump under 50 ms escapes doubt and wins ties |
+| 13017231 | Lives end 43 ms early | The same, for five nodes of ten. That is no minority, so the judge is probably wrong |
+
+The other twenty are not traced. Either the system or its judge is wrong in each.
 
 | Verdict | Seeds |
 |---|---|
-| **A scheduler's job is lost** | 13009483 |
-| **A late reply is not in doubt** | 13012134, 13017923 |
-| **Lives end early** | 13000451 (by 5 s), 13016628 (2.5 s), 13012252 (0.4 s), 13016767 and 13017231 (40 ms) |
 | A clock is slow | 13009653, 13013841 |
 | An entry is in doubt for no reason | 13006476, 13016542 |
 | A pop or a large write is refused with no fault | 13005755, 13009479, 13016475; 13006200, 13011519 |
