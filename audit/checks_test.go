@@ -1,0 +1,358 @@
+package main
+
+// Each check gets a small record twice: as a sound system would leave it, and with one planted fault.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A case's record has a line for each op: "role client@node[:mode] sent..got command => reply", with times in ms.
+// A client has one connection and one pipeline. In the planted record, the text `sound` is replaced by `planted`.
+type testCase struct {
+	check, record, sound, planted string
+	profile                       string
+	fault, earlier                *Fault
+}
+
+var (
+	cutOff = &Fault{Kind: "cut-region", From: 1 * sec, To: 9 * sec, End: 9 * sec, Nodes: nodesOf("ap"), Minority: true, Mild: true}
+	killed = &Fault{Kind: "kill-node", Begin: 1 * sec, From: 1 * sec, To: 2 * sec, End: 2 * sec, Nodes: words("ap-0"), Deaf: true}
+	out    = &Fault{Kind: "shard-out", To: 9 * sec, End: 9 * sec, Nodes: words("ap-0", "us-west-0"), Deaf: true}
+	paused = &Fault{Kind: "pause-node", To: 5 * sec, End: 5 * sec, Nodes: words("eu-0"), Deaf: true}
+	polite = &Fault{Kind: "stop-node", To: 9 * sec, End: 9 * sec, Nodes: words("ap-0"), Deaf: true}
+
+	lateStop = &Fault{Kind: "stop-node", Begin: 12 * sec, To: 40 * sec, End: 40 * sec, Nodes: words("ap-0"), Deaf: true}
+	jumped   = &Fault{Kind: "jump-mono", To: 9 * sec, End: 9 * sec, Nodes: words("eu-0")}
+)
+
+const (
+	twoJobs = `queue.push 1 0..1 RPUSH {q}hot a => 1
+		queue.push 1 2..3 RPUSH {q}hot b => 2
+		queue.pop 2 4..5 LPOP {q}hot => a
+		final.queue 9 9000..9001 LRANGE {q}hot => [b]`
+	lateJob = `queue.push 1 0..1 RPUSH {q}hot a => 1
+		queue.pop 2 4..5000 LPOP {q}hot => a
+		final.queue 9 9000..9001 WB.UNCLAIMED {q}hot => [[1 a 0 eu-0 in-doubt]]`
+	putBack = `queue.push 1 0..1 RPUSH {q}hot a => 1
+		queue.ledger 3 2..3 WB.UNCLAIMED {q}hot => [[1 a 0 eu-0 undelivered]]
+		queue.requeue 3 4..5 WB.REQUEUE {q}hot 1 => 1
+		queue.pop 2 6..7 LPOP {q}hot => a`
+	twoAppends = `pipe.short 1 0..100 RPUSH log a => 1
+		pipe.short 1 1..100 RPUSH log b => -UNKNOWN
+		pipe.short 1 2..100 RPUSH log c => -UNKNOWN
+		pipe.short 1 3..100 RPUSH log d => -TRYAGAIN
+		final.log 9 9000..9001 LRANGE log => [a b c]`
+	acrossShards = `count 1 0..10 INCR x => 1
+		count 2 0..100 INCR y => 1
+		count 3 20..30 GET y => 1
+		count 4 40..50 MGET x y => [1 1]`
+	overwritten = `register 1 0..10 SET k a => OK
+		register 2 20..30 SET k b => -UNKNOWN
+		register 3 40..50 GET k => b
+		register 4 60..70 GET k => b`
+	bothLists = `atomic.write 1 0..10 EVALSHA s 2 log{t}left log{t}right a => -UNKNOWN
+		atomic.read 2 0..10 MGET x y => [a a]
+		final.log 9 9000..9001 LRANGE log{t}left => [a]
+		final.log 9 9000..9001 LRANGE log{t}right => [a]`
+	repeated = `once.do 1 0..10 WB.ONCE id RPUSH log a => 1
+		once.do 2 20..30 WB.ONCE id RPUSH log a => 1
+		final.log 9 9000..9001 LRANGE log => [a]`
+	twoMembers = `member.add 1 0..10 SADD {m}set a => 1
+		member.add 1 20..30 SADD {m}set b => 1
+		member.pop 2 40..50 SPOP {m}set => a
+		final.member 9 9000..9001 SMEMBERS {m}set => [b]`
+	pushFails = `sched.add 1 0..10 ZADD {s}delayed 1 a 1 b => 2
+		sched.take 2 20..30 EVAL s => [a]
+		sched.push 2 31..40 RPUSH ready a => -UNKNOWN
+		final.sched 9 9000..9001 ZRANGE {s}delayed => [b]
+		final.sched 9 9000..9001 WB.UNCLAIMED {s}delayed => [[1 a 0 eu-0 in-doubt]]`
+	twoMessages = `sub.start 1 0..10 PSUBSCRIBE * => [psubscribe * 1]
+		pub 2 20..30 PUBLISH ch a => 1
+		pub 3 40..50 PUBLISH ch b => 1
+		sub.message 1 20..30 (message) => [pmessage * ch a]
+		sub.message 1 40..50 (message) => [pmessage * ch b]
+		sub.stayed 1 50..9000 (message) => nil`
+	inTheCut = `x 1@ap-0 3000..3100 SET k v => -TRYAGAIN
+		x 1@ap-0 3200..3300 GET k => -TRYAGAIN`
+	aside = `aside.bystander 1 3000..3100 SET {a}aside 1 => OK
+		aside.eval-aside 2 3000..3100 EVAL s 1 {a}aside => OK`
+	behind   = "TRYAGAIN not applied: an earlier write of this pipeline to the same slot failed"
+	leftOver = `x 1 1500..1900 SET {a}k 1 => -UNKNOWN
+		x 1 1500..1901 SET {a}k 2 => -` + behind + `
+		x 1 13000..13001 SET {a}l 3 => -` + behind
+	refusedScript = `step.add 1 0..10 RPUSH {h}queue a => 1
+		step.move 1 20..30 EVAL s 2 {h}done {h}queue => -CROSSSLOT
+		final.step 9 9000..9001 LRANGE {h}queue => [a]`
+	twoSteps = `step.add 1 0..10 SADD {h}set a => 1
+		step.move 1 20..30 MULTI ; SREM {h}set a ; LCS x x ; RPUSH {h}done a ; EXEC => [1 0 1]
+		final.step 9 9000..9001 LRANGE {h}done => [a]`
+	cutReply = `reset.push 1 0..10 RPUSH cut a b => 2
+		reset.pop 1 20..30 LPOP cut => a
+		reset.pop 1 20..30 LPOP cut => -BROKEN
+		final.reset 9 9000..9001 WB.UNCLAIMED cut => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 undelivered]]`
+	twoBackedUp = `backup.write 1 0..10 RPUSH log{a}backup a => 1
+		backup.take 2 20..4000 (backup) => Saved
+		backup.write 1 30..40 RPUSH log{a}backup b => 2
+		backup.write 1 50..60 RPUSH log{b}backup c => 1
+		backup.read 2 5000..5001 LRANGE log{a}backup => [a]
+		backup.read 2 5000..5001 LRANGE log{b}backup => []
+		final.log 9 9000..9001 LRANGE log{a}backup => [a b]
+		final.log 9 9000..9001 LRANGE log{b}backup => [c]`
+	labelled = `final.sched 9 9000..9001 WB.UNCLAIMED k => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 unseen]]
+		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 1]]`
+)
+
+var cases = []testCase{
+	{check: "accounted", record: twoJobs, sound: "=> [b]", planted: "=> []"},
+	{check: "popped-once", record: twoJobs, sound: "=> [b]", planted: "=> [a b]"},
+	{check: "popped-once", record: twoJobs, sound: "=> a", planted: "=> a\nqueue.pop 3 4..5 BLPOP {q}hot 1 => [{q}hot a]"},
+	{check: "refusals", record: twoJobs, sound: "b => 2", planted: "b => -TRYAGAIN"},
+	{check: "single", record: twoJobs, sound: "=> [b]", planted: "=> [b ghost]"},
+	{check: "fifo", record: twoJobs, sound: "=> a\n\t\tfinal.queue 9 9000..9001 LRANGE {q}hot => [b]", planted: "=> b\nfinal.queue 9 9000..9001 LRANGE {q}hot => [a]"},
+	{check: "fifo", record: twoJobs, sound: "=> a", planted: "=> a\nqueue.pop 3 6..7 LPOP {q}hot => nil"},
+	{check: "atomic", record: twoJobs, sound: "LPOP {q}hot", planted: "LMOVE {q}hot {q}moved LEFT RIGHT"},
+	{check: "late-reply", record: lateJob, sound: "[[1 a 0 eu-0 in-doubt]]", planted: "[]", fault: paused},
+	{check: "undelivered", record: lateJob, sound: "in-doubt", planted: "undelivered", fault: paused},
+	{check: "undelivered", record: putBack, sound: "4..5 WB.REQUEUE", planted: "8..9 WB.REQUEUE"},
+	{check: "first-served", sound: "[l 4000]", planted: "[l 6000]", record: `line.wait 1 0..6100 BLPOP l 6 => [l 4000]
+		line.wait 2 3000..5100 BLPOP l 6 => [l 5000]`},
+	{check: "hot-queue", record: twoJobs, sound: "4..5", planted: "4..1500", profile: "hot"},
+
+	{check: "saved", record: twoAppends, sound: "[a b c]", planted: "[]"},
+	{check: "saved", record: twoAppends, sound: "a => 1", planted: "a => 2"},
+	{check: "single", record: twoAppends, sound: "[a b c]", planted: "[a b c c]"},
+	{check: "refusals", record: twoAppends, sound: "[a b c]", planted: "[a b c d]"},
+	{check: "pipe-order", record: twoAppends, sound: "[a b c]", planted: "[a c b]"},
+	{check: "no-hole", record: twoAppends, sound: "[a b c]", planted: "[a c]"},
+	{check: "long-pipeline", record: strings.ReplaceAll(twoAppends, "short", "long"), sound: "[a b c]", planted: "[a c]"},
+	{check: "long-pipeline", sound: "1 50..100", planted: "1 2..100", record: `pipe.long 1 0..100 RPUSH log a => -UNKNOWN
+		pipe.long 1 50..100 RPUSH log b => 1
+		final.log 9 9000..9001 LRANGE log => [b]`},
+	{check: "strict", sound: "LRANGE log1 => [a]", planted: "LRANGE log1 => []", record: `pipe.strict 1 0..100 RPUSH log1 a => -UNKNOWN
+		pipe.strict 1 0..100 RPUSH log2 b => 1
+		final.log 9 9000..9001 LRANGE log1 => [a]
+		final.log 9 9000..9001 LRANGE log2 => [b]`},
+	{check: "held", record: "pipe.held 1@ap-0:hold 2000..9500 RPUSH log a => 1\nfinal.log 9 9600..9601 LRANGE log => [a]", sound: "=> 1", planted: "=> -TRYAGAIN", fault: cutOff},
+	{check: "agree", record: twoAppends + "\nagain.final.log 8 9000..9001 LRANGE log => [a b c] ", sound: "[a b c] ", planted: "[a b]"},
+
+	{check: "linearizable", record: acrossShards, sound: "[1 1]", planted: "[nil 1]"},
+	{check: "linearizable", record: acrossShards, sound: "[1 1]", planted: "[1 nil]"}, // Only another reader has seen it.
+	{check: "linearizable", record: acrossShards, sound: "2 0..100 INCR y => 1", planted: "2 35..100 INCR y => -UNKNOWN"},
+	{check: "single", record: acrossShards, sound: "INCR y => 1", planted: "INCR y => -TRYAGAIN"},
+	{check: "serial", record: acrossShards, sound: "INCR y => 1", planted: "INCR y => 1\ncount 5 0..100 INCR y => 1"},
+	{check: "serial", sound: "GET x => 1", planted: "GET x => nil", record: `count 1 0..100 INCR x => 1
+		count 1 0..100 INCR y => 1
+		count 2@ap-0:stale 0..100 GET y => 1
+		count 2@ap-0:stale 0..100 GET x => 1`},
+	{check: "session", sound: "2@ap-0:stale", planted: "1@ap-0:stale", record: `count 1@ap-0:stale 0..10 INCR x => 1
+		count 2@ap-0:stale 20..30 GET x => nil`},
+	{check: "registers", record: overwritten, sound: "70 GET k => b", planted: "70 GET k => a"},
+	{check: "registers", record: overwritten, sound: "70 GET k => b", planted: "70 SET k c GET => a"},
+	{check: "refusals", record: overwritten, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
+	{check: "causal", record: "chain.read 1 0..10 MGET r:c r:b r:a => [nil 1 1]", sound: "[nil 1 1]", planted: "[1 1 nil]"},
+
+	{check: "atomic", record: bothLists, sound: "right => [a]", planted: "right => []"},
+	{check: "atomic", record: bothLists, sound: "[a a]", planted: "[a nil]"},
+	{check: "scripts-kept", record: bothLists, sound: "-UNKNOWN", planted: "-NOSCRIPT"},
+	{check: "watch", sound: "[1:a]", planted: "[1:a 1:b]", record: `watch 1 0..10 MULTI ; SET w 1 ; RPUSH log{w} 1:a ; EXEC => [OK 1]
+		watch 2 0..10 MULTI ; SET w 1 ; RPUSH log{w} 1:b ; EXEC => -UNKNOWN
+		final.log 9 9000..9001 LRANGE log{w} => [1:a]`},
+	{check: "runaway", record: "runaway 1 0..10 EVAL s 1 log a => -ERR\nfinal.log 9 9000..9001 LRANGE log => []", sound: "[]", planted: "[a]"},
+	{check: "once", record: repeated, sound: "[a]", planted: "[a a]"},
+	{check: "once", record: repeated, sound: "30 WB.ONCE id RPUSH log a => 1", planted: "30 WB.ONCE id RPUSH log a => 2"},
+	{check: "popped-once", sound: "WB.ONCE i LPOP", planted: "WB.ONCE j LPOP", record: `once.fill 1 0..10 RPUSH {o}jobs a => 1
+		once.do 2 20..30 WB.ONCE i LPOP {o}jobs => a
+		once.do 3 20..30 WB.ONCE i LPOP {o}jobs => a`},
+	{check: "accounted", record: twoMembers, sound: "=> [b]", planted: "=> []"},
+	{check: "popped-once", record: twoMembers, sound: "=> [b]", planted: "=> [a b]"},
+	{check: "scheduler", record: pushFails, sound: "[[1 a 0 eu-0 in-doubt]]", planted: "[]"},
+	{check: "dead-socket", sound: "[[1 a 0 eu-0 in-doubt]]", planted: "[]", fault: killed,
+		record: strings.NewReplacer("2 20..30", "2@ap-0 20..2990", "2 31..40", "2@ap-0 3000..3001", "-UNKNOWN", "-BROKEN").Replace(pushFails)},
+
+	{check: "expiry", sound: "900..1010", planted: "800..910", record: `life.lock 1 0..100 SET l a PX 1000 NX => OK
+		life.lock 2 900..1010 SET l b PX 1000 NX => OK`},
+	{check: "expiry", sound: "990..1001", planted: "990..999", record: `life.set 1 0..100 SET l a PX 1000 => OK
+		life.get 1 200..201 GET l => a
+		life.get 1 990..1001 GET l => nil`},
+	{check: "pubsub", record: twoMessages, sound: "\t\tsub.message 1 20..30 (message) => [pmessage * ch a]\n", planted: ""},
+	{check: "pubsub", record: twoMessages, sound: "\t\tsub.message 1 40..50 (message) => [pmessage * ch b]\n", planted: ""},
+	{check: "pubsub", record: twoMessages, sound: "ch b]", planted: "ch b]\nsub.message 1 40..50 (message) => [pmessage * ch b]"},
+	{check: "pubsub", record: twoMessages, sound: "pub 2 20..30", planted: "pub 2 60..70"},
+	{check: "unsubscribe", sound: "sub.left 1 25..90", planted: "sub.left 1 60..90", record: `sub.start 1 0..10 PSUBSCRIBE * => [psubscribe * 1]
+		pub 2 20..30 PUBLISH ch a => 1
+		sub.left 1 25..90 (message) => [punsubscribe * 0]`},
+	{check: "scan", record: "scan.page 1 0..10 SCAN 0 => [0 " + manyKeys() + "]", sound: " k7 ", planted: " k8 "},
+
+	{check: "minority", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => OK", fault: cutOff},
+	{check: "cut-reads", record: inTheCut, sound: "GET k => -TRYAGAIN", planted: "GET k => nil", fault: cutOff},
+	{check: "stale-served", sound: "=> nil", planted: "=> -TRYAGAIN", fault: cutOff,
+		record: strings.Repeat("x 1@ap-0:stale 3200..3300 GET k => -TRYAGAIN\n", 11) + "x 1@ap-0:stale 3200..3300 GET k => nil"},
+	{check: "deadline", record: inTheCut, sound: "3000..3100", planted: "3000..5600", fault: cutOff},
+	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -WRONGTYPE"},
+	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "full"},
+	{check: "progress", sound: "2000..2100 LPOP k => nil", planted: "2000..2100 LPOP k => -TRYAGAIN", fault: cutOff, record: `queue.pop 1 0..100 LPOP k => nil
+		queue.pop 1 2000..2100 LPOP k => nil
+		queue.pop 1 4000..4100 LPOP k => nil`},
+	{check: "polite-stop", record: "x 1 10..20 SET k v => OK", sound: "OK", planted: "-UNKNOWN", fault: polite},
+	// A refusal that is left over from an earlier fault is not the stop's. Each of these is.
+	politeCase(`13000..13001 SET {a}l 3 => -`+behind, "13000..13001 SET {a}l 3 => -TRYAGAIN"),
+	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "11900..12100 SET {a}k 1 => -UNKNOWN\nx 1 11900..12101"), // The first error came during the stop.
+	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "1500..12100 SET {a}k 1 => -UNKNOWN\nx 1 1500..12101"),
+	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "9000..9100 SET {a}k 1 => -UNKNOWN\nx 1 9000..9101"), // No fault explains it.
+	politeCase("x 1 13000", "x 1 11900..12500 SET {a}k 4 => -UNKNOWN\nx 1 13000"),                                            // Another write failed during the stop.
+	politeCase("x 1 13000", "x 1 11000..11100 SET {a}k 4 => OK\nx 1 13000"),                                                  // The refusals had ended.
+	politeCase("13000..13001", "23000..23001"),
+	politeCase("{a}l", "{b}l"),
+	politeCase("x 1 13000", "x 2 13000"),
+	politeCase("1500..1901", "1901..1902"), // The connection has never pipelined.
+	{check: "early-nil", record: "wait 1 0..3001 BLPOP k 3 => nil", sound: "3001", planted: "2999"},
+	{check: "early-nil", record: "wait 1 0..10 BLPOP k 3 => nil", sound: "wait 1", planted: "wait 1@ap-0", fault: jumped},
+	{check: "bystander", record: aside, sound: "aside 1 => OK", planted: "aside 1 => -TRYAGAIN", fault: out},
+	{check: "eval-aside", record: aside, sound: "1 {a}aside => OK", planted: "1 {a}aside => -TRYAGAIN", fault: out},
+
+	{check: "whole-step", record: refusedScript, sound: "=> [a]", planted: "=> []"},
+	{check: "whole-step", record: refusedScript, sound: "=> [a]", planted: "=> [a]\nfinal.step 9 9000..9001 LRANGE {h}done => [a]"},
+	{check: "whole-step", record: strings.Replace(refusedScript, "-CROSSSLOT", "0", 1), sound: "=> [a]", planted: "=> []"}, // Hidden by pcall
+	{check: "whole-step", record: twoSteps, sound: "[1 0 1]", planted: "[1 -ERR 1]"},
+	{check: "whole-step", record: twoSteps, sound: "[1 0 1]", planted: "-ERR"},
+	{check: "refusals", record: twoSteps, sound: "[1 0 1]", planted: "-OOM", profile: "full"},
+	{check: "undelivered", record: cutReply, sound: "in-doubt", planted: "undelivered"},
+	{check: "accounted", record: cutReply, sound: " [2 b 0 eu-0 undelivered]", planted: ""},
+	{check: "popped-once", record: cutReply, sound: "-BROKEN", planted: "a"},
+	{check: "login", record: "stranger 1@eu-0:stranger 0..10 LPOP k => -NOAUTH", sound: "-NOAUTH", planted: "nil"},
+	{check: "cluster-scan", sound: "-ERR", planted: "[]", record: `round.first 1@eu-0:cluster 0..10 KEYS * => [k1]
+		round.next 1@eu-1:cluster 20..30 KEYS * => -ERR`},
+	{check: "cluster-scan", sound: " k7 ", planted: " ", record: "round.first 1@eu-0:cluster 0..10 SCAN 0 => [0 " + manyKeys() + "]\n" +
+		"round.first 1@eu-0:cluster 20..30 KEYS * => " + manyKeys()},
+	{check: "backup", record: twoBackedUp, sound: "backup => [a]", planted: "backup => []"},
+	{check: "backup", record: twoBackedUp, sound: "backup => []", planted: "backup => [c]"}, // It is not of one point.
+
+	// An unseen entry accounts only for a scheduler's job whose reply arrived.
+	{check: "scheduler", record: strings.Replace(pushFails, "in-doubt", "unseen", 1), sound: "[a]\n\t\tsched.push 2 31..40 RPUSH ready a => -UNKNOWN", planted: "-BROKEN"},
+	{check: "accounted", record: strings.Replace(lateJob, "{q}hot => a", "{q}hot => -BROKEN", 1), sound: "in-doubt", planted: "unseen", fault: paused},
+	{check: "accounted", record: cutReply, sound: "undelivered", planted: "unseen"},
+	{check: "accounted", sound: "in-doubt", planted: "unseen", record: `member.add 1 0..10 SADD {m}set a => 1
+		final.member 9 9000..9001 WB.UNCLAIMED {m}set => [[1 a 0 eu-0 in-doubt]]`},
+	{check: "late-reply", record: lateJob, sound: "in-doubt", planted: "unseen", fault: paused},
+	{check: "ledger-keys", record: labelled, sound: "[[k 1]]", planted: "[]"},
+	{check: "ledger-keys", record: labelled, sound: "[[k 1]]", planted: "[[k 2]]"},
+}
+
+func politeCase(sound, planted string) testCase {
+	return testCase{check: "polite-stop", record: leftOver, sound: sound, planted: planted, fault: lateStop, earlier: killed}
+}
+
+func TestARefusalThatIsLeftOverFromAPoliteStopIsABreach(t *testing.T) {
+	firstStop := *killed
+	firstStop.Kind = "stop-node"
+	record := strings.ReplaceAll(leftOver, "1500..", "900..") // Its writes were sent before that stop, and so are not judged themselves.
+	if (testCase{fault: lateStop, earlier: &firstStop}).judge(record).breaches["polite-stop"] == nil {
+		t.Error("it is missed")
+	}
+}
+
+// These are judged while the cluster runs, and reach the report as they are.
+var sighted = words("owners", "calendar", "recovers", "no-crash")
+
+func TestEachCheckPassesASoundRecordAndFailsAPlantedFault(t *testing.T) {
+	for i, c := range cases {
+		t.Run(fmt.Sprint(c.check, "-", i), func(t *testing.T) {
+			if report := c.judge(c.record); !report.IsClean() {
+				t.Errorf("the sound record fails: %v", report.breaches)
+			}
+			if report := c.judge(strings.Replace(c.record, c.sound, c.planted, 1)); report.breaches[c.check] == nil {
+				t.Errorf("the planted fault is missed: %v", report.breaches)
+			}
+		})
+	}
+}
+
+func TestABadSightIsABreach(t *testing.T) {
+	for _, check := range sighted {
+		if Check(&History{Sights: []*Sight{{Check: check}}}).breaches[check] == nil {
+			t.Errorf("%s is missed", check)
+		}
+	}
+}
+
+func TestThePromisesNameExactlyTheChecksThatAreTested(t *testing.T) {
+	named, tested := map[string]bool{}, map[string]bool{"none": true}
+	each(promises(), func(p Promise) {
+		each(p.checks, func(check string) { named[check[strings.Index(check, ":")+1:]] = true })
+	})
+	each(cases, func(c testCase) { tested[c.check] = true })
+	each(sighted, func(check string) { tested[check] = true })
+	if !maps.Equal(named, tested) {
+		t.Errorf("named: %v\ntested: %v", slices.Sorted(maps.Keys(named)), slices.Sorted(maps.Keys(tested)))
+	}
+}
+
+func TestAVerdictForOneProfileIgnoresTheOthers(t *testing.T) {
+	total := NewReport()
+	total.Add(testCase{profile: "disks"}.judge(acrossShards))
+	total.Add(testCase{profile: "clocks"}.judge(strings.Replace(acrossShards, "[1 1]", "[nil 1]", 1)))
+	if total.checked["disks:linearizable"] == 0 || total.breaches["disks:linearizable"] != nil || total.breaches["linearizable"] == nil {
+		t.Error(total)
+	}
+}
+
+func (c testCase) judge(record string) *Report {
+	h := &History{Profile: c.profile, Sights: []*Sight{{Check: "settled"}}}
+	h.Faults = slices.DeleteFunc([]*Fault{c.earlier, c.fault}, func(f *Fault) bool { return f == nil })
+	for _, row := range strings.Split(record, "\n") {
+		op := parseOp(row)
+		if h.Ops = append(h.Ops, op); strings.HasPrefix(op.Role, "final") && !strings.Contains(record, "again.") {
+			again := *op
+			again.Role = "again." + op.Role
+			h.Ops = append(h.Ops, &again)
+		}
+	}
+	return Check(h)
+}
+
+func parseOp(row string) *Op {
+	request, reply, _ := strings.Cut(row, " => ")
+	fields := strings.Fields(request)
+	client, place, isPlaced := strings.Cut(fields[1], "@")
+	if !isPlaced {
+		place = "eu-0"
+	}
+	node, mode, _ := strings.Cut(place, ":")
+	sent, got, _ := strings.Cut(fields[2], "..")
+	id := number(client)
+	op := &Op{Role: fields[0], Client: id, Conn: id, Batch: id, Node: node, Mode: mode, Cmd: fields[3:], Sent: Time(number(sent)) * ms, Got: Time(number(got)) * ms}
+	if reply[0] == '-' {
+		op.Err = reply[1:]
+	} else {
+		op.Reply, _ = parseReply(strings.Fields(strings.NewReplacer("[", " [ ", "]", " ] ").Replace(reply)))
+	}
+	return op
+}
+
+func parseReply(tokens []string) (any, []string) {
+	switch first, rest := tokens[0], tokens[1:]; first {
+	case "nil":
+		return nil, rest
+	case "[":
+		items := []any{}
+		for rest[0] != "]" {
+			var item any
+			item, rest = parseReply(rest)
+			items = append(items, item)
+		}
+		return items, rest[1:]
+	}
+	return tokens[0], tokens[1:]
+}
+
+func manyKeys() string {
+	var keys []string
+	for i := range scanned {
+		keys = append(keys, fmt.Sprint("k", i))
+	}
+	return fmt.Sprint(keys)
+}

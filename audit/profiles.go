@@ -1,0 +1,59 @@
+package main
+
+import "time"
+
+// A workload starts clients. Its file also has the check of what they record.
+type workload func(r *Run)
+
+// A Profile's faults strike in turn, beginning at the seed, with a whole cluster between them.
+type Profile struct {
+	name      string
+	seconds   int // Zero means until each fault has struck once
+	faults    []fault
+	workloads []workload
+	settings  []string
+	database  string
+	shim      bool
+	isSecured bool // By TLS and a login
+}
+
+var everything = []workload{queue(240), rudeQueue, members, counters, registers, chains, transactions, once, pipelines, held, scheduler, expiry, pubsub, scans, waiters}
+
+func plus(more ...workload) []workload { return append(more, everything...) }
+
+var (
+	anyProcess = oneOf(down("kill", "node"), down("kill", "region"), down("stop", "node"), pause("node"), pause("region"))
+	anyLink    = oneOf(cutRegion, cutLink, mute, deafen, twoAgainstTwo, slow)
+	anyDisk    = oneOf(wipe, oldDisk, corrupt)
+	anyJump    = oneOf(jump("both", "node"), jump("mono", "node"), jump("both", "region"), jump("mono", "region"))
+
+	// With these, a short run makes checkpoints, and a replica that was away must copy a peer's state.
+	smallDisks = []string{`storage.log_size = "64 MiB"`, `tuning.retain_for_peers = "1 MiB"`}
+)
+
+var profiles = []Profile{
+	{name: "hot", seconds: 10, workloads: []workload{queue(5000)}, faults: []fault{func(Nemesis) { time.Sleep(sec) }}},
+	{name: "crashes", workloads: everything,
+		faults: []fault{down("kill", "node"), down("kill", "region"), down("kill", "all"), down("stop", "node"), pause("node"), pause("region"), pause("all")}},
+	{name: "links", workloads: everything, faults: []fault{cutRegion, slow, mute, twoAgainstTwo, cutLink, slow, deafen}},
+	{name: "disks", workloads: plus(ballast), settings: smallDisks, faults: []fault{wipe, oldDisk, corrupt, together(anyDisk, anyLink)}},
+	{name: "double", workloads: everything,
+		faults: []fault{together(anyProcess, anyLink), together(down("kill", "node"), down("kill", "region")), together(anyLink, down("kill", "all")), shardOut}},
+	{name: "moves", workloads: append(plus(mover, ballast), clusterScans), settings: smallDisks, faults: []fault{anyProcess, anyLink, down("kill", "all"), anyDisk, shardOut}},
+	{name: "resize", workloads: plus(waitingLine), faults: []fault{func(n Nemesis) { resize(shards + 1)(n); resize(shards)(n) }}},
+	{name: "database", workloads: everything, database: "3", faults: []fault{anyProcess, anyLink}},
+	{name: "aside", workloads: []workload{bystanders}, faults: []fault{lastShardOut}},
+	{name: "heal", seconds: 26, workloads: []workload{queue(240), counters, buffered}, faults: []fault{longCut}},
+	{name: "full", workloads: plus(refusedSteps, filler), settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{anyProcess, cutRegion}},
+	{name: "stalls", workloads: everything, shim: true, faults: []fault{stallAndKill, stall("gateway"), hungDisks, stall("quic"), stall("replica")}},
+	{name: "clocks", workloads: everything, shim: true,
+		faults: []fault{jump("both", "node"), stepWall("node"), anyJump, stepWall("all"), anyJump, stepWall("region"), coldStart}},
+	{name: "frozen", workloads: everything, shim: true, faults: []fault{freeze("node"), freeze("region"), freeze("shard"), freeze("all"), startBesideThawed}},
+	{name: "quorum", workloads: []workload{registers}, shim: true, settings: []string{`tuning.reads = "quorum"`},
+		faults: []fault{freeze("node"), anyJump, together(freeze("region"), anyLink)}},
+	{name: "steps", workloads: []workload{refusedSteps}, faults: []fault{anyProcess, anyLink, down("kill", "all")}},
+	{name: "tls", workloads: plus(resetters, strangers), isSecured: true, faults: []fault{down("kill", "node"), down("stop", "node"), pause("region"), anyLink}},
+	{name: "masters", workloads: []workload{scans, clusterScans}, faults: []fault{outageAndAftermath, anyProcess, anyLink, shardOut}},
+	{name: "backups", workloads: []workload{backups, mover}, shim: true,
+		faults: []fault{backUpAtWaking, anyProcess, anyLink, backUpAtWaking, anyDisk, anyJump, backUpAtWaking}},
+}
