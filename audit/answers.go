@@ -12,6 +12,9 @@ func checkErrors(h *History, r *Report) {
 		if op.Done() {
 			continue
 		}
+		if h.Profile == "ledger" && op.Failed("OOM") && op.IsWrite() {
+			continue // The only way to bound a ledger that nobody empties is to refuse pops too.
+		}
 		isUsual := op.Failed("TRYAGAIN", "UNKNOWN", "BROKEN", "UNSENT") || h.Profile == "full" && op.Failed("OOM", "EXECABORT")
 		isCaused := op.Failed("ERR", "BUSY") && slices.Contains(words("runaway", "move", "queue.requeue"), op.Role) || op.Failed("MOVED") && op.Mode == "cluster"
 		isCaused = isCaused || op.WasProvoked() || op.Failed("ERR") && strings.HasPrefix(op.Role, "round.") || op.Failed("NOAUTH") && op.Mode == "stranger"

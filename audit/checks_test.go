@@ -223,6 +223,7 @@ var cases = []testCase{
 	{check: "undelivered", record: cutReply, sound: "in-doubt", planted: "undelivered"},
 	{check: "accounted", record: cutReply, sound: " [2 b 0 eu-0 undelivered]", planted: ""},
 	{check: "popped-once", record: cutReply, sound: "-BROKEN", planted: "a"},
+	{check: "bounded", record: "memory 1 0..10 INFO memory => used_memory_dataset:50000000", sound: ":5", planted: ":50"},
 	{check: "login", record: "stranger 1@eu-0:stranger 0..10 LPOP k => -NOAUTH", sound: "-NOAUTH", planted: "nil"},
 	{check: "cluster-scan", sound: "-ERR", planted: "[]", record: `round.first 1@eu-0:cluster 0..10 KEYS * => [k1]
 		round.next 1@eu-1:cluster 20..30 KEYS * => -ERR`},

@@ -23,7 +23,7 @@ const patience = 15 * sec
 const padding = "(3 MB)"
 
 // widening stands in the record for 1,000 bytes at the end of an item.
-const widening = "(1 kB)"
+const widening = "(1kB)"
 
 var wide = strings.Repeat("~", 1000)
 
