@@ -1,0 +1,13 @@
+# 25. The simulator's judges excused wrong answers after a clock fault
+
+**Fixed in part.**
+
+**How it showed.** Of 300 stormy seeds with wrong clocks, 113 were no longer judged for real-time order or early expiry after their first suspension or short jump. Once any wall clock had been wrong, a subscriber could miss all later messages.
+
+**Cause.** One node's fault was counted as "most clocks are wrong".
+
+**Fix.** The judges count the wrong clocks. They also ask that a late reply to a blocking pop or a lone `WB.ONCE` is in the ledger, and hold `WB.HOLD` to any pipeline in one slot.
+
+**Cost.** None.
+
+**Test.** `waybill-sim cluster --only --clocks --pubsub --weather stormy`.
