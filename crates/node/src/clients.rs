@@ -86,7 +86,7 @@ impl ClientSocket for Socket {
         self.has_unread_bytes()
     }
 
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Socket::write(self, &[IoSlice::new(bytes)])
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        Socket::write(self, &[IoSlice::new(bytes)]).map(drop)
     }
 }

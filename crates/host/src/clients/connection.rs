@@ -16,6 +16,7 @@ pub trait Connection {
     /// Whether the connection was reset, or timed out.
     fn has_failed(&self) -> bool;
 
+    /// No more than this much can have left.
     fn written(&self) -> u64;
     /// The other host has acknowledged at least this much.
     fn acknowledged(&mut self) -> u64;
@@ -50,6 +51,7 @@ pub trait ClientSocket: Connection {
     ) -> io::Result<&'a [u8]>;
     /// Asks the kernel whether input is waiting, which the last poll may not have reported.
     fn has_input(&self) -> bool;
-    /// Writes once, and returns how much was taken.
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize>;
+    /// Writes once. [`Connection::written`] shows how much was taken, even after an error: TLS can
+    /// send several records before one fails.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()>;
 }

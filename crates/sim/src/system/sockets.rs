@@ -25,6 +25,8 @@ pub enum Up {
     Bytes(Vec<u8>),
     Fin,
     Reset,
+    /// A reset that strikes in the middle of the next write, when its bytes have left.
+    ResetInWrite,
     /// This much of all output has arrived. The client may never read it.
     Acknowledged(u64),
 }
@@ -46,6 +48,7 @@ struct Socket {
     has_unpolled: bool,
     incoming: Incoming,
     is_full: bool,
+    fails_in_write: bool,
     written: u64,
     acknowledged: u64,
     dice: Dice,
@@ -121,16 +124,16 @@ impl ClientSocket for Socket {
         self.has_unpolled || !self.unread.is_empty()
     }
 
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.is_full || bytes.is_empty() {
-            return Ok(0);
+            return Ok(());
         }
         let is_partial = self.dice.chance(0.1);
         let length = if is_partial { 1 + self.dice.below(bytes.len()) } else { bytes.len() };
         self.send(Down::Bytes(bytes[..length].to_vec()));
         self.count_call(length);
         self.written += length as u64;
-        Ok(length)
+        if self.fails_in_write { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
     }
 }
 
@@ -181,6 +184,7 @@ impl Sockets {
         match up {
             // The poll does not report an acknowledgement.
             Up::Acknowledged(total) => return socket.acknowledged = socket.acknowledged.max(total),
+            Up::ResetInWrite => return socket.fails_in_write = true,
             Up::Reset => socket.incoming = Incoming::Reset,
             _ if socket.is_hung_up() => return,
             Up::Fin => socket.incoming = Incoming::Finished,
@@ -208,6 +212,7 @@ impl Sockets {
             has_unpolled: false,
             incoming: Incoming::Open,
             is_full: false,
+            fails_in_write: false,
             written: 0,
             acknowledged: 0,
             dice,

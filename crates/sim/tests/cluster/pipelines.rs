@@ -282,3 +282,17 @@ fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
         assert_eq!(broken.promise, "no holes");
     }
 }
+
+/// The write that sent these replies failed, and its bytes were counted as unwritten.
+#[test]
+fn a_job_whose_reply_left_in_a_write_that_failed_is_not_called_undelivered() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let (worker, tag) = (script.client(0), script.tag(0));
+    script.ask(worker, write(format!("RPUSH {tag}q i1")));
+    script.reset_in_next_write(worker);
+    assert_eq!(script.ask(worker, write(format!("LPOP {tag}q"))), "i1");
+    script.wait(1000);
+    let operator = script.client(1);
+    assert!(script.ask(operator, Ask::Unclaimed(format!("{tag}q"))).contains("in-doubt"));
+    script.end();
+}

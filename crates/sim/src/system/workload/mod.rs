@@ -237,7 +237,14 @@ impl Workload {
             } else if self.is_rude && self.dice.chance(0.3) {
                 world.die_slowly(line.connection, self.dice.millis(&[20, 200, 200]));
             } else {
-                world.hang_up(line.connection, self.is_rude && self.dice.chance(0.4));
+                let resets = self.is_rude && self.dice.chance(0.4);
+                let is_owed =
+                    world.is_open(line.connection) && world.unanswered(line.connection) > 0;
+                if resets && is_owed && line.connection % 2 == 0 {
+                    world.reset_in_next_write(line.connection);
+                } else {
+                    world.hang_up(line.connection, resets);
+                }
             }
         }
         if is_broken && self.dice.chance(0.5) {
