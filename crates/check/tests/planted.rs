@@ -599,3 +599,11 @@ fn a_run_that_did_too_little_does_not_pass() {
         assert!(!report.passed && report.verdicts.with_status(Status::Broken).is_empty());
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 56")]
+fn known_bug_56_a_refusal_that_took_a_minute_fails_the_check() {
+    let report = judge("1 0-60000 INCR {a}counter = -TRYAGAIN \n final {a}counter nil", 0);
+    let broken = report.verdicts.with_status(Status::Broken);
+    assert!(!broken.is_empty(), "bug 56: no verdict objects, though 1.5 s are promised");
+}

@@ -1,0 +1,146 @@
+//! Promises that are still broken. Each test asserts what should hold, and is expected to fail at
+//! the assertion that names its bug. `journal/bugs/` describes them.
+
+use std::time::Duration;
+
+use resp::Reply;
+use waybill_sim::system::history::ConnectionId;
+use waybill_sim::system::load::{Command, Traffic};
+use waybill_sim::system::{Capacity, Crash, Feature, Plan};
+
+use crate::hand_overs;
+use crate::scene::Scene;
+use crate::script::{Script, millis, write};
+
+fn raw(script: &mut Script, node: usize, command: String) -> ConnectionId {
+    let connection = script.connect_raw(node);
+    script.send_raw(connection, &[command]);
+    connection
+}
+
+/// The last replica still gets every envelope through one peer, but hears too few to start.
+#[test]
+#[should_panic(expected = "bug 38")]
+fn known_bug_38_a_replica_that_cannot_apply_keeps_a_bounded_backlog() {
+    let log_size = 1 << 20;
+    let mut scene = Scene::new(Plan { log_size, ..Plan::finite(1, 4) });
+    for peer in [0, 2] {
+        scene.cut(3, peer);
+        scene.cut(peer, 3);
+    }
+    scene.crash(3, Crash::Kill);
+    scene.start(3);
+    scene.add(Traffic { value_bytes: Some(20_000), ..Traffic::new(0, 0, Command::Set(4), 50.0) });
+    let span = scene.run(20_000);
+    assert!(scene.load.measure(&span, |_| true).done() > 800);
+    let used = scene.copy_disks(3)[&0].used_bytes();
+    assert!(used < 4 * log_size as u64, "bug 38: 80 KB of data take {used} bytes of disk");
+}
+
+#[test]
+#[should_panic(expected = "bug 44")]
+fn known_bug_44_a_shard_serves_again_once_two_dead_shards_are_excused() {
+    let mut script = Script::new(Plan::new(3, 4));
+    (0..3).for_each(|shard| script.stop_shard(shard));
+    script.wait(1000);
+    script.excuse(0, &[1, 2]);
+    script.start_shard(0);
+    script.wait(45_000);
+    let (client, key) = (script.client(0), script.tag(0));
+    let answer = script.ask(client, write(format!("RPUSH {key}jobs a")));
+    assert_eq!(answer, "1", "bug 44: the healthy shard does not serve");
+}
+
+#[test]
+#[should_panic(expected = "bug 46")]
+fn known_bug_46_lossy_udp_falls_back_to_a_sound_tcp() {
+    let mut scene = Scene::new(Plan { features: [Feature::Packets].into(), ..Plan::finite(1, 4) });
+    scene.add_queue(0, 60.0);
+    scene.run(1500);
+    scene.impair_packets(|_, _| true, |it| it.loss = 0.25);
+    scene.run(10_000);
+    let span = scene.run(5000);
+    scene.run(2000);
+    let calls = scene.load.measure(&span, |_| true);
+    assert!(calls.failed() == 0, "bug 46: {calls}");
+}
+
+/// Any outage strands the pops that are in flight when it begins, which is one for each worker.
+#[test]
+#[should_panic(expected = "bug 48")]
+fn known_bug_48_pops_are_refused_while_a_majority_of_disks_hang() {
+    let mut script = Script::new(Plan::new(1, 4));
+    let (client, key) = (script.client(0), script.tag(0));
+    for job in 0..40 {
+        script.ask(client, write(format!("RPUSH {key}jobs j{job}")));
+    }
+    [2, 3].into_iter().for_each(|node| script.stall_disk(node, millis(20_000)));
+    for _ in 0..10 {
+        raw(&mut script, 0, format!("LPOP {key}jobs"));
+        script.wait(2000);
+    }
+    script.wait(10_000);
+    let stranded = script.unclaimed(0);
+    assert!(stranded <= 2, "bug 48: one worker stranded {stranded} jobs");
+}
+
+/// The simulator's TCP loses nothing, so a narrow connection stands in for one that loss has slowed.
+#[test]
+#[should_panic(expected = "bug 51")]
+fn known_bug_51_a_write_of_8_mb_succeeds_within_five_tries() {
+    let link =
+        waybill_sim::bandwidth::Bandwidth { bytes_per_second: 4_000_000, queue_bytes: 32 << 20 };
+    let plan = Plan {
+        bandwidths: vec![Some(link); 4],
+        upload_sizes: Default::default(),
+        ..Plan::new(1, 4)
+    };
+    let mut script = Script::new(plan);
+    let command = format!("SET {}large {}", script.tag(0), "x".repeat(8_000_000));
+    let replies = [(); 5].map(|()| {
+        let connection = raw(&mut script, 3, command.clone());
+        script.wait(3000);
+        script.take_raw(connection).remove(0).1
+    });
+    assert!(replies.contains(&Reply::OK), "bug 51: {replies:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 55")]
+fn known_bug_55_blocked_pops_keep_their_order_through_a_move() {
+    let mut script = Script::new(hand_overs::plan());
+    let tag = script.tag(0);
+    let mut park = |node, count| {
+        let workers = Vec::from_iter(
+            (0..count).map(|_| raw(&mut script, node, format!("BLPOP {tag}jobs 0"))),
+        );
+        script.wait(1000);
+        workers
+    };
+    let (_early, late) = (park(3, 150), park(0, 20));
+    hand_overs::start(&mut script, &tag);
+    for job in 0..140 {
+        raw(&mut script, 4, format!("RPUSH {tag}jobs j{job}"));
+        script.wait(30);
+    }
+    script.wait(2000);
+    let served = late.into_iter().filter(|&worker| !script.take_raw(worker).is_empty()).count();
+    assert_eq!(served, 0, "bug 55: jobs went to the workers that came later");
+}
+
+/// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_link_that_suddenly_narrows_strands_no_job() {
+    let mut scene = Scene::new(Plan::finite(1, 4));
+    scene.add_queue(0, 100.0);
+    scene.run(2000);
+    for node in 0..4 {
+        scene.set_capacity(node, Capacity { network_bytes_per_second: 500e3, ..Capacity::VM });
+    }
+    scene.run(8000);
+    (0..4).for_each(|node| scene.set_capacity(node, Capacity::VM));
+    scene.finish_load();
+    scene.run_for(Duration::from_secs(8)).unwrap();
+    assert_eq!(scene.unclaimed(0), 0, "bug 57: jobs are in the ledger, and no node failed");
+}
