@@ -12,6 +12,10 @@ use crate::event::ClientId;
 /// A connection that holds no more than this is not counted, and never evicted.
 const FREE_BYTES: usize = 16 << 10;
 
+/// What the connections that have not logged in may hold together, such as behind a password that
+/// waits for its hash.
+pub const STRANGERS_BYTES_MAX: usize = 64 << 20;
+
 pub struct Unfinished {
     limit: usize,
     total: usize,

@@ -203,3 +203,47 @@ fn a_user_sees_its_own_permissions_and_no_others() {
         assert!(session.send(command).starts_with("-NOPERM"), "{command}");
     }
 }
+
+#[test]
+fn reset_gives_a_stranger_no_more_time() {
+    let mut session = Session::stranger();
+    let nine = Duration::from_secs(9);
+    session.gateway.handle_input(nine, session.client, b"RESET\r\n");
+    assert_eq!(session.replies(nine), "+RESET\r\n");
+    session.replies(Duration::from_secs(11));
+    assert!(session.has_asked(Event::Abort));
+}
+
+#[test]
+fn a_guess_is_counted_once_whether_or_not_its_client_waits() {
+    let mut session = Session::stranger();
+    session.send("AUTH app secret");
+    session.judge(Verdict::Denied);
+    assert_eq!(session.gateway.stats().wrong_passwords, 1);
+    session.send("AUTH app secret");
+    let attempt = session.gateway.poll_attempt().unwrap();
+    session.gateway.handle_verdict(attempt.client, Verdict::Busy);
+    assert_eq!(session.gateway.stats().wrong_passwords, 2);
+}
+
+#[test]
+fn strangers_who_send_on_behind_their_passwords_evict_only_each_other() {
+    let mut user = Session::of(Role::Admin);
+    let half = "x".repeat(50_000);
+    user.gateway.handle_input(
+        START,
+        user.client,
+        format!("*2\r\n$4\r\nECHO\r\n$100000\r\n{half}").as_bytes(),
+    );
+    let input = format!("AUTH app guess\r\n{}", "x".repeat(100_000));
+    let strangers = Vec::from_iter((0..1000).map(|_| {
+        let peer = "10.0.0.2:1".parse().unwrap();
+        let id = user.gateway.handle_connect(START, peer, waybill_gateway::Entrance::Plain);
+        user.gateway.handle_input(START, id, input.as_bytes());
+        id
+    }));
+    (0..1000).for_each(|_| drop(user.replies(START)));
+    let evicted = strangers.iter().filter(|&&id| user.gateway.output(id).starts_with(b"-OOM"));
+    assert_eq!(evicted.count(), 1000 - (64 << 20) / 100_000);
+    assert!(user.send(&half).starts_with("$100000"));
+}

@@ -10,11 +10,29 @@ use host::Settings;
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 
-pub fn load(path: &Path, name: &str) -> Result<(Identity, Option<ClientTls>)> {
+/// Reads a cluster file, and refuses one that every node would refuse.
+pub fn load_cluster_file(path: &Path) -> Result<Config> {
     let config = Config::load(path)?;
+    crate::passwords::check_hashes(&config.users)?;
+    Ok(config)
+}
+
+/// Reads and checks all that a node starts with. For a reload, `running` is what it has so far.
+pub fn load(
+    path: &Path,
+    name: &str,
+    running: Option<&Identity>,
+) -> Result<(Identity, Option<ClientTls>)> {
+    let config = load_cluster_file(path)?;
     let me = config.node_id(name)?;
     let client_tls = ClientTls::load(&config, me)?;
-    Ok((Identity::new(config, me)?, client_tls))
+    let identity = Identity::new(config, me)?;
+    // A node that is alone has nobody to refuse it.
+    if let Some(tls) = identity.tls.as_ref().filter(|_| identity.config.nodes.len() > 1) {
+        let before = running.and_then(|running| running.tls.as_ref());
+        tls.check_acceptable(before, identity.config.certified_name(me))?;
+    }
+    Ok((identity, client_tls))
 }
 
 pub fn of(config: &Config, me: NodeId) -> Settings<'_> {

@@ -5,7 +5,6 @@ use std::{io, process, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing::error;
 
 use crate::Wake;
 use crate::reload::Reloader;
@@ -33,9 +32,7 @@ pub fn watch(
         let mut is_leaving = false;
         for signal in signals.forever() {
             match signal {
-                SIGHUP => reloader.reload(&send).unwrap_or_else(|error| {
-                    error!("the cluster file was not reloaded: {error:#}");
-                }),
+                SIGHUP => reloader.reload(&send),
                 _ if is_leaving => process::exit(128 + signal),
                 _ => send(Command::Leave),
             }

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anstream::println;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use node::certificates;
 use node::init::{self, Login, NewShards, Plan};
 
@@ -128,7 +128,6 @@ pub fn hash_password() -> Result<()> {
         true => rpassword::prompt_password("Password: ")?,
         false => io::stdin().lines().next().transpose()?.unwrap_or_default(),
     };
-    ensure!(!password.is_empty(), "the password is empty");
     println!("{}", node::hash_password(password.as_bytes())?);
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -461,16 +462,87 @@ fn a_reload_changes_users_and_keeps_the_old_settings_if_it_is_wrong() {
 
     let mut hasher = site.command("hash-password");
     let mut hasher = hasher.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    hasher.stdin.take().unwrap().write_all(b"fresh\n").unwrap();
+    hasher.stdin.take().unwrap().write_all(b"a-fresh-password\n").unwrap();
     let hash = String::from_utf8(hasher.wait_with_output().unwrap().stdout).unwrap();
     let user = format!("[[user]]\nname = 'new'\nrole = 'admin'\npassword_hash = '{}'", hash.trim());
     site.edit(|file| file.replace("[0, 1]", "[0]").replace("\"viewer\"", "\"other\"") + &user);
     site.reload("a-0", "reloaded addresses");
 
-    site.passwords.insert("new".into(), "fresh".into());
+    site.passwords.insert("new".into(), "a-fresh-password".into());
     set(&mut site.connect(2, Some("new")), "k");
     set(&mut app, "k");
     assert!(viewer.call(&["PING"]).is_err());
+}
+
+#[test]
+fn a_refused_reload_is_critical_until_one_succeeds() {
+    let mut site = Site::found(1);
+    set(&mut site.connect(2, Some("app")), "k");
+    let sound = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("sound.toml"), &sound).unwrap();
+    let status = |site: &Site, file| {
+        site.run(&format!("status --config {file} --json")).unwrap_or_else(|it| it)
+    };
+    let is_flagged = |site: &Site| {
+        site.metric("reload_refused", "a", "") == 1.0
+            && status(site, "sound.toml").contains("reload-refused")
+    };
+
+    site.edit(|file| {
+        file + "[[user]]\nname = 'new'\nrole = 'admin'\npassword_hash = '$argon2id$v=19'"
+    });
+    assert!(status(&site, "cluster.toml").contains("the password_hash of new is damaged"));
+    site.reload("a-0", "not reloaded: the password_hash of new is damaged");
+    eventually("the finding", || is_flagged(&site).then_some(()));
+    site.edit(|_| sound);
+    site.reload("a-0", "reloaded addresses");
+    eventually("its end", || (site.metric("reload_refused", "a", "") == 0.0).then_some(()));
+    site.kill("a-0");
+}
+
+#[test]
+fn a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start() {
+    let mut site = Site::found(2);
+    set(&mut site.connect(2, Some("app")), "k");
+    site.run("init --dir spare --region a=127.0.0.2").unwrap();
+    let [old, new] = ["certs/ca.pem", "spare/certs/ca.pem"]
+        .map(|file| fs::read_to_string(site.path(file)).unwrap());
+    fs::copy(site.path("cluster.toml"), site.path("spare/cluster.toml")).unwrap();
+    site.run("certify --config spare/cluster.toml --name a-0").unwrap();
+    for file in ["certs/a-0.pem", "certs/a-0.key"] {
+        fs::copy(site.path(&format!("spare/{file}")), site.path(file)).unwrap();
+    }
+    site.reload("a-0", "not reloaded: the other nodes would refuse");
+    site.start("second", "cluster.toml", "a-0");
+    assert_ne!(site.exit_code("second"), Some(0));
+    assert!(site.log("second").contains("the other nodes would refuse"));
+
+    fs::write(site.path("certs/ca.pem"), old + &new).unwrap();
+    site.reload("a-0", "not reloaded: the other nodes may not know");
+}
+
+#[test]
+fn only_its_owner_can_read_a_file_with_password_hashes() {
+    let site = Site::init(1);
+    assert_eq!(fs::metadata(site.path("cluster.toml")).unwrap().mode() & 0o077, 0);
+}
+
+/// The kernel shows the limit as the size of the segments that the dialler may send.
+#[test]
+fn the_ports_that_other_regions_dial_keep_to_small_segments() {
+    let mut site = Site::init(1);
+    site.edit(|file| {
+        let open = |file: String, port| {
+            file.replace(&format!("127.0.0.2:{port}"), &format!("0.0.0.0:{port}"))
+        };
+        [site.port + 1, site.port + 2].into_iter().fold(file, open)
+    });
+    site = site.form_and_start(1);
+    set(&mut site.connect(2, Some("app")), "k");
+    for port in [site.port + 1, site.port + 2] {
+        let socket = TcpStream::connect(("127.0.0.2", port)).unwrap();
+        assert!(socket2::SockRef::from(&socket).tcp_mss().unwrap() <= 1220, "{port}");
+    }
 }
 
 #[test]
@@ -553,7 +625,9 @@ fn a_guesser_does_not_lock_out_a_first_login_from_its_own_address() {
     let mut guessers = Vec::from_iter((0..20).map(|_| site.connect(2, None)));
     let mut honest = site.connect(2, None);
     for (index, guesser) in guessers.iter_mut().enumerate() {
-        (0..500).for_each(|guess| guesser.queue(&["AUTH", "app", &format!("{index}-{guess}")]));
+        (0..500).for_each(|guess| {
+            guesser.queue(&["AUTH", "app", &format!("a-long-enough-guess-{index}-{guess}")])
+        });
         guesser.flush().unwrap();
     }
     assert!(matches!(guessers[19].receive(), Ok(Reply::Error(_)) | Err(_)));

@@ -71,12 +71,12 @@ fn while_counting(mut client: Client, work: impl FnOnce()) {
 
 #[test]
 fn a_cluster_with_tls_and_users_grows_and_shrinks_under_its_clients() {
-    let hash = node::hash_password(b"secret").unwrap();
+    let hash = node::hash_password(b"a-password-of-some-length").unwrap();
     let cluster = TestCluster::start_with(1, |options| {
         (options.tls, options.regions) = (true, Some(3));
         options.settings =
             format!("user = [{{ name = 'app', role = 'read-write', password_hash = '{hash}' }}]");
-        let (user, password) = (Some("app".into()), Some("secret".into()));
+        let (user, password) = (Some("app".into()), Some("a-password-of-some-length".into()));
         options.login = Login { user, password, ..Login::default() };
     });
     let first_nodes = cluster.nodes().unwrap();

@@ -48,9 +48,9 @@ fn its_data_outlives_a_kill_and_a_change_of_options() {
     assert!(String::from_utf8(status).unwrap().contains("1 of 1 shard writable"));
     drop(server);
 
-    let (server, mut client) = serve(&folder, port + 4, " --password hush");
+    let (server, mut client) = serve(&folder, port + 4, " --password a-password-of-some-length");
     assert!(call(&mut client, "LPOP jobs").is_error());
-    assert_eq!(call(&mut client, "AUTH hush"), Reply::OK);
+    assert_eq!(call(&mut client, "AUTH a-password-of-some-length"), Reply::OK);
     assert_eq!(call(&mut client, "LPOP jobs"), Reply::bulk("a"));
     drop(server);
 

@@ -52,6 +52,7 @@ pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Resul
     if let Some(address) = &at_start.config.nodes[at_start.me].http {
         let listener = runtime.block_on(tokio::net::TcpListener::bind(address.resolve()?));
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        crate::net::far::limit_segments((&listener).into())?;
         runtime.spawn(Server::new(identity, reporter.clone()).run(listener));
         info!("metrics, health and the live page are at http://{address}");
     }

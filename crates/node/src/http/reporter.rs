@@ -72,6 +72,7 @@ impl Reporter {
         let (info, info_receiver) = watch::channel(Sections::new());
         let wants_slots = Arc::<AtomicBool>::default();
         let probe = Probe {
+            reload_was_refused: Arc::default(),
             is_wanted: is_wanted.clone(),
             wants_slots: wants_slots.clone(),
             samples: sample_sender,

@@ -62,6 +62,16 @@ impl FarSockets {
     }
 }
 
+/// Has every connection that the listener accepts keep to small segments, in both directions. That
+/// covers each kind of link, and the tools, whoever dials.
+pub fn limit_segments(listener: SockRef) -> io::Result<()> {
+    let address = listener.local_addr()?.as_socket();
+    if address.is_some_and(|address| address.ip().is_loopback()) {
+        return Ok(());
+    }
+    listener.set_tcp_mss(SMALL_SEGMENT_BYTES)
+}
+
 /// Begins to connect without blocking, once `adjust` has seen the socket.
 pub fn connect(
     address: SocketAddr,
