@@ -42,6 +42,7 @@ fn recover_with(disk: &SimulatedDisk, spare_bytes: u64) -> Result<(Opened, State
             Ok::<_, Infallible>(())
         })?;
     }
+    opened.checkpoints.remove_unused()?;
     apply(&mut state, &opened.records);
     Ok((opened, state))
 }
@@ -221,6 +222,31 @@ fn a_log_that_is_gone_altogether_is_not_taken_for_a_new_one() {
     recover(&disk).unwrap().0.log.append(&[vec![1; 900].into()]).unwrap();
     disk.remove("log-0000000000000000").unwrap();
     assert!(matches!(recover(&disk), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn a_disk_that_lacks_a_file_is_left_as_it_is() {
+    let contents = |disk: &SimulatedDisk| {
+        let names = disk.list().unwrap().into_iter();
+        Vec::from_iter(names.map(|name| (disk.read(&name).unwrap(), name)))
+    };
+    let (unused, restored) = (SimulatedDisk::default(), SimulatedDisk::default());
+    recover(&unused).unwrap();
+    let mut checkpoints = recover(&restored).unwrap().0.checkpoints;
+    let mut draft = checkpoints.begin([1]).unwrap().0;
+    draft.write(1, b"state").unwrap();
+    draft.commit(vec![Bytes::from_static(b"head")], 0).unwrap();
+    for disk in (0..20).map(|seed| filled(seed).0).chain([unused, restored]) {
+        for name in disk.list().unwrap() {
+            let disk = disk.copy();
+            disk.remove(&name).unwrap();
+            let before = contents(&disk);
+            match recover(&disk) {
+                Ok(_) => assert!(name != "manifest" && !name.starts_with("pack"), "{name}"),
+                Err(_) => assert!(contents(&disk) == before, "{name}"),
+            }
+        }
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::disk::Disk;
 use crate::{Error, Result, sealed};
 
 const MAGIC: &[u8; 4] = b"WBCP";
-const NAME: &str = "manifest";
+pub(super) const NAME: &str = "manifest";
 const UNFINISHED_NAME: &str = "manifest.new";
 
 #[derive(Clone, Message)]
@@ -40,13 +40,10 @@ pub(super) struct Extent {
 }
 
 impl Manifest {
-    pub fn read(disk: &dyn Disk) -> Result<Option<Manifest>> {
-        let file = match disk.read(NAME) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => file.map_err(Error::reading(NAME))?,
-        };
+    pub fn read(disk: &dyn Disk) -> Result<Manifest> {
+        let file = disk.read(NAME).map_err(Error::reading(NAME))?;
         let body = sealed::unseal(MAGIC, NAME, file)?;
-        Manifest::decode(body).map(Some).map_err(|problem| Error::unintelligible(NAME, problem))
+        Manifest::decode(body).map_err(|problem| Error::unintelligible(NAME, problem))
     }
 
     /// Replaces the manifest, and returns its size. The packs that it names must be synced.

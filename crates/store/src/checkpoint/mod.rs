@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
-use crate::disk::{Disk, list_numbered, numbered};
+use crate::disk::{Disk, exists, list_numbered, numbered, size_of};
 use crate::{Error, Options, Position, Result, log};
 pub use draft::Draft;
 use manifest::{Extent, Manifest};
@@ -35,13 +35,16 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub(crate) fn open(
-        disk: Arc<dyn Disk>,
-        options: Options,
-    ) -> Result<(Checkpoints, Option<Vec<Bytes>>)> {
+    pub(crate) fn open(disk: Arc<dyn Disk>, options: Options) -> Result<(Checkpoints, Vec<Bytes>)> {
         let mut manifest = Manifest::read(&*disk)?;
-        let head = manifest.as_mut().map(|manifest| std::mem::take(&mut manifest.head));
-        Ok((Checkpoints { disk, options, manifest: manifest.unwrap_or_default() }, head))
+        for (&pack, &bytes) in &manifest.pack_bytes {
+            let name = numbered(PREFIX, pack);
+            if size_of(&*disk, &name)? < bytes {
+                return Err(Error::damaged(name, "it is too short"));
+            }
+        }
+        let head = std::mem::take(&mut manifest.head);
+        Ok((Checkpoints { disk, options, manifest }, head))
     }
 
     /// The position from which the log continues this checkpoint.
@@ -117,6 +120,16 @@ impl Checkpoints {
         Manifest::remove_unfinished(&*self.disk)?;
         log::cut_before(&*self.disk, self.manifest.log_position, self.options)
     }
+}
+
+/// Whether the disk has a manifest, or a pack, which shows that it once had one.
+pub(crate) fn has_begun(disk: &dyn Disk) -> Result<bool> {
+    Ok(exists(disk, manifest::NAME)? || !list_numbered(disk, PREFIX)?.is_empty())
+}
+
+/// Gives a new disk its first manifest, which names no part and the log's beginning.
+pub(crate) fn begin(disk: &dyn Disk, options: Options) -> Result<()> {
+    Manifest::default().commit(disk, options.flush_bytes).map(drop)
 }
 
 /// The fullest packs whose dead bytes fit in `allowance` together, with their sizes.

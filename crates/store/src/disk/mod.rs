@@ -40,6 +40,16 @@ pub trait File: Send {
     fn sync(&mut self) -> io::Result<()>;
 }
 
+pub(crate) fn exists(disk: &dyn Disk, name: &str) -> crate::Result<bool> {
+    let names = disk.list().map_err(crate::Error::io("list", "the folder"))?;
+    Ok(names.iter().any(|it| it == name))
+}
+
+/// The size of a file that must be there.
+pub(crate) fn size_of(disk: &dyn Disk, name: &str) -> crate::Result<u64> {
+    disk.open(name).and_then(|file| file.size()).map_err(crate::Error::reading(name))
+}
+
 /// A file name that sorts by `number`.
 pub(crate) fn numbered(prefix: &str, number: u64) -> String {
     format!("{prefix}-{number:016x}")

@@ -17,11 +17,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::disk::{Disk, File, list_numbered, numbered};
-use crate::{Error, Options, Result};
-use format::Segment;
-use replay::Tail;
+use crate::disk::{Disk, File, exists, list_numbered, numbered, size_of};
+use crate::{Error, Options, Result, sealed};
+use format::{SEGMENT_HEADER_BYTES, Segment};
 pub(crate) use replay::replay;
+use replay::{Replay, Tail};
 use watermark::Watermark;
 
 const PREFIX: &str = "log";
@@ -74,16 +74,13 @@ impl Log {
         self.end
     }
 
-    /// Carries on after the last sound frame, or starts a log on an empty disk.
-    pub(crate) fn resume(
-        disk: Arc<dyn Disk>,
-        options: Options,
-        tail: Option<&Tail>,
-    ) -> Result<Log> {
-        let (head, end) = match tail {
-            Some(tail) => (Head::reopen(&*disk, tail)?, tail.end),
-            None => (Head::begin(&*disk, options, 0)?, 0),
-        };
+    /// Carries on after the last sound frame, and clears away what a crash has left beyond it.
+    pub(crate) fn resume(disk: Arc<dyn Disk>, options: Options, replay: &Replay) -> Result<Log> {
+        if let Some(name) = replay.stillborn.map(|start| numbered(PREFIX, start)) {
+            let removed = disk.remove(&name).and_then(|()| disk.sync_folder());
+            removed.map_err(Error::io("remove", &name))?;
+        }
+        let (head, end) = (Head::reopen(&*disk, &replay.tail)?, replay.tail.end);
         let watermark = Watermark::open(&*disk, end)?;
         Ok(Log { disk, options, head, watermark, end, buffer: Vec::new(), failed: false })
     }
@@ -153,6 +150,38 @@ impl Head {
     fn sync(&mut self) -> Result<()> {
         self.file.sync().map_err(Error::io("sync", &self.name))
     }
+}
+
+/// Fails if the watermark or a segment is of another format.
+pub(crate) fn check_format(disk: &dyn Disk) -> Result<()> {
+    Watermark::read(disk)?;
+    list_numbered(disk, PREFIX)?.into_iter().try_for_each(|start| {
+        let (name, mut header) = (numbered(PREFIX, start), vec![0; SEGMENT_HEADER_BYTES]);
+        let read = disk.open(&name).and_then(|file| file.read_at(0, &mut header));
+        let decode = |()| Segment::decode(&name, start, &header.into());
+        sealed::ignore_damage(read.map_err(Error::reading(&name)).and_then(decode))
+    })
+}
+
+/// Whether the disk has more of a log than [`begin`] leaves.
+pub(crate) fn has_begun(disk: &dyn Disk) -> Result<bool> {
+    let has_frames = match list_numbered(disk, PREFIX)?[..] {
+        [] => false,
+        [0] => !is_frameless(disk, 0)?,
+        _ => true,
+    };
+    let has_spares = !list_numbered(disk, SPARE_PREFIX)?.is_empty();
+    Ok(has_frames || has_spares || exists(disk, watermark::NAME)?)
+}
+
+/// Gives a new disk its first segment.
+pub(crate) fn begin(disk: &dyn Disk, options: Options) -> Result<()> {
+    Head::begin(disk, options, 0).map(drop)
+}
+
+/// Whether a segment has no more than a header.
+fn is_frameless(disk: &dyn Disk, start: Position) -> Result<bool> {
+    Ok(size_of(disk, &numbered(PREFIX, start))? <= SEGMENT_HEADER_BYTES as u64)
 }
 
 /// Returns the file and its size.

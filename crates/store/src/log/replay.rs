@@ -4,14 +4,16 @@ use bytes::Bytes;
 
 use super::format::{FRAME_HEADER_BYTES, SEGMENT_HEADER_BYTES, Segment, split_records};
 use super::watermark::{self, Watermark};
-use super::{PREFIX, Position};
+use super::{PREFIX, Position, is_frameless};
 use crate::disk::{Disk, list_numbered, numbered};
 use crate::{Error, Result};
 
 pub(crate) struct Replay {
     pub records: Vec<Bytes>,
-    /// `None` on an empty disk.
-    pub tail: Option<Tail>,
+    pub tail: Tail,
+    /// A last segment with no more than a header. It holds nothing, and its creation may not have
+    /// finished.
+    pub(super) stillborn: Option<Position>,
 }
 
 /// Where the sound frames of a segment end.
@@ -23,74 +25,58 @@ pub(crate) struct Tail {
     pub torn: bool,
 }
 
-/// Reads every record from the checkpoint's position on, or from the beginning if there is none.
-pub(crate) fn replay(disk: &dyn Disk, checkpoint: Option<Position>) -> Result<Replay> {
+/// Reads every record from the checkpoint's position on. It changes nothing.
+pub(crate) fn replay(disk: &dyn Disk, checkpoint: Position) -> Result<Replay> {
     let synced = Watermark::read(disk)?;
     let mut starts = list_numbered(disk, PREFIX)?;
-    // A checkpoint vouches for the one segment that it continues in, however empty that is.
-    let is_vouched_for = starts.len() == 1 && (starts != [0] || checkpoint.is_some());
-    if !is_vouched_for && starts.last() >= Some(&synced) {
-        discard_stillborn_segment(disk, &mut starts)?;
-    }
-    let replay = read_segments(disk, &starts, checkpoint)?;
-    let end = replay.tail.as_ref().map_or(0, |tail| tail.end);
-    if end < synced {
+    // The manifest vouches for the one segment that it continues in, however empty that is.
+    let stillborn = match starts[..] {
+        [_, .., last] if last >= synced && is_frameless(disk, last)? => starts.pop(),
+        _ => None,
+    };
+    let mut records = Vec::new();
+    let tail = read_segments(disk, &starts, checkpoint, &mut records)?;
+    if tail.end < synced {
         let problem = format!(
             "its last {} bytes are missing or changed, though the file `{}` shows that they were \
              synced",
-            synced - end,
+            synced - tail.end,
             watermark::NAME
         );
         return Err(Error::damaged("the log", problem));
     }
-    Ok(replay)
+    Ok(Replay { records, tail, stillborn })
 }
 
 fn read_segments(
     disk: &dyn Disk,
     starts: &[Position],
-    checkpoint: Option<Position>,
-) -> Result<Replay> {
-    let mut replay = Replay { records: Vec::new(), tail: None };
-    if starts.is_empty() && checkpoint.is_none() {
-        return Ok(replay);
-    }
-    let mut position = checkpoint.unwrap_or(0);
-    let Some(first) = starts.iter().rposition(|&start| start <= position) else {
-        return Err(Error::damaged("the log", format!("no segment holds position {position}")));
+    from: Position,
+    records: &mut Vec<Bytes>,
+) -> Result<Tail> {
+    let Some(first) = starts.iter().rposition(|&start| start <= from) else {
+        let problem = format!("bytes are missing from it, since no segment holds position {from}");
+        return Err(Error::damaged("the log", problem));
     };
-    for &start in &starts[first..] {
-        let name = numbered(PREFIX, start);
-        if replay.tail.is_some() && start != position {
-            let problem = format!("it begins at {start}, but the log before it ends at {position}");
-            return Err(Error::damaged(name, problem));
+    let mut tail = read_segment(disk, starts[first], from, records)?;
+    for &start in &starts[first + 1..] {
+        if start != tail.end {
+            let problem =
+                format!("it begins at {start}, but the log before it ends at {}", tail.end);
+            return Err(Error::damaged(numbered(PREFIX, start), problem));
         }
-        let tail = read_segment(disk, &name, start, position, &mut replay.records)?;
-        position = tail.end;
-        replay.tail = Some(tail);
+        tail = read_segment(disk, start, start, records)?;
     }
-    Ok(replay)
-}
-
-/// A last segment with no more than a header holds nothing, and its creation may not have finished.
-fn discard_stillborn_segment(disk: &dyn Disk, starts: &mut Vec<Position>) -> Result<()> {
-    let Some(&start) = starts.last() else { return Ok(()) };
-    let name = numbered(PREFIX, start);
-    let size = disk.open(&name).and_then(|file| file.size()).map_err(Error::reading(&name))?;
-    if size <= SEGMENT_HEADER_BYTES as u64 {
-        disk.remove(&name).and_then(|()| disk.sync_folder()).map_err(Error::io("remove", &name))?;
-        starts.pop();
-    }
-    Ok(())
+    Ok(tail)
 }
 
 fn read_segment(
     disk: &dyn Disk,
-    name: &str,
     start: Position,
     from: Position,
     records: &mut Vec<Bytes>,
 ) -> Result<Tail> {
+    let name = &numbered(PREFIX, start);
     let file = disk.read(name).map_err(Error::reading(name))?;
     let segment = Segment::decode(name, start, &file)?;
     if from - start > (file.len() - SEGMENT_HEADER_BYTES) as u64 {

@@ -5,8 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use lab::Client;
-use lab::local::free_ports;
+use resp::Reply;
 use store::{Options, RealDisk};
 
 use crate::common::{TestCluster, WAYBILL, call, eventually};
@@ -167,29 +166,45 @@ fn a_node_without_room_stops_and_returns_when_there_is_some() {
 
 #[test]
 fn a_lone_replica_refuses_to_start_on_damage_and_leaves_its_files_alone() {
-    let (folder, port) = (tempfile::tempdir().unwrap(), free_ports(1).unwrap());
-    let (config, data) = (folder.path().join("cluster.toml"), folder.path().join("data"));
-    let addresses = format!("client = '127.0.0.1:{port}'\npeer = '127.0.0.1:{}'", port + 1);
-    let node = "name = 'one'\nregion = 'here'\ndata = 'data'\nshards = [0]";
-    fs::write(&config, format!("cluster = 'lone'\n[[node]]\n{node}\n{addresses}")).unwrap();
-    succeeds(waybill("form", &config, "one", ""));
-    let run = || {
-        let process = Process::spawn(waybill("node", &config, "one", ""));
-        (process, eventually("the node", || Client::connect(([127, 0, 0, 1], port).into()).ok()))
-    };
-    let (process, mut client) = run();
+    let lone = Lone::new();
+    succeeds(lone.waybill("form", ""));
+    let (process, mut client) = lone.run();
     call(&mut client, &format!("SET key:7 {}", "000000007,".repeat(100)));
     drop(process);
 
-    let segment = files(&data, "log").pop().unwrap();
+    let segment = files(&lone.data, "log").pop().unwrap();
     let sound = fs::read(&segment).unwrap();
-    assert_eq!(damage_value(&files(&data, "log"), 7), 1);
+    assert_eq!(damage_value(&files(&lone.data, "log"), 7), 1);
     let damaged = fs::read(&segment).unwrap();
-    is_refused(waybill("node", &config, "one", ""), "only replica");
+    is_refused(lone.waybill("node", ""), "only replica");
     assert!(fs::read(&segment).unwrap() == damaged);
 
     fs::write(&segment, sound).unwrap();
-    assert_has(&mut run().1, 7..8);
+    assert_has(&mut lone.run().1, 7..8);
+}
+
+/// A restored state lies at the log's beginning, so the log alone looks whole.
+#[test]
+fn a_restored_lone_replica_that_lacks_files_refuses_to_start_and_changes_nothing() {
+    let (old, lone) = (Lone::new(), Lone::new());
+    let saved = old.config.with_file_name("saved");
+    succeeds(old.waybill("form", ""));
+    let (_process, mut client) = old.run();
+    call(&mut client, "RPUSH jobs early");
+    succeeds(old.waybill("backup", &format!("--to {}", saved.display())));
+    succeeds(lone.waybill("restore", &format!("--from {}", saved.display())));
+    assert_eq!(call(&mut lone.run().1, "RPUSH jobs late"), Reply::Integer(2));
+
+    let whole = contents(&lone.data);
+    for lacking in [&["manifest"][..], &["manifest", "pack"], &["pack"], &["log", "watermark"]] {
+        let paths = Vec::from_iter(lacking.iter().flat_map(|prefix| files(&lone.data, prefix)));
+        paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        let rest = contents(&lone.data);
+        is_refused(lone.waybill("node", ""), "missing");
+        assert!(contents(&lone.data) == rest, "a start without {lacking:?} changed the files");
+        paths.iter().for_each(|path| fs::write(path, &whole[path]).unwrap());
+    }
+    assert_eq!(call(&mut lone.run().1, "LLEN jobs"), Reply::Integer(2));
 }
 
 #[test]

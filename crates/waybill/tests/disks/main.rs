@@ -6,6 +6,7 @@ mod catch_up;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
+mod formats;
 mod foundings;
 mod owners;
 mod regrouping;

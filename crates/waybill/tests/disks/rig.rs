@@ -1,12 +1,15 @@
 //! A cluster with a small log, data whose every byte is known, and ways to get at its files.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 
 use lab::Client;
+use lab::local::free_ports;
 use resp::Reply;
+use tempfile::TempDir;
 
 use crate::common::{TestCluster, WAYBILL, call, eventually};
 
@@ -106,6 +109,45 @@ pub fn damage_value(paths: &[PathBuf], key: usize) -> usize {
 pub fn copy_folder(from: &Path, to: &Path) {
     let _ = fs::remove_dir_all(to);
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+/// Every file below `folder`, with its bytes.
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => contents(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    paths.flat_map(read).collect()
+}
+
+/// A node that is its shard's only replica. Its data folder does not exist yet.
+pub struct Lone {
+    pub data: PathBuf,
+    pub config: PathBuf,
+    port: u16,
+    _folder: TempDir,
+}
+
+impl Lone {
+    pub fn new() -> Lone {
+        let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+        let (config, data) = (folder.path().join("cluster.toml"), folder.path().join("data"));
+        let addresses = format!("client = '127.0.0.1:{port}'\npeer = '127.0.0.1:{}'", port + 1);
+        let node = "name = 'dev'\nregion = 'here'\ndata = 'data'\nshards = [0]";
+        fs::write(&config, format!("cluster = 'dev'\n[[node]]\n{node}\n{addresses}")).unwrap();
+        Lone { data, config, port, _folder: folder }
+    }
+
+    pub fn waybill(&self, subcommand: &str, rest: &str) -> Command {
+        waybill(subcommand, &self.config, "dev", rest)
+    }
+
+    pub fn run(&self) -> (Process, Client) {
+        let process = Process::spawn(self.waybill("node", ""));
+        let connect = || Client::connect(([127, 0, 0, 1], self.port).into()).ok();
+        (process, eventually("the node", connect))
+    }
 }
 
 /// `waybill SUBCOMMAND --config CONFIG --name NAME REST`.
