@@ -79,6 +79,11 @@ fn open(disk: &SimulatedDisk) -> Recovered {
     checkpoint::open(Arc::new(disk.clone()), Options::new(20_000, 1)).unwrap()
 }
 
+fn save(recovered: &mut Recovered, history: &mut History) -> store::Result<u64> {
+    let capture = Capture { snapshot: history.advance(0), restated: Vec::new(), log_position: 0 };
+    recovered.checkpointer.save(capture, |_| {})
+}
+
 #[test]
 fn a_chain_of_incremental_checkpoints_and_crashes_loads_the_last_one_or_the_one_under_way() {
     for seed in 0..4 {
@@ -105,24 +110,50 @@ fn a_chain_of_incremental_checkpoints_and_crashes_loads_the_last_one_or_the_one_
 
 #[test]
 fn a_checkpoint_is_incremental_across_a_restart_and_whole_for_a_state_from_elsewhere() {
-    let save = |recovered: &mut Recovered, history: &mut History| {
-        let capture =
-            Capture { snapshot: history.advance(0), restated: Vec::new(), log_position: 0 };
-        recovered.checkpointer.save(capture, |_| {}).unwrap()
-    };
     let (mut ours, mut theirs, disk) = (History::new(0), History::new(0), SimulatedDisk::default());
     ours.run(&format!("SET key {}", "o".repeat(5000)));
     theirs.run(&format!("SET key {}", "t".repeat(5000)));
-    assert!(save(&mut open(&disk), &mut ours) > 5000);
+    assert!(save(&mut open(&disk), &mut ours).unwrap() > 5000);
 
     let mut recovered = open(&disk);
     ours.keyspace = recovered.checkpointer.load().unwrap().0;
     ours.run("SET other 1");
-    assert!(save(&mut recovered, &mut ours) < 5000);
+    assert!(save(&mut recovered, &mut ours).unwrap() < 5000);
 
     theirs.run("SET other 1");
-    save(&mut recovered, &mut theirs);
+    save(&mut recovered, &mut theirs).unwrap();
     assert_eq!(digest(&open(&disk).checkpointer.load().unwrap().0), digest(&theirs.keyspace));
+}
+
+/// A replica whose save is refused goes on with its own state, and later saves only what has changed.
+#[test]
+fn a_full_disk_at_any_step_of_saving_a_peers_state_never_mixes_it_with_our_own() {
+    let mut has_saved = false;
+    for step in 0..30 {
+        let (mut ours, mut theirs) = (History::new(0), History::new(0));
+        ours.run("RPUSH jobs first");
+        theirs.run("RPUSH jobs first");
+        theirs.run("LPOP jobs");
+        let disk = SimulatedDisk::default();
+        let mut recovered = open(&disk);
+        save(&mut recovered, &mut ours).unwrap();
+
+        disk.fill_up_after(step);
+        let saved = save(&mut recovered, &mut theirs);
+        disk.fail_after(None);
+        has_saved = saved.is_ok();
+        let history = match saved {
+            Ok(_) => &mut theirs,
+            Err(error) if error.is_disk_full() => &mut ours,
+            // The node stops.
+            Err(_) => continue,
+        };
+        history.run("SET other 1");
+        save(&mut recovered, history).unwrap();
+        let found = open(&disk).checkpointer.load().unwrap().0;
+        assert_eq!(digest(&found), digest(&history.keyspace), "full after {step} steps");
+    }
+    assert!(has_saved, "a save has more steps");
 }
 
 #[test]
@@ -130,11 +161,7 @@ fn a_checkpoint_of_another_database_is_incremental_too() {
     let (database, mut history) = (Database::new(7).unwrap(), History::new(0));
     history.keyspace = Keyspace::new(SlotSet::all());
     let mut recovered = open(&SimulatedDisk::default());
-    let mut save = |history: &mut History| {
-        let capture =
-            Capture { snapshot: history.advance(0), restated: Vec::new(), log_position: 0 };
-        recovered.checkpointer.save(capture, |_| {}).unwrap()
-    };
+    let mut save = |history: &mut History| save(&mut recovered, history).unwrap();
     (0..5000).for_each(|key| history.run_in(database, &format!("SET {key} {key:0500}")));
     let whole = save(&mut history);
     history.run_in(database, "SET 1 changed");

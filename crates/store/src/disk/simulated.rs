@@ -29,6 +29,8 @@ struct State {
     /// Each is atomic: names with their new file, or none.
     unsynced_changes: Vec<Vec<(String, Option<u64>)>>,
     steps_left: Option<u64>,
+    /// Whether the steps beyond those fail as on a full disk.
+    fails_as_full: bool,
     capacity: Option<u64>,
     syncs: u64,
     written_bytes: u64,
@@ -49,7 +51,14 @@ impl SimulatedDisk {
 
     /// Lets `steps` more changes or syncs succeed, then fails them all. `None` mends the disk.
     pub fn fail_after(&self, steps: Option<u64>) {
-        self.state().steps_left = steps;
+        let mut state = self.state();
+        (state.steps_left, state.fails_as_full) = (steps, false);
+    }
+
+    /// The same, but they fail for lack of room. On some file systems even a removal can.
+    pub fn fill_up_after(&self, steps: u64) {
+        let mut state = self.state();
+        (state.steps_left, state.fails_as_full) = (Some(steps), true);
     }
 
     /// Refuses writes that would take the files past `bytes` in all.
@@ -118,6 +127,7 @@ impl SimulatedDisk {
 impl State {
     fn step(&mut self) -> io::Result<()> {
         match &mut self.steps_left {
+            Some(0) if self.fails_as_full => return Err(ErrorKind::StorageFull.into()),
             Some(0) => return Err(io::Error::other("simulated disk failure")),
             Some(steps) => *steps -= 1,
             None => {}
