@@ -208,6 +208,26 @@ fn a_restored_lone_replica_that_lacks_files_refuses_to_start_and_changes_nothing
 }
 
 #[test]
+fn a_reload_that_could_not_open_its_new_shards_can_be_repeated() {
+    let lone = Lone::new();
+    succeeds(lone.waybill("form", ""));
+    let (mut process, mut client) = lone.run();
+    call(&mut client, "SET key value");
+    let file = fs::read_to_string(&lone.config).unwrap().replace("[0]", "[0, 1, 2]");
+    fs::write(&lone.config, format!("revision = 2\nfounding_shards = 1\n{file}")).unwrap();
+    let obstacle = lone.data.join("shard-2/scripts");
+    fs::create_dir_all(&obstacle).unwrap();
+    assert!(process.reload().contains("not reloaded"));
+
+    fs::remove_dir(obstacle).unwrap();
+    assert!(!process.reload().contains("not reloaded"));
+    for shard in [1, 2] {
+        assert!(!call(&mut client, &format!("WB.MOVE STATUS {shard}")).is_error());
+    }
+    assert_eq!(call(&mut client, "GET key"), Reply::bulk("value"));
+}
+
+#[test]
 fn a_folder_that_is_in_use_or_someone_elses_or_newer_is_refused() {
     let cluster = start(1, "");
     let config = cluster.config_path();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -9,6 +10,7 @@ use std::process::{Child, Command, Output, Stdio};
 use lab::Client;
 use lab::local::free_ports;
 use resp::Reply;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::common::{TestCluster, WAYBILL, call, eventually};
@@ -177,6 +179,13 @@ pub struct Process(Child);
 impl Process {
     pub fn spawn(mut command: Command) -> Process {
         Process(command.stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// Has a node read its cluster file again, and returns the line in which it says how that went.
+    pub fn reload(&mut self) -> String {
+        kill_process(Pid::from_child(&self.0), Signal::HUP).unwrap();
+        let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+        lines.find(|line| line.contains("reloaded")).expect("the node has stopped")
     }
 
     pub fn assert_fails_with(mut self, reason: &str) {
