@@ -26,8 +26,9 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
         let running = Running::find(config, near, &shards)?;
         let shards = running.shards();
         let calendar = running.calendar()?;
-        let time = running.pick_time()?;
-        let saved = running.at(time, Ask::StateAt, |shard, claims, input| {
+        let moment = running.pick_moment()?;
+        let time = moment.time;
+        let saved = running.at(&moment, Ask::StateAt, |shard, claims, input| {
             let header = Header::new(shard, &shards, time, calendar, claims.clone());
             Ok((write_shard(folder, &header, || message::read_piece(input))?, claims))
         })?;
