@@ -24,7 +24,7 @@ const LINE_EVERY: Duration = Duration::from_secs(5);
 #[command(
     after_help = "Redis is only read. It is safe to interrupt an import and run it again. It exits \
     with 0 if every key of Redis is now the same in Waybill, 3 if that is so but for what it names \
-    as left out, and 1 if keys differ or it could not finish."
+    as left out, and 1 if keys differ, a mirror leaves keys that Redis lacks, or it could not finish."
 )]
 pub struct Args {
     /// The Redis to copy, or any node of a Redis Cluster
@@ -162,6 +162,11 @@ fn conclude(report: &Report, mode: Mode, took: Duration) -> ExitCode {
     print_sample("Differs", different);
     print_sample("Kept", extra);
     report.warnings.iter().for_each(|warning| println!("{warning}"));
+    for (database, keys) in &report.extra_databases {
+        println!(
+            "Database {database} is empty in Redis, and was left alone. Waybill has {keys} keys in it."
+        );
+    }
     if mode != Mode::Verify {
         let deleted =
             if mode == Mode::Mirror { format!(", and deleted {deleted}") } else { "".into() };
@@ -174,7 +179,15 @@ fn conclude(report: &Report, mode: Mode, took: Duration) -> ExitCode {
         extra.count,
         took.as_secs_f64()
     );
-    if different.count == 0 {
+    let unmirrored = report.extra_databases.first().filter(|_| mode == Mode::Mirror);
+    if let Some((database, _)) = unmirrored {
+        println!(
+            "That is no mirror of Redis. If an earlier import wrote those keys, they may be finished \
+             jobs: delete them with --db {database} --mirror, and import again. If they are another \
+             application's, mirror each of this one's databases with --db."
+        );
+    }
+    if different.count == 0 && unmirrored.is_none() {
         return ExitCode::from(if left_out == 0 { 0 } else { SOMETHING_LEFT_OUT });
     }
     match mode {
@@ -182,8 +195,10 @@ fn conclude(report: &Report, mode: Mode, took: Duration) -> ExitCode {
             "No key that Waybill already had was changed. To make them as they are in Redis, stop \
              all that writes to either, and import again with --mirror."
         ),
-        Mode::Mirror => println!("Something is still writing. Stop it, and import again."),
-        Mode::Verify => {}
+        Mode::Mirror if different.count > 0 => {
+            println!("Something is still writing. Stop it, and import again.")
+        }
+        Mode::Mirror | Mode::Verify => {}
     }
     ExitCode::FAILURE
 }

@@ -77,6 +77,8 @@ impl Connection {
         let Reply::Error(error) = &reply else { return Ok(reply) };
         let text = format!("{}: {error}", self.server);
         match error.split(' ').next().unwrap_or_default() {
+            // A node that has just started answers `TIME` so.
+            "ERR" if error.contains("not yet learnt the time") => Err(Failure::Passing(text)),
             "ERR" | "WRONGTYPE" | "EXECABORT" => Ok(reply),
             "TRYAGAIN" | "UNKNOWN" | "LOADING" | "BUSY" | "CLUSTERDOWN" | "MASTERDOWN" => {
                 Err(Failure::Passing(text))

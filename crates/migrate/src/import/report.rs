@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
+use cluster::Database;
 
 /// How many keys of one finding are kept by name.
 const NAMES_MAX: usize = 20;
@@ -48,6 +49,9 @@ pub struct Report {
     pub different: Sample,
     /// The keys that only Waybill has. For a mirror they count as different.
     pub extra: Sample,
+    /// The databases that are empty in Redis and were left alone, with their keys in Waybill. They may
+    /// be another application's, so a mirror does not empty them, but it fails.
+    pub extra_databases: Vec<(Database, i64)>,
     /// The keys that Waybill cannot take, or not all of, each with the reason.
     pub left_out: BTreeMap<Name, String>,
     /// What Waybill cannot take that is not a key.

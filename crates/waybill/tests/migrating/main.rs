@@ -185,8 +185,9 @@ fn differences_are_found_and_only_a_mirror_changes_what_waybill_has() {
 
     call(&mut client, "SELECT 3");
     call(&mut client, "SET unrelated 1");
-    let said = ["Copied 9 keys", "deleted 1", "Database 3 is empty in Redis"];
-    assert_says(import(&cluster, redis.port, "--mirror"), 0, &said);
+    let said = ["Copied 9 keys", "deleted 1", "Different: 0", "Database 3 is empty in Redis"];
+    assert_says(import(&cluster, redis.port, "--mirror"), 1, &said);
+    assert_says(import(&cluster, redis.port, "--mirror --db 0"), 0, &["Copied 0 keys"]);
     assert_eq!(call(&mut client, "GET unrelated"), Reply::bulk("1"));
     let copy = contents(&mut client, 1);
     for (name, (value, expiry)) in &copy {
@@ -196,6 +197,42 @@ fn differences_are_found_and_only_a_mirror_changes_what_waybill_has() {
         assert!(*value == contents::value(&mut source, key), "{name:?}");
     }
     assert_eq!(run(&mut source, "DBSIZE"), Reply::Integer(copy.len() as i64));
+}
+
+#[test]
+fn a_mirror_that_succeeds_leaves_no_finished_job_in_waybill() {
+    let cluster =
+        TestCluster::start_with(1, |it| it.settings = "limits.max_value = '64 KiB'".into());
+    let redis = Redis::start(|_| String::new());
+    let (mut source, mut client) = (redis.client(), cluster.client("ap"));
+    let import = |rest| import(&cluster, redis.port, rest);
+    run(&mut source, "RPUSH jobs finished");
+    assert_says(import(""), 0, &[]);
+    run(&mut source, "LPOP jobs");
+    assert_says(import("--mirror"), 1, &["--db 0 --mirror"]);
+    assert_says(import("--db 0 --mirror"), 0, &["deleted 1"]);
+
+    // The queue gets an item that Waybill cannot take, and so is left out.
+    run(&mut source, "RPUSH jobs finished");
+    assert_says(import(""), 0, &[]);
+    run(&mut source, &format!("LSET jobs 0 {}", "x".repeat(100_000)));
+    for rest in ["", "--verify-only"] {
+        assert_says(import(rest), 1, &["Differs: db 0 \"jobs\""]);
+    }
+    assert_says(import("--mirror"), 3, &["Left out: db 0 \"jobs\"", "deleted 1"]);
+    assert_eq!(call(&mut client, "EXISTS jobs"), Reply::Integer(0));
+}
+
+#[test]
+fn a_stream_whose_entries_have_many_fields_is_copied() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    let mut source = redis.client();
+    for (key, entries, fields) in [("one-page", 4000, 20), ("many-pages", 12_000, 40)] {
+        let add = format!("XADD {key} *{}", " f 1".repeat(fields));
+        (0..entries).for_each(|_| drop(run(&mut source, &add)));
+    }
+    assert_says(import(&cluster, redis.port, ""), 0, &["Copied 2 keys"]);
+    assert_eq!(call(&mut cluster.client("ap"), "XLEN many-pages"), Reply::Integer(12_000));
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# 09. A mirror kept finished jobs, and an import left out wide streams
+
+**Fixed.**
+
+**How it showed.** 100 jobs were imported, and then finished on Redis. `import --mirror` exited with 0, and Waybill still had them all. A queue that the mirror named as left out
+kept the first import's copy too. Of a stream whose entries had 20 fields, nothing was copied.
+
+**Cause.** A database that was empty in Redis got only a note. Nothing looked at what Waybill had under a key that was left out. A write was bounded in items and bytes, but not in arguments.
+
+**Fix.** A mirror succeeds only if Waybill holds nothing that Redis lacks. It deletes its copy of a key that it leaves out, and any other import counts such a copy as a difference.
+It exits with 1 if it has left a database alone, and says how to empty that. It does not empty it unasked, since the keys may be another application's. One function now bounds every write, in words too.
+An import also fails if a database of Redis got its first keys while it ran, which it used to miss in silence. And it waits for a node that has yet to learn the time, where it used to give up.
+
+**Cost.** A cluster that several applications share must be mirrored with `--db`, one database at a time.
+
+**Test.** `a_mirror_that_succeeds_leaves_no_finished_job_in_waybill` and `a_stream_whose_entries_have_many_fields_is_copied` in `crates/waybill/tests/migrating`.
