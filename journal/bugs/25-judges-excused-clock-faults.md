@@ -1,12 +1,14 @@
 # 25. The simulator's judges excused wrong answers after a clock fault
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** Of 300 stormy seeds with wrong clocks, 113 were no longer judged for real-time order or early expiry after their first suspension or short jump. Once any wall clock had been wrong, a subscriber could miss all later messages.
 
 **Cause.** One node's fault was counted as "most clocks are wrong".
 
-**Fix.** The judges count the wrong clocks. They also ask that a late reply to a blocking pop or a lone `WB.ONCE` is in the ledger, and hold `WB.HOLD` to any pipeline in one slot.
+**Fix.** The judges count the wrong clocks. They also ask that a late reply to a blocking pop or a lone `WB.ONCE` is in the ledger, and hold `WB.HOLD` to any pipeline in one slot. Seeds again suspend most nodes without their kernels' knowledge.
+
+The simulator had faults of its own, which cluttered the sweeps. It now sends a move's errands by the node's own gateway, as a real node does. A throttled fetch ends with the shortage, large values get no fetch window of a few KB, a tiny log under overload gets quick checkpoints from the heal on, and the judge of `XREAD` allows for the round trips of quorum reads.
 
 **Cost.** None.
 

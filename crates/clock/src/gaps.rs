@@ -2,16 +2,31 @@
 //!
 //! A node brings its peers' answers up to date by its own monotonic clock. If both its clocks jump, it thus finds
 //! that every wall clock agrees with it, and nothing but the gap between two of its turns shows otherwise. A stall
-//! leaves the same gap, so the node keeps its proof. It only stops vouching for the wall clocks, until they have
-//! answered again. And until a majority has borne its clock out, it tells starting nodes how far ahead that may be.
+//! leaves the same gap, so the node keeps its proof. But until its peers have answered again, it does not vouch for
+//! the wall clocks, and the gap does not count for its `earliest`.
+//!
+//! Until a majority has borne its clock out, it tells starting nodes how far ahead that may be.
+
+use std::time::Duration;
 
 use crate::view::BORNE_OUT_WITHIN;
 use crate::{MILLISECOND, Nanos, Rule, SECOND};
 
+/// A node that has peers must call [`crate::Clock::watch`] this often, or it will seem to have jumped.
+pub const TURN_WITHIN: Duration = Duration::from_millis(30);
 /// A node that is not stalled takes a turn more often than this.
 const GAP_BEYOND: Nanos = 50 * MILLISECOND;
 /// A longer gap is a skip, after which the clock needs witnesses anyway. This leaves room for two short ones.
 pub const UNWITNESSED_MAX: Nanos = SECOND;
+
+/// The rule that the cluster simulator can take out, to show that it would notice.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum GapRule {
+    /// A gap does not count for `earliest` until the peers have answered again.
+    AwaitAnswers,
+}
+
+switch::rules!(GapRule);
 
 #[derive(Default)]
 pub struct Gaps {

@@ -79,12 +79,6 @@ impl ClockFaults {
         }
     }
 
-    /// The unsound nodes are most of the cluster, and were drawn as a minority only because spare machines counted.
-    fn has_most_members(&self, world: &World) -> bool {
-        let unsound = world.members().filter(|node| self.unsound.contains(node));
-        2 * unsound.count() > world.members().count()
-    }
-
     fn strike(&mut self, fault: Fault, world: &mut World) {
         let (now, nodes) = (world.now(), world.plan().nodes());
         let jump = self.dice.millis(&[700, 2000, 10_000, 3_600_000, DAY as u64]);
@@ -96,10 +90,6 @@ impl ClockFaults {
             Fault::JumpBoth => unsound.for_each(|node| world.jump_both(node, jump)),
             Fault::NudgeBoth => unsound.for_each(|node| world.jump_both(node, length / 10)),
             Fault::Nudge => unsound.for_each(|node| world.jump_monotonic(node, length / 10)),
-            // Without the kernel's word, no node could tell this from a step of the wall clocks.
-            Fault::Suspend if self.has_most_members(world) => {
-                unsound.for_each(|node| world.sleep(node, length));
-            }
             Fault::Suspend => unsound.for_each(|node| world.suspend(node, length)),
             Fault::Lopsided => {
                 let node = self.dice.below(nodes);

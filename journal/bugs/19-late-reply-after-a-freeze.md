@@ -1,0 +1,13 @@
+# 19. A late reply was in no ledger after a freeze
+
+**Fixed.** What no machine can see is [bug 21](21-one-machines-clock.md).
+
+**How it showed.** A pop was answered after over 4 s, and its job was in neither the list nor the ledger. That happened if all nodes were suspended, if all wall clocks stepped as one node thawed, or if one region was frozen with both its clocks while the others restarted.
+
+**Cause.** The gateway dropped any leap of its wall clock that matched a step of the calendar, and let such a leap hide what order time gained. In the third case the restarted nodes took the time from the frozen ones, so only their wall clocks showed the gap, and nobody looked at those.
+
+**Fix.** Every gap counts towards a reply's age, whichever clock shows it, and even if another has shown it too. A replica's status now says how far most wall clocks are ahead of order time, and a rise of that counts as well. Waiting for the calendar's step was tried first, and came 14 ms after the confirmation had left: a step needs the peers to vote, while their wall clocks are heard a second earlier.
+
+**Cost.** A step of the wall clocks ahead lists the pops that are under way as `in-doubt`. A suspension of a second can do so too, since it counts twice. The simulator's judge allows such entries within 2 s of a step.
+
+**Test.** `sim/tests/cluster/suspensions.rs`, from `a_step_of_the_wall_clocks_counts_as_a_suspension` on.
