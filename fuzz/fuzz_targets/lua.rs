@@ -28,6 +28,8 @@ impl Host for Budget {
         Some(true)
     }
 
+    fn refuse(&mut self, _: &'static str) {}
+
     fn charge(&mut self, work: usize) -> Option<usize> {
         self.0 = self.0?.checked_sub(work);
         self.0

@@ -247,3 +247,13 @@ fn strangers_who_send_on_behind_their_passwords_evict_only_each_other() {
     assert_eq!(evicted.count(), 1000 - (64 << 20) / 100_000);
     assert!(user.send(&half).starts_with("$100000"));
 }
+
+#[test]
+fn a_command_that_only_redis_would_run_spoils_its_transaction() {
+    for line in ["CONFIG SET maxmemory 1", "FUNCTION LOAD x", "ACL SETUSER x", "COMMAND NOPE"] {
+        let replies = Session::of(Role::Admin).send(&format!("MULTI\r\n{line}\r\nEXEC"));
+        assert!(replies.contains("-EXECABORT"), "{line}: {replies}");
+    }
+    let replies = Session::of(Role::Admin).send("MULTI\r\nPING a b\r\nCLUSTER INFO\r\nEXEC");
+    assert!(replies.contains("*2\r\n-ERR"), "{replies}");
+}

@@ -8,7 +8,8 @@
 //! - **Everything is charged** to the caller's budget: steps, memory, and each loop of the interpreter,
 //!   the compiler or a library whose length a script can choose. No clock is involved. The crate `level`
 //!   has the numbers.
-//! - **A script that has run out cannot go on**, whatever it wraps itself in.
+//! - **A script that has run out cannot go on**, whatever it wraps itself in. Nor can one that meets a
+//!   limit or a gap that Redis does not have. Only Redis's own errors can be caught.
 //!
 //! `vm` is the only part with `unsafe` code: it owns the interpreter, and offers a safe view of its
 //! stack. `library` has all that a script can call, and `convert` turns replies into Lua values and
@@ -17,6 +18,7 @@
 mod convert;
 mod library;
 mod number;
+mod refusals;
 mod source;
 mod vm;
 
@@ -25,7 +27,7 @@ use resp::Reply;
 
 pub use level::Level;
 pub use level::fixed::compiling::{MEMORY_MAX, SOURCE_BYTES_MAX};
-pub use source::{Flags, Script, Sha};
+pub use source::{CompileError, Flags, Script, Sha};
 use vm::Value;
 
 /// What a script runs against.
@@ -38,6 +40,10 @@ pub trait Host {
 
     /// Whether the script's user may run a command. Absent if there is no such command.
     fn permits(&self, args: &[Bytes]) -> Option<bool>;
+
+    /// Takes the reason for which the script is about to be [`Stopped`]: it needs something that only
+    /// Redis has or allows. The text is an error for its client.
+    fn refuse(&mut self, reason: &'static str);
 
     /// Counts work that has been done, in estimated nanoseconds. Returns how much more may be done,
     /// or `None` if the request has been stopped.
@@ -55,8 +61,8 @@ pub struct Input<'a> {
     pub is_repeat: bool,
 }
 
-/// The script ran out of work, memory or stack, or its host stopped it. The caller must undo what it
-/// did.
+/// The script ran out of work, memory or stack, was refused, or its host stopped it. The caller must
+/// undo what it did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stopped;
 

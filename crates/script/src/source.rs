@@ -8,6 +8,7 @@ use level::fixed::compiling::{SOURCE_BYTES_MAX, compiling_price};
 use resp::Reply;
 use sha1::{Digest, Sha1};
 
+use crate::refusals;
 use crate::vm::{self, Bytecode};
 
 /// The SHA-1 of a script's text, by which clients name it.
@@ -46,6 +47,21 @@ pub struct Flags {
     pub allows_oom: bool,
 }
 
+/// Why a text is no script.
+#[derive(Debug, PartialEq)]
+pub enum CompileError {
+    /// Redis gives this reply too, or the caller's `charge` has.
+    Invalid(Reply),
+    /// Redis may have taken the text.
+    Refused(&'static str),
+}
+
+impl From<Reply> for CompileError {
+    fn from(reply: Reply) -> CompileError {
+        CompileError::Invalid(reply)
+    }
+}
+
 pub struct Script {
     sha: Sha,
     source: Bytes,
@@ -55,33 +71,31 @@ pub struct Script {
 }
 
 impl Script {
-    /// Copies and compiles a client's text. The error is the client's reply. `charge` is told the
+    /// Copies and compiles a client's text. `charge` is told the
     /// work, a part before it is done and the rest afterwards, and may end this with an error of its own.
     pub fn compile(
         source: &[u8],
         mut charge: impl FnMut(usize) -> Result<(), Reply>,
-    ) -> Result<Script, Reply> {
+    ) -> Result<Script, CompileError> {
         let script = Script::compiled_before(source)?;
         charge(compiling_price(source.len()))?;
         let (bytecode, work) = vm::compile(script.code());
         charge(work)?;
-        let bytecode = bytecode.map_err(|message| {
-            Reply::error(format!("ERR Error compiling script (new function): {message}"))
-        })?;
-        Ok(Script { bytecode: bytecode.into(), ..script })
+        Ok(Script { bytecode: bytecode?.into(), ..script })
     }
 
     /// As [`Script::compile`], for a text that has passed it on some replica.
-    pub fn compiled_before(source: &[u8]) -> Result<Script, Reply> {
+    pub fn compiled_before(source: &[u8]) -> Result<Script, CompileError> {
         Script::check_length(source)?;
         let flags = source.starts_with(b"#!").then(|| parse_shebang(source)).transpose()?;
         let source = Bytes::copy_from_slice(source);
         Ok(Script { sha: Sha::of(&source), source, flags, bytecode: OnceLock::new() })
     }
 
-    pub fn check_length(source: &[u8]) -> Result<(), Reply> {
-        let refusal = || format!("ERR a script may have at most {} KiB", SOURCE_BYTES_MAX >> 10);
-        if source.len() > SOURCE_BYTES_MAX { Err(Reply::error(refusal())) } else { Ok(()) }
+    pub fn check_length(source: &[u8]) -> Result<(), CompileError> {
+        const _: () = assert!(SOURCE_BYTES_MAX == 512 << 10);
+        let refusal = CompileError::Refused("ERR a script may have at most 512 KiB");
+        if source.len() > SOURCE_BYTES_MAX { Err(refusal) } else { Ok(()) }
     }
 
     pub fn sha(&self) -> Sha {
@@ -110,10 +124,13 @@ impl Script {
     }
 }
 
-fn parse_shebang(source: &[u8]) -> Result<Flags, Reply> {
+fn parse_shebang(source: &[u8]) -> Result<Flags, CompileError> {
     let end = memchr::memchr(b'\n', source).ok_or(Reply::error("ERR Invalid script shebang"))?;
     let line = String::from_utf8_lossy(&source[..end]);
-    let refuse = |what: &str, word: &str| Err(Reply::error(format!("ERR {what}: {word}")));
+    if line.contains(['"', '\'']) {
+        return Err(CompileError::Refused(refusals::SHEBANG));
+    }
+    let refuse = |what: &str, word: &str| Err(Reply::error(format!("ERR {what}: {word}")).into());
     let mut words = line.split_ascii_whitespace();
     if let Some(engine) = words.next().filter(|&engine| engine != "#!lua") {
         return refuse("Unexpected engine in script shebang", engine);

@@ -6,7 +6,7 @@ mod support;
 use std::thread;
 
 use resp::Reply;
-use support::{Meter, WORK, run_within};
+use support::{Meter, WORK, run_on, run_within};
 use waybill_script::{Input, Script, Stopped, run};
 
 fn eval(source: &str) -> Result<Reply, Stopped> {
@@ -27,6 +27,13 @@ fn assert_fails(source: &str, part: &str) {
     assert!(matches!(&result, Ok(Reply::Error(text)) if text.contains(part)), "{result:?}");
 }
 
+#[track_caller]
+fn assert_refused(source: &str, part: &str) {
+    let mut meter = Meter::with(WORK);
+    assert_eq!(run_on(&mut meter, source), Err(Stopped));
+    assert!(meter.refusal.is_some_and(|it| it.contains(part)), "{:?}", meter.refusal);
+}
+
 /// Runs a script on new threads, whose interpreters are at other addresses and have other pasts.
 #[track_caller]
 fn same_everywhere(source: &'static str) -> (Result<Reply, Stopped>, Option<usize>) {
@@ -42,13 +49,13 @@ fn a_huge_unpack_is_an_error() {
     for range in ["0, 2147483647", "-2, 2147483647", "-2147483648, -2", "1, 8001"] {
         assert_fails(&format!("return unpack({{1}}, {range})"), "too many results to unpack");
     }
-    assert_fails("return unpack({1}, 0, 2^32 + 2^31 - 1)", "out of range");
+    assert_refused("return unpack({1}, 0, 2^32 + 2^31 - 1)", "beyond 32 bits");
     assert_eq!(eval("return select('#', unpack({}, 1, 7997))"), Ok(Reply::Integer(7997)));
 }
 
 #[test]
 fn deep_or_backtracking_patterns_end() {
-    assert_fails("return ('a'):rep(300000):match(('a?'):rep(300000))", "pattern too complex");
+    assert_refused("return ('a'):rep(300000):match(('a?'):rep(300000))", "too complex");
     assert_fails("return ('a'):match(('('):rep(300000))", "too many captures");
     assert_stopped(&[
         "return ('a'):rep(60):find(('a*'):rep(30) .. 'b')",
@@ -135,15 +142,16 @@ fn deep_recursion_or_nesting_is_an_error() {
         "local function f() coroutine.wrap(f)() end f()",
         "return setmetatable({}, {__index = function(t, k) return t[k] end}).x",
     ]);
-    assert_fails(&format!("return {}1", "(".repeat(100_000)), "too many syntax levels");
+    assert_refused(&format!("return {}1", "(".repeat(100_000)), "too many syntax levels");
     assert_fails(&format!("{nested} return cjson.encode(t)"), "excessive nesting");
     assert_fails("return cjson.decode(('['):rep(1e6))", "too many nested");
-    assert_fails("return cmsgpack.unpack(('\\145'):rep(1e6))", "nested too deeply");
-    assert_fails("return cmsgpack.unpack(('\\1'):rep(1e5))", "too many values");
+    assert_refused("return cmsgpack.unpack(('\\145'):rep(1e6))", "nested too deeply");
+    assert_refused("return cmsgpack.unpack(('\\1'):rep(1e5))", "too many values");
+    let reply_of = |depth| format!("local t = 1 for i = 1, {depth} do t = {{t}} end return t");
+    assert_refused(&reply_of(31), "nested too deeply");
     let mut encoded = Vec::new();
-    Reply::Array(vec![eval(&format!("{nested} return t")).unwrap()]).encode_lossless(&mut encoded);
+    Reply::Array(vec![eval(&reply_of(30)).unwrap()]).encode_lossless(&mut encoded);
     assert!(Reply::decode(&encoded).unwrap().is_some());
-    assert!(encoded.ends_with(b"-ERR reached lua stack limit\r\n"));
 }
 
 #[test]
@@ -181,14 +189,14 @@ fn the_collector_never_runs_and_the_lexer_gets_no_huge_text() {
         collectgarbage('collect')
         return type(weak[1])";
     assert_eq!(eval(weak), Ok(Reply::bulk("table")));
-    assert_fails(&format!("return [{0}[x]{0}]", "=".repeat(300_000)), "at most 512 KiB");
-    assert_fails("assert(loadstring(('\\n'):rep(1e6)))", "too long");
+    assert_refused(&format!("return [{0}[x]{0}]", "=".repeat(300_000)), "at most 512 KiB");
+    assert_refused("assert(loadstring(('\\n'):rep(1e6)))", "too long");
 }
 
 #[test]
 fn nothing_outside_the_script_can_be_reached() {
-    let names = "debug dofile gcinfo getfenv io load loadfile module newproxy os package print \
-        require setfenv";
+    let names = "debug dofile getfenv io loadfile module newproxy os package print require setfenv";
+    ["return load", "return gcinfo"].iter().for_each(|it| assert_refused(it, "Waybill lacks"));
     for name in names.split(' ') {
         assert_fails(&format!("return {name}"), &format!("nonexistent global variable '{name}'"));
     }
@@ -230,8 +238,7 @@ fn addresses_show_alike() {
 #[test]
 fn a_script_from_a_checkpoint_runs_as_one_that_was_just_compiled() {
     let source = "return tostring({})";
-    let (script, mut meter) =
-        (Script::compiled_before(source.as_bytes()), Meter { left: Some(WORK) });
+    let (script, mut meter) = (Script::compiled_before(source.as_bytes()), Meter::with(WORK));
     let result = run(
         &script.unwrap(),
         &Input { keys: &[], arguments: &[], seed: 7, is_repeat: false },
@@ -336,7 +343,8 @@ fn the_deepest_texts_compile_on_a_small_stack() {
         format!("return {}", nest("f(", ")")),
         nest("while 1 do ", "end "),
     ];
-    let compile = move || sources.iter().for_each(|it| assert_fails(it, "too many syntax levels"));
+    let compile =
+        move || sources.iter().for_each(|it| assert_refused(it, "too many syntax levels"));
     thread::Builder::new().stack_size(512 << 10).spawn(compile).unwrap().join().unwrap();
 }
 
@@ -392,7 +400,7 @@ fn library_functions_take_any_arguments() {
         for choice in (0..16 * 16 * 16).step_by(5) {
             let arguments = [0, 4, 8].map(|shift| ((choice >> shift & 15) + 1).to_string().into());
             let input = Input { keys: &[], arguments: &arguments, seed: 7, is_repeat: false };
-            _ = run(&script, &input, &mut Meter { left: Some(50_000) });
+            _ = run(&script, &input, &mut Meter::with(50_000));
         }
     }
 }

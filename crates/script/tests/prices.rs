@@ -4,7 +4,7 @@ mod support;
 
 use resp::Reply;
 use support::{Case, Meter, WORK, run_within};
-use waybill_script::{Input, Script, run};
+use waybill_script::{CompileError, Input, Script, run};
 
 fn price(source: &str) -> usize {
     let (result, left) = run_within(10 * WORK, source);
@@ -13,7 +13,7 @@ fn price(source: &str) -> usize {
 }
 
 /// The work that compiling was charged, and the error if there was one.
-fn compile(source: &str) -> (usize, Option<Reply>) {
+fn compile(source: &str) -> (usize, Option<CompileError>) {
     let mut total = 0;
     let charge = |work| {
         total += work;
@@ -63,7 +63,9 @@ fn a_text_that_is_slow_to_compile_is_refused() {
     let level = format!("local {}a function f() ", "a,".repeat(190));
     let source = level.repeat(150) + &"x=x ".repeat(50_000) + &"end ".repeat(150);
     let (work, error) = compile(&source);
-    assert!(matches!(&error, Some(Reply::Error(it)) if it.contains("too long to compile")));
+    assert!(
+        matches!(&error, Some(CompileError::Refused(it)) if it.contains("too long to compile"))
+    );
     assert!(work < WORK);
 }
 
@@ -72,7 +74,10 @@ fn a_text_whose_bytecode_would_be_huge_is_refused() {
     let name = "n".repeat(100_000);
     let (open, close) = ("function f() ".repeat(150), "end ".repeat(150));
     let (_, error) = compile(&format!("local {name} {open} return {name} {close}"));
-    assert!(matches!(&error, Some(Reply::Error(it)) if it.contains("too large")), "{error:?}");
+    assert!(
+        matches!(&error, Some(CompileError::Refused(it)) if it.contains("too large")),
+        "{error:?}"
+    );
     assert_eq!(compile(&format!("local f = type {}", "f{}f''".repeat(20_000))).1, None);
 }
 
@@ -83,7 +88,7 @@ fn only_a_declared_repeat_makes_loading_cheaper() {
     let source = format!("KEYS[#KEYS + 1] = 1 do return #KEYS .. tostring({{}}) end {locals}");
     let script = Script::compile(source.as_bytes(), |_| Ok(())).unwrap();
     let call = |is_repeat| {
-        let mut meter = Meter { left: Some(WORK) };
+        let mut meter = Meter::with(WORK);
         let reply =
             run(&script, &Input { keys: &[], arguments: &[], seed: 7, is_repeat }, &mut meter);
         (reply.unwrap(), WORK - meter.left.unwrap())

@@ -165,6 +165,79 @@ fn scripts_agree_with_redis() {
     }
 }
 
+/// A call of each command and subcommand that Redis has, with its least number of arguments.
+fn calls_of(rows: &Reply) -> Vec<Vec<Bytes>> {
+    let Reply::Array(rows) = rows else { panic!("{rows:?}") };
+    let calls = rows.iter().flat_map(|row| {
+        let Reply::Array(row) = row else { panic!("{row:?}") };
+        let [name, Reply::Integer(arity), .., subcommands] = &row[..] else { panic!("{row:?}") };
+        let mut call = command(&Vec::from_iter(text(name).split('|')));
+        call.resize(arity.unsigned_abs() as usize, "1".into());
+        [call].into_iter().chain(calls_of(subcommands))
+    });
+    calls.collect()
+}
+
+/// Redis itself says which commands and functions there are, so this finds what our lists lack.
+#[test]
+fn a_request_that_fails_only_here_changes_nothing() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start());
+    let mut theirs = redis.connect(Protocol::Resp2);
+    let mut ours = connect(&cluster, Protocol::Resp2);
+    let script = |step: &str, args: &[Bytes]| {
+        let source = format!("redis.call('incr', 'begun') {step}");
+        vec![[&command(&["eval", &source, "0"]), args].concat()]
+    };
+    let mut commands = calls_of(&theirs.say(&["command"]));
+    let mut generator = Generator::new(4, "", false);
+    let drawn = std::iter::repeat_with(|| generator.command().1);
+    commands.extend(drawn.filter(|args| redis::is_safe_for_redis(args)).take(500));
+    commands.retain(|args| !redis::name_of(args).starts_with("flush"));
+    let mut requests = Vec::new();
+    for args in &commands {
+        requests.push(script("return redis.pcall(unpack(ARGV))", args));
+        if keyspace::lookup(&args[0]).is_some() {
+            let [multi, incr, exec] = [&["multi"][..], &["incr", "begun"], &["exec"]].map(command);
+            requests.push(vec![multi, incr, args.clone(), exec]);
+        }
+    }
+    let list_names = "local all = {} for name, value in pairs(_G) do all[#all + 1] = name
+        if type(value) == 'table' then for it in pairs(value) do all[#all + 1] = name .. '.' .. it end end
+        end return all";
+    let Reply::Array(names) = theirs.say(&["eval", list_names, "0"]) else { panic!() };
+    requests.extend(names.iter().map(|it| script(&format!("assert({} ~= nil)", text(it)), &[])));
+
+    let mut report = String::new();
+    for request in requests {
+        // Each begins with no keys, since a request that only Redis has run would set the two apart.
+        let all = [&[command(&["flushall"])], &request[..], &[command(&["get", "begun"])]].concat();
+        theirs.send(&all);
+        ours.send(&all);
+        let replies = Vec::from_iter(all.iter().map(|_| (theirs.receive(), ours.receive())));
+        let [.., (their_reply, our_reply), (their_mark, our_mark)] = &replies[..] else { panic!() };
+        let fails = |reply: &Reply| match reply {
+            Reply::Array(all) => all.iter().any(Reply::is_error),
+            reply => reply.is_error(),
+        };
+        // These say that Redis cannot run the command either, so each must be given exactly when it does.
+        let is_verdict = |reply: &Reply| {
+            ["ERR This Redis command", "ERR Unknown Redis", "ERR Wrong number of args"]
+                .iter()
+                .any(|start| fails_with(reply, start))
+        };
+        let is_sound = if fails(our_reply) && !fails(their_reply) || *their_mark == Reply::Nil {
+            *our_mark == Reply::Nil
+        } else {
+            !is_verdict(our_reply) && !is_verdict(their_reply)
+                || (our_reply, our_mark) == (their_reply, their_mark)
+        };
+        if !is_sound {
+            report += &format!("{request:?}\n  redis: {their_reply:?}\n   ours: {our_reply:?}\n");
+        }
+    }
+    assert!(report.is_empty(), "{report}");
+}
+
 /// Each reply goes through Lua's values and back.
 #[test]
 fn random_commands_agree_with_redis_from_within_a_script() {

@@ -5,6 +5,7 @@
 //! digits are the same as there, and the same on every replica's processor.
 
 use crate::meter::Meter;
+use crate::value::refuse_hexadecimal;
 use rustc_apfloat::ieee::X87DoubleExtended as Extended;
 use rustc_apfloat::{Float as _, Round, Status};
 use std::fmt::Write;
@@ -36,6 +37,7 @@ impl Float {
 
     /// As [`Float::parse`], and charges for reading and printing the number.
     pub fn read(text: &[u8], meter: &Meter) -> Option<Float> {
+        refuse_hexadecimal(text, meter);
         let number = meter.charge(Float::parsing_cost(text)).then(|| Float::parse(text))??;
         meter.charge(number.printing_cost()).then_some(number)
     }

@@ -12,6 +12,7 @@ pub use entry::{Entry, Label, Value};
 pub use hash::{Hash, Table};
 pub use kind::Kind;
 pub use score::Score;
+pub(crate) use score::refuse_hexadecimal;
 pub use set::{Member, Set};
 pub use sorted_set::SortedSet;
 pub use stream::{Record, Stream, StreamId, StreamMarks};

@@ -3,6 +3,7 @@
 //! Every replica must get the same bits. Adding, multiplying and converting to and from text are
 //! all exactly rounded, so they do, whatever the processor. Nothing else is done to a score.
 
+use crate::errors::error;
 use crate::meter::{Excess, Meter};
 use bytes::Bytes;
 use level::Prices;
@@ -12,6 +13,13 @@ const SIGN: u64 = 1 << 63;
 
 /// The significant digits of a score's text, which are enough to read it back exactly.
 const DIGITS: i32 = 17;
+
+/// Stops the request if the text begins as a hexadecimal number does. Redis reads those, as C does.
+pub(crate) fn refuse_hexadecimal(text: &[u8], meter: &Meter) {
+    if let [b'+' | b'-', b'0', b'x' | b'X', _, ..] | [b'0', b'x' | b'X', _, ..] = text {
+        meter.refuse(error("ERR value is not a valid float: it must be written in decimal"));
+    }
+}
 
 /// A number that is not NaN.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -43,7 +51,11 @@ impl Score {
         // More than 19 digits can take arbitrary-precision arithmetic.
         let is_long = mantissa(text).iter().filter(|byte| byte.is_ascii_digit()).count() > 19;
         meter.charge(4 * text.len() + if is_long { 20_000 } else { 30 }).then_some(())?;
-        Score::new(str::from_utf8(text).ok()?.parse().ok()?)
+        let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
+        if number.is_none() {
+            refuse_hexadecimal(text, meter);
+        }
+        Score::new(number?)
     }
 
     /// An integer that sorts as the score does. Both zeros have the same one.

@@ -6,7 +6,8 @@ use std::ffi::CString;
 use super::Member::{Constant, Guarded, Ours, Stock};
 use super::{Library, read_only, tables};
 use crate::number::LUA_DIGITS;
-use crate::vm::{Error, Lua, Value};
+use crate::refusals;
+use crate::vm::{Error, Lua, Value, is_nested_too_deeply};
 
 /// The most values that Lua passes to or from a C function.
 pub const VALUES_MAX: i64 = 8000;
@@ -24,7 +25,7 @@ pub const LIBRARY: Library = &[
     ("pairs", Stock),
     ("pcall", Ours(pcall)),
     ("rawequal", Stock),
-    ("rawget", Stock),
+    ("rawget", Guarded(read_only::look_through_view)),
     ("rawset", Guarded(read_only::refuse_view)),
     ("select", Stock),
     ("setmetatable", Guarded(read_only::refuse_view)),
@@ -112,12 +113,13 @@ fn loadstring(lua: &Lua) -> Result<usize, Error> {
     let name = if let Value::Nil = lua.get(2) { code } else { lua.string(2)? };
     let name: Vec<u8> = name.iter().copied().take(100).take_while(|&byte| byte != 0).collect();
     if code.len() > SOURCE_BYTES_MAX {
-        lua.push_string(b"the chunk is too long")?;
-    } else {
-        lua.charge(compiling_price(code.len()))?;
-        if lua.load_text(code, &CString::new(name).expect("it has no zero"))? {
-            return Ok(1);
-        }
+        return Err(lua.refuse(refusals::CHUNK));
+    }
+    lua.charge(compiling_price(code.len()))?;
+    if lua.load_text(code, &CString::new(name).expect("it has no zero"))? {
+        return Ok(1);
+    } else if is_nested_too_deeply(lua.string(lua.top())?) {
+        return Err(lua.refuse(refusals::CHUNK));
     }
     lua.push(Value::Nil)?;
     lua.insert(lua.top() - 1);

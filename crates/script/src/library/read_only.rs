@@ -2,6 +2,7 @@
 //!
 //! Safety does not rest on this: whatever a script changes is gone when it ends.
 
+use crate::refusals;
 use crate::vm::{Error, Lua, Table, Value};
 
 const REFUSAL: &str = "Attempt to modify a readonly table";
@@ -20,12 +21,14 @@ pub fn push_view(lua: &Lua, contents: Table) -> Result<Table, Error> {
     Ok(view)
 }
 
-/// Makes `getmetatable` return an empty read-only table in place of this one.
+/// Makes `getmetatable` return a table that can be neither read nor changed in place of this one.
 pub fn hide(lua: &Lua, metatable: Table) -> Result<(), Error> {
     let decoy = lua.push_table(0)?;
     let its_own = push_metatable(lua)?;
     lua.push(Value::Boolean(false))?;
     lua.set_field(its_own, "__metatable")?;
+    lua.push_native(|lua| Err(lua.refuse(refusals::METATABLE)))?;
+    lua.set_field(its_own, "__index")?;
     lua.set_metatable(decoy);
     lua.set_field(metatable, "__metatable")
 }
@@ -38,6 +41,22 @@ pub fn refuse_view(lua: &Lua) -> Result<(), Error> {
     {
         lua.push_string(REFUSAL.as_bytes())?;
         return Err(Error::Thrown);
+    }
+    lua.truncate(top);
+    Ok(())
+}
+
+/// The guard of `rawget`, which would find a view empty. It puts the contents in the view's place.
+pub fn look_through_view(lua: &Lua) -> Result<(), Error> {
+    let top = lua.top();
+    if top > 1
+        && let Some(metatable) = lua.metatable(1)?
+        && lua.field(metatable, MARK)?.is_true()
+        && let Value::Table(_) = lua.field(metatable, "__index")?
+    {
+        lua.insert(1);
+        lua.push_copy(3)?;
+        lua.insert(2);
     }
     lua.truncate(top);
     Ok(())

@@ -3,6 +3,7 @@
 use super::Library;
 use super::Member::Ours;
 use crate::number;
+use crate::refusals;
 use crate::vm::{Error, Lua, Value};
 
 pub const LIBRARY: Library =
@@ -52,6 +53,7 @@ fn for_each_field(
             b'l' | b'L' | b'T' => (integer, 8),
             b'i' | b'I' => match take_number(lua, &mut format)?.unwrap_or(4) {
                 size @ 1..=INTEGER_BYTES_MAX => (integer, size),
+                0 => return Err(lua.refuse(refusals::EMPTY_INTEGER)),
                 size => return Err(format!("integral size {size} is not 1 to 32").into()),
             },
             b'f' => (Kind::Float, 4),

@@ -3,6 +3,7 @@
 use super::Library;
 use super::Member::{Ours, Stock};
 use crate::number::LUA_DIGITS;
+use crate::refusals;
 use crate::vm::{Error, Lua, Value};
 
 pub const LIBRARY: Library = &[
@@ -13,13 +14,14 @@ pub const LIBRARY: Library = &[
     ("insert", Stock),
     ("maxn", Stock),
     ("remove", Stock),
+    ("setn", Stock),
     ("sort", Stock),
 ];
 
 /// An optional index. Lua would cut one that is beyond 32 bits.
 pub fn index_or(lua: &Lua, at: i32, default: i64) -> Result<i64, Error> {
     let index = lua.integer_or(at, default)?;
-    i32::try_from(index).map(i64::from).map_err(|_| Error::Argument(at, "out of range".into()))
+    i32::try_from(index).map(i64::from).map_err(|_| lua.refuse(refusals::INDEX))
 }
 
 /// Lua's own leaves several times its result behind as garbage.

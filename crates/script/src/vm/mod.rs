@@ -28,7 +28,7 @@ use mlua_sys as ffi;
 use resp::Reply;
 
 use crate::library::{self, Settings};
-use crate::{Host, Level, Stopped};
+use crate::{CompileError, Host, Level, Stopped, refusals};
 use arena::{Arena, Image};
 use budget::Budget;
 pub use native::{Guard, Native};
@@ -82,6 +82,8 @@ impl Host for Allowance {
     fn permits(&self, _: &[Bytes]) -> Option<bool> {
         unreachable!("no script is running")
     }
+
+    fn refuse(&mut self, _: &'static str) {}
 
     fn charge(&mut self, work: usize) -> Option<usize> {
         let left = self.0.checked_sub(work);
@@ -199,22 +201,34 @@ fn enter<R>(
     context.budget.settle().and(result.or(Err(Stopped)))
 }
 
-/// Compiles a text, which is never taken for bytecode. The error is the compiler's message. Also
-/// returns the work that the compiler metered.
-pub fn compile(code: &[u8]) -> (Result<Bytecode, String>, usize) {
+/// Compiles a text, which is never taken for bytecode. Also returns the work that the compiler metered.
+pub fn compile(code: &[u8]) -> (Result<Bytecode, CompileError>, usize) {
     let limit = compiling_limit(code.len());
     let mut allowance = Allowance(limit);
     let compiled = with_fresh_state(&mut allowance, |lua| {
         Ok(match lua.load_text(code, c"@user_script")? {
             true => match lua.dump(bytecode_limit(code.len())) {
                 Some(bytecode) => Ok(Bytecode(bytecode.into())),
-                None => Err("its compiled form would be too large".into()),
+                None => Err(CompileError::Refused(refusals::COMPILED_SIZE)),
             },
-            false => Err(String::from_utf8_lossy(lua.string(lua.top())?).into_owned()),
+            false => Err(match lua.string(lua.top())? {
+                message if is_nested_too_deeply(message) => {
+                    CompileError::Refused(refusals::SYNTAX_LEVELS)
+                }
+                message => CompileError::Invalid(Reply::error(format!(
+                    "ERR Error compiling script (new function): {}",
+                    String::from_utf8_lossy(message)
+                ))),
+            }),
         })
     });
-    let too_costly = |Stopped| Err("it would take too long to compile".into());
+    let too_costly = |Stopped| Err(CompileError::Refused(refusals::COMPILING_TIME));
     (compiled.unwrap_or_else(too_costly), limit - allowance.0)
+}
+
+/// Whether the compiler's message is about its depth, of which ours counts more than Redis's does.
+pub fn is_nested_too_deeply(message: &[u8]) -> bool {
+    message.ends_with(b"chunk has too many syntax levels")
 }
 
 /// Lua's allocator. Nothing is freed, and a block that shrinks stays where it is.

@@ -10,7 +10,7 @@ use mlua_sys as ffi;
 
 use super::{Bytecode, Context};
 use crate::library::Settings;
-use crate::{Host, Stopped};
+use crate::{Host, Stopped, refusals};
 
 /// The most that one method pushes.
 const PUSHES_MAX: c_int = 3;
@@ -112,6 +112,14 @@ impl<'a> Lua<'a> {
 
     pub fn with_host<R>(&self, ask: impl FnOnce(&mut dyn Host) -> R) -> Result<R, Error> {
         Ok(self.context.budget.with_host(ask)?)
+    }
+
+    /// Stops the script, for a reason that Redis would not have had. Pass the result on.
+    #[cold]
+    pub fn refuse(&self, reason: &'static str) -> Error {
+        _ = self.with_host(|host| host.refuse(reason));
+        self.context.budget.stop();
+        Error::Stopped
     }
 
     pub fn settings(&self) -> &'a Settings {
@@ -426,7 +434,7 @@ impl<'a> Lua<'a> {
         let needed = self.top() + PUSHES_MAX;
         if needed > self.room.get() {
             if unsafe { ffi::lua_checkstack(self.state, PUSHES_MAX) } == 0 {
-                return Err("stack overflow (too many values)".into());
+                return Err(self.refuse(refusals::VALUES));
             }
             self.room.set(needed);
         }

@@ -3,13 +3,20 @@
 
 use bytes::Bytes;
 use resp::Reply;
-use waybill_script::{Host, Input, Script, Stopped, run};
+use waybill_script::{CompileError, Host, Input, Script, Stopped, run};
 
 pub const WORK: usize = 48_000_000;
 
 /// Answers every command with its name.
 pub struct Meter {
     pub left: Option<usize>,
+    pub refusal: Option<&'static str>,
+}
+
+impl Meter {
+    pub fn with(work: usize) -> Meter {
+        Meter { left: Some(work), refusal: None }
+    }
 }
 
 impl Host for Meter {
@@ -26,6 +33,10 @@ impl Host for Meter {
         Some(true)
     }
 
+    fn refuse(&mut self, reason: &'static str) {
+        self.refusal = Some(reason);
+    }
+
     fn charge(&mut self, work: usize) -> Option<usize> {
         self.left = self.left?.checked_sub(work);
         self.left
@@ -34,13 +45,20 @@ impl Host for Meter {
 
 /// The result, and the work that was left. Compiling is free.
 pub fn run_within(work: usize, source: &str) -> (Result<Reply, Stopped>, Option<usize>) {
-    let mut meter = Meter { left: Some(work) };
+    let mut meter = Meter::with(work);
+    (run_on(&mut meter, source), meter.left)
+}
+
+pub fn run_on(meter: &mut Meter, source: &str) -> Result<Reply, Stopped> {
     let input = Input { keys: &[], arguments: &[], seed: 7, is_repeat: false };
-    let result = match Script::compile(source.as_bytes(), |_| Ok(())) {
-        Ok(script) => run(&script, &input, &mut meter),
-        Err(refusal) => Ok(refusal),
-    };
-    (result, meter.left)
+    match Script::compile(source.as_bytes(), |_| Ok(())) {
+        Ok(script) => run(&script, &input, meter),
+        Err(CompileError::Invalid(reply)) => Ok(reply),
+        Err(CompileError::Refused(reason)) => {
+            meter.refuse(reason);
+            Err(Stopped)
+        }
+    }
 }
 
 /// One line of `costly.txt`.

@@ -52,7 +52,7 @@ fn seeds_that_once_failed_pass() {
         // Nodes waited for ever for voters that were far apart.
         (50_339, Some(Stormy), &[Schedulers, Clocks]),
         // A suspension stepped the calendar.
-        (3_001_272, None, &Vec::from_iter(Feature::all())),
+        (3_001_272, None, &Vec::from_iter(Feature::all().filter(|&it| it <= Packets))),
         (3_001_705, None, &[Redirects, Database, Sets, Streams, LargeValues, Clocks]),
         // A clock left its bounds.
         (771_000_038, None, &[]),

@@ -296,3 +296,18 @@ fn a_stale_read_is_named_in_a_region_that_was_added() {
 fn every_flaw_in_deleting_is_named() {
     assert_named(FLAWS_IN_DELETIONS, history_of_deletions());
 }
+
+#[test]
+fn a_script_that_goes_on_past_a_refusal_is_found() {
+    let plan = Plan::new(1, 3);
+    let mut script = Script::new(plan.clone());
+    let client = script.client(0);
+    script.ask(client, write("RPUSH {0}q i1"));
+    assert_eq!(script.ask(client, write("DOOMED {0}q 4")), "ERR");
+    script.wind_down().unwrap();
+    let mut history = script.history.clone();
+    assert!(judge_history(&history, &plan).is_ok());
+    let step = steps(&mut history, 0).into_iter().find(|it| holds(it, "DOOMED"));
+    step.unwrap().kind = StepKind::Ran(":1\r\n".into());
+    assert!(judge_history(&history, &plan).is_err_and(|it| it.to_string().contains("went on")));
+}

@@ -8,7 +8,8 @@ const INVALID: Reply = error("ERR Invalid stream ID specified as stream command 
 
 fn number(digits: &[u8]) -> Result<u64, Reply> {
     let text = str::from_utf8(digits).ok().filter(|text| text.len() < 128);
-    text.and_then(|text| text.parse().ok()).ok_or(INVALID)
+    // Redis reads these with C's `strtoull`, which skips leading spaces.
+    text.and_then(|text| text.trim_ascii_start().parse().ok()).ok_or(INVALID)
 }
 
 /// `ms-sequence`, or `ms` alone, which gets `sequence`.

@@ -6,6 +6,7 @@ mod encode;
 use super::Library;
 use super::Member::{Constant, Ours};
 use crate::number::LUA_DIGITS;
+use crate::refusals;
 use crate::vm::{Error, Lua, Value};
 
 /// A script may lower the limits on nesting, but not raise them, since they bound our own stack.
@@ -16,13 +17,14 @@ pub const LIBRARY: Library = &[
     ("_VERSION", Constant(Value::String(b"2.1.0"))),
     ("decode", Ours(decode::decode)),
     ("decode_invalid_numbers", Ours(|lua| switch(lua, 1, |it| &mut it.reads_invalid_numbers))),
-    ("decode_max_depth", Ours(|lua| limit(lua, 1, 1..=DEPTH_MAX, |it| &mut it.decode_depth))),
+    ("decode_max_depth", Ours(|lua| depth(lua, |it| &mut it.decode_depth))),
     ("encode", Ours(encode::encode)),
     ("encode_invalid_numbers", Ours(encode_invalid_numbers)),
     ("encode_keep_buffer", Ours(|lua| switch(lua, 1, |it| &mut it.keeps_buffer))),
-    ("encode_max_depth", Ours(|lua| limit(lua, 1, 1..=DEPTH_MAX, |it| &mut it.encode_depth))),
+    ("encode_max_depth", Ours(|lua| depth(lua, |it| &mut it.encode_depth))),
     ("encode_number_precision", Ours(|lua| limit(lua, 1, 1..=14, |it| &mut it.digits))),
     ("encode_sparse_array", Ours(encode_sparse_array)),
+    ("new", Ours(|lua| Err(lua.refuse(refusals::CJSON_NEW)))),
     ("null", Constant(Value::Null)),
 ];
 
@@ -99,6 +101,13 @@ fn limit(
         return Err(Error::Argument(at, format!("expected integer between {low} and {high}")));
     }
     lua.answer(Value::Number(update(lua, value, field) as f64))
+}
+
+fn depth(lua: &Lua, field: fn(&mut Options) -> &mut i64) -> Result<usize, Error> {
+    if lua.integer(1).is_ok_and(|depth| depth > DEPTH_MAX) {
+        return Err(lua.refuse(refusals::JSON_DEPTH));
+    }
+    limit(lua, 1, 1..=DEPTH_MAX, field)
 }
 
 fn encode_invalid_numbers(lua: &Lua) -> Result<usize, Error> {

@@ -5,6 +5,7 @@
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
 pub mod broadcast;
+mod doomed;
 pub mod large;
 pub mod members;
 mod routers;
@@ -16,6 +17,7 @@ pub mod streams;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::doomed::Doomed;
 use self::large::LargeValues;
 use self::routers::Router;
 use self::schedulers::Scheduler;
@@ -84,6 +86,7 @@ pub struct Workload {
     routers: Vec<Router>,
     schedulers: Vec<Scheduler>,
     streamer: Option<Streamer>,
+    doomed: Option<Doomed>,
     /// Those of the client whose turn it is.
     keys: Keys,
     /// Those of the other kind of client, if plain and cluster clients are in different databases.
@@ -129,6 +132,7 @@ impl Workload {
             large_values: has(Feature::LargeValues)
                 .then(|| LargeValues::new(Dice::new(dice.bits()))),
             streamer: has(Feature::StreamedReads).then(|| Streamer::new(Dice::new(dice.bits()))),
+            doomed: has(Feature::Refusals).then(|| Doomed::new(Dice::new(dice.bits()))),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
@@ -179,6 +183,10 @@ impl Workload {
         if let Some(mut streamer) = self.streamer.take() {
             self.stream(&mut streamer, world);
             self.streamer = Some(streamer);
+        }
+        if let Some(mut doomed) = self.doomed.take() {
+            self.get_refused(&mut doomed, world);
+            self.doomed = Some(doomed);
         }
         let mut routers = std::mem::take(&mut self.routers);
         self.swap_keys();

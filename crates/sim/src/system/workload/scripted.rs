@@ -28,6 +28,23 @@ const FROM_SORTED_SET: &str = "local key, count, due = ARGV[3], tonumber(ARGV[5]
 const TRANSFER: &str = "local item = redis.call('LPOP', ARGV[2]) \
     if item then redis.call('RPUSH', ARGV[3], item) end return item";
 
+/// This pops an item, and then tries to shrug off one of several refusals that only Waybill makes.
+const DOOMED: &str = "redis.call('LPOP', ARGV[2]) local steps = { \
+    function() redis.pcall('PFADD', ARGV[2], 'a') end, \
+    function() redis.pcall('SETBIT', KEYS[1], 2^31, 1) end, \
+    function() redis.pcall('FLUSHALL') end, \
+    function() load(type) end} \
+    pcall(steps[ARGV[3] % #steps + 1]) return 1";
+
+/// A script that must be refused, and must change nothing.
+pub fn doomed(key: &str, number: u64) -> String {
+    format!("DOOMED {key} {number}")
+}
+
+pub fn is_doomed(commands: &[String]) -> bool {
+    commands.iter().any(|it| it.starts_with("DOOMED"))
+}
+
 /// A command that only a script can run. It stands for `verb`, and `number` makes it unlike any other.
 pub fn removal(verb: &str, key: &str, number: u64, count: usize) -> String {
     format!("{verb} 1 {key} {number} {count}")
@@ -47,12 +64,14 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
         ["LMPOP", "1", _, _, _] => Some(&FROM_LIST),
         ["ZMPOP", "1", _, _, _] => Some(&FROM_SORTED_SET),
         ["LMOVE", _, _, _] => Some(&TRANSFER),
+        ["DOOMED", _, _] => Some(&DOOMED),
         _ if !may_wrap_any => return words,
         _ => None,
     };
     let inner = words[start..].join(" ");
-    let is_fit = Command::parse(&inner)
-        .is_some_and(|it| it.effect != history::Effect::Read && it.timeout.is_none());
+    let is_fit = words[start] == "DOOMED"
+        || Command::parse(&inner)
+            .is_some_and(|it| it.effect != history::Effect::Read && it.timeout.is_none());
     let script = SCRIPTS.get(wire::fingerprint(text.as_bytes()) as usize % (SCRIPTS.len() + 1));
     let script = needed.or(script);
     let key = words[start..].iter().copied().find(|word| word.starts_with('{'));

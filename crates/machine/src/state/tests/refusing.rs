@@ -1,0 +1,192 @@
+//! What only Waybill refuses leaves nothing of a script or transaction applied. Redis's own errors undo nothing.
+
+use wire::Grant;
+
+use super::*;
+
+const ADMIN: Grant =
+    Grant { is_admin: true, is_confined: false, is_full: false, permissions: None };
+
+/// Redis 7.0 runs each of these.
+const COMMANDS: &[&str] = &[
+    "spop set 25001",
+    "zpopmin sorted 25001",
+    "zmpop 1 sorted min count 25001",
+    "srandmember set -80001",
+    "exists x:9000000",
+    "publish x:4097 a",
+    "setrange string 16777216 x",
+    "setbit string 134217728 1",
+    "getbit string 134217728",
+    "bitfield string set u8 134217728 1",
+    "lcs string string len",
+    "xadd stream * a x:10000000 b x:10000000",
+    "sort set by weight:*",
+    "sort_ro set get name:*",
+    "copy string other db 1",
+    "memory stats",
+    "sscan set -1",
+    "zadd sorted 0x10 a",
+    "zcount sorted -0x1 1",
+    "incrbyfloat number 0x1p4",
+    "blmpop 0x1 1 absent left",
+    "pfadd visitors a",
+    "object encoding string",
+];
+
+/// Redis 7.0 runs each of these too.
+const STEPS: &[&str] = &[
+    "redis.call('info')",
+    "redis.call('flushall')",
+    "redis.call('script', 'help')",
+    "redis.call('select', 1) redis.call('exists', 'a')",
+    "redis.acl_check_cmd('pfadd', 'a')",
+    "load(function() end)",
+    "gcinfo()",
+    "cjson.new()",
+    "cjson.decode_max_depth(1001)",
+    "cmsgpack.unpack(('\\145'):rep(1001) .. '\\1')",
+    "struct.pack('i0', 1)",
+    "unpack({}, 2^32, 2^32)",
+    "loadstring((' '):rep(1e6))",
+    "getmetatable('').__index.len('')",
+    "string.match(('a'):rep(201), ('a?'):rep(201))",
+];
+
+fn granted(grant: Grant, sent: &[&str]) -> Args {
+    let sent = sent.iter().map(|word| Bytes::copy_from_slice(word.as_bytes()));
+    sent.chain([grant.to_argument()]).collect()
+}
+
+/// A call of `source`, with the words of `line` as its arguments.
+fn script(grant: Grant, source: &str, line: &str) -> Args {
+    let mut args = granted(grant, &["eval", source, "1", "jobs"]);
+    args.insert_many(4, words(line));
+    args
+}
+
+fn after_removal(args: Args) -> Op {
+    Op::Transaction { watches: Vec::new(), commands: vec![words("ltrim jobs 1 -1"), args] }
+}
+
+fn with_job() -> Rig {
+    let mut rig = Rig::new();
+    rig.run("rpush jobs job");
+    rig.run("set string x:3000");
+    for part in ["a", "b", "c"] {
+        rig.run(&format!("sadd set{}", numbered(part, 9000)));
+        rig.run(&format!("zadd sorted{}", numbered(&format!("0 {part}"), 9000)));
+    }
+    rig
+}
+
+#[track_caller]
+fn assert_undone(rig: &mut Rig, op: Op, start: &str, case: &str) {
+    let reply = rig.run_op(op);
+    assert_eq!(rig.read("llen jobs"), Reply::Integer(1), "{case} lost the job");
+    assert!(!format!("{reply:?}").contains("too many steps"), "{case}");
+    assert_error(reply, start);
+}
+
+/// Runs `step` behind a pop, bare and caught, and each of those alone, under `WB.ONCE` and in a transaction.
+#[track_caller]
+fn assert_stops_script(rig: &mut Rig, grant: Grant, step: &str, line: &str, start: &str) {
+    for step in [step, &format!("pcall(function() {step} end)"), &step.replace(".call", ".pcall")] {
+        let (source, case) =
+            (format!("redis.call('lpop', KEYS[1]); {step}"), [step, line].join(" "));
+        let args = script(grant.clone(), &source, line);
+        let Op::Once(id, _) = once(&rig.time.nanos().to_string(), "") else { unreachable!() };
+        assert_undone(rig, Op::Command(args.clone()), start, &case);
+        assert_undone(rig, Op::Once(id, args.clone()), start, &case);
+        assert_undone(rig, after_removal(args), "EXECABORT", &case);
+    }
+}
+
+#[test]
+fn a_command_that_only_redis_would_run_undoes_its_script_or_transaction() {
+    let mut rig = with_job();
+    for line in COMMANDS {
+        assert_stops_script(&mut rig, ADMIN, "redis.call(unpack(ARGV))", line, "ERR");
+        assert_undone(&mut rig, after_removal(words(line)), "EXECABORT", line);
+    }
+}
+
+#[test]
+fn a_step_of_lua_that_only_redis_would_run_undoes_its_script() {
+    let mut rig = with_job();
+    STEPS.iter().for_each(|step| assert_stops_script(&mut rig, ADMIN, step, "-", "ERR"));
+    let deep =
+        "local job = redis.call('lpop', KEYS[1]) for _ = 1, 31 do job = {job} end return job";
+    assert_undone(&mut rig, Op::Command(script(ADMIN, deep, "-")), "ERR the script returns", deep);
+}
+
+#[test]
+fn a_command_beyond_its_grant_undoes_its_script() {
+    let (mut rig, call) = (with_job(), "redis.call(unpack(ARGV))");
+    let confined = Grant { is_confined: true, ..ADMIN };
+    assert_stops_script(&mut rig, confined, call, "rpush elsewhere job", "CROSSSLOT");
+    assert_stops_script(&mut rig, Grant::default(), call, "flushdb", "NOPERM");
+    assert_stops_script(&mut rig, ADMIN, call, "wb.drop jobs 1", "ERR");
+}
+
+#[test]
+fn a_script_that_meets_a_full_shard_undoes_its_transaction_and_is_not_remembered() {
+    let (mut rig, full) = (with_job(), Grant { is_full: true, ..ADMIN });
+    let shrug = "redis.pcall('rpush', 'copy', 'job') return redis.call('lpop', KEYS[1])";
+    for source in ["redis.call('rpush', 'copy', 'job')", "#!lua\nreturn 1", shrug] {
+        assert_undone(&mut rig, after_removal(script(full.clone(), source, "-")), "OOM", source);
+    }
+    let Op::Once(id, _) = once("id", "") else { unreachable!() };
+    assert_undone(&mut rig, Op::Once(id.clone(), script(full, shrug, "-")), "OOM", shrug);
+    assert_eq!(rig.run_op(Op::Once(id, script(ADMIN, shrug, "-"))), Reply::bulk("job"));
+}
+
+#[test]
+fn a_script_that_cannot_begin_undoes_its_transaction() {
+    let mut rig = with_job();
+    let (long, sha) = (" ".repeat(513 << 10), "a".repeat(40));
+    let calls: [&[&str]; 5] = [
+        &["eval", &long, "0"],
+        &["script", "load", &long],
+        &["eval", "#!lua flags=\"allow-oom\"\nreturn 1", "0"],
+        &["evalsha", &sha, "0"],
+        &["evalsha_ro", &sha, "0"],
+    ];
+    for call in calls {
+        assert_undone(&mut rig, after_removal(granted(ADMIN, call)), "EXECABORT", call[0]);
+    }
+    rig.state.oversight.stops.push(cluster::ScriptCall { number: 0, nanos: rig.time.nanos() });
+    assert_undone(&mut rig, after_removal(script(ADMIN, "return 1", "-")), "EXECABORT", "a stop");
+}
+
+/// Redis refuses these as they are queued, and then runs nothing.
+#[test]
+fn a_bad_subcommand_undoes_its_transaction() {
+    let mut rig = with_job();
+    for line in ["memory nope", "memory usage", "xinfo stream", "pubsub numpat 1"] {
+        assert_undone(&mut rig, after_removal(words(line)), "EXECABORT", line);
+    }
+    let load = granted(ADMIN, &["script", "load"]);
+    assert_undone(&mut rig, after_removal(load), "EXECABORT", "script load");
+}
+
+#[test]
+fn an_error_that_redis_gives_too_undoes_nothing() {
+    let mut rig = with_job();
+    let mut assert_kept = |op, case: &str| {
+        let reply = rig.run_op(op);
+        assert!(matches!(&reply, Reply::Array(all) if all.iter().any(Reply::is_error)), "{case}");
+        assert_eq!(rig.run("rpush jobs job"), Reply::Integer(1), "{case}");
+    };
+    let anywhere = ["incr set", "zadd sorted x a", "setbit string 4294967296 1", "xinfo stream no"];
+    let in_scripts = ["nope", "multi", "pfadd", "object nope a", "config get a", "memory nope"];
+    let source = "redis.call('lpop', KEYS[1]) return {redis.pcall(unpack(ARGV))}";
+    for line in anywhere.into_iter().chain(in_scripts) {
+        assert_kept(Op::Command(script(ADMIN, source, line)), line);
+    }
+    anywhere.into_iter().for_each(|line| assert_kept(after_removal(words(line)), line));
+    for source in ["return +", "error('mine')", "return nope", "#!nope\n"] {
+        assert_kept(after_removal(script(ADMIN, source, "-")), source);
+    }
+    assert_kept(after_removal(granted(ADMIN, &["script", "kill"])), "script kill");
+}

@@ -1,0 +1,24 @@
+# 01. A refusal that only Waybill makes half applied a script or transaction
+
+**Fixed.**
+
+**How it showed.** A script popped a job, and its push then got `OOM`, `CROSSSLOT`, one of our limits, or named a command that we lack. The pop stayed, so the
+job was in no list, no ledger and no reply. With `redis.pcall` the client even got success. A `MULTI` lost jobs in the same way. Of 55 requests that Redis 7.0.15 runs, 44 lost their job.
+
+**Cause.** Those refusals were ordinary error replies, and as in Redis an error undoes nothing. But the script was written for Redis, where that step cannot fail.
+
+**Fix.** Such a refusal now stops the request's meter (`Meter::refuse`, and `Host::refuse` from Lua), so the undo log rolls the whole request back and `pcall` cannot hide it.
+A transaction answers `EXECABORT` with the reason, or `OOM`. `WB.ONCE` remembers no `OOM`. `machine/src/state/redis_commands.rs` lists what Redis 7.0 runs and forbids, so a mistyped or forbidden command stays an ordinary error.
+
+Going through every error found these siblings:
+
+- Redis aborts a transaction that has an unknown subcommand, such as `MEMORY NOPE`. We ran the rest.
+- The gateway's own refusals, as of `CONFIG SET` or of a `SELECT` that the user may not make, were kept as one reply among the others.
+- Hexadecimal scores, increments and timeouts, an empty or negative cursor, `cjson.new`, a JSON depth over 1,000, a long `loadstring`, `struct`'s `i0` and the strings' metatable now stop the request.
+- A stream id after a space, `rawget(_G, name)` and the constants of `cmsgpack` now work as in Redis.
+
+**Cost.** A script can no longer probe with `pcall` for a command that Redis has, nor shrug off `OOM` or `NOPERM`. An `EVALSHA` of an unknown script aborts its `MULTI`, though Redis would run the rest: a
+shard cannot tell a script that nobody sent from one that it has evicted or missed. Logs replay differently, so the store's format and the links' version rise.
+
+**Test.** `machine/src/state/tests/refusing.rs` runs each refusal behind a pop: bare and caught, alone, under `WB.ONCE` and in a transaction. `a_request_that_fails_only_here_changes_nothing` in
+`waybill/tests/scripts.rs` takes every command, subcommand and Lua name from a real Redis. The simulator's feature `refusals` sends such requests under faults, and its judge no longer accepts an `OOM` inside the reply to `EXEC`.
