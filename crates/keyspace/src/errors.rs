@@ -23,6 +23,10 @@ pub const TOO_COSTLY: Reply = error(
 pub const SCRIPT_TOO_COSTLY: Reply =
     error("ERR the script took too many steps or too much memory, so it changed nothing");
 pub const NO_ROOM: Reply = error("OOM command not allowed when it would exceed 'maxmemory'");
+pub const LEDGER_FULL: Reply = error(
+    "OOM the shard's unclaimed ledger is full, so nothing was taken; list it with WB.UNCLAIMED, \
+     and make room with WB.REQUEUE or WB.DROP",
+);
 pub const TOO_MANY_ARGUMENTS: Reply = error(
     "ERR request is too large: a command may have 131072 arguments, of which 25000 may be keys \
      (1024 for a pop), with 8 MiB in all its keys",

@@ -41,8 +41,14 @@ impl Origin {
 
     /// Parts an item into the name of its field, which is empty unless it has one, and its value.
     pub fn split(self, item: &Bytes) -> (Bytes, Bytes) {
-        let at = if let Origin::Field(bytes) = self { item.len().min(bytes as usize) } else { 0 };
+        let at = item.len() - self.value(item).len();
         (item.slice(..at), item.slice(at..))
+    }
+
+    /// An item without the name of its field.
+    pub fn value(self, item: &[u8]) -> &[u8] {
+        let at = if let Origin::Field(bytes) = self { item.len().min(bytes as usize) } else { 0 };
+        &item[at..]
     }
 
     /// The command that puts an item back, at the `left` end if it is a list's. A member, field or

@@ -296,6 +296,17 @@ fn stopping_needs_a_majority_that_is_fit_and_connected() {
 }
 
 #[test]
+fn a_ledger_that_fills_its_shard_is_named_before_the_memory() {
+    let mut fleet = Fleet::new();
+    for region in 0..4 {
+        let data = &mut fleet.replica(region, 2).data;
+        (data.unclaimed, data.unclaimed_bytes, data.used_bytes) = (4, 1000, 1000);
+        fleet.replica(region, 3).data.unseen = 1000;
+    }
+    fleet.expect(&[(Kind::LedgerFull, "shard 2: 4 jobs"), (Kind::MemoryFull, "shard 2")]);
+}
+
+#[test]
 fn a_very_bad_day_still_fits_a_screen() {
     let mut fleet = Fleet::new();
     for shard in 0..SHARDS {

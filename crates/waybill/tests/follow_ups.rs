@@ -1,5 +1,5 @@
 //! A scheduler takes the jobs that are due with one script, and pushes them one by one, while its node
-//! is stopped or killed.
+//! is stopped or killed, or its pushes fail.
 
 mod common;
 
@@ -85,4 +85,35 @@ fn jobs_are_in_doubt_if_their_pushes_go_to_another_node_which_is_killed() {
         let Reply::Array(entries) = call(&mut operator, "wb.unclaimed schedule") else { panic!() };
         (entries.len() == JOBS).then_some(())
     });
+}
+
+/// Waits for the only entry of the schedule, and returns its job and its label.
+fn only_entry(client: &mut Client) -> [String; 2] {
+    eventually("the job to be listed", || {
+        let Reply::Array(entries) = call(client, "wb.unclaimed schedule") else { panic!() };
+        let [Reply::Array(entry)] = &entries[..] else { return None };
+        Some([text(&entry[1]), text(&entry[4])])
+    })
+}
+
+#[test]
+fn a_job_is_in_doubt_if_the_gateway_itself_rejects_its_push() {
+    let cluster = TestCluster::start(1);
+    let mut scheduler = patient_client(&cluster, "eu");
+    call(&mut scheduler, "zadd schedule 1 job");
+    scheduler.call(&["eval", TAKE_DUE, "1", "schedule", "1"]).unwrap();
+    assert!(call(&mut scheduler, "zadd queue job").is_error());
+    assert_eq!(only_entry(&mut scheduler), ["job", "in-doubt"]);
+}
+
+#[test]
+fn a_job_that_is_returned_as_an_integer_is_awaited_though_the_strings_beside_it_are_pushed() {
+    const TAKE: &str = "local id = redis.call('zrange', KEYS[1], 0, 0)[1] \
+        redis.call('zrem', KEYS[1], id) return {tonumber(id), 'mail'}";
+    let cluster = TestCluster::start(1);
+    let mut scheduler = patient_client(&cluster, "eu");
+    call(&mut scheduler, "zadd schedule 1 17");
+    scheduler.call(&["eval", TAKE, "1", "schedule"]).unwrap();
+    call(&mut scheduler, "sadd queues mail");
+    assert_eq!(only_entry(&mut scheduler)[0], "17");
 }

@@ -9,7 +9,7 @@ mod doomed;
 pub mod large;
 pub mod members;
 mod routers;
-mod schedulers;
+pub mod schedulers;
 pub mod scripted;
 mod streamers;
 pub mod streams;

@@ -1,6 +1,6 @@
 //! Clients that work as the schedulers of job-queue libraries do. Each removes some items with a script
-//! or a transaction, and then pushes a new item for each of them, one at a time, on any connection of
-//! its pool. It never repeats a push that has failed.
+//! or a transaction, and then pushes them, one at a time, on any connection of its pool. It never repeats
+//! a push that has failed. Some pushes reach no node, as on a dead connection, and some come after a long pause.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,6 +10,16 @@ use super::{Workload, scripted};
 use crate::dice::Dice;
 use crate::system::World;
 use crate::system::history::{Answer, Ask, CallId, ConnectionId, FollowUp, Reads};
+
+/// Of so many pushes, one reaches no node, and one is followed by a pause that outlasts its follow-up.
+const VANISHES_EVERY: u64 = 13;
+const PAUSES_EVERY: u64 = 47;
+const PAUSE: Duration = Duration::from_secs(4);
+
+/// The command that pushes an item. No client takes from that list, and `number` makes it unlike any other.
+pub fn push(tag: &str, item: &str, number: u64) -> String {
+    format!("RPUSH {tag}sent{number} {item}")
+}
 
 pub struct Scheduler {
     dice: Dice,
@@ -73,6 +83,7 @@ impl Workload {
         {
             return;
         }
+        let mut pause = Duration::ZERO;
         scheduler.step = match std::mem::replace(&mut scheduler.step, Step::Idle) {
             Step::Idle => self.fill(scheduler, world),
             Step::Filling(_) => {
@@ -95,17 +106,27 @@ impl Workload {
                 None => Step::Idle,
                 Some(follow_up) => {
                     let is_short = follow_up.item.len() < 16 && !follow_up.item.contains('*');
-                    // Most keep the item in what they push. The others leave nothing to recognise.
+                    // Most push the same bytes. The others leave nothing to recognise.
                     let keeps = follow_up.removal % 4 > 0 && is_short;
-                    let kept = if keeps { format!(".{}", follow_up.item) } else { String::new() };
-                    let push = format!("RPUSH {}r i{}{kept}", self.tag(), self.next_number());
-                    let push = Some(scheduler.send(vec![Ask::Write(push)], world));
+                    let (tag, number) = (self.tag(), self.next_number());
+                    let ask = push(&tag, if keeps { &follow_up.item } else { "other" }, number);
+                    let connection = scheduler.connection(world);
+                    let vanishes = number.is_multiple_of(VANISHES_EVERY);
+                    let push =
+                        (!vanishes).then(|| world.send(connection, vec![Ask::Write(ask)]).start);
+                    if number.is_multiple_of(PAUSES_EVERY) {
+                        pause = PAUSE;
+                        // A stopping node does not wait for so long.
+                        items.iter_mut().for_each(|it| it.is_protected = false);
+                    }
+                    let is_protected = follow_up.is_protected && !vanishes;
+                    let follow_up = FollowUp { is_protected, ..follow_up };
                     world.history.follow_ups.push(FollowUp { push, ..follow_up });
                     Step::Pushing(items, push)
                 }
             },
         };
-        scheduler.next_at = world.now() + scheduler.dice.millis(&[0, 0, 0, 20, 400]);
+        scheduler.next_at = world.now() + pause + scheduler.dice.millis(&[0, 0, 0, 20, 400]);
         // A process that is killed closes its sockets in good order, nearly always in mid-write.
         let is_writing = matches!(scheduler.step, Step::Pushing(_, Some(_)));
         if self.is_rude && is_writing && scheduler.dice.chance(0.03) {

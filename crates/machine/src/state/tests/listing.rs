@@ -1,0 +1,121 @@
+//! What the ledger keeps, what gives way in it, and what happens when it is full.
+
+use keyspace::errors::LEDGER_FULL;
+use wire::{Unseen, UnseenRank};
+
+use super::*;
+
+/// Such a shard has a mebibyte for `unseen` entries.
+const LIMIT: usize = 2 * MIB;
+
+fn unseen(rank: UnseenRank, kind: u32) -> Option<Unseen> {
+    Some(Unseen { rank: rank as i32, kind })
+}
+
+impl Rig {
+    /// Pushes so many items and takes them in a transaction. Returns its receipt.
+    fn take(&mut self, key: &str, items: usize) -> ReceiptId {
+        self.run(&format!("rpush {key}{}", numbered("job", items)));
+        let reply = self.run_op(multi([&*format!("lpop {key} {items}")]));
+        assert!(!reply.is_error(), "{reply:?}");
+        ReceiptId { number: self.received(1), position: 0 }
+    }
+
+    /// Sends one settlement, with a doubt of this receipt for each label.
+    fn label(&mut self, receipt: ReceiptId, labels: &[Option<Unseen>]) {
+        let doubt = |&unseen| Doubt { receipt, undelivered: false, unseen };
+        let (through, doubts) = (self.received(1), labels.iter().map(doubt).collect());
+        let settlement = Some(Settlement { through, doubts, ..Settlement::default() });
+        let batch = Batch { settlement, ..self.batch(1, &[]) };
+        self.apply(1, vec![batch]);
+    }
+
+    fn list(&mut self, key: &str, items: usize, label: Option<Unseen>) {
+        let receipt = self.take(key, items);
+        self.label(receipt, &[label]);
+    }
+
+    fn labels(&self, key: &str) -> Vec<Reply> {
+        let Reply::Array(entries) = self.read(&format!("wb.unclaimed {key}")) else { panic!() };
+        let label = |entry| if let Reply::Array(it) = entry { it[4].clone() } else { entry };
+        entries.into_iter().map(label).collect()
+    }
+}
+
+#[test]
+fn a_flood_pushes_out_only_unseen_entries_of_its_own_sort() {
+    let mut rigs = [Rig::limited_to(LIMIT), Rig::limited_to(LIMIT)];
+    for (rig, restarts) in rigs.iter_mut().zip([false, true]) {
+        rig.list("events", 5000, None);
+        rig.list("due", 50, unseen(UnseenRank::Plain, 1));
+        rig.list("results", 50, unseen(UnseenRank::Troubled, 2));
+        for turn in 0..100 {
+            rig.list("events", 200, unseen(UnseenRank::Plain, 1));
+            rig.list(&format!("result{turn}"), 40, unseen(UnseenRank::Plain, 2));
+            if restarts && turn == 50 {
+                rig.restart();
+            }
+        }
+        assert_eq!(rig.labels("events")[..5000], vec![Reply::bulk("in-doubt"); 5000]);
+        for key in ["due", "results"] {
+            assert_eq!(rig.labels(key), vec![Reply::bulk("unseen"); 50]);
+        }
+        let Stats { unclaimed, unseen, unseen_dropped, .. } = rig.state.stats();
+        assert_eq!((unclaimed, unseen + unseen_dropped as usize), (5000, 24_100));
+        assert!((3000..4096).contains(&unseen), "{unseen}");
+        let overview = Reply::Array(vec![Reply::bulk("events"), Reply::Integer(5000)]);
+        assert_eq!(rig.read("wb.unclaimed"), Reply::Array(vec![overview]));
+    }
+    assert!(rigs[0].state.tables.encode() == rigs[1].state.tables.encode());
+}
+
+#[test]
+fn a_known_failure_outranks_unseen_in_either_order() {
+    let plain = unseen(UnseenRank::Plain, 1);
+    for is_overdue in [false, true] {
+        for (labels, expected) in
+            [([plain, None], "in-doubt"), ([None, plain], "in-doubt"), ([plain, plain], "unseen")]
+        {
+            let mut rig = Rig::new();
+            let receipt = rig.take("q", 1);
+            rig.wait(2, if is_overdue { 6 * SECOND } else { SECOND });
+            rig.label(receipt, &labels);
+            assert_eq!(rig.labels("q"), [Reply::bulk(expected)]);
+            assert_eq!(rig.run("wb.requeue q 1"), Reply::Integer(1));
+        }
+    }
+}
+
+#[test]
+fn a_full_ledger_lets_nothing_be_taken_until_entries_are_settled() {
+    let mut rig = Rig::limited_to(LIMIT);
+    rig.run("rpush q a b c");
+    rig.send(2, &[command("blpop empty 0")]);
+    rig.list("lost", 8100, None);
+    let pops = [command("lpop q"), multi(["lrange q 0 0", "ltrim q 1 -1"]), once("id", "lpop q")];
+    for pop in &pops {
+        assert_eq!(rig.run_op(pop.clone()), LEDGER_FULL);
+    }
+    assert_eq!(rig.run("lmove q empty left left"), Reply::bulk("a"));
+    assert_eq!([rig.read("llen q"), rig.read("llen empty")], [2, 1].map(Reply::Integer));
+    for id in 1..=400 {
+        assert_eq!(rig.run(&format!("wb.requeue lost {id}")), Reply::Integer(1));
+    }
+    assert_eq!(rig.run_op(pops[2].clone()), Reply::bulk("b"));
+}
+
+/// The pops are all made before any is known to be lost. Each entry has a copy of the key.
+#[test]
+fn open_receipts_count_towards_the_ledgers_bound() {
+    let bound = LIMIT + Level::FIRST.limits().open_receipts_bytes();
+    let mut rig = Rig::limited_to(LIMIT);
+    rig.run(&format!("rpush x:4000{}", " 7".repeat(100_000)));
+    let mut pop = || rig.run("lpop x:4000 500");
+    assert_eq!(std::iter::repeat_with(&mut pop).take(200).find(Reply::is_error), Some(LEDGER_FULL));
+    rig.restart();
+    assert_eq!(rig.run("lpop x:4000"), LEDGER_FULL);
+    let Reply::Integer(left) = rig.read("llen x:4000") else { panic!() };
+    assert!(((100_000 - left as usize) * (4000 + 256)).abs_diff(bound) < 4 * MIB, "{left}");
+    rig.label(ReceiptId::default(), &[]);
+    assert_eq!(rig.run("lpop x:4000"), Reply::bulk("7"));
+}
