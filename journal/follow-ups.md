@@ -2,7 +2,9 @@
 
 **Decision.** Whatever a script or transaction removes and returns gets a receipt, and what it only moves gets none. The gateway keeps
 that receipt open through the client's *follow-up*: the writes from its IP address, until they stop or have had a second for each item.
-Such an item is only ever `in-doubt`. A stopping node goes on serving until the follow-ups have ended, for up to a minute. This stands.
+Such an item is only ever `in-doubt`. A stopping node goes on serving until the follow-ups have ended, for up to a minute.
+
+Since [bug 2](bugs/02-silence-cleared-a-receipt.md), a follow-up that ends in silence lists its items as `unseen`. The rules here only choose which are in doubt.
 
 ## The problem
 
@@ -96,7 +98,6 @@ Overdue receipts are listed in one pass. Each used to search all the renewed one
 
 - A pool that dies between two pushes is noticed only if it has pushed on the connection that took the jobs, or if a connection is reset.
 - An entry does not say whether its item was pushed before the fault, so requeueing all of a batch runs some jobs twice.
-- A follow-up is not seen if it begins more than 2 s late, or never reaches a node. [Nothing could tell](pools-across-nodes.md#what-nothing-can-tell) that from a consumer.
 - A move of the slot lists a follow-up's items after 60 s, even if they are then all pushed.
 - A lone pop's receipt still ends with its delivery. A worker that needs a write before it runs its job, as Huey's does, can lose that job if its node is killed just then.
 - Entries of streams get no receipts.

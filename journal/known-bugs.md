@@ -9,7 +9,6 @@ These 28 fail at `4f6026b4`, and none is fixed. Eight lose a job or give a wrong
 
 | Seed | Verdict | Cause |
 |---|---|---|
-| 13009483 | **A scheduler's job is lost** | Its push went to a node that had crashed. News of lost nodes comes through the replicas' thread, which was stalled for 6 s at the node that held the receipt. That gateway never checks the age of its news, and confirmed the receipt |
 | 13000451 | **Lives end 5 s early** | With two nodes away, a cold start seems to have taken one slow wall clock's time. That clock was corrected, and the next cold start leapt ahead |
 | 13016628 | **Lives end 2.5 s early** | Four of a shard's five replicas were suspended, and the sound one adopted their clock. The judge compared that with another shard's |
 | 13012252 | **Lives end 0.4 s early** | At a cold start, five of eleven wall clocks were ahead. They were five of nine in an added shard's regions, and another shard seems to have joined its clock |
@@ -28,8 +27,7 @@ The other twenty are not traced. Either the system or its judge is wrong in each
 
 - **A late reply is missed if both clocks of every node stood still**, which [nothing can show](bugs/21-one-machines-clock.md).
   It is also missed if a frozen machine's wall clock stood still too, and order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known) or had not been told to it yet.
-- **Doubt about a lost or stopped node is bounded**, to a minute and 256 follow-ups of a connection. A scheduler that still pushes to it after that can lose a job.
-  So can one whose push never reaches any node, which [no design could see](pools-across-nodes.md#what-nothing-can-tell).
+- **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 
 ## Wrong answers
 

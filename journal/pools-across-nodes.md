@@ -3,7 +3,9 @@
 **Decision.** Each node publishes a *bulletin*: which client hosts are connected to it, and whose writes it has failed. Bulletins ride on the
 clock's messages. A node that holds a [follow-up](follow-ups.md) lists its items if another node fails a write from that host, or if any node is lost or stopped and it has not
 recognised the items in a write of its own. A write that
-never reaches a node stays outside the promise. This stands.
+never reaches a node stayed outside the promise.
+
+Since [bug 2](bugs/02-silence-cleared-a-receipt.md), that too is listed, and a sighting needs exact bytes. The rules here only choose which entries are in doubt.
 
 ## The problem
 

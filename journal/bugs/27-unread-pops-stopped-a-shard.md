@@ -1,0 +1,13 @@
+# 27. A client that never read its pops stopped a shard
+
+**Fixed.**
+
+**How it showed.** One connection sent 1.5 million `LPOP`s and read nothing. After 25 s, 64 of 67 writes by other clients failed.
+
+**Cause.** Every settlement named every unconfirmed reply, four times a second and through the log.
+
+**Fix.** A settlement names about 4,096 such replies. The others are put in doubt once, and the shard hears no more of them.
+
+**Cost.** Those entries stay `in-doubt` even if their replies arrive after all, or are certainly never sent. While one client holds that many, the same goes for any other reply of that node and shard that is unread after 1.5 s.
+
+**Test.** `replies_that_nobody_reads_are_put_in_doubt_once_and_not_named_for_ever` in `crates/gateway/src/shards/deliveries.rs`.
