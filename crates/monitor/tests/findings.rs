@@ -303,7 +303,10 @@ fn a_ledger_that_fills_its_shard_is_named_before_the_memory() {
         (data.unclaimed, data.unclaimed_bytes, data.used_bytes) = (4, 1000, 1000);
         fleet.replica(region, 3).data.unseen = 1000;
     }
-    fleet.expect(&[(Kind::LedgerFull, "shard 2: 4 jobs"), (Kind::MemoryFull, "shard 2")]);
+    fleet.expect(&[
+        (Kind::LedgerFull, "shard 2: 4 jobs"),
+        (Kind::MemoryFull, "shard 2: 100% of 1000 B"),
+    ]);
 }
 
 #[test]
