@@ -13,6 +13,7 @@ as an integer is awaited too. The matching by words is gone. All else is listed,
 
 - `in-doubt` entries are never dropped. Every sign of a failure that listed an item before still puts it in doubt. New signs are a push that the gateway rejects, and a miss by a request whose items are nearly always sighted.
 - `unseen` entries have no such sign. Consumers make them without end, so they share a fixed room, in which the largest group gives way. They count toward no limit and raise no alarm.
+  There are at most 32,768, because a move hands them over in one step: with 250,000, that failed a write after 1.4 s.
 
 We first meant to delete the signs too: resets, partings, known consumers and most of the bulletins. But then a job that was listed for good would become `unseen`, and a flood could push it out.
 To put every item in doubt during any trouble would instead fill the shard with consumers' items at each restart. So the signs stay, and a wrong guess now costs a label and not an entry.
@@ -23,7 +24,7 @@ A gateway also remembers in how many keys a request's items were sighted, so tha
 - A lost job with no sign of a failure is `unseen`, and gives way if its own group floods the room. It looks exactly like a consumed one.
 - While a node is away, a connection's items are in doubt until there are 256 follow-ups and 4,096 items, and then `unseen`. Jobs that are changed before their push now count toward that, and did not before.
 
-**Cost.** Each item that a script consumes makes an entry, and a full room of 64 MiB takes about 230 MiB. An outcome carries 8 more bytes for each item. A tool that requeues a key's entries must read their labels.
+**Cost.** Each item that a script consumes makes an entry, and their room takes up to 64 MiB beside `max_memory`. An outcome carries 8 more bytes for each item. A tool that requeues a key's entries must read their labels.
 A job that is changed before its push, or is stored in a hash or string, is in doubt while any node is away. A worker that forwards nearly all its jobs unchanged raises a false alarm for up to 4,096 that it drops.
 As before, a consumer is spared doubt while a node is away only if its address does nothing else.
 

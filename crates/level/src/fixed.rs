@@ -11,6 +11,9 @@ pub mod size {
     pub const SET_MEMBER: usize = 48;
     pub const TOPIC: usize = 96;
     pub const LEDGER_ENTRY: usize = 256;
+    /// The least that an `unseen` entry takes of their room. That bounds their number, which matters
+    /// because a move hands all those of its slots over in one step.
+    pub const UNSEEN_ENTRY_MIN: usize = 2 << 10;
     pub const ONCE_RECORD: usize = 16;
     pub const ONCE_LARGE_REPLY: usize = 112;
     pub const SCRIPT: usize = 256;

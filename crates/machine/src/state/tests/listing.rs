@@ -5,7 +5,6 @@ use wire::{Unseen, UnseenRank};
 
 use super::*;
 
-/// Such a shard has a mebibyte for `unseen` entries.
 const LIMIT: usize = 2 * MIB;
 
 fn unseen(rank: UnseenRank, kind: u32) -> Option<Unseen> {
@@ -49,10 +48,10 @@ fn a_flood_pushes_out_only_unseen_entries_of_its_own_sort() {
         rig.list("events", 5000, None);
         rig.list("due", 50, unseen(UnseenRank::Plain, 1));
         rig.list("results", 50, unseen(UnseenRank::Troubled, 2));
-        for turn in 0..100 {
-            rig.list("events", 200, unseen(UnseenRank::Plain, 1));
-            rig.list(&format!("result{turn}"), 40, unseen(UnseenRank::Plain, 2));
-            if restarts && turn == 50 {
+        for turn in 0..20 {
+            rig.list("events", 2000, unseen(UnseenRank::Plain, 1));
+            rig.list(&format!("result{turn}"), 400, unseen(UnseenRank::Plain, 2));
+            if restarts && turn == 16 {
                 rig.restart();
             }
         }
@@ -61,8 +60,8 @@ fn a_flood_pushes_out_only_unseen_entries_of_its_own_sort() {
             assert_eq!(rig.labels(key), vec![Reply::bulk("unseen"); 50]);
         }
         let Stats { unclaimed, unseen, unseen_dropped, .. } = rig.state.stats();
-        assert_eq!((unclaimed, unseen + unseen_dropped as usize), (5000, 24_100));
-        assert!((3000..4096).contains(&unseen), "{unseen}");
+        assert_eq!((unclaimed, unseen + unseen_dropped as usize), (5000, 48_100));
+        assert_eq!(unseen, 32_768);
         let overview = Reply::Array(vec![Reply::bulk("events"), Reply::Integer(5000)]);
         assert_eq!(rig.read("wb.unclaimed"), Reply::Array(vec![overview]));
     }
