@@ -310,6 +310,30 @@ fn a_ledger_that_fills_its_shard_is_named_before_the_memory() {
 }
 
 #[test]
+fn no_node_can_be_stopped_by_a_file_that_the_running_cluster_contradicts() {
+    let objections = |change: fn(&mut Fleet)| {
+        let mut fleet = Fleet::new();
+        change(&mut fleet);
+        let all = fleet.objections(&[index(0, 1)]).join("; ");
+        all.replace("cannot tell without the latest cluster file: ", "")
+    };
+    assert_eq!(
+        objections(|it| it.report(0, 1).revision = 2),
+        "us-east-1 has revision 2, and this is 0"
+    );
+    assert_eq!(
+        objections(|it| it.replica(0, 1).shard = ShardId(2)),
+        "us-east-1 has other hosts for shard 2"
+    );
+    let only_a_peer_knows = |fleet: &mut Fleet| {
+        fleet.answers[index(0, 1)] = Err("silent".into());
+        let needed = vec![ShardId(SHARDS)];
+        fleet.replica(2, 1).ownership = Slots { is_serving: true, needed, ..Slots::default() };
+    };
+    assert_eq!(objections(only_a_peer_knows), "eu-1 knows of a shard 60");
+}
+
+#[test]
 fn a_very_bad_day_still_fits_a_screen() {
     let mut fleet = Fleet::new();
     for shard in 0..SHARDS {
