@@ -52,6 +52,8 @@ counted again. That scene now shows the need for this rule.
 
 ## What no system could tell
 
+Both cases below have since been [narrowed](bugs/16-two-owners.md) to a shard B that is out of reach. One that can be heard now stops the others.
+
 **An excused shard.** With B excused and silent, a disk from before a move to B is the same as the right disk in a history without that move. The operator has said which it is,
 at a risk that the command prints. Where the other shards' maps prove the disk old, by a move to B that it has forgotten, the excuse is not taken.
 

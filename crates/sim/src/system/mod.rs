@@ -46,7 +46,7 @@ pub use finite::Capacity;
 pub use history::History;
 pub use node::{Crash, Side};
 pub use plan::Plan;
-pub use rollback::Disks;
+pub use rollback::{Disks, Saved};
 pub use world::World;
 
 use crate::Violation;

@@ -218,7 +218,7 @@ pub fn shard_goes_back(plan: Plan, how: Return) -> Verdict<Fate> {
         Return::Formed => scene.world.formed(1),
         Return::Restored => {
             let backup = scene.world.save(&[0, 1])?.expect("all replicas are up");
-            scene.world.restored(1, &backup, Some(&backup))
+            scene.world.restored(1, &backup, Some((&[1], &backup)))
         }
     };
     scene.world.run_for(2 * SECOND)?;

@@ -138,6 +138,36 @@ fn a_restore_of_too_few_stopped_shards_takes_no_slot_from_the_others() {
 }
 
 #[test]
+fn a_shard_that_is_restored_with_an_old_file_yields_to_the_added_shard_that_it_hears() {
+    let cluster = TestCluster::start_with(1, |options| options.tls = true);
+    call(&mut patient(&cluster, "eu-0"), "RPUSH {a}jobs 1 2");
+    let (backup, path) = (back_up(&cluster, "backup"), cluster.config_path());
+    let old_file = fs::read(&path).unwrap();
+    let mut resize = Command::new(WAYBILL);
+    resize.args(["local", "resize", "--shards", "2", "--dir"]).arg(cluster.dir());
+    succeeds(resize);
+    let mut client = patient(&cluster, "eu-1");
+    if !status(&mut client, 1, "owns").parse::<cluster::SlotSet>().unwrap().contains(15495) {
+        complete_move(&mut client, 0, 1, SLOT_OF_A);
+    }
+    call(&mut client, "LPOP {a}jobs");
+
+    let latest_file = fs::read(&path).unwrap();
+    kill_shard(&cluster, 0);
+    nodes_of(0).iter().for_each(|node| cluster.wipe(node).unwrap());
+    fs::write(&path, old_file).unwrap();
+    restore_shard(&cluster, 0, &backup, "");
+    start_shard(&cluster, 0);
+    await_finding(&cluster, "has not heard from shard 1");
+    assert_unavailable(&mut cluster.client("eu-0"), "LPOP {a}jobs");
+
+    kill_shard(&cluster, 0);
+    fs::write(&path, latest_file).unwrap();
+    start_shard(&cluster, 0);
+    await_reply(&mut patient(&cluster, "eu-0"), "LLEN {a}jobs", 1);
+}
+
+#[test]
 fn a_shard_is_added_and_removed_before_it_starts_and_one_that_is_not_closed_stays() {
     let cluster = start(2, "");
     let mut admin = patient(&cluster, "eu-0");

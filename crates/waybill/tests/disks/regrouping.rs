@@ -26,7 +26,7 @@ fn elements(reply: Reply) -> Vec<Reply> {
     elements
 }
 
-fn status(client: &mut Client, shard: usize, field: &str) -> String {
+pub fn status(client: &mut Client, shard: usize, field: &str) -> String {
     let words = elements(call(client, &format!("WB.MOVE STATUS {shard}")));
     text(&words.chunks(2).find(|pair| text(&pair[0]) == field).unwrap()[1])
 }
@@ -210,6 +210,7 @@ fn some_shards_are_restored_with_the_slots_that_the_running_ones_do_not_own() {
             scope.spawn(move || is_refused(command, reason));
         };
         refuses("eu-0", &saved, "", "shard 1 is running, and its slots have moved");
+        refuses("us-west-0", &saved, "--shard 0,1", "shard 1 is running. Stop all its nodes");
         refuses("ap-0", &survivor, "--shard 0", "must own slots 7365, which");
     });
     restore_shard(&cluster, 0, &saved, "--shard 0");
@@ -238,7 +239,7 @@ fn some_shards_are_restored_with_the_slots_that_the_running_ones_do_not_own() {
             std::fs::rename(file.path(), both.join(file.file_name())).unwrap();
         }
     }
-    // From the backup, their slots go back to where they were, and the gateway must follow.
+    // Each slot stays with its last owner, whichever shard had it in the backup.
     for (from, value) in [(&both, "last"), (&saved, "saved")] {
         (0..2).for_each(|shard| kill_shard(&cluster, shard));
         (0..2).for_each(|shard| restore_shard(&cluster, shard, from, "--shard 0,1"));

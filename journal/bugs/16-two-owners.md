@@ -1,0 +1,30 @@
+# 16. A slot had two owners after an operator excused its owner, or turned all older shards back
+
+**Fixed in part.** What is left needs the true owner to be running and out of reach, and we argue below that no system can prevent it.
+
+**How it showed.** Shard A gave a slot to shard B, and then got disks from before that. Both served the slot if A was started with `trust-disk --without-shard B`, or if B had been added
+later and every earlier shard went back together with its cluster file. Neither needed any fault of the network.
+
+**Cause.** A shard did not wait at all for one that was excused, so it served before the answer came. And nodes refused every link from a node that their file lacked, and learned nothing from it.
+
+**Fix.** An excused shard is asked 15 times, over 3 s, and the excuse counts only if it has never answered.
+
+A node that serves slots of an added shard says so in the hello of each link that it dials. A node whose file lacks that shard believes it if the certificate is that of a node of this cluster, although it refuses the link.
+If its own shard has never known the other, it must have gone back, because every active shard logs an added one before that gets slots. Its replica stops serving, and logs what it has heard so that its peers stop too. They serve again
+once they have the other's map, which takes the latest file. One stray disk or file cannot cause this: the stranger must be serving, which takes a majority of its shard, and a node that merely has an old file has the shard in its map.
+
+**Cost.** A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
+The hello and the map each have one more field.
+
+**What is impossible.** Take two histories. In the first, A gives a slot to B and gets its earlier disks back, and B runs on, but no message from B, or from any shard that has heard of the move, arrives for a time T. In the second, no slot moves, A
+loses power, and B is dead. Let the operator do the same in both: excuse B, or, if B is in no file of the second history, nothing at all. Every disk, file, command and message that A's nodes see within T is then the same in both, so they act alike.
+In the second they must serve within some time, or else an excuse does nothing, and no cluster comes back from a power cut. So for a longer T they serve in the first too.
+
+B cannot step aside instead. What it sees in the first history is what it sees when A is merely down, and a shard that kept running is promised to serve through that. If B needed a lease from A, then A's death would stop B, and to excuse A there would be the same bug the other way round.
+A witness outside the shards only moves the question, since it can be put back or excused as they can.
+
+So any design has a time within which B must be heard. Ours is 3 s for an excuse. For an old file it is the length of a cold start, at least 0.3 s for several nodes, against B's dials every 0.1 s within a region and 0.5 s from elsewhere. A cluster of one node starts at once, and so may serve
+until the next dial. Whenever B is heard later, the second owner stops then, and [B keeps the slot](03-restore-overrules.md) unless the others have moved it again meanwhile.
+
+**Test.** In `crates/sim/tests/cluster/owners.rs`: `a_shard_that_can_make_itself_heard_is_neither_excused_nor_overlooked`, whose scenes `mutations.rs` plays without each rule, and the two tests `known_bug_16_…`, which are expected to fail.
+`a_shard_that_is_restored_with_an_old_file_yields_to_the_added_shard_that_it_hears` in `crates/waybill/tests/disks/owners.rs` has real processes and TLS.
