@@ -32,7 +32,7 @@ pub enum Command {
         /// The folder that `backup` or `recover` wrote
         #[arg(long, value_name = "FOLDER")]
         from: PathBuf,
-        /// Restore only these shards, and give them the slots that the running ones do not own
+        /// Restore only these shards, with the slots that the running ones know to be theirs
         #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
         shard: Vec<ShardId>,
         /// Set aside the data that the node has now
@@ -54,6 +54,9 @@ pub enum Command {
         /// Only these of the node's shards
         #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
         shard: Vec<ShardId>,
+        /// Put back this one of the node's folders, such as shard-0.replaced-1
+        #[arg(long, value_name = "NAME", conflicts_with = "shard")]
+        to: Option<String>,
     },
     /// Save what a stopped survivor holds of a shard that has lost its majority for good
     ///
@@ -92,8 +95,8 @@ Trust a disk only if it is the very one that this node last ran on, and has lost
 is no snapshot, backup or copy, and it does not lie about fsync. If you are wrong, the writes that \
 only it and the absent replicas had are lost although they were acknowledged, jobs may be handed out \
 twice, and the absent replicas may come back with other data than the rest. Slots that \
-have moved since to a shard which you name in --without-shard will have two owners. Bringing an absent \
-replica back has no such risk.";
+have moved since to a shard which you name in --without-shard will have two owners if that shard runs \
+out of reach. Bringing an absent replica back has no such risk.";
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -150,9 +153,15 @@ impl Command {
                      folder. To mend one node, do not restore it: start it with an empty folder."
                 );
             }
-            Command::UndoRestore { node: Node { config, name }, shard } => {
-                for undone in backup::undo_restore(&Config::load(&config)?, &name, &shard)? {
-                    println!("Shard {} has its data from before the restore.", undone.shard);
+            Command::UndoRestore { node: Node { config, name }, shard, to } => {
+                let config = Config::load(&config)?;
+                let all = match to {
+                    Some(earlier) => vec![backup::undo_restore_to(&config, &name, &earlier)?],
+                    None => backup::undo_restore(&config, &name, &shard)?,
+                };
+                for undone in all {
+                    let (shard, from) = (undone.shard, undone.from);
+                    println!("Shard {shard} has its data from before the restore, out of {from}.");
                     if let Some(path) = undone.set_aside {
                         println!("The files that it had since are in {}.", path.display());
                     }
