@@ -40,8 +40,8 @@ The other twenty are not traced. Either the system or its judge is wrong in each
   A shard also counts no wall clock of a region where it has no replica. One scripted run with jumps and a cut, in the same entry, still ends lives 5 s early and is not traced.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why no system could tell.
-- **A pipeline that is not strict can have a hole** if its client sends on for a second after an error without a pause. [No node can tell](cutting-one-pipeline.md#a-connection-that-never-pauses) that from a retry.
-  It can also have one if its node's clock jumps by 20 to 120 ms just as a write fails and the rest is on its way, or if the machine freezes with its clocks [just as the error leaves](cutting-one-pipeline.md#a-freeze-that-no-clock-shows).
+- **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
+  [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
 
 ## Errors with no fault, and stalls
 

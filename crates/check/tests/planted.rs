@@ -469,6 +469,21 @@ fn a_strict_pipeline_with_a_hole() {
 }
 
 #[test]
+fn a_hole_in_a_pipeline_that_came_in_pieces() {
+    let hole = "GET {a}counter = nil; INCR {a}counter = -TRYAGAIN; INCR {a}counter = 1";
+    let whole = "RPUSH {b}log x = 1; RPUSH {b}log y = 2";
+    plant(&[Pipelines], &format!("<2|1> 0-1 {whole} \n 1. 2-900 {hole}"));
+    let refused = "1 0-1 INCR {b}counter = -UNKNOWN; INCR {b}counter = -TRYAGAIN";
+    plant(&[Pipelines], &format!("{refused} \n 1. <10000-10900|9000-9900> {hole}"));
+}
+
+#[test]
+fn a_write_that_adds_data_behind_one_that_found_no_room() {
+    let later = "<LPOP {a}queue = nil|RPUSH {a}log y = 1>";
+    plant(&[Pipelines], &format!("1 0-1 RPUSH {{a}}log x = -OOM; {later}"));
+}
+
+#[test]
 fn a_first_reply_that_invites_a_resend() {
     plant(&[Pipelines], "1 0-1 INCR {a}counter = <-UNKNOWN|-TRYAGAIN>; INCR {b}counter = 1");
     plant(&[Pipelines], "1 0-1 GET {a}counter = <-UNKNOWN|-TRYAGAIN>; INCR {b}counter = 1");
@@ -481,6 +496,7 @@ fn a_wait_that_ends_early() {
     plant(&[Hold], &format!("stop 0-9 <east|west> \n 1% 0-3000 {first}"));
     plant(&[Hold], &format!("1<%|$> 0-3000 {first}; {second}"));
     plant(&[Hold], &format!("1<%|$> 0-41000 {first} \n 1<%|$> 42000-43000 {first}"));
+    plant(&[Hold], &format!("1% 0-41000 {first} \n 1% <63000-63001|65000-65001> {first}"));
     plant(&[Linearizable], "1 0-<500|100> BLPOP {a}queue 0.5 = nil");
 }
 

@@ -64,6 +64,8 @@ struct Connection {
     writes: Client,
     /// The client for reads, if they go to another node.
     reads: Option<Client>,
+    /// It has sent several writes at once, so its node knows that it does not wait for replies.
+    has_pipelined: bool,
 }
 
 /// The commands of a pipeline that go to one node.
@@ -360,7 +362,7 @@ impl<'a> Session<'a> {
         let Endpoints { writes, reads } = endpoints;
         let reads = if reads == writes { None } else { Some(open(reads)?) };
         let writes = open(if self.is_direct { load.nodes[node].cluster_addr? } else { writes })?;
-        Some(Connection { node, endpoints, opened, writes, reads })
+        Some(Connection { node, endpoints, opened, writes, reads, has_pipelined: false })
     }
 
     fn usual_via(&self) -> Via {
@@ -389,7 +391,11 @@ impl<'a> Session<'a> {
             Some(replica) if asks.iter().all(|ask| matches!(ask, Ask::Read(_))) => replica,
             _ => &mut connection.writes,
         };
-        let (is_dripped, mut began_to_drip) = (self.style.drips(), None);
+        // One pipeline goes whole, so that the dripped ones after it can be judged.
+        let has_several_writes = asks.iter().filter(|ask| !ask.writes().is_empty()).count() > 1;
+        let is_first =
+            has_several_writes && !std::mem::replace(&mut connection.has_pipelined, true);
+        let (is_dripped, mut began_to_drip) = (self.style.drips() && !is_first, None);
         // The pauses are on the scale of a trip inside a region, of a node's turn, or of a commit.
         let scale =
             if is_dripped { [1000, 10_000, 150_000][self.random.random_range(0..3)] } else { 0 };

@@ -1,5 +1,8 @@
 //! Commands that must not give up early: blocking pops, and writes under `WB.HOLD`.
 
+use rustc_hash::FxHashMap;
+
+use super::pipelines::REFUSALS_END;
 use super::timing::ANSWER_LIMIT;
 use super::{Judge, Promise, ROUNDING};
 use crate::Kind;
@@ -36,15 +39,18 @@ impl Judge<'_> {
         if !history.knows_faults || history.ops.iter().all(|op| !op.mode.holds()) {
             return;
         }
-        // By client: whether its last pipeline failed, which also refuses what closely follows.
-        let mut has_failed = vec![false; history.clients as usize];
+        // By connection and slot: until when a failed write may have those behind it refused.
+        let mut refused_until: FxHashMap<_, Micros> = FxHashMap::default();
+        let place = |op: &Op| (op.client, op.opened, history.keys[op.key].slot);
         let (mut next, mut waited) = (0, 0);
         for ops in history.ops.chunk_by(|a, b| a.shares_pipeline_with(b)) {
             let (first, id) = (&ops[0], next);
             next += ops.len();
             let failure = ops.iter().position(|op| op.writes() && !op.is_done());
             let follows_failure =
-                std::mem::replace(&mut has_failed[first.client as usize], failure.is_some());
+                refused_until.get(&place(first)).is_some_and(|&it| first.sent < it);
+            let failed = ops.iter().filter(|op| op.writes() && !op.is_done());
+            refused_until.extend(failed.map(|op| (place(op), op.answered + REFUSALS_END.end)));
             let is_in_one_slot =
                 ops.iter().all(|op| history.keys[op.key].slot == history.keys[first.key].slot);
             let must_wait = match first.mode {

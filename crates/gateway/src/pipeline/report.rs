@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Traffic {
     /// Nothing has come for a [`PAUSE`](super::PAUSE), and everything before that has been parsed.
     pub has_paused: bool,
+    /// The last time at which input came, or may have.
+    pub last_heard: Duration,
     /// Some input has reached the machine, and has not been parsed.
     pub has_unparsed: bool,
     /// Input may have been waiting, in the node or in the socket, because the node was not taking it.

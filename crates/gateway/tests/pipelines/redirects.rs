@@ -20,17 +20,19 @@ fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {
     assert!(rig.submits.iter().all(|(replica, _)| *replica != NEAR[0]));
 }
 
-/// The refusal of the last write reopens a cut that had ended before the redirected one came.
+/// The last write is refused while a cut is still kept that had ended before the redirected one came.
 #[test]
 fn a_redirect_is_not_taken_back_for_a_failure_behind_it() {
     let mut rig = Rig::in_cluster();
     let client = rig.client_at(Entrance::Cluster);
     let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
-    rig.send(client, &format!("INCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["-MOVED"]);
+    rig.send(client, &format!("WB.HOLD 60000\r\nINCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["+OK", "-MOVED"]);
     rig.send(client, &format!("PING\r\n{once}INCR {SECOND}\r\n"));
-    assert_eq!(rig.wait(client, 100), ["+PONG", "-TRYAGAIN"]);
-    rig.send(client, &format!("INCR {FIRST}\r\n{once}"));
+    assert_eq!(rig.wait(client, 10_300), ["+PONG", "-TRYAGAIN"]);
+    rig.increment(client, FIRST);
+    rig.wait(client, 1);
+    rig.send(client, &once);
     rig.wait(client, 1);
     rig.count(NEAR[1], 1);
     assert_eq!(rig.wait(client, 100), [":1", "-MOVED", "-TRYAGAIN"]);

@@ -22,7 +22,8 @@ const READ_BYTES: usize = 64 << 10;
 /// From a client's host to its node.
 pub enum Up {
     Connect(SocketAddr, Entrance),
-    Bytes(Vec<u8>),
+    /// As in TCP, they also say how much of all output had arrived when they were sent.
+    Bytes(Vec<u8>, u64),
     Fin,
     Reset,
     /// A reset that strikes in the middle of the next write, when its bytes have left.
@@ -188,7 +189,8 @@ impl Sockets {
             Up::Reset => socket.incoming = Incoming::Reset,
             _ if socket.is_hung_up() => return,
             Up::Fin => socket.incoming = Incoming::Finished,
-            Up::Bytes(bytes) => {
+            Up::Bytes(bytes, total) => {
+                socket.acknowledged = socket.acknowledged.max(total);
                 socket.unread.extend(bytes);
                 socket.has_unpolled = false;
             }

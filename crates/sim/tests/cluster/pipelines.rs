@@ -91,7 +91,7 @@ fn a_pipeline_that_is_larger_than_its_nodes_queue_is_not_refused() {
     script.end();
 }
 
-/// Seed 7040, and the judge's own mistake. On a connection that never pauses, a cut ends a second after
+/// Seed 7040, and the judge's own mistake. On a connection that never pauses, a cut ends 21 s after
 /// its cause. The judge took one of Redis's own errors for a new cause.
 #[test]
 fn only_a_failure_renews_the_cut_of_a_connection_that_never_pauses() {
@@ -127,14 +127,15 @@ fn only_a_failure_renews_the_cut_of_a_connection_that_never_pauses() {
             script.wait(10);
         }
     };
-    stream(&mut script, 50);
+    stream(&mut script, 1000);
     let repeat = script.send(client, vec![pop]).start;
-    stream(&mut script, 100);
+    stream(&mut script, 1300);
     script.wind_down().unwrap();
     assert_eq!(script.history.calls[repeat].error_code(), Some("ERR"));
     judge(&script).unwrap();
 
-    let (_, answer) = script.history.calls[repeat].answer.as_mut().unwrap();
+    // The same place in the stream, and the slot that is cut.
+    let (_, answer) = script.history.calls[repeat + 2].answer.as_mut().unwrap();
     *answer = Answer::Error("UNKNOWN".into());
     assert_eq!(judge(&script).unwrap_err().promise, "no holes");
 }
@@ -185,7 +186,7 @@ fn costly_commands_crowd_out_no_write_of_another_client() {
     }
 }
 
-/// Seed 228 with `--only --clocks`. The jump used up most of the second for which a cut lasts.
+/// Seed 228 with `--only --clocks`. The jump used up most of the time for which a cut lasts.
 #[test]
 fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
     let mut script = Script::new(Plan::new(2, 3));
@@ -195,10 +196,10 @@ fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
     script.wait(1380);
     // The connection never pauses, and each refusal waits behind a commit of the healthy shard.
     let mut behind = Vec::new();
-    for round in 0..150 {
+    for round in 0..2300 {
         script.wait(10);
         if round == 20 {
-            script.jump_monotonic(0, millis(700));
+            script.jump_monotonic(0, millis(7000));
         }
         let asks = [&healthy, &cut].map(|tag| write(format!("APPEND {tag}b {round},")));
         behind.push(script.send(client, asks.into()).start + 1);
@@ -207,7 +208,7 @@ fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
     let calls = &script.history.calls;
     let mut from_cut = behind.iter().map(|&it| calls[it].success()).skip_while(Option::is_some);
     let (passed, _) = from_cut.find_map(|success| success).unwrap();
-    assert!(calls[cause].success().is_none() && passed >= calls[cause].answered() + millis(1000));
+    assert!(calls[cause].success().is_none() && passed >= calls[cause].answered() + millis(20_000));
     script.end();
 }
 
@@ -236,11 +237,14 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
     run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        // After so long a stall, any one of three rules keeps the pipeline whole.
-        use gateway::Rule::{self, ErrorsLookForInput, SkipsAreNoPause, UnreadInputIsNoPause};
-        const ALL: [Rule; 3] = [ErrorsLookForInput, SkipsAreNoPause, UnreadInputIsNoPause];
-        run(|| switch::take_out([ErrorsLookForInput, SkipsAreNoPause])).unwrap();
-        let broken = run(|| switch::take_out(ALL)).unwrap_err();
+        // After so long a stall, any one of four rules keeps the pipeline whole.
+        use gateway::Rule::{CrossingInputIsPipelined, ErrorsLookForInput, SkipsAreNoPause};
+        const OTHERS: [gateway::Rule; 3] =
+            [CrossingInputIsPipelined, ErrorsLookForInput, SkipsAreNoPause];
+        run(|| switch::take_out(OTHERS)).unwrap();
+        let take_all_out =
+            || switch::take_out(OTHERS.into_iter().chain([gateway::Rule::UnreadInputIsNoPause]));
+        let broken = run(take_all_out).unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
@@ -278,7 +282,12 @@ fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
     run_all(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        let broken = run_all(|| switch::take_out([gateway::Rule::ErrorsLookForInput])).unwrap_err();
+        // Either rule is enough here. The second also sees a freeze just after the first has looked.
+        use gateway::Rule::{CrossingInputIsPipelined, ErrorsLookForInput};
+        run_all(|| switch::take_out([ErrorsLookForInput])).unwrap();
+        run_all(|| switch::take_out([CrossingInputIsPipelined])).unwrap();
+        let broken = run_all(|| switch::take_out([ErrorsLookForInput, CrossingInputIsPipelined]))
+            .unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
@@ -295,4 +304,41 @@ fn a_job_whose_reply_left_in_a_write_that_failed_is_not_called_undelivered() {
     let operator = script.client(1);
     assert!(script.ask(operator, Ask::Unclaimed(format!("{tag}q"))).contains("in-doubt"));
     script.end();
+}
+
+/// The clock's jump passes for a pause, so the error leaves while the rest of its pipeline is on its way.
+#[test]
+fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
+    let begin = |jump| {
+        let mut script = Script::new(Plan::new(1, 3));
+        let (client, tag) = (script.client(0), script.tag(0));
+        script.cut_off(0);
+        script.wait(2000);
+        let failed = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
+        script.wait(6);
+        script.jump_monotonic(0, millis(jump));
+        (script, client, tag, failed)
+    };
+    let last_reply = |jump, take_rules_out: fn()| {
+        let (mut script, _, _, failed) = begin(jump);
+        script.finish(failed.clone());
+        let error_arrives = script.history.calls[failed.start].answered();
+
+        let (mut script, client, tag, _) = begin(jump);
+        take_rules_out();
+        let wait = error_arrives - Duration::from_micros(100) - script.now();
+        script.run_for(wait).unwrap();
+        script.send(client, vec![write(format!("APPEND {tag}a 2,"))]);
+        script.wait(10);
+        script.heal();
+        script.wait(5000);
+        let reply = script.ask(client, write(format!("APPEND {tag}a 3,")));
+        script.end();
+        reply
+    };
+    for jump in [25, 60, 110] {
+        assert_eq!(last_reply(jump, || {}), "TRYAGAIN");
+    }
+    #[cfg(feature = "mutations")]
+    assert_eq!(last_reply(60, || switch::take_out([gateway::Rule::CrossingInputIsPipelined])), "2");
 }

@@ -88,12 +88,13 @@ fn redirects_do_not_use_up_the_time_of_the_writes_between_them() {
     script.end();
 }
 
-/// Commands follow each other so closely that some redirect or refusal is always on its way back.
+/// Commands follow each other so closely that some redirect or refusal is always on its way back. The
+/// refusals then last for 21 s.
 #[test]
 fn a_client_that_never_pauses_is_served_in_order_once_the_home_has_failed() {
     let (mut script, client) = start();
     let mut last = 0;
-    for number in 0..1000 {
+    for number in 0..7500 {
         if number == 10 {
             script.crash(HOME, Crash::Kill);
         }

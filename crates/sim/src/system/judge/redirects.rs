@@ -26,8 +26,8 @@ const REDIRECT_LASTS: Duration = Duration::from_millis(750);
 /// A node leaves a socket unread once this much of its input is waiting.
 const BACKLOG_BYTES: usize = 64 << 10;
 
-/// A refused write cuts its pipeline for a second.
-const CUT_LASTS: Duration = Duration::from_millis(1250);
+/// A refused write cuts its pipeline for at most 21 s.
+const CUT_LASTS: Duration = Duration::from_millis(21_250);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut strict_connections = BTreeSet::new();
@@ -48,8 +48,8 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
             redirected.insert((call.connection, slot), id);
             let failures = is_write.then(|| failed.remove(&(call.connection, slot))).flatten();
             for earlier in failures.unwrap_or_default() {
-                let is_fine = !is_pipelined(history, &history.calls[earlier], call)
-                    || has_lapsed(history, earlier, call);
+                let is_fine = !is_pipelined(&history.calls[earlier], call)
+                    || has_lapsed(history, model, earlier, call);
                 let (first, second) = (|| history.describe(earlier), || history.describe(id));
                 promise!("redirects behind failures", is_fine, "{} and then {}", first(), second());
             }
@@ -57,7 +57,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
             for (_, &earlier) in
                 redirected.range((call.connection, 0)..=(call.connection, u16::MAX))
             {
-                let is_fine = !is_pipelined(history, &history.calls[earlier], call)
+                let is_fine = !is_pipelined(&history.calls[earlier], call)
                     || kinship(history, model, &history.calls[earlier], call) < Kinship::Sure;
                 let (first, second) = (|| history.describe(earlier), || history.describe(id));
                 promise!("redirects in order", is_fine, "{} is passed by {}", first(), second());

@@ -1,0 +1,44 @@
+# 13. A pipeline in one slot got a hole
+
+**Fixed in part.** What is left looks to a node exactly like a client that must be served.
+
+**How it showed.** One redis-py pipeline of 4,000 `RPUSH`es on a slow uplink, with a cut of 3 s, left a list that jumped from 1559 to 3000. So did any pipeline whose tail came 20 ms late.
+
+**Cause.** The node took a pause of 20 ms, or a second after the error, for the end of the pipeline, and then took writes to the failed slot again.
+
+**Fix.** The node notes whether a connection has ever *pipelined*. Any of these shows it:
+
+- Something has arrived behind a write whose reply had not left.
+- A write has come together with an earlier command for data.
+- A write's reply was switched off.
+- After a failure, input has come from a host that had not acknowledged the error. Every TCP segment says what its host has received, so this needs no clock.
+  It covers a jump of the clock that passes for a pause, and a freeze just before the error leaves.
+
+Such a connection is refused in the failed slots for 10 s, by a count to which a jump or a freeze adds at most 0.25 s. The refusals must then not end in the middle of a *later*
+pipeline. So the node holds each refusal back for up to 0.75 s. A client that waits for its replies falls silent exactly where its pipeline ends, and after half a second
+of silence it is served again. One that never waits is served after 20 to 21 s. Each second's failures have their own time, so a shard that stays down keeps no other shard's slots refused.
+
+We did not end the connection. On a plain close, redis-py and go-redis send the applied writes again. After a line that is not RESP, redis-py throws away the replies
+that it has, which lost 593 popped jobs, and Lettuce and node-redis hang.
+
+**What no node can see.** A node sees bytes, their times, and what the client's *host* has acknowledged. It cannot see what the *program* has read: a small read changes no
+window, and a host acknowledges replies for a program that is still sending. Take a client A, which reads its error and then sends a write, and a client B,
+which sends the same write at the same time as the tail of its pipeline, and reads afterwards. The node sees the same from both, so it must answer both alike. If it ever
+serves A, it leaves a hole for B. So it must either refuse a connection for good after one error, which takes down every client that keeps its connection, or choose a point at which to believe A.
+These B remain:
+
+1. It pauses until over 10 s after the error.
+2. It is still sending 10 s after the error that began the refusals, and then pauses for half a second; or it is still sending after 20 s. That error may be of an earlier pipeline.
+3. Each of its writes so far came alone and was answered before the next came, and the tail comes after the error has been acknowledged. The node also cannot tell
+   if it reads the tail only after that acknowledgement, as on one machine, where that takes no time.
+
+For the same reason nothing proves that a client *has* read its error, so the refusals cannot safely be shorter. An acknowledgement is the host's. A repeat of the failed command is what a pipeline of
+`INCR`s or pops sends anyway. Only `WB.WRITES` is proof. It ends the refusals at once, and with `STRICT` there is no hole whatever the timing.
+
+**Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s if it never waits for a reply.
+It was 20 ms to 1 s. In the second half of those 21 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
+This also follows the `TRYAGAIN` that a cluster client can get behind a `MOVED`, with no fault. A connection that has always waited for its replies pays nothing.
+
+**Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
+The two tests named `known_bug_13_…` show the first and the third case. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
+`waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.
