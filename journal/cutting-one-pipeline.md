@@ -75,7 +75,7 @@ We did not peek after the write, or wait for the next poll. A nearby client can 
 
 ## A polite restart
 
-A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty.
+A stopping node answered a blocking pop in a pipeline with `TRYAGAIN`. It now lets the pop time out early, as `CLIENT UNBLOCK` does. The nil has a place in the order, at which the list was empty. But it came before its time, so [that was undone](bugs/15-short-scans-and-early-nil.md).
 
 A cluster client got `TRYAGAIN` just behind a `MOVED`, and we took that for a rare race. It was the rule. A node closes its idle connections at once, but its replicas
 said that they were leaving only when the last connection had gone. Until then the neighbours sent the displaced clients back, and afterwards refused them for half a second.

@@ -42,6 +42,7 @@ The other twenty are not traced. Either the system or its judge is wrong in each
   [That entry](bugs/16-two-owners.md) says why no system could tell.
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
+- **A cluster client's `SCAN` or `KEYS` can leave out a shard** if its list of masters is old and [no node that it asks knows that](bugs/15-short-scans-and-early-nil.md).
 
 ## Errors with no fault, and stalls
 

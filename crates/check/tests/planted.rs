@@ -572,6 +572,10 @@ fn a_scan_that_repeats_or_misses_a_key() {
     plant(1, "1 2-3 SCAN 0 = [7 [j]] \n 1 4-5 SCAN 7 = [0 [k <|j>]]");
     plant(1, "1 2-3 SCAN 0 = [7 [j]] \n 1 4-5 SCAN 7 = [0 [<k|>]]");
     plant(2, "1* 2-3 SCAN 0 = [0 [j]] \n 1* 4-5 SCAN 0 = <-ERR|[0 []]>");
+    plant(
+        2,
+        "1* 2-3 SCAN 0 = [0 [j k]] \n 1* 4-5 SCAN 0 = <-CLUSTERDOWN|[0 [k]]> \n stop 0-9 west",
+    );
 }
 
 #[test]

@@ -163,8 +163,7 @@ impl Judge<'_> {
     fn scan(&self, steps: &[Step], walks: usize, found: &mut Findings) {
         let pages = Vec::from_iter(steps.iter().filter(|it| it.is("SCAN") && it.is_done()));
         let is_last = |page: &&&Step| page.got.items().first().and_then(Answer::number) == Some(0);
-        let (Some(first), Some(last)) = (pages.first(), pages.last()) else { return };
-        if pages.iter().filter(is_last).count() < walks {
+        if pages.is_empty() || pages.iter().filter(is_last).count() < walks {
             return;
         }
         let mut returned: FxHashMap<String, usize> = FxHashMap::default();
@@ -172,14 +171,7 @@ impl Judge<'_> {
         {
             *returned.entry(key).or_default() += 1;
         }
-        // A slot may pass from one master to another between their walks, by a move or in an outage.
-        let is_direct = first.batch.via != Via::Gateway;
-        let may_repeat = is_direct && self.overlaps(first.sent, last.answered, |_| true);
-        let is_wrong = |set: &&Step| {
-            let (key, times) = (set.words[1].as_bytes(), returned.get(&set.words[1]));
-            let may_have_moved = is_direct && self.history.moved.contains(cluster::slot_of(key));
-            !may_have_moved && times.is_none_or(|&times| times > 1 && !may_repeat)
-        };
+        let is_wrong = |set: &&Step| returned.get(&set.words[1]) != Some(&1);
         let wrong = steps.iter().filter(|it| it.is("SET") && it.is_done()).filter(is_wrong).count();
         found.test(
             wrong > 0,
@@ -199,7 +191,9 @@ fn errors(steps: &[Step], found: &mut Findings) {
         let is_allowed = match step.got.outcome() {
             Some(outcome) => outcome != Outcome::Full || !adds_nothing,
             None if step.is_revoked() => steps.iter().any(may_have_settled),
-            None if step.got.code() == Some("ERR") => is_direct && step.is("SCAN"),
+            None if matches!(step.got.code(), Some("ERR" | "CLUSTERDOWN")) => {
+                is_direct && step.is("SCAN")
+            }
             None => is_direct && step.got.redirect().is_some(),
         };
         found.test(

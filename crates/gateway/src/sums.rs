@@ -1,0 +1,93 @@
+//! Tells when a cluster client's sum of all masters' answers could leave something out.
+//!
+//! The sum is whole only if the client asks every master, and no slot moves between its requests. A node
+//! sees neither the client's list of masters nor its other requests. But it knows which lists it has given
+//! to the client's host, and when its own slots last changed. Neither of those grows harmless with time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use crate::connection::Profile;
+use crate::event::ClientId;
+
+/// Beyond this many hosts, one that has no connection is forgotten.
+const HOSTS_MAX: usize = 1 << 16;
+
+/// Fingerprints of the masters' names.
+pub type Masters = BTreeSet<u32>;
+
+#[derive(Default)]
+pub struct Sums {
+    hosts: BTreeMap<IpAddr, Host>,
+}
+
+#[derive(Default)]
+struct Host {
+    connections: BTreeMap<ClientId, Connection>,
+    /// The masters that were in all the lists of its closed connections, whose clients may live on.
+    left_behind: Option<Masters>,
+    /// It has been refused for those lists, so its next request for a list replaces them.
+    is_told: bool,
+    /// When it was last told that slots had moved.
+    warned: Duration,
+}
+
+#[derive(Default)]
+struct Connection {
+    /// The last list that it was given.
+    list: Option<Masters>,
+    warned: Duration,
+}
+
+impl Sums {
+    /// The connection is being given this list.
+    pub fn note_list(&mut self, client: &Profile, list: Masters) {
+        let host = self.host(client);
+        host.connections.entry(client.id).or_default().list = Some(list);
+        if std::mem::take(&mut host.is_told) {
+            host.left_behind = None;
+        }
+    }
+
+    pub fn note_closed(&mut self, client: &Profile) {
+        let Some(host) = self.hosts.get_mut(&client.peer.ip()) else { return };
+        if let Some(mut list) = host.connections.remove(&client.id).and_then(|it| it.list) {
+            list.retain(|it| host.left_behind.as_ref().is_none_or(|others| others.contains(it)));
+            host.left_behind = Some(list);
+        }
+    }
+
+    /// Whether the client must be refused because its list may lack one of these masters. Clients often
+    /// ask for the list on another connection, so any list of its host counts unless it has its own.
+    pub fn refuses_list(&mut self, client: &Profile, masters: &Masters) -> bool {
+        let host = self.host(client);
+        let is_short = |list: &Masters| !list.is_superset(masters);
+        if let Some(own) = host.connections.get(&client.id).and_then(|it| it.list.as_ref()) {
+            return is_short(own);
+        }
+        let has_left_one = host.left_behind.as_ref().is_some_and(is_short);
+        host.is_told |= has_left_one;
+        has_left_one || host.connections.values().flat_map(|it| &it.list).any(is_short)
+    }
+
+    /// Whether the client must be refused because its sum may have begun before this node's slots
+    /// changed, at `moved`. Each host is refused once for that, and so is each older connection.
+    pub fn refuses_move(&mut self, now: Duration, client: &Profile, moved: Duration) -> bool {
+        let host = self.host(client);
+        let connection = host.connections.entry(client.id).or_default();
+        let is_news = host.warned.min(connection.warned.max(client.opened)) < moved;
+        if is_news {
+            (host.warned, connection.warned) = (now, now);
+        }
+        is_news
+    }
+
+    fn host(&mut self, client: &Profile) -> &mut Host {
+        if self.hosts.len() >= HOSTS_MAX && !self.hosts.contains_key(&client.peer.ip()) {
+            let idle = self.hosts.iter().find(|(_, host)| host.connections.is_empty());
+            idle.map(|(&address, _)| address).and_then(|address| self.hosts.remove(&address));
+        }
+        self.hosts.entry(client.peer.ip()).or_default()
+    }
+}

@@ -1,0 +1,123 @@
+//! A cluster client adds up all masters' answers to `SCAN` or `KEYS`, and must not get a short sum.
+
+use std::time::Duration;
+
+use cluster::{SlotMap, SlotSet};
+use waybill_gateway::{ClientId, Entrance};
+use wire::{Holdings, Response, Time};
+
+use crate::rig::{NEAR, Rig};
+
+/// Longer than any refusal that only waits for time to pass.
+const LONG_AFTER: u64 = 40_000;
+
+fn connect(rig: &mut Rig) -> ClientId {
+    rig.client_at(Entrance::Cluster)
+}
+
+fn ask_for_list(rig: &mut Rig, client: ClientId) {
+    rig.send(client, "CLUSTER SLOTS\r\n");
+    rig.wait(client, 1);
+}
+
+/// The error with which the node refuses to add its share, if it does.
+fn refusal(rig: &mut Rig, client: ClientId, command: &str) -> Option<String> {
+    rig.send(client, &format!("{command}\r\n"));
+    rig.wait(client, 1).pop()
+}
+
+fn refusal_on_new_connection(rig: &mut Rig, command: &str) -> Option<String> {
+    let client = connect(rig);
+    refusal(rig, client, command)
+}
+
+/// Returns a connection that was given a list without the other master, which has long been back.
+fn give_list_during_outage(rig: &mut Rig) -> ClientId {
+    let client = connect(rig);
+    rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    rig.wait(client, 1);
+    ask_for_list(rig, client);
+    rig.open(NEAR[0], Duration::ZERO);
+    rig.wait(client, LONG_AFTER);
+    client
+}
+
+/// Returns a connection from before a move, long ago, of slots from this node's shard to the other.
+fn give_slots_away(rig: &mut Rig) -> ClientId {
+    let client = connect(rig);
+    let mut map = SlotMap::even(2);
+    for as_of in [1, 2].map(Time::from_nanos) {
+        for replica in NEAR {
+            let owned = map.slots(replica.shard).clone();
+            rig.respond(
+                replica,
+                Response::Holdings(Holdings { as_of, owned, ..Holdings::default() }),
+            );
+        }
+        map.assign(&SlotSet::from(8192..9000), NEAR[0].shard);
+        rig.wait(client, LONG_AFTER);
+    }
+    client
+}
+
+#[test]
+fn a_list_of_masters_from_an_outage_is_refused_until_it_is_replaced() {
+    let mut rig = Rig::in_cluster();
+    let client = give_list_during_outage(&mut rig);
+    for command in ["SCAN 0", "KEYS *", "DBSIZE", "FLUSHALL"] {
+        assert_eq!(refusal(&mut rig, client, command).unwrap(), "-CLUSTERDOWN");
+        assert_eq!(refusal_on_new_connection(&mut rig, command).unwrap(), "-CLUSTERDOWN");
+    }
+
+    // Another client of the same host is served, and vouches only for itself.
+    let other = connect(&mut rig);
+    ask_for_list(&mut rig, other);
+    assert_eq!(refusal(&mut rig, other, "SCAN 0"), None);
+    assert!(refusal_on_new_connection(&mut rig, "SCAN 0").is_some());
+
+    ask_for_list(&mut rig, client);
+    assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
+}
+
+#[test]
+fn such_a_list_outlives_the_connection_that_brought_it() {
+    let mut rig = Rig::in_cluster();
+    let client = give_list_during_outage(&mut rig);
+    rig.gateway.handle_closed(rig.now, client);
+    let other = connect(&mut rig);
+    ask_for_list(&mut rig, other);
+    for _ in 0..2 {
+        assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0").unwrap(), "-CLUSTERDOWN");
+    }
+    ask_for_list(&mut rig, other);
+    assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
+}
+
+/// The neighbour that it names as a stand-in may still reach the home, and so leave its shard out.
+#[test]
+fn a_node_that_misses_a_home_refuses_for_as_long_as_it_does() {
+    let mut rig = Rig::in_cluster();
+    let client = connect(&mut rig);
+    rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    rig.wait(client, LONG_AFTER);
+    assert_eq!(refusal(&mut rig, client, "SCAN 0").unwrap(), "-ERR");
+}
+
+#[test]
+fn a_sum_that_may_have_begun_before_a_move_is_refused_however_late() {
+    let mut rig = Rig::in_cluster();
+    let older = give_slots_away(&mut rig);
+    assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0").unwrap(), "-CLUSTERDOWN");
+    assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
+    assert_eq!(refusal(&mut rig, older, "KEYS *").unwrap(), "-CLUSTERDOWN");
+    assert_eq!(refusal(&mut rig, older, "KEYS *"), None);
+}
+
+/// To the node, this client is one whose list is whole.
+#[test]
+#[should_panic(expected = "bug 15")]
+fn known_bug_15_an_old_list_is_refused_by_a_node_that_has_restarted_since() {
+    give_list_during_outage(&mut Rig::in_cluster());
+    let refusal = refusal_on_new_connection(&mut Rig::in_cluster(), "SCAN 0");
+    assert!(refusal.is_some(), "bug 15: the sum leaves out the other master");
+}
