@@ -85,8 +85,9 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     scene.end();
 }
 
-/// Pipelines pops behind pushes that the link takes seconds to carry. Returns how many jobs are listed.
-fn jobs_stranded_by_a_pipeline(bytes_per_second: u32, depth: usize) -> usize {
+/// Pipelines pops behind pushes that the link takes seconds to carry. Returns how many commands were
+/// done, and how many jobs are listed.
+fn run_pipeline(bytes_per_second: u32, depth: usize) -> (usize, usize) {
     let mut scene = on_links_of(bytes_per_second, 1);
     let push = format!("RPUSH {{}}jobs {}", "x".repeat(10_000));
     let command = Command::Any(vec![push, "LPOP {}jobs".into()]);
@@ -94,10 +95,15 @@ fn jobs_stranded_by_a_pipeline(bytes_per_second: u32, depth: usize) -> usize {
     let span = scene.run(1);
     scene.load.scale_rate(|_| true, 0.0);
     scene.run(8000);
-    assert!(scene.load.measure(&span, |_| true).done() > 100);
-    let unclaimed = scene.unclaimed(0);
+    let counts = (scene.load.measure(&span, |_| true).done(), scene.unclaimed(0));
     scene.end();
-    unclaimed
+    counts
+}
+
+fn jobs_stranded_by_a_pipeline(bytes_per_second: u32, depth: usize) -> usize {
+    let (done, stranded) = run_pipeline(bytes_per_second, depth);
+    assert!(done > 100);
+    stranded
 }
 
 #[test]
@@ -107,7 +113,15 @@ fn a_pipelined_pop_that_would_be_late_is_refused_before_it_takes_a_job() {
 }
 
 #[test]
-#[ignore = "a known bug: ten pops are answered after 2.06 s, and their jobs are listed"]
 fn a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too() {
     assert_eq!(jobs_stranded_by_a_pipeline(1_000_000, 600), 0);
+    assert!(matches!(run_pipeline(250_000, 400), (10.., 0)));
+}
+
+/// This link takes longer to carry the first window than a write may wait.
+#[test]
+#[should_panic(expected = "bug 54")]
+fn known_bug_54_a_pipelined_pop_strands_no_job_on_the_narrowest_link() {
+    let (_, stranded) = run_pipeline(100_000, 400);
+    assert_eq!(stranded, 0, "bug 54: these pops took jobs, and were not answered in time");
 }
