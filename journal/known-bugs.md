@@ -20,7 +20,7 @@ The other twenty are not traced. Either the system or its judge is wrong in each
 | Verdict | Seeds |
 |---|---|
 | A clock is slow | 13009653, 13013841 |
-| A pop or a large write is refused with no fault | 13005755, 13009479, 13016475; 13006200, 13011519 |
+| A large write is refused with no fault | 13006200, 13011519 |
 | The cluster is not whole at the end | 13016043, 13018384 |
 
 ## A job can be lost without a ledger entry
@@ -47,7 +47,6 @@ The other twenty are not traced. Either the system or its judge is wrong in each
 ## Errors with no fault, and stalls
 
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
-- A pop that is pipelined behind large values and blocking pops can be refused (12002800, 12006517 and 12009902 at `6b06d6e5`). It seems that one wait for room starts its limit, which then counts the blocked time too.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - In a tie of two voters under long one-way lag, a sound clock can step back to a slow one, by 80 ms in 12016828 at `6b06d6e5`.
 - Two replicas that both lose their disks before the first commit can end in different foundings, and never commit (`waybill-sim order --replay 13131564`; also at `63760e48`).
@@ -76,8 +75,7 @@ The other twenty are not traced. Either the system or its judge is wrong in each
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
   98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
-- On links of 1 MB/s or less, a pipeline of large pushes and pops can strand jobs with no fault: 10 to 18 pops are answered over 2 s late and listed, where they should be refused.
-  The ignored test `admission::a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too` shows it.
+- On a link of 100 kB/s, the first pipeline of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md) with no fault: pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 - Two of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): both recover slowly.
 - If a replica's clocks jump and most regions' wall clocks side with it, but not half of the nodes', a [tie stays open](one-clocks-word.md#a-tie-between-a-large-region-and-a-small-one). Its shard's reads wait longer until a wall clock is put right.

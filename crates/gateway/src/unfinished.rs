@@ -1,4 +1,4 @@
-//! Bounds the memory that all connections together hold in unfinished commands and open transactions.
+//! Bounds the memory that all connections together hold in unfinished or blocked commands and open transactions.
 //!
 //! When the total is too large, the connection that has held its share for longest loses it. An honest
 //! client finishes a large command in seconds, so those that hoard memory cannot crowd it out.
