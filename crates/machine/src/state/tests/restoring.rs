@@ -38,15 +38,19 @@ fn step(rig: &mut Rig, id: Time, action: Action) -> Standing {
     }
 }
 
-/// Three jobs are popped before the move: one is in the ledger at once, and two have only receipts.
-fn saves_of_a_move() -> Vec<Saved> {
-    let mut rigs = SHARDS.map(|shard| {
+fn founding_rigs() -> [Rig; 2] {
+    SHARDS.map(|shard| {
         let slots = founding_slots(shard, 2);
         Rig {
             state: State::new(slots.clone(), Keyspace::new(slots), Tables::default()),
             ..Rig::new()
         }
-    });
+    })
+}
+
+/// Three jobs are popped before the move: one is in the ledger at once, and two have only receipts.
+fn saves_of_a_move() -> Vec<Saved> {
+    let mut rigs = founding_rigs();
     rigs[0].run("RPUSH {b}jobs 1 2 3 4");
     rigs[0].send(2, &[command("LPOP {b}jobs")]);
     rigs[0].doubt(2, 1);
@@ -188,4 +192,20 @@ fn every_shard_of_a_restored_cluster_has_the_calendar_even_if_it_is_new() {
         let restored = found(&saved, &layout(&saved).share(shard, founding_slots(shard, 3)));
         assert_eq!(restored.state.keyspace.calendar(), step.to);
     }
+}
+
+/// An id may be used again once its life is over, and each shard numbers its entries from 1.
+#[test]
+fn ledgers_are_merged_whose_entries_have_the_same_number_and_once_id() {
+    let mut rigs = founding_rigs();
+    for (rig, key) in rigs.iter_mut().zip(["b", "a"]) {
+        rig.run(&format!("RPUSH {key} {key}"));
+        rig.send(2, &[once("worker:1", &format!("LPOP {key}"))]);
+        rig.doubt(2, 1);
+    }
+    let saved = save(&rigs);
+    let mut rig = found(&saved, &layout(&saved).share(SHARDS[0], SlotSet::all()));
+    assert_eq!(unclaimed(&rig), ["a", "b"]);
+    rig.state.tables.ledger.remove(&"a".into(), 1).unwrap();
+    rig.state.check_invariants();
 }

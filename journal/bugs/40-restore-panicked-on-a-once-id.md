@@ -1,0 +1,13 @@
+# 40. A restore into fewer shards panicked on a `WB.ONCE` id that was used again
+
+**Fixed.**
+
+**How it showed.** Two lost pops had the same `WB.ONCE` id, over five minutes apart, and each was entry 1 in its shard's ledger. Restoring that backup into one shard aborted.
+
+**Cause.** A restore merges ledgers whose entry numbers overlap, and the index of `WB.ONCE` entries was keyed by the id and the number alone.
+
+**Fix.** The index has the entry's key too.
+
+**Cost.** None. The index is not saved.
+
+**Test.** `ledgers_are_merged_whose_entries_have_the_same_number_and_once_id` in `crates/machine/src/state/tests/restoring.rs`.
