@@ -1,0 +1,16 @@
+# 30. The replies of crashed gateways piled up in every replica
+
+**Fixed.**
+
+**How it showed.** A node was killed 16 times while large replies were on their way to it. A replica on another node, with 1 MiB of data, grew by over 500 MiB in memory and on disk.
+
+**Cause.** Each start of a gateway is a new session. The old one kept its uncollected replies for two hours, and each session may hold 16 MiB and one more reply, whatever the others hold.
+
+**Fix.** A shard ends a session that has uncollected replies once it has been silent for 5 s and its node has been heard in another session since. Its receipts have gone to the
+ledger by then, and its counters stay, so no batch runs twice. A shard thus keeps the replies of one session for each node, and of those that spoke in the last 5 s.
+We tried asking that the other session be heard 5 s later than this one. That left the whole pile after a quick run of crashes.
+
+**Cost.** It changes what a log means. If the session's gateway is alive after all, its writes in flight get `UNKNOWN`. That takes a crashed gateway's last batch being ordered after its
+successor's, and then 5 s of silence from the successor.
+
+**Test.** `the_replies_of_a_crashed_gateway_are_freed_once_its_node_has_another` in `crates/machine/src/state/tests.rs`.
