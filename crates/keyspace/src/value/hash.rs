@@ -181,7 +181,7 @@ impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
 enum Field {
     /// The framed name, then the value.
     Packed(Arc<[u8]>),
-    Shared(Arc<(Box<[u8]>, Bytes)>),
+    Shared(Arc<(Arc<[u8]>, Bytes)>),
 }
 
 impl Field {
@@ -226,5 +226,12 @@ impl Named for Field {
     #[inline]
     fn name(&self) -> &[u8] {
         self.parts().0
+    }
+
+    fn bound(&self) -> Arc<[u8]> {
+        match self {
+            Field::Packed(_) => self.name().into(),
+            Field::Shared(parts) => parts.0.clone(),
+        }
     }
 }

@@ -171,6 +171,10 @@ impl Named for Scored {
     fn name(&self) -> &[u8] {
         &self.0
     }
+
+    fn bound(&self) -> Member {
+        self.0.clone()
+    }
 }
 
 impl Named for Ranked {
@@ -182,6 +186,10 @@ impl Named for Ranked {
 
     fn name(&self) -> &[u8] {
         &self.0
+    }
+
+    fn bound(&self) -> Member {
+        self.0.clone()
     }
 }
 

@@ -55,6 +55,9 @@ impl List {
     /// Moves the first `count` items of `other` to this list's right end. Whole blocks are not copied.
     pub fn take_from(&mut self, other: &mut List, count: usize) {
         let keep = other.len - count;
+        let first_seam = self.groups.len().saturating_sub(1);
+        self.shrink_edge(End::Right);
+        other.shrink_edge(End::Left);
         while let Some(at) = other.edge(End::Left).filter(|_| other.len > keep) {
             let (wanted, group) = (other.len - keep, &other.groups[at.group]);
             let (len, size) = if wanted < other.block(at).len() {
@@ -81,6 +84,8 @@ impl List {
             (self.len, self.size) = (self.len + len, self.size + size);
             (other.len, other.size) = (other.len - len, other.size - size);
         }
+        // The first block that was moved may have lost most of its items, and so may the one before it.
+        self.mend(first_seam..=first_seam);
     }
 }
 

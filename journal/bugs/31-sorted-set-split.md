@@ -1,0 +1,14 @@
+# 31. A sorted set's split stopped a shard for 12 s, and kept 1.2 GB uncounted
+
+**Fixed.**
+
+**How it showed.** With a member of 15 MiB among equal scores, one `MULTI` of `COPY` and `ZADD` stopped a shard for 7 s, and one script for 12. After the member was removed, the shard counted 15 MiB and its process had grown by 1,155.
+
+**Cause.** When a leaf of the tree split among equal positions, the new bound was a copy of the whole name. Nothing priced or counted that copy, and it outlived its member.
+
+**Fix.** A bound shares the name (`Named::bound`), and is set anew when its item is removed. The same holds for sets, expiries, and long fields of hashes whose names collide. It shares only the name, so no
+overwritten value stays alive. Keys whose 64-bit hashes collide still copy theirs, but a short request cannot bring those into many trees, and the copy goes with its key.
+
+**Cost.** A removal among equal scores compares one more name at each level. A long field of a hash takes 16 bytes more.
+
+**Test.** `a_bound_among_ties_shares_the_name_of_an_item_that_is_there` in `keyspace`, and the last case of `keyspace/tests/memory.rs`.
