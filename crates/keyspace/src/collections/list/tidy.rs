@@ -122,4 +122,12 @@ mod tests {
         let within_a_block = list.items_in_a_block() * prices.next_item();
         assert!(list.seek_cost(9_999, prices) - within_a_block >= 4 * 9_999);
     }
+
+    #[test]
+    fn a_seek_pays_for_the_tiny_items_of_a_list_that_is_large_on_average() {
+        let mut list = List::default();
+        (0..4000).for_each(|_| list.push(End::Right, b""));
+        list.push(End::Right, &vec![7; 16 << 20]);
+        assert!(list.seek_cost(3999, level::Level::FIRST.prices()) >= 3999);
+    }
 }
