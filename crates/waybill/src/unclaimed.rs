@@ -24,8 +24,8 @@ const PAGE: &str = "1000";
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// List the jobs of this list. Without it, the lists that have any are named, up to 1,000 for each
-    /// shard and database
+    /// List the jobs of this list. Without it, the lists that have any but unseen ones are named, up to
+    /// 1,000 for each shard and database
     list: Option<OsString>,
     /// The database of that list
     #[arg(long, default_value_t = 0, requires = "list")]

@@ -65,7 +65,7 @@ const LEDGER: [Description; 3] = [
     ledger("wb.unclaimed", -1, Access::Read)
         .doc("[key [count [after-id]]]", "Lists pops that may not have arrived: id, item, Unix ms, node, state, \
              and for a member its type and any score. \
-             With no key, lists the keys that have any, with their counts."),
+             With no key, lists the keys that have any but `unseen` ones, with their counts."),
     ledger("wb.requeue", -3, Access::Write)
         .doc("key id [LEFT | RIGHT]", "Puts an unclaimed item back in its list, set or sorted set."),
     ledger("wb.drop", 3, Access::Write)
