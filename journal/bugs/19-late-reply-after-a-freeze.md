@@ -8,6 +8,8 @@
 
 **Fix.** Every gap counts towards a reply's age, whichever clock shows it, and even if another has shown it too. A replica's status now says how far most wall clocks are ahead of order time, and a rise of that counts as well. Waiting for the calendar's step was tried first, and came 14 ms after the confirmation had left: a step needs the peers to vote, while their wall clocks are heard a second earlier.
 
+Confirmations are now taken back more often, and that showed an older bug, by which a scheduler's job could be lost. A settlement that doubted one reply in a message of outcomes did not list the other replies there whose follow-ups went on, so the shard took those for confirmed. It now lists them.
+
 **Cost.** A step of the wall clocks ahead lists the pops that are under way as `in-doubt`. A suspension of a second can do so too, since it counts twice. The simulator's judge allows such entries within 2 s of a step.
 
-**Test.** `sim/tests/cluster/suspensions.rs`, from `a_step_of_the_wall_clocks_counts_as_a_suspension` on.
+**Test.** `sim/tests/cluster/suspensions.rs`, from `a_step_of_the_wall_clocks_counts_as_a_suspension` on, and `taking_one_confirmation_back_keeps_the_receipts_beside_it_open` in `gateway/shards/deliveries.rs`.
