@@ -22,11 +22,12 @@ A gateway also remembers in how many keys a request's items were sighted, so tha
 
 - The same bytes on the scheduler's own connection are taken for the push if they are an equal job, or the copy of the first job that a request takes through a node in calm. The nodes see just what they would see of a push.
 - A lost job with no sign of a failure is `unseen`, and gives way if its own group floods the room. It looks exactly like a consumed one.
+- As before, a consumer raises the alarm while a node is away, unless its address only consumes, and only through one node. It looks like a scheduler whose pushes go to that node.
+  Up to 256 of its batches are then kept, which can fill a small shard's ledger.
 - While a node is away, a connection's items are in doubt until there are 256 follow-ups and 4,096 items, and then `unseen`. Jobs that are changed before their push now count toward that, and did not before.
 
 **Cost.** Each item that a script consumes makes an entry, and their room takes up to 64 MiB beside `max_memory`. An outcome carries 8 more bytes for each item. A tool that requeues a key's entries must read their labels.
 A job that is changed before its push, or is stored in a hash or string, is in doubt while any node is away. A worker that forwards nearly all its jobs unchanged raises a false alarm for up to 4,096 that it drops.
-As before, a consumer is spared doubt while a node is away only if its address does nothing else.
 
-**Test.** In `crates/sim/tests/cluster/follow_ups.rs`, `silence_clears_no_receipt` and the tests after it, of which `known_bug_02_…` shows what is open. Default seeds now draw pushes that reach no node or come late, and the judge
+**Test.** In `crates/sim/tests/cluster/follow_ups.rs`, `silence_clears_no_receipt` and the tests after it, of which the two `known_bug_02_…` show what is open. Default seeds now draw pushes that reach no node or come late, and the judge
 excuses no pause. Also `crates/machine/src/state/tests/listing.rs`, the last two tests of `crates/waybill/tests/follow_ups.rs`, and those of `sightings.rs` and `habits.rs`.
