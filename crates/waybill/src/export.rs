@@ -1,6 +1,7 @@
 //! `waybill export`: writes a cluster's keys as a file that Redis starts from.
 
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
 use anstream::println;
@@ -44,7 +45,10 @@ impl Args {
             return write(&folder, self.set_aside, &self.to);
         };
         ensure!(!self.to.exists(), "{} exists already; name a new file", self.to.display());
-        let folder = self.to.with_added_extension("backup");
+        // What a run that was killed has left must not be in the way.
+        let folder = self
+            .to
+            .with_added_extension(format!("{:08x}.backup", RandomState::new().hash_one(()) as u32));
         backup::take(&Config::load(&config)?, &name, &folder)?;
         let written = write(&folder, self.set_aside, &self.to);
         fs::remove_dir_all(&folder)?;

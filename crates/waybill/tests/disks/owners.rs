@@ -40,6 +40,15 @@ fn await_readiness(cluster: &TestCluster, node: &str, words: &str) {
     });
 }
 
+fn reload(cluster: &TestCluster, node: &str, outcome: &str) {
+    let before = cluster.log(node).matches(outcome).count();
+    let pid = cluster.nodes().unwrap().into_iter().find(|it| it.name == node).unwrap().pid;
+    assert!(
+        Command::new("kill").arg("-HUP").arg(pid.unwrap().to_string()).status().unwrap().success()
+    );
+    eventually(outcome, || (cluster.log(node).matches(outcome).count() > before).then_some(()));
+}
+
 fn await_reply(client: &mut Client, command: &str, wanted: i64) {
     assert_eq!(call(client, command), Reply::Integer(wanted), "{command}");
 }
@@ -172,21 +181,12 @@ fn a_shard_is_added_and_removed_before_it_starts_and_one_that_is_not_closed_stay
     let cluster = start(2, "");
     let mut admin = patient(&cluster, "eu-0");
     call(&mut admin, "RPUSH {a}jobs 1 2");
-    let reload = |node: &str, outcome: &str| {
-        let before = cluster.log(node).matches(outcome).count();
-        let pid = cluster.nodes().unwrap().into_iter().find(|it| it.name == node).unwrap().pid;
-        assert!(
-            Command::new("kill")
-                .arg("-HUP")
-                .arg(pid.unwrap().to_string())
-                .status()
-                .unwrap()
-                .success()
-        );
-        eventually(outcome, || (cluster.log(node).matches(outcome).count() > before).then_some(()));
-    };
     let reload_all = || {
-        [0, 1].map(nodes_of).as_flattened().iter().for_each(|it| reload(it, "reloaded addresses"))
+        [0, 1]
+            .map(nodes_of)
+            .as_flattened()
+            .iter()
+            .for_each(|it| reload(&cluster, it, "reloaded addresses"))
     };
 
     let hosts = "--region us-east=127.0.0.20 --region us-west=127.0.0.21 --region eu=127.0.0.22";
@@ -203,7 +203,7 @@ fn a_shard_is_added_and_removed_before_it_starts_and_one_that_is_not_closed_stay
     let bad = good.replace("revision = 3", "revision = 4").replace("shards = [1]", "shards = []");
     let bad = bad.replace("removed_shards = [2]", "removed_shards = [1, 2]");
     fs::write(cluster.config_path(), &bad).unwrap();
-    reload("eu-0", "has not been drained and closed");
+    reload(&cluster, "eu-0", "has not been drained and closed");
     await_finding(&cluster, "The cluster file lacks 1 shard");
     for (file, is_served) in [(bad, false), (good, true)] {
         cluster.kill("eu-0").unwrap();
@@ -229,4 +229,27 @@ fn a_removed_node_that_still_runs_serves_on_through_restarts_of_the_others() {
     kill_shard(&cluster, 0);
     start_shard(&cluster, 0);
     await_reply(&mut client, "RPUSH {a}jobs 3", 3);
+}
+
+#[test]
+fn one_shard_is_restored_though_another_must_stop_with_its_nodes() {
+    let cluster = start(1, "");
+    let hosts = lab::local::REGIONS.map(|region| format!("--region {region}={region}-0"));
+    succeeds(tool(&cluster, &format!("add-shards {}", hosts.join(" "))));
+    nodes_of(0).iter().for_each(|node| reload(&cluster, node, "reloaded addresses"));
+    let mut admin = patient(&cluster, "eu-0");
+    let push_both = |client: &mut Client| {
+        ["a", "b"].map(|tag| call(client, &format!("RPUSH {{{tag}}}jobs job")))
+    };
+    push_both(&mut admin);
+    let backup = back_up(&cluster, "backup");
+    complete_move(&mut admin, 0, 1, SLOT_OF_A);
+    push_both(&mut admin);
+    // Each node's disk then has the whole move.
+    nodes_of(0).iter().for_each(|node| await_idle(&mut patient(&cluster, node), 1));
+
+    nodes_of(0).iter().for_each(|node| cluster.stop(node).unwrap());
+    restore_shard(&cluster, 0, &backup, "--shard 0");
+    start_shard(&cluster, 0);
+    assert_eq!(push_both(&mut patient(&cluster, "ap-0")), [3, 2].map(Reply::Integer));
 }
