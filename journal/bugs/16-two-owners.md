@@ -27,4 +27,4 @@ So any design has a time within which B must be heard. Ours is 3 s for an excuse
 until the next dial. Whenever B is heard later, the second owner stops then, and [B keeps the slot](03-restore-overrules.md) unless the others have moved it again meanwhile.
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_shard_that_can_make_itself_heard_is_neither_excused_nor_overlooked`, whose scenes `mutations.rs` plays without each rule, and the two tests `known_bug_16_…`, which are expected to fail.
-`a_shard_that_is_restored_with_an_old_file_yields_to_the_added_shard_that_it_hears` in `crates/waybill/tests/disks/owners.rs` has real processes and TLS.
+`a_shard_that_is_restored_with_an_old_file_yields_to_the_added_shard_that_it_hears` in `crates/waybill/tests/disks/owners.rs` has real processes and TLS. Default seeds excuse a shard that can be reached, but put no cluster file back.
