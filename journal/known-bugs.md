@@ -31,6 +31,7 @@ The other twenty are not traced. Either the system or its judge is wrong in each
 
 ## Wrong answers
 
+- **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A jump of under half a second that no wall clock shows can still end a life early**: by its length if it strikes most of a shard's replicas, and otherwise only if jitter has made the replicas' head starts differ,
   or a queue has stood on their links for over 16 s.
   [That entry](one-clocks-word.md#what-is-still-known) has the rest.

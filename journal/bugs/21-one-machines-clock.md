@@ -1,9 +1,19 @@
-# 21. Answers rest on one machine's clock
+# 21. Answers rested on one machine's clock
 
-**Open.**
+**Fixed in part.** Two cases remain, and are argued below to have no fix.
 
-**How it showed.** A VM that was frozen with both its clocks answers stale reads as it wakes. If every node was frozen so, a late reply is in no ledger.
+**How it showed.** A VM that was frozen with both its clocks answered stale reads as it woke, by every route. A shard that was frozen so stamped a write below one that another shard had confirmed. After both clocks of a node jumped by 35 ms, other regions missed writes that it had confirmed.
 
-**Cause.** Such a machine has no evidence of the gap.
+**Cause.** Such a machine has no evidence that its bounds on the cluster's clock are wrong.
 
-**Test.** `known_bug_21_a_reply_is_in_doubt_though_every_clock_of_every_node_stood_still`, in `sim/tests/cluster/suspensions.rs`.
+**Fix.** [A second machine vouches for the time](../../docs/consistency.md#a-second-machine-vouches-for-the-time) of each read, of each write if there are several shards, and of each reply (`gateway/shards/witnesses.rs`). Reading the peers' sockets first would not do: a frozen VM's kernel is frozen too, so their news need not be queued ahead of a read.
+
+**Cost.** An RTT inside the region. With one node in a region, or two of which one is slow, a read takes an RTT to the next region and a write up to 50 ms more. A node that reaches no other refuses commands, even for a shard of which it is the only replica.
+
+**Test.** `sim/tests/cluster/freezes.rs`, which also takes each rule out. Seeds with `--clocks` freeze one node with both its clocks.
+
+## What has no fix
+
+**A read is stale if every machine that it hears from was frozen with both its clocks, while the others could commit.** Take that run, and another in which there was no freeze and no write. Those machines have the same state, clocks and messages in both, so they give the same answer, and it is wrong in one. So either a read hears from a member of every write quorum, or writes wait for ever for a frozen region. Quorums span regions, so no read that stays in its region survives that region's freeze. `reads = "quorum"` does. A node and its one witness that freeze together, as on one host, are the same case in small. That is a price and no limit: more witnesses would cover more machines. The test is `known_bug_21_a_region_that_was_frozen_with_both_its_clocks_reads_nothing_from_its_past`.
+
+**A late reply is in no ledger if both clocks of every node stood still.** Every node has the same state, clocks and messages as in a run without the freeze, in which the reply was in time. Only the client's timer ran. A ledger that listed this reply would list every reply. The test is `known_bug_21_a_reply_is_in_doubt_though_every_clock_of_every_node_stood_still`.

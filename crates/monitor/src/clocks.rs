@@ -13,6 +13,8 @@ pub struct Clocks {
     pub nodes_without_proof: usize,
     /// Nodes that have a proof, but hear too few others to prove the order across shards.
     pub nodes_assuming: usize,
+    /// Nodes whose reads wait for a witness in another region.
+    pub nodes_with_far_witness: usize,
 }
 
 impl Clocks {
@@ -25,6 +27,11 @@ impl Clocks {
             wall_offset_ms: wall_offsets.reduce(f64::max),
             nodes_without_proof: clocks().count() - proved().count(),
             nodes_assuming: proved().filter(|it| !it.is_proved_across_shards).count(),
+            nodes_with_far_witness: answers
+                .iter()
+                .flatten()
+                .filter(|it| it.gateway.has_far_witness)
+                .count(),
         }
     }
 }

@@ -252,6 +252,14 @@ fn each_trouble_with_a_clock_has_its_own_finding() {
 }
 
 #[test]
+fn reads_that_leave_their_region_are_counted_and_are_no_finding() {
+    let mut fleet = Fleet::new();
+    fleet.report(1, 2).gateway.has_far_witness = true;
+    fleet.expect(&[]);
+    assert_eq!(fleet.overview().clocks.nodes_with_far_witness, 1);
+}
+
+#[test]
 fn healing_is_measured_by_slots_or_by_lag() {
     let mut fleet = Fleet::new();
     let replica = fleet.replica(3, 0);

@@ -6,6 +6,7 @@
 //! lateness     when a reply is so late that its popped items are in doubt
 //! profile      who the client is, and what it has chosen
 //! transaction  what MULTI and WATCH have gathered
+//! vouching     which question to the witnesses covers its commands
 //! ```
 
 mod input;
@@ -13,9 +14,11 @@ mod lateness;
 mod output;
 mod profile;
 mod transaction;
+mod vouching;
 
 pub use input::Input;
 pub use lateness::late_after;
 pub use output::{Output, SHARED_BYTES_MIN};
 pub use profile::{Login, PasswordCheck, Profile, Verdict};
 pub use transaction::{Exec, Transaction};
+pub use vouching::Vouching;

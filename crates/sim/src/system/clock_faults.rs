@@ -90,7 +90,14 @@ impl ClockFaults {
             Fault::JumpBoth => unsound.for_each(|node| world.jump_both(node, jump)),
             Fault::NudgeBoth => unsound.for_each(|node| world.jump_both(node, length / 10)),
             Fault::Nudge => unsound.for_each(|node| world.jump_monotonic(node, length / 10)),
-            Fault::Suspend => unsound.for_each(|node| world.suspend(node, length)),
+            Fault::Suspend => {
+                // Half of the time, one node's wall clock stands still too. Only a witness makes up for that.
+                let freezes = length.as_millis().is_multiple_of(2)
+                    && world.plan().reads != cluster::ReadProof::Local;
+                let frozen = self.unsound.first().filter(|_| freezes);
+                frozen.into_iter().for_each(|&node| world.freeze(node, length));
+                unsound.for_each(|node| world.suspend(node, length));
+            }
             Fault::Lopsided => {
                 let node = self.dice.below(nodes);
                 world.lag(node, self.dice.millis(&[20, 80, 200]));

@@ -1,5 +1,6 @@
 //! Finite nodes under more load than they can carry.
 
+use cluster::ReadProof;
 use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::drill::{Cause, Drill, Shortage};
 use waybill_sim::system::judge::overload::{
@@ -14,14 +15,25 @@ use crate::script::millis;
 
 #[test]
 fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
-    let mut scene = Scene::new(Plan::finite(2, 4));
+    overload_first_shard(Plan::finite(2, 4));
+}
+
+/// The last shard's nodes ask the first's to vouch for them, and need a third in their region to turn to.
+#[test]
+fn nor_does_it_trouble_the_nodes_for_which_it_is_a_witness() {
+    overload_first_shard(Plan { reads: ReadProof::Witness, ..Plan::finite(3, 4) });
+}
+
+fn overload_first_shard(plan: Plan) {
+    let other = plan.shards - 1;
+    let mut scene = Scene::new(plan);
     (0..4).for_each(|node| scene.set_capacity(node, Capacity::VM.with_cores(0.2)));
     scene.add_queue(0, 40.0);
-    scene.add_queue(1, 25.0);
-    scene.add(Traffic::new(4, 1, Command::Get(10), 100.0));
+    scene.add_queue(other, 25.0);
+    scene.add(Traffic::new(4 * other, other, Command::Get(10), 100.0));
     let is_hot = |it: &Traffic| it.shard == 0;
     let is_other_read = |it: &Traffic| it.command == Command::Get(10);
-    let is_other_write = |it: &Traffic| it.shard == 1 && !is_other_read(it);
+    let is_other_write = |it: &Traffic| it.shard == other && !is_other_read(it);
     scene.run(500);
     let mut spans = vec![scene.run(1500)];
     for factor in [4.0, 2.0, 2.0] {

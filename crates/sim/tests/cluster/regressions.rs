@@ -230,7 +230,7 @@ fn a_run_waits_out_a_long_disk_stall_that_a_short_one_has_followed() {
 /// Each repeat waited for a quorum again, and so overshot the time that its gateway had chosen.
 #[test]
 fn quorum_reads_of_busy_keys_in_two_shards_do_not_make_each_other_stale_for_ever() {
-    let mut script = Script::new(Plan { reads_need_quorum: true, ..Plan::new(2, 4) });
+    let mut script = Script::new(Plan { reads: cluster::ReadProof::Quorum, ..Plan::new(2, 4) });
     let [first, second] = [0, 1].map(|shard| script.tag(shard));
     let writers = [script.client(0), script.client(4)];
     // The reader's nearest replica of the first shard is in another region.
