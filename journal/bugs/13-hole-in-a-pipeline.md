@@ -18,6 +18,12 @@ Such a connection is refused in the failed slots for 10 s, by a count to which a
 pipeline. So the node holds each refusal back for up to 0.75 s. A client that waits for its replies falls silent exactly where its pipeline ends, and after half a second
 of silence it is served again. One that never waits is served after 20 to 21 s. Each second's failures have their own time, so a shard that stays down keeps no other shard's slots refused.
 
+An independent check found two new bugs in this, and both are fixed.
+
+- The `TRYAGAIN` that a cluster client can get behind a `MOVED` began those long refusals too, with no fault. In four moves, six ioredis clients that sent `WB.ONCE` gave their callers 1,043 errors, where they had given one.
+  Such refusals now end with their burst of input, as they used to, unless the node that the `MOVED` named has failed without notice. A redirect itself holds later commands back for only half a second.
+- The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. A burst that begins in the first 10 s now has 21 s of its own.
+
 We did not end the connection. On a plain close, redis-py and go-redis send the applied writes again. After a line that is not RESP, redis-py throws away the replies
 that it has, which lost 593 popped jobs, and Lettuce and node-redis hang.
 
@@ -28,17 +34,21 @@ serves A, it leaves a hole for B. So it must either refuse a connection for good
 These B remain:
 
 1. It pauses until over 10 s after the error.
-2. It is still sending 10 s after the error that began the refusals, and then pauses for half a second; or it is still sending after 20 s. That error may be of an earlier pipeline.
+2. It is still sending 10 s after the error that began the refusals, and then pauses for half a second; or pauses for 20 ms after 20 s; or has been sending for 21 s. That error may be of an earlier pipeline.
+   Refusals that end must end somewhere, so each failure leaves one such moment. It used to need only a pause of 20 ms.
 3. Each of its writes so far came alone and was answered before the next came, and the tail comes after the error has been acknowledged. The node also cannot tell
    if it reads the tail only after that acknowledgement, as on one machine, where that takes no time.
+
+The independent check holds this argument to be right. Even proof that a program has read its error would not do, since a client such as ioredis reads replies while it is still sending.
 
 For the same reason nothing proves that a client *has* read its error, so the refusals cannot safely be shorter. An acknowledgement is the host's. A repeat of the failed command is what a pipeline of
 `INCR`s or pops sends anyway. Only `WB.WRITES` is proof. It ends the refusals at once, and with `STRICT` there is no hole whatever the timing.
 
-**Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s if it never waits for a reply.
-It was 20 ms to 1 s. In the second half of those 21 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
-This also follows the `TRYAGAIN` that a cluster client can get behind a `MOVED`, with no fault. A connection that has always waited for its replies pays nothing.
+**Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
+It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
+A connection that has always waited for its replies pays nothing.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
+`redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs.
 The two tests named `known_bug_13_…` show the first and the third case. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.

@@ -18,11 +18,24 @@ A client sent `RPUSH` and `BLPOP key 30` in one pipeline. When its node was aske
 
 A blocking pop or read behind a write now gets `TRYAGAIN` from a stopping node. With no write before it, the connection closes as for a lone one. To close it behind a write would make stock clients send that write again.
 
-**What is left.** The client adds up the sum, and a node sees neither its list nor its other requests. A client with an old list sends a master the same bytes as one with a whole list.
-So only a node that refuses both is exact, and after the first restart it would have to do so for good. To have every master answer for all shards would return each key once for each master.
-We took neither, since both harm every cluster client for the sake of a rare one. The plain address is exact. A sum can still be short in these cases:
+**Why no rule is exact and harmless.** The client adds up the sum, and a node sees neither its list nor its other requests. Suppose that some list which a node has ever given lacks the master M.
+Client A has that list. Client B, at the same address, has the whole list, and asks M last. Until B asks M, the two have sent the same bytes to the same nodes, so they get the same answers. Those answers are one of three kinds.
 
-- The node that gave the old list has restarted since, or has no slots, or is not asked. Jedis sends a pattern with a `{tag}` to only one node.
+1. One is an error. Then B, which is healthy and has a whole list, fails too. Lists do not expire, so it does for good.
+2. They leave out some key. Then A's sum is short.
+3. They have every key. Then whatever M answers repeats a key for B. So M must answer nothing, and so must every master that can be missing from a list.
+
+That leaves three exact rules, and an independent check weighed each.
+
+- **Always refuse.** No cluster client could list, count or flush keys.
+- **Every master answers for all shards.** Redis lets `SCAN` repeat a key, but we promise that it does not, and a client that walks 60 masters would get each key 60 times, on every call and with no fault.
+  `KEYS` and `DBSIZE` may not repeat at all. That is a wrong answer for everybody in place of one for a few.
+- **One master answers for all shards, and is in every list.** A list names only nodes that have slots, so it would keep a slot while it is dead. Jobs in that slot would stand, and so would every command that clients send to all masters.
+
+We took none of them. The plain address is exact. A sum can still be short in these cases:
+
+- The node that gave the old list has restarted since, or has no slots, or is not asked. A node that is stopping or catching up is not in its own list. Jedis sends a pattern with a `{tag}` to only one node,
+  and a former stand-in finds no key for it.
 - Two clients share an address, and one of them takes the refusal that was due to the other, which has no open connection to that node.
 - The client goes on adding up after an error.
 
@@ -30,5 +43,5 @@ We took neither, since both harm every cluster client for the sake of a rare one
 until it asks this one, or closes the connection and then asks. After a move, a client's sum fails once at each node whose slots have changed. A polite stop can give `TRYAGAIN` to a pipelined blocking command,
 and to the writes to its slot behind it.
 
-**Test.** `sums.rs` and `leaving::a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped` in the gateway's tests. `known_bug_15_…` shows the restart. The simulator no longer allows an early nil at a stopping node,
+**Test.** `sums.rs` and `leaving::a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped` in the gateway's tests. The two tests named `known_bug_15_…` show the restart and the tag. The simulator no longer allows an early nil at a stopping node,
 and `waybill check` no longer allows a scan to miss or repeat a key during moves and faults.

@@ -1,8 +1,11 @@
 //! What follows a `MOVED`, where a golden script would be too large.
 
-use waybill_gateway::Entrance;
+use std::time::Duration;
 
-use crate::rig::{FIRST, NEAR, Rig, SECOND};
+use waybill_gateway::Entrance;
+use wire::{Response, Status};
+
+use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND, open};
 
 #[test]
 fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {
@@ -20,20 +23,52 @@ fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {
     assert!(rig.submits.iter().all(|(replica, _)| *replica != NEAR[0]));
 }
 
-/// The last write is refused while a cut is still kept that had ended before the redirected one came.
+/// The refusal of the last write reopens a cut that had ended before the redirected one came.
 #[test]
 fn a_redirect_is_not_taken_back_for_a_failure_behind_it() {
     let mut rig = Rig::in_cluster();
     let client = rig.client_at(Entrance::Cluster);
     let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
-    rig.send(client, &format!("WB.HOLD 60000\r\nINCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["+OK", "-MOVED"]);
+    rig.send(client, &format!("INCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["-MOVED"]);
     rig.send(client, &format!("PING\r\n{once}INCR {SECOND}\r\n"));
-    assert_eq!(rig.wait(client, 10_300), ["+PONG", "-TRYAGAIN"]);
-    rig.increment(client, FIRST);
-    rig.wait(client, 1);
-    rig.send(client, &once);
+    assert_eq!(rig.wait(client, 100), ["+PONG", "-TRYAGAIN"]);
+    rig.send(client, &format!("INCR {FIRST}\r\n{once}"));
     rig.wait(client, 1);
     rig.count(NEAR[1], 1);
     assert_eq!(rig.wait(client, 100), [":1", "-MOVED", "-TRYAGAIN"]);
+}
+
+/// Whether a connection that pipelines is served again within `millis` of a refusal behind a redirect.
+fn is_served_again(millis: u64, after_redirect: fn(&mut Rig)) -> bool {
+    let mut rig = Rig::in_cluster();
+    let client = rig.client_at(Entrance::Cluster);
+    rig.open(FAR, Duration::from_millis(60));
+    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
+    after_redirect(&mut rig);
+    // It has many callers, and is never silent.
+    let mut refusals = 0;
+    let is_served = (0..millis / 5).any(|_| {
+        rig.send(client, &format!("WB.ONCE {FIRST} INCR {FIRST}\r\n"));
+        refusals += rig.wait(client, 5).len();
+        !rig.submits.is_empty()
+    });
+    assert!(refusals >= 90);
+    is_served
+}
+
+#[test]
+fn a_redirect_with_no_fault_keeps_no_slot_refused_for_long() {
+    assert!(is_served_again(1200, |_| {}));
+    assert!(is_served_again(1200, |rig| {
+        rig.respond(NEAR[0], Response::Status(Status { node_is_stopping: true, ..open() }));
+        rig.advance();
+        rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    }));
+}
+
+#[test]
+fn a_home_that_fails_behind_a_redirect_cuts_the_pipeline_like_any_fault() {
+    assert!(!is_served_again(19_000, |rig| rig.gateway.handle_link_down(rig.now, NEAR[0])));
 }

@@ -121,3 +121,17 @@ fn known_bug_15_an_old_list_is_refused_by_a_node_that_has_restarted_since() {
     let refusal = refusal_on_new_connection(&mut Rig::in_cluster(), "SCAN 0");
     assert!(refusal.is_some(), "bug 15: the sum leaves out the other master");
 }
+
+/// Jedis asks only the node that its list names for the tag. Here that list came from a third node.
+#[test]
+#[should_panic(expected = "bug 15")]
+fn known_bug_15_a_former_stand_in_does_not_call_a_tags_slot_empty() {
+    let mut rig = Rig::in_cluster();
+    let client = connect(&mut rig);
+    rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    rig.wait(client, 1);
+    rig.open(NEAR[0], Duration::ZERO);
+    rig.wait(client, LONG_AFTER);
+    let reply = refusal(&mut rig, client, "KEYS {bar}*");
+    assert!(reply.as_deref() != Some("*0"), "bug 15: the tag's shard was not asked");
+}
