@@ -193,6 +193,7 @@ var cases = []testCase{
 		record: strings.Repeat("x 1@ap-0:stale 3200..3300 GET k => -TRYAGAIN\n", 11) + "x 1@ap-0:stale 3200..3300 GET k => nil"},
 	{check: "deadline", record: inTheCut, sound: "3000..3100", planted: "3000..5600", fault: cutOff},
 	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -WRONGTYPE"},
+	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -CLUSTERDOWN"},
 	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "full"},
 	{check: "progress", sound: "2000..2100 LPOP k => nil", planted: "2000..2100 LPOP k => -TRYAGAIN", fault: cutOff, record: `queue.pop 1 0..100 LPOP k => nil
 		queue.pop 1 2000..2100 LPOP k => nil
