@@ -129,6 +129,10 @@ var cases = []testCase{
 	{check: "pipe-order", record: twoAppends, sound: "[a b c]", planted: "[a c b]"},
 	{check: "no-hole", record: twoAppends, sound: "[a b c]", planted: "[a c]"},
 	{check: "long-pipeline", record: strings.ReplaceAll(twoAppends, "short", "long"), sound: "[a b c]", planted: "[a c]"},
+	{check: "long-pipeline", sound: "11000..11100", planted: "9000..9100", record: `pipe.long 1 0..100 RPUSH log a => 1
+		pipe.long 1 1..100 RPUSH log b => -UNKNOWN
+		pipe.long 1 11000..11100 RPUSH log c => 2
+		final.log 9 19000..19001 LRANGE log => [a c]`},
 	{check: "long-pipeline", sound: "1 50..100", planted: "1 2..100", record: `pipe.long 1 0..100 RPUSH log a => -UNKNOWN
 		pipe.long 1 50..100 RPUSH log b => 1
 		final.log 9 9000..9001 LRANGE log => [b]`},

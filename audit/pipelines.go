@@ -73,6 +73,16 @@ func checkHeld(h *History, r *Report) {
 	}
 }
 
+// mayEndAt says whether a node may take so long a pause ahead of this write for the end of its pipeline.
+func (c *cutShort) mayEndAt(op *Op, pause Time) bool {
+	failed := c.failures[op.Slot()]
+	if failed == nil || !c.hasPipelined {
+		return pause >= 20*ms
+	}
+	age := op.Got - failed.Sent
+	return age >= 10*sec && pause >= 500*ms || age >= 20*sec && pause >= 20*ms
+}
+
 func checkPipelines(h *History, r *Report) {
 	found := places(h)
 	type lane struct {
@@ -82,7 +92,13 @@ func checkPipelines(h *History, r *Report) {
 	lastApplied := map[lane]*Op{}  // By connection and log
 	firstMissing := map[lane]*Op{} // By pipeline, and unless that is strict by log
 	for _, ops := range groupBy(h.Of("pipe."), func(op *Op) int { return op.Client }) {
+		var past cutShort
 		for i, op := range ops {
+			if i > 0 && op.Conn != ops[i-1].Conn {
+				past = cutShort{}
+			} else if i > 0 {
+				past.note(ops[i-1])
+			}
 			if !op.IsWrite() {
 				continue
 			}
@@ -93,7 +109,7 @@ func checkPipelines(h *History, r *Report) {
 			} else if op.Role == "pipe.long" {
 				check = "long-pipeline"
 				// A write leaves between its own stamp and the next one's, so this bounds the pause ahead of it.
-				if ops[min(i+1, len(ops)-1)].Sent-ops[max(i-1, 0)].Sent >= 20*ms {
+				if past.mayEndAt(op, ops[min(i+1, len(ops)-1)].Sent-ops[max(i-1, 0)].Sent) {
 					delete(firstMissing, scope)
 				}
 			}

@@ -16,3 +16,5 @@ We read the other ways to that label. A reply that is dropped under `CLIENT REPL
 **Cost.** The replies that TLS had taken and not yet sent, at most 64 KiB, are `in-doubt` although they never left.
 
 **Test.** `pipelines::a_job_whose_reply_left_in_a_write_that_failed_is_not_called_undelivered` in the simulator, whose default seeds now draw such writes too.
+
+An independent check read the paths of a write and a flush, and reset 30 connections over TLS again. It found nothing.

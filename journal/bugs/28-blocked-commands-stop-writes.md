@@ -12,3 +12,5 @@ While it is being withdrawn it counts as queued again, so that it does not push 
 **Cost.** A blocked command of over 16 KiB can be refused while such commands and unfinished ones hold 256 MiB. A smaller one is never touched.
 
 **Test.** `flow::blocked_commands_keep_no_other_client_from_writing` and `flow::only_the_oldest_blocked_command_is_refused_when_they_hold_too_much` in the gateway's tests.
+
+An independent check read the accounting and ran the first case again on real processes. It found nothing.

@@ -11,3 +11,5 @@
 **Cost.** During such an outage, an `EVAL` of a script that some shard lacks can take half a second longer than other writes. If a shard is only slow, an `EVALSHA` there may get `NOSCRIPT`, which clients answer with `EVAL`.
 
 **Test.** `flow::a_new_script_does_not_fail_for_a_shard_that_it_does_not_use` in the gateway's tests.
+
+An independent check ran the first case again, and tried `WB.ONCE`. A load that is answered late does not pass for the id's binding, as `flow::a_late_load_does_not_pass_for_the_binding_of_an_id` shows.

@@ -11,3 +11,5 @@
 **Cost.** Such a pop now takes a job, which is also listed in doubt if the reply is over 2 s late. That is as it is with no load.
 
 **Test.** `flow::a_pop_is_not_refused_for_load_that_ended_while_a_blocking_pop_held_it_up` in the gateway's tests.
+
+An independent check ran the first case again on real processes, and no pop was refused.

@@ -12,3 +12,5 @@ of a link's rate before its first commit, so a smaller window would only move th
 **Cost.** In a cluster of fewer than four shards, a node's first burst can take two commits more, since a window doubles with each.
 
 **Test.** `admission::a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too` in the simulator, which used to be ignored. `known_bug_54_…` beside it shows what is left.
+
+An independent check read the change and ran its tests. It tried no other rate.
