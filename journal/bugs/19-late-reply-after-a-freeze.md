@@ -1,6 +1,6 @@
 # 19. A late reply was in no ledger after a freeze
 
-**Fixed.** What no machine can see is [bug 21](21-one-machines-clock.md).
+**Fixed in part.** One case is open, below. What no machine can see is [bug 21](21-one-machines-clock.md).
 
 **How it showed.** A pop was answered after over 4 s, and its job was in neither the list nor the ledger. That happened if all nodes were suspended, if all wall clocks stepped as one node thawed, or if one region was frozen with both its clocks while the others restarted.
 
@@ -13,3 +13,7 @@ Confirmations are now taken back more often, and that showed an older bug, by wh
 **Cost.** A step of the wall clocks ahead lists the pops that are under way as `in-doubt`. A suspension of a second can do so too, since it counts twice. The simulator's judge allows such entries within 2 s of a step.
 
 **Test.** `sim/tests/cluster/suspensions.rs`, from `a_step_of_the_wall_clocks_counts_as_a_suspension` on, and `taking_one_confirmation_back_keeps_the_receipts_beside_it_open` in `gateway/shards/deliveries.rs`.
+
+## What is open
+
+A late reply is missed if its node is frozen with both its clocks within a second of a skip, which is a pause or a jump of over 0.4 s. For that second the gateway ignores what order time gains, since the statuses that waited out a pause would seem to show a gap. The test is `known_bug_19_a_reply_is_in_doubt_though_its_node_was_frozen_just_after_a_skip`. One fix is to take every skip for a jump, and to count all that order time then gains. That would list the pops that follow any long pause, and has not been tried. A cheaper one would end the second at the first answer to a ping that left after the skip.

@@ -10,6 +10,18 @@
 
 **Cost.** An RTT inside the region. With one node in a region, or two of which one is slow, a read takes an RTT to the next region and a write up to 50 ms more. A node that reaches no other refuses commands, even for a shard of which it is the only replica.
 
+These are medians of five turns each with `reads = "local"` and with witnesses, on twelve nodes of one machine. Its load average was about 100 on 32 cores, so they are rough.
+
+| | p50, ms | Reads a second |
+|---|---|---|
+| `GET` of the node's own shard, 1 client | 0.023 to 0.063 | 21,400 to 7,100 |
+| The same, 50 clients | 0.85 to 0.89 | 27,400 to 30,100 |
+| The same, 16 deep | 1.4 to 1.8 | 351,000 to 290,000 |
+| `GET` of another shard, 50 clients | 0.97 to 1.00 | 35,100 to 33,500 |
+| `MGET` of three shards, 1 client | 0.15 to 0.23 | 2,200 to 1,400 |
+
+In a region of two nodes, an overloaded shard now delays its neighbour: in the simulator that neighbour's reads had a p99 of 52 ms, where it was 2.5. A third node ends that.
+
 **Test.** `sim/tests/cluster/freezes.rs`, which also takes each rule out. Seeds with `--clocks` freeze one node with both its clocks.
 
 ## What has no fix
