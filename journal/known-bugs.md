@@ -5,17 +5,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## Default seeds that fail
 
-These 28 fail at `4f6026b4`, and none is fixed. Eight lose a job or give a wrong answer. Their causes come from reading their traces and the code, and no fix has confirmed them.
-
-| Seed | Verdict | Cause |
-|---|---|---|
-| 13000451 | **Lives end 5 s early** | With two nodes away, a cold start seems to have taken one slow wall clock's time. That clock was corrected, and the next cold start leapt ahead |
-| 13016628 | **Lives end 2.5 s early** | Four of a shard's five replicas were suspended, and the sound one adopted their clock. The judge compared that with another shard's |
-| 13012252 | **Lives end 0.4 s early** | At a cold start, five of eleven wall clocks were ahead. They were five of nine in an added shard's regions, and another shard seems to have joined its clock |
-| 13016767 | **Lives end 40 ms early** | Both clocks of two nodes of six, most of one shard, jumped by 41 ms. A healthy shard followed them for good. We guess that a jump under 50 ms escapes doubt and wins ties |
-| 13017231 | Lives end 43 ms early | The same, for five nodes of ten. That is no minority, so the judge is probably wrong |
-
-The other twenty are not traced. Either the system or its judge is wrong in each.
+These fail at `4f6026b4`, and are not traced. Either the system or its judge is wrong in each.
 
 | Verdict | Seeds |
 |---|---|
@@ -32,13 +22,7 @@ The other twenty are not traced. Either the system or its judge is wrong in each
 ## Wrong answers
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
-- **A jump of under half a second that no wall clock shows can still end a life early**: by its length if it strikes most of a shard's replicas, and otherwise only if jitter has made the replicas' head starts differ,
-  or a queue has stood on their links for over 16 s.
-  [That entry](one-clocks-word.md#what-is-still-known) has the rest.
-- **A jump of both clocks of one node can end lives early while half of the wall clocks are ahead of the calendar**, as just after they have all stepped. So can a suspension while half are behind it.
-  The simulator then judges no expiry for the rest of the run.
-- **A cold start while a large region is out of touch can rest on a minority of the nodes**, which end lives early if [every wall clock that is heard](tracing-a-sweep.md#a-cold-start-counts-nodes-too) is ahead.
-  A shard also counts no wall clock of a region where it has no replica. One scripted run with jumps and a cut, in the same entry, still ends lives 5 s early and is not traced.
+- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine or a replica that got the write restarts](bugs/17-lives-ended-early.md) before the shard has settled the outage.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why no system could tell.
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.

@@ -113,8 +113,8 @@ impl Exporter {
         self.pass = Some(Pass { time, snapshot, begun, current: None, scripts, entries, take });
     }
 
-    /// The next shipment of the pass, which may end with it.
-    pub fn next_shipment(&mut self) -> Shipment {
+    /// The next shipment of the pass, which may end with it. `state` is the giver's now, and may be later than the pass's.
+    pub fn next_shipment(&mut self, state: &State) -> Shipment {
         let mut pass = self.pass.take().expect("a pass has begun");
         let (mut shipment, mut room) = (Shipment::default(), SHIPMENT_BYTES);
         let is_over = self.add_slots(&mut pass, &mut shipment, &mut room)
@@ -128,7 +128,7 @@ impl Exporter {
         } else {
             self.pass = Some(pass);
         }
-        Shipment { progress: self.progress, ..shipment }
+        Shipment { progress: self.progress, ages: Some(state.tables.giver_ages()), ..shipment }
     }
 
     /// The bytes that each slot has added to the shipments since the last call.

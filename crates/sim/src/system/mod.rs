@@ -29,6 +29,7 @@ mod packet_faults;
 mod packets;
 pub mod plan;
 mod pressure;
+mod readings;
 mod rebalancer;
 mod resizer;
 mod restorer;

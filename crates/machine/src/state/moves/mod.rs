@@ -94,6 +94,10 @@ impl Moves {
         self.departure.as_ref().is_some_and(|it| it.phase == Phase::Given as i32)
     }
 
+    pub fn is_receiving(&self) -> bool {
+        self.arrivals.iter().any(Arrival::is_staging)
+    }
+
     /// Whether no move, in or out, still needs this shard.
     pub fn is_idle(&self) -> bool {
         self.departure.as_ref().is_none_or(|it| it.has_ended())

@@ -73,7 +73,7 @@ fn saves_of_a_move() -> Vec<Saved> {
     let mut exporter = Exporter::new(slots.clone(), Progress::default());
     let mut pass = |giver: &Rig, number| {
         exporter.begin_pass(&giver.state, &departure(giver));
-        let bytes = exporter.next_shipment().encode_to_vec().into();
+        let bytes = exporter.next_shipment(&giver.state).encode_to_vec().into();
         Action::Parcel(Parcel { attempt, number, bytes, ends_shipment: true })
     };
     let (copy, now) = (pass(&rigs[0], 0), rigs[0].time);

@@ -1,0 +1,33 @@
+# 17. One frozen or fast node ended lives early
+
+**Fixed in part.**
+
+**How it showed.** Two nodes started beside one that had been frozen for an hour, and took its time. After the next cold start, none of 20 keys was left 3 s into a life of 1,800 s, and a `WB.ONCE` push ran twice.
+One fast clock, one slow wall clock and one frozen shard did the like.
+
+**Cause.** Lives ended by order time, which has to leap ahead whenever clocks meet. Each rule about who follows whom was a guess, and a wrong guess deleted keys.
+
+**Fix.** A shard measures its own age, from grants that its replicas put in the log. [docs/lives.md](../../docs/lives.md) has the rules. Four things were changed after a first design.
+
+- It had each lane write its own grant, so a shard with lives needed most of its lanes open, and under overload a move never ended. Grants now travel with the heartbeats, and any lane logs them.
+  That also puts the readings that show a fall of order time into the very envelope that begins the next life.
+- It counted only stalls of over a second, and rejected writes until it had. Readings now count all the time, and only a gap of 2 s rejects anything.
+- It charged a whole freeze to a life that the frozen node began as it woke, while the shard had no majority. Replicas now say how late each lane's batches came.
+- It added a second to every life that moved, which `waybill check` caught. Both shards now measure through a hand-over, and a life keeps its end.
+
+**Still open.** A machine wakes from a freeze of both its clocks while its shard has no majority, and stamps a write in the past. The write commits later, and its client is told `UNKNOWN`. Its life is short by the freeze if,
+before the shard has settled the outage, either that machine restarts with its wall clock put right, or a replica forgets that the write came late, because it restarts or takes a peer's checkpoint. In the first case the log is that of a sound node which wrote, crashed
+and stayed down, and that outage must count. One age for all lives cannot serve both. What is left to try is to put off, as the outage is counted, only the lives that such writes began.
+
+**Cost.** Measured with `waybill local` over the default links, old build against new:
+
+| For a key whose time is up | Before | After |
+|---|---|---|
+| A read 3 ms later finds it | Never | Never |
+| That read takes | 0 to 2 ms | 150 to 176 ms |
+| A write finds it for another | Under 40 ms | 160 to 200 ms |
+
+Grants are new in the log, the heartbeats and the checkpoints. An idle shard with lives syncs five envelopes a second in each lane. An outage that no sound clocks can vouch for does not count.
+
+**Test.** `crates/sim/tests/cluster/lives.rs`, the tests in `crates/machine/src/state/ageing.rs`, and `a_life_ends_early_or_late_without_the_rule_that_it_needs`. The simulator's `judge/lives.rs` holds every write of every run
+against the true time, both ways. The open case is `known_bug_17_nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits`.
