@@ -11,7 +11,6 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 |---|---|
 | A clock is slow | 13009653, 13013841 |
 | A large write is refused with no fault | 13006200, 13011519 |
-| The cluster is not whole at the end | 13016043, 13018384 |
 
 ## A job can be lost without a ledger entry
 
@@ -63,7 +62,6 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 - On a link of 100 kB/s, the first pipeline of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md) with no fault: pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 - Two of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): both recover slowly.
-- If a replica's clocks jump and most regions' wall clocks side with it, but not half of the nodes', a [tie stays open](one-clocks-word.md#a-tie-between-a-large-region-and-a-small-one). Its shard's reads wait longer until a wall clock is put right.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
 - 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. So did `b8cf72bc`, which was overloaded at half that rate too.
 - A region that returns [waits longer for its slowest pop](../docs/performance.md#since-the-links-use-quic) than at `74a93dfa`: 1.6 s against 0.5 to 0.7 after a restart at peak load, and 0.7 s against 0.3 after a cut. We have not traced it. After a cut it is the same with `links.transport = "tcp"`, in two runs of each, so QUIC is not the cause there.

@@ -685,7 +685,7 @@ fn two_wall_clocks_of_six_start_no_node_behind_a_voter_that_has_stalled() {
 /// Seed 1863, with the cut healed. One wrong wall clock makes the two start from their disks, behind node 2.
 #[test]
 fn a_node_that_was_cut_off_while_the_others_restarted_does_not_serve_ahead_of_them() {
-    assert_needs(Rule::RunOnAwaitsNewClocks, "`earliest` in its shard", || {
+    let scene = |has_proof_within| {
         let mut world = running(3, 1)?;
         world.nodes[2].side = 1;
         world.nodes[0].wall_error = -DAY;
@@ -694,8 +694,14 @@ fn a_node_that_was_cut_off_while_the_others_restarted_does_not_serve_ahead_of_th
         expect(world.ahead(0).is_some_and(|it| it < -SECOND), "they did not start behind")?;
         world.nodes[2].side = 0;
         world.run(10 * SECOND)?;
+        widest(&mut world, 0..2)?;
+        world.run(has_proof_within - 10 * SECOND)?;
         widest(&mut world, 0..3).map(drop)
-    });
+    };
+    // It stands back until its vote has come down. Before that, its bounds are too wide to write by.
+    scene(40 * SECOND).unwrap();
+    switch::take_out([crate::StallRule::NodesAheadStandBack]);
+    assert_needs(Rule::RunOnAwaitsNewClocks, "`earliest` in its shard", || scene(10 * SECOND));
 }
 
 /// Regions of three, three and one. Shard 0 is on nodes 0, 3 and 6.
