@@ -7,6 +7,7 @@
 **Cause.** Only contents count toward `max_memory`. But a list's edge blocks, its rows of blocks and of groups, and a tree's nodes never gave back room.
 
 **Fix.** Each of those shrinks after any removal that leaves it mostly empty (`collections/list/tidy.rs`, and `give_back_room` in `collections/tree.rs`). Shapes are not replicated, so no log changes its meaning.
+An independent check found that a list of about 10 KiB could still take over twice its size, since each end's room was judged alone. They are now judged together.
 
 **Cost.** Each pop makes a few more comparisons, and a short queue copies its rest each time that it has about halved. This was not timed.
 

@@ -106,6 +106,13 @@ fn every_type_takes_at_most_twice_what_is_counted_after_growing_and_after_draini
         scale.run_for_each(take, 1..ITEMS);
         report.extend(scale.complaint(take));
     }
+    // These lists are of about three blocks, and those at their ends may be nearly empty.
+    for first in (0..80).step_by(5) {
+        let (mut scale, trim) = (Scale::new(), format!("ltrim K {} {}", 400 + first, 505 + first));
+        scale.run_for_each("rpush K V", 0..ITEMS);
+        scale.run_for_each(&trim, 0..1);
+        report.extend(scale.complaint(&trim));
+    }
     // A tree has been split at each of these members, among equal scores.
     let (mut scale, long) = (Scale::new(), "x".repeat(20_000));
     let each = |scale: &mut Scale, verb: &str| {

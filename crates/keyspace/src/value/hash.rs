@@ -228,10 +228,10 @@ impl Named for Field {
         self.parts().0
     }
 
-    fn bound(&self) -> Arc<[u8]> {
+    fn bound(&self) -> Bytes {
         match self {
-            Field::Packed(_) => self.name().into(),
-            Field::Shared(parts) => parts.0.clone(),
+            Field::Packed(_) => Bytes::copy_from_slice(self.name()),
+            Field::Shared(parts) => parts.0.bound(),
         }
     }
 }

@@ -6,6 +6,7 @@ use super::Score;
 use super::set::{Member, lookup_cost};
 use crate::collections::{Named, Tree, position_of};
 use crate::meter::Meter;
+use bytes::Bytes;
 use level::Prices;
 use level::fixed::size;
 use std::ops::Range;
@@ -172,8 +173,8 @@ impl Named for Scored {
         &self.0
     }
 
-    fn bound(&self) -> Member {
-        self.0.clone()
+    fn bound(&self) -> Bytes {
+        self.0.bound()
     }
 }
 
@@ -188,8 +189,8 @@ impl Named for Ranked {
         &self.0
     }
 
-    fn bound(&self) -> Member {
-        self.0.clone()
+    fn bound(&self) -> Bytes {
+        self.0.bound()
     }
 }
 

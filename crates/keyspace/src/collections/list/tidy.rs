@@ -23,11 +23,13 @@ impl List {
         if self.size >= 4 * BLOCK_BYTES {
             return;
         }
-        for end in [End::Left, End::Right] {
-            // A push leaves less room than this, so pushes and pops in turn copy nothing.
-            if self.edge(end).is_some_and(|at| self.block(at).spare() > self.size / 4 * 3 + 64) {
-                self.shrink_edge(end);
-            }
+        let spare = |end| self.edge(end).map_or(0, |at| self.block(at).spare());
+        let is_one_block = matches!(&self.groups[..], [group] if group.len() == 1);
+        let spare = spare(End::Left) + if is_one_block { 0 } else { spare(End::Right) };
+        // A push leaves less room than this, so pushes and pops in turn copy nothing.
+        if spare > self.size / 4 * 3 + 64 {
+            self.shrink_edge(End::Left);
+            self.shrink_edge(End::Right);
         }
     }
 
