@@ -10,6 +10,8 @@ pub const fn error(text: &'static str) -> Reply {
 pub const WRONG_TYPE: Reply =
     error("WRONGTYPE Operation against a key holding the wrong kind of value");
 pub const SYNTAX: Reply = error("ERR syntax error");
+pub const ZERO_BYTE: Reply =
+    error("ERR an option or a number has a zero byte in it, so the request changed nothing");
 pub const NOT_INTEGER: Reply = error("ERR value is not an integer or out of range");
 pub const NOT_FLOAT: Reply = error("ERR value is not a valid float");
 pub const NOT_FINITE: Reply = error("ERR increment would produce NaN or Infinity");

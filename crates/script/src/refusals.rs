@@ -15,9 +15,11 @@ refusals! {
     GLOBAL = "uses load, gcinfo or Redis's error handler, which Waybill lacks";
     INDEX = "gave unpack or table.concat an index beyond 32 bits";
     JSON_DEPTH = "asks cjson for a depth of more than 1000";
+    LISTING = "goes through the globals, a library or one of their metatables";
     MESSAGEPACK_DEPTH = "has MessagePack input that is nested too deeply";
     METATABLE = "reads the metatable of strings, of the globals or of a library";
     PATTERN = "has a pattern that is too complex";
+    RANDOM = "gave math.random a bound beyond 32 bits";
     REPLY_DEPTH = "returns tables that are nested too deeply";
     SHEBANG = "has quotes in its shebang";
     SYNTAX_LEVELS = "has too many syntax levels";

@@ -118,3 +118,5 @@ return {redis.pcall('object').err, redis.pcall('object', 'nope').err, redis.pcal
 return {rawget(_G, 'redis') == redis, rawget(_G, 'nope') == nil, rawget(cjson, 'null') == cjson.null, rawget({5}, 1), cmsgpack._NAME, cmsgpack._VERSION}
 table.setn({}, 1)
 return redis.call('xrange', KEYS[1] .. 'none', ' 1', '+')
+local t = setmetatable({}, {__readonly = true, __index = {a = 1}}) rawset(t, 'b', 2) return {rawget(t, 'a') == nil, next(t)}
+return {pcall(function() pairs(1) end)}

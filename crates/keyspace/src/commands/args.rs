@@ -10,6 +10,16 @@ pub fn is(arg: &[u8], word: &str) -> bool {
     arg.eq_ignore_ascii_case(word.as_bytes())
 }
 
+/// What C takes for the whole text.
+pub fn before_zero(text: &[u8]) -> &[u8] {
+    &text[..text.iter().position(|&byte| byte == 0).unwrap_or(text.len())]
+}
+
+/// The text without the spaces that C skips before a number. Rust counts one fewer as a space.
+pub fn after_spaces(text: &[u8]) -> &[u8] {
+    &text[text.iter().take_while(|byte| matches!(byte, b' ' | b'\t'..=b'\r')).count()..]
+}
+
 pub fn integer(arg: &[u8]) -> Result<i64, Reply> {
     resp::parse_integer(arg).ok_or(NOT_INTEGER)
 }

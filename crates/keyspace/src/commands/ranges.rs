@@ -1,7 +1,7 @@
 //! Commands on a range of a sorted set. Whether it is given by rank, by score or by name, it is
 //! first turned into a range of ranks.
 
-use super::args::{integer, is};
+use super::args::{after_spaces, integer, is};
 use super::lists::resolve_range;
 use super::sorted_sets::{self, assemble, listing, read};
 use super::{charge_members, count, store};
@@ -34,7 +34,7 @@ impl<'a> Boundary<'a> {
         let open = text.strip_prefix(b"(");
         let score = match open.unwrap_or(text) {
             b"" => Score::ZERO,
-            number => Score::parse_rounded(number.trim_ascii_start(), meter)?,
+            number => Score::parse_rounded(after_spaces(number), meter)?,
         };
         Some(Boundary::Score { score, is_after: is_upper != open.is_some() })
     }

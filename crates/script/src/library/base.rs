@@ -21,8 +21,8 @@ pub const LIBRARY: Library = &[
     ("getmetatable", Stock),
     ("ipairs", Stock),
     ("loadstring", Ours(loadstring)),
-    ("next", Stock),
-    ("pairs", Stock),
+    ("next", Guarded(read_only::refuse_listing)),
+    ("pairs", Ours(pairs)),
     ("pcall", Ours(pcall)),
     ("rawequal", Stock),
     ("rawget", Guarded(read_only::look_through_view)),
@@ -61,6 +61,15 @@ fn check_unpack(lua: &Lua) -> Result<(), Error> {
         return Err("too many results to unpack".into());
     }
     Ok(())
+}
+
+/// Lua's own cannot have a guard, since it has an upvalue. Its loops use the `next` that has no guard.
+fn pairs(lua: &Lua) -> Result<usize, Error> {
+    lua.table(1)?;
+    read_only::refuse_listing(lua)?;
+    lua.field(lua.push_registry()?, super::STOCK_NEXT)?;
+    lua.push_copy(1)?;
+    lua.push(Value::Nil).map(|()| 3)
 }
 
 /// As in Redis, a command's error is caught as a string, though it was raised as a table.

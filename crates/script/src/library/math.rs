@@ -3,8 +3,8 @@
 use super::Library;
 use super::Member::{Constant, Guarded, Ours, Stock};
 use super::base::charge_for_strings;
-use crate::number;
 use crate::vm::{Error, Lua, Value};
+use crate::{number, refusals};
 
 pub const LIBRARY: Library = &[
     ("abs", Stock),
@@ -71,7 +71,10 @@ fn random(lua: &Lua) -> Result<usize, Error> {
         2 => (lua.integer(1)? as f64, lua.integer(2)? as f64),
         _ => return Err("wrong number of arguments".into()),
     };
-    if low > high {
+    if low > high && (low as i64 as i32) <= high as i64 as i32 {
+        // Redis keeps only 32 bits of each.
+        return Err(lua.refuse(refusals::RANDOM));
+    } else if low > high {
         return Err(Error::Argument(lua.top(), "interval is empty".into()));
     }
     lua.answer(Value::Number((fraction * (high - low + 1.0)).floor() + low))

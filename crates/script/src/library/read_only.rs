@@ -7,8 +7,8 @@ use crate::vm::{Error, Lua, Table, Value};
 
 const REFUSAL: &str = "Attempt to modify a readonly table";
 
-/// The field that marks a view's metatable. No script can get at one.
-const MARK: &str = "__readonly";
+/// The field that marks a view's metatable. No script can get at one, nor would it give its own this name.
+const MARK: &str = "\0 a read-only view";
 
 /// Pushes an empty table that reads from `contents`.
 pub fn push_view(lua: &Lua, contents: Table) -> Result<Table, Error> {
@@ -52,11 +52,25 @@ pub fn look_through_view(lua: &Lua) -> Result<(), Error> {
     if top > 1
         && let Some(metatable) = lua.metatable(1)?
         && lua.field(metatable, MARK)?.is_true()
-        && let Value::Table(_) = lua.field(metatable, "__index")?
     {
+        let Value::Table(_) = lua.field(metatable, "__index")? else {
+            return Err(lua.refuse(refusals::METATABLE));
+        };
         lua.insert(1);
         lua.push_copy(3)?;
         lua.insert(2);
+    }
+    lua.truncate(top);
+    Ok(())
+}
+
+/// The guard of the functions that go through a table, and would find a view empty.
+pub fn refuse_listing(lua: &Lua) -> Result<(), Error> {
+    let top = lua.top();
+    if let Some(metatable) = lua.metatable(1)?
+        && lua.field(metatable, MARK)?.is_true()
+    {
+        return Err(lua.refuse(refusals::LISTING));
     }
     lua.truncate(top);
     Ok(())

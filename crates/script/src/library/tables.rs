@@ -1,14 +1,14 @@
 //! The library `table`.
 
-use super::Library;
-use super::Member::{Ours, Stock};
+use super::Member::{Guarded, Ours, Stock};
+use super::{Library, read_only};
 use crate::number::LUA_DIGITS;
 use crate::refusals;
 use crate::vm::{Error, Lua, Value};
 
 pub const LIBRARY: Library = &[
     ("concat", Ours(concat)),
-    ("foreach", Stock),
+    ("foreach", Guarded(read_only::refuse_listing)),
     ("foreachi", Stock),
     ("getn", Stock),
     ("insert", Stock),

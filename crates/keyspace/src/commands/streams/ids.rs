@@ -1,5 +1,6 @@
 //! The ways in which commands name entries.
 
+use crate::commands::args::after_spaces;
 use crate::errors::error;
 use crate::value::StreamId;
 use resp::Reply;
@@ -7,9 +8,17 @@ use resp::Reply;
 const INVALID: Reply = error("ERR Invalid stream ID specified as stream command argument");
 
 fn number(digits: &[u8]) -> Result<u64, Reply> {
-    let text = str::from_utf8(digits).ok().filter(|text| text.len() < 128);
-    // Redis reads these with C's `strtoull`, which skips leading spaces.
-    text.and_then(|text| text.trim_ascii_start().parse().ok()).ok_or(INVALID)
+    // Redis reads these with C's `strtoull`, which skips leading spaces and takes a sign. It refuses
+    // only a negative number that is written in the usual way.
+    let read = |text: &[u8]| str::from_utf8(text).ok()?.parse::<u64>().ok();
+    let number = match after_spaces(digits) {
+        _ if digits.len() >= 128 => None,
+        [b'-', rest @ ..] if rest.first() != Some(&b'+') => {
+            read(rest).filter(|_| resp::parse_integer(digits).is_none()).map(u64::wrapping_neg)
+        }
+        text => read(text),
+    };
+    number.ok_or(INVALID)
 }
 
 /// `ms-sequence`, or `ms` alone, which gets `sequence`.

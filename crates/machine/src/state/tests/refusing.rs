@@ -26,6 +26,12 @@ const COMMANDS: &[&str] = &[
     "copy string other db 1",
     "memory stats",
     "sscan set -1",
+    "sscan set -0",
+    "sscan set 0\0",
+    "set other a ex\0 10",
+    "zadd sorted nx\0x 1 a",
+    "zcount sorted 0\0 1",
+    "xadd stream maxlen ~\0 1 * a b",
     "zadd sorted 0x10 a",
     "zcount sorted -0x1 1",
     "incrbyfloat number 0x1p4",
@@ -50,6 +56,11 @@ const STEPS: &[&str] = &[
     "unpack({}, 2^32, 2^32)",
     "loadstring((' '):rep(1e6))",
     "getmetatable('').__index.len('')",
+    "rawget(getmetatable(''), '__index').len('')",
+    "for name in pairs(_G) do end",
+    "assert(next(redis))",
+    "table.foreach(math, type)",
+    "math.random(2^32 + 1, 5)",
     "string.match(('a'):rep(201), ('a?'):rep(201))",
 ];
 
@@ -178,7 +189,16 @@ fn an_error_that_redis_gives_too_undoes_nothing() {
         assert!(matches!(&reply, Reply::Array(all) if all.iter().any(Reply::is_error)), "{case}");
         assert_eq!(rig.run("rpush jobs job"), Reply::Integer(1), "{case}");
     };
-    let anywhere = ["incr set", "zadd sorted x a", "setbit string 4294967296 1", "xinfo stream no"];
+    let anywhere = [
+        "incr set",
+        "zadd sorted x a",
+        "setbit string 4294967296 1",
+        "xinfo stream no",
+        "set other bin\0ary ex 0",
+        "lset set\0 0 a",
+        "xinfo stream no\0",
+        "rename string\0 other",
+    ];
     let in_scripts = ["nope", "multi", "pfadd", "object nope a", "config get a", "memory nope"];
     let source = "redis.call('lpop', KEYS[1]) return {redis.pcall(unpack(ARGV))}";
     for line in anywhere.into_iter().chain(in_scripts) {
@@ -189,4 +209,15 @@ fn an_error_that_redis_gives_too_undoes_nothing() {
         assert_kept(after_removal(script(ADMIN, source, "-")), source);
     }
     assert_kept(after_removal(granted(ADMIN, &["script", "kill"])), "script kill");
+}
+
+/// Redis reads these numbers with C's functions, and so gives no error.
+#[test]
+fn numbers_that_only_c_would_read_are_read() {
+    let mut rig = Rig::new();
+    rig.run("rpush numbers 2\0x \x0b1 \0");
+    for line in ["sort numbers", "zcount none \x0b1 2", "xrange none \x0b1 1--0"] {
+        let reply = rig.run(line);
+        assert!(!reply.is_error(), "{line:?}: {reply:?}");
+    }
 }
