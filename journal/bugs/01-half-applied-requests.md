@@ -20,13 +20,13 @@ Going through every error found these siblings:
 An independent check compared 20,000 odd forms of commands with Redis, in scripts and in transactions, and about 120 odd steps of Lua. These still half applied, and are fixed:
 
 - Redis ends an option, a cursor or a range's score at a zero byte. A command that fails is now tried again with its arguments cut so, and if it then succeeds the request is undone.
-- A cursor of `-0`, going through `_G` or a library, and `math.random` beyond 32 bits now stop the request.
+- A command's name with a zero byte, a cursor of `-0`, going through `_G` or a library, and `math.random` beyond 32 bits now stop the request.
 - A vertical tab before a number, a stream id such as `1--0`, a zero byte in an item of `SORT`, and a metatable with the field `__readonly` now work as in Redis.
 
 It also saw that a rollback takes back messages, the waking of blocked pops and reads, receipts and what `WATCH` sees, on three shards and in two databases. A loaded script stays loaded.
 
 **Cost.** A script can no longer probe with `pcall` for a command that Redis has, nor shrug off `OOM` or `NOPERM`. An `EVALSHA` of an unknown script aborts its `MULTI`, though Redis would run the rest: a
-shard cannot tell a script that nobody sent from one that it has evicted or missed. `next` costs one more call. Logs replay differently, so the store's format and the links' version rise.
+shard cannot tell a script that nobody sent from one that it has evicted or missed. `next` costs one more call. An integer with a zero byte after it undoes its request, though Redis gives an ordinary error. Logs replay differently, so the store's format and the links' version rise.
 
 **Test.** `machine/src/state/tests/refusing.rs` runs each refusal behind a pop: bare and caught, alone, under `WB.ONCE` and in a transaction. `a_request_that_fails_only_here_changes_nothing` in
 `waybill/tests/scripts.rs` takes every command, subcommand and Lua name from a real Redis. The simulator's feature `refusals` sends such requests under faults, and its judge no longer accepts an `OOM` inside the reply to `EXEC`.

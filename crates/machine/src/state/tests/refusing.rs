@@ -28,6 +28,7 @@ const COMMANDS: &[&str] = &[
     "sscan set -1",
     "sscan set -0",
     "sscan set 0\0",
+    "memory usage\0 string",
     "set other a ex\0 10",
     "zadd sorted nx\0x 1 a",
     "zcount sorted 0\0 1",
@@ -43,6 +44,7 @@ const COMMANDS: &[&str] = &[
 /// Redis 7.0 runs each of these too.
 const STEPS: &[&str] = &[
     "redis.call('info')",
+    "redis.call('get\\0', 'a')",
     "redis.call('flushall')",
     "redis.call('script', 'help')",
     "redis.call('select', 1) redis.call('exists', 'a')",
