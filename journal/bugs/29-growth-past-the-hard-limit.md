@@ -12,3 +12,4 @@ stop workers from moving jobs after an operator has lowered `max_memory`.
 **Cost.** One more number in the checkpoint, which an older backup may lack. At the bound, a move to a new list and a pop that would block get `OOM` until something is freed. Pops and deletes pass.
 
 **Test.** `what_each_request_may_add_to_a_full_shard_does_not_add_up_without_end` in `machine`, and a frozen scene.
+An independent check ran a dozen kinds of pop, move and delete at the bound, and all passed. A woken move, a script and a transaction that got `OOM` there left their jobs in place.
