@@ -20,14 +20,20 @@ To put every item in doubt during any trouble would instead fill the shard with 
 
 A gateway also remembers in how many keys a request's items were sighted, so that a copy on a log is not taken for the push. What stays open:
 
-- The same bytes on the scheduler's own connection are taken for the push if they are an equal job, or the copy of the first job that a request takes through a node in calm. The nodes see just what they would see of a push.
+- The same bytes on the scheduler's own connection are taken for the push if they are an equal job, or a copy in calm, as long as the node has never sighted both a copy and its push. The nodes see just what they would see of a push.
+  News of a failure at another node is not awaited for a single small job that was sighted: that would put hundreds of pushed jobs in doubt at each fault.
 - A lost job with no sign of a failure is `unseen`, and gives way if its own group floods the room. It looks exactly like a consumed one.
 - As before, a consumer raises the alarm while a node is away, unless its address only consumes, and only through one node. It looks like a scheduler whose pushes go to that node.
-  Up to 256 of its batches are then kept, which can fill a small shard's ledger.
+  Up to 256 of its batches are then kept, which can fill a small shard's ledger: one restart listed 166,000 items, and 178,000 before this fix.
 - While a node is away, a connection's items are in doubt until there are 256 follow-ups and 4,096 items, and then `unseen`. Jobs that are changed before their push now count toward that, and did not before.
+
+An independent check found two faults, and both are fixed. A scheduler that copied large jobs to a log and pushed them through another node lost 6 of 12 when that node died, though the older ledger listed them.
+Sightings from an address on several nodes now prove less, and wait for news. And one extra copy of one job silenced a request's alarm for good, and put its pushed jobs in doubt at every restart.
+It also saw that a move with a full room stalls both shards, by 0.4 s each on an overloaded machine. Pipelined replies then came late, and were put in doubt.
 
 **Cost.** Each item that a script consumes makes an entry, and their room takes up to 64 MiB beside `max_memory`. An outcome carries 8 more bytes for each item. A tool that requeues a key's entries must read their labels.
 A job that is changed before its push, or is stored in a hash or string, is in doubt while any node is away. A worker that forwards nearly all its jobs unchanged raises a false alarm for up to 4,096 that it drops.
+An address on several nodes has all its jobs listed while a node is away: after twelve restarts, 639 of Sidekiq's 964 had run and were listed, where 24 were without that rule.
 
 **Test.** In `crates/sim/tests/cluster/follow_ups.rs`, `silence_clears_no_receipt` and the tests after it, of which the two `known_bug_02_…` show what is open. Default seeds now draw pushes that reach no node or come late, and the judge
 excuses no pause. Also `crates/machine/src/state/tests/listing.rs`, the last two tests of `crates/waybill/tests/follow_ups.rs`, and those of `sightings.rs` and `habits.rs`.

@@ -8,6 +8,8 @@
 
 **Fix.** A settlement names about 4,096 such replies. The others are put in doubt once, and the shard hears no more of them.
 
+An independent check read the fix and repeated the case, and found nothing.
+
 **Cost.** Those entries stay `in-doubt` even if their replies arrive after all, or are certainly never sent. While one client holds that many, the same goes for any other reply of that node and shard that is unread after 1.5 s.
 
 **Test.** `replies_that_nobody_reads_are_put_in_doubt_once_and_not_named_for_ever` in `crates/gateway/src/shards/deliveries.rs`.

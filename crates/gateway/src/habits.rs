@@ -24,11 +24,25 @@ const REQUESTS_MAX: usize = 4096;
 pub struct Habit {
     /// The most keys in which all the items of one removal have been sighted.
     pub copies: usize,
-    /// Some removal's items have all been sighted while nothing was amiss.
+    /// Those of the last calm follow-up that sighted all were in fewer, so the other copies may be rare ones.
+    pub fell_short: bool,
+    /// That follow-up showed all their writes, since none can have gone through another node.
     pub is_known: bool,
     credit: u32,
     missed: u64,
     last_use: u64,
+}
+
+/// A removal whose items were all sighted.
+#[derive(Clone, Copy)]
+pub struct Sighted {
+    /// Each was in so many keys.
+    pub copies: usize,
+    /// Some went to a key that the request does not name.
+    pub is_handed_on: bool,
+    pub is_calm: bool,
+    /// Its address is also connected to another node.
+    pub spans_nodes: bool,
 }
 
 #[derive(Default)]
@@ -43,14 +57,8 @@ impl Habits {
         self.by_request.get(&request).copied().unwrap_or_default()
     }
 
-    /// Notes a removal whose items were all sighted, each in so many keys.
-    pub fn note_sighted(
-        &mut self,
-        request: Signature,
-        copies: usize,
-        is_handed_on: bool,
-        is_calm: bool,
-    ) {
+    pub fn note_sighted(&mut self, request: Signature, sighted: Sighted) {
+        let Sighted { copies, is_handed_on, is_calm, spans_nodes } = sighted;
         self.uses += 1;
         if self.by_request.len() == REQUESTS_MAX && !self.by_request.contains_key(&request) {
             // Of requests that all differ, none has more than one credit.
@@ -59,11 +67,10 @@ impl Habits {
             self.by_request.retain(|_, it| it.rank() > middle);
         }
         let habit = self.by_request.entry(request).or_default();
-        if copies > habit.copies {
-            // One extra copy does not prove that the others lack a push.
-            (habit.copies, habit.credit) = (copies, 0);
+        habit.copies = habit.copies.max(copies);
+        if is_calm {
+            (habit.fell_short, habit.is_known) = (copies < habit.copies, !spans_nodes);
         }
-        habit.is_known |= is_calm;
         habit.credit = habit.credit.saturating_add(is_handed_on.into());
         habit.last_use = self.uses;
     }
@@ -92,6 +99,9 @@ mod tests {
 
     use super::*;
 
+    const PUSHED: Sighted =
+        Sighted { copies: 1, is_handed_on: true, is_calm: true, spans_nodes: false };
+
     fn request(key: usize) -> Signature {
         let words = ["eval".into(), "script".into(), format!("key{key}").into()];
         Signature::of(&Op::Command(words.into_iter().collect()))
@@ -104,7 +114,7 @@ mod tests {
             if turn.is_multiple_of(nth) {
                 return habits.note_missed(request(0), 1);
             }
-            habits.note_sighted(request(0), 1, true, true);
+            habits.note_sighted(request(0), PUSHED);
             false
         };
         (1..=removals).filter(&mut is_failure).count() as u64
@@ -121,7 +131,7 @@ mod tests {
     fn requests_that_all_differ_do_not_crowd_out_a_schedulers() {
         let mut habits = Habits::default();
         let keys = [0; PROOF as usize].into_iter().chain(1..3 * REQUESTS_MAX);
-        keys.for_each(|key| habits.note_sighted(request(key), 1, true, true));
+        keys.for_each(|key| habits.note_sighted(request(key), PUSHED));
         assert!(habits.by_request.len() <= REQUESTS_MAX);
         assert!(habits.note_missed(request(0), 1));
     }

@@ -304,6 +304,15 @@ fn stopping_needs_a_majority_that_is_fit_and_connected() {
 }
 
 #[test]
+fn a_shard_that_refuses_pops_for_its_open_receipts_is_named() {
+    let mut fleet = Fleet::new();
+    (0..4).for_each(|region| fleet.replica(region, 2).data.is_ledger_full = true);
+    let detail =
+        "shard 2: 0 jobs, and the receipts of clients that took many items; close any that is idle";
+    fleet.expect(&[(Kind::LedgerFull, detail)]);
+}
+
+#[test]
 fn a_ledger_that_fills_its_shard_is_named_before_the_memory() {
     let mut fleet = Fleet::new();
     for region in 0..4 {

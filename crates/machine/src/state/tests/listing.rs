@@ -113,6 +113,7 @@ fn open_receipts_count_towards_the_ledgers_bound() {
     assert_eq!(std::iter::repeat_with(&mut pop).take(200).find(Reply::is_error), Some(LEDGER_FULL));
     rig.restart();
     assert_eq!(rig.run("lpop x:4000"), LEDGER_FULL);
+    assert!(rig.state.stats().is_ledger_full);
     let Reply::Integer(left) = rig.read("llen x:4000") else { panic!() };
     assert!(((100_000 - left as usize) * (4000 + 256)).abs_diff(bound) < 4 * MIB, "{left}");
     rig.label(ReceiptId::default(), &[]);
