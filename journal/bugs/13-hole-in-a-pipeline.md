@@ -44,11 +44,14 @@ The independent check holds this argument to be right. Even proof that a program
 For the same reason nothing proves that a client *has* read its error, so the refusals cannot safely be shorter. An acknowledgement is the host's. A repeat of the failed command is what a pipeline of
 `INCR`s or pops sends anyway. Only `WB.WRITES` is proof. It ends the refusals at once, and with `STRICT` there is no hole whatever the timing.
 
+The same holds across slots for a client that repeats a whole pipeline whose first reply is `TRYAGAIN`, as go-redis does unless its re-sends are off. If the tail had not arrived when that reply left,
+it can be applied twice. Only never to say `TRYAGAIN` would avoid that. `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
+
 **Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
 A connection that has always waited for its replies pays nothing.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
 `redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs.
-The two tests named `known_bug_13_…` show the first and the third case. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
+The tests named `known_bug_13_…` show the first and the third case, and the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.

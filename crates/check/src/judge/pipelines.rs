@@ -48,7 +48,9 @@ impl Judge<'_> {
             for (op, id) in ops.iter().zip(first..).filter(|(op, _)| op.writes()) {
                 let slot = history.keys[op.key].slot;
                 let scope = (!is_strict).then_some(slot);
-                let invitation = (ops[0].invites_resend && !is_strict).then_some(&first);
+                // A node answers for the writes that have arrived, and a dripped one may not have.
+                let is_invited = ops[0].invites_resend && !is_strict && !op.is_dripped;
+                let invitation = is_invited.then_some(&first);
                 // As in Redis, a write that is refused for memory does not stop a later pop.
                 let needs_room = is_strict || matches!(op.kind, Kind::Raise | Kind::Push);
                 let hole = (failed.get(&scope))
