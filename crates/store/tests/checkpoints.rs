@@ -49,21 +49,34 @@ fn any_churn_fits_in_twice_the_data_and_the_log_size() {
     }
 }
 
-#[test]
-fn a_full_log_of_small_writes_keeps_to_its_size_in_segments_that_large_ones_have_stretched() {
+/// Fills the log of a 2 MiB disk with frames of each size in turn, with a checkpoint between.
+fn assert_full_logs_keep_to_their_size(frames: [u64; 2]) {
     const LOG_BYTES: u64 = 2 << 20;
     let (disk, options) = (SimulatedDisk::default(), Options::new(LOG_BYTES, 1));
     let mut opened = waybill_store::open(Arc::new(disk.clone()), options).unwrap();
     let limit = waybill_store::log_limit(LOG_BYTES);
-    let fill = |log: &mut waybill_store::Log, record_bytes: u64| {
-        let (start, record) = (log.end(), Bytes::from(vec![1; record_bytes as usize]));
-        while log.end() + record_bytes < start + limit {
-            log.append(std::slice::from_ref(&record)).unwrap();
+    for record_bytes in frames {
+        checkpoint(&mut opened, []);
+        let (start, record) = (opened.log.end(), Bytes::from(vec![1; record_bytes as usize]));
+        while opened.log.end() + record_bytes < start + limit {
+            opened.log.append(std::slice::from_ref(&record)).unwrap();
         }
-    };
-    fill(&mut opened.log, options.segment_bytes * 19 / 20);
-    let (draft, _) = opened.checkpoints.begin([]).unwrap();
-    draft.commit(Vec::new(), opened.log.end()).unwrap();
-    fill(&mut opened.log, 1000);
-    assert!(disk.used_bytes() <= LOG_BYTES - options.garbage_bytes, "{}", disk.used_bytes());
+    }
+    let used = disk.used_bytes();
+    assert!(used <= LOG_BYTES - options.garbage_bytes, "{used} bytes after frames of {frames:?}");
+}
+
+const SEGMENT_BYTES: u64 = 128 << 10;
+
+#[test]
+fn a_full_log_of_small_writes_keeps_to_its_size_in_segments_that_large_ones_have_stretched() {
+    assert_full_logs_keep_to_their_size([SEGMENT_BYTES * 19 / 20, 1000]);
+}
+
+/// Such a log needs only a few of the spares, so the rest would lie beside it.
+#[test]
+fn a_full_log_of_large_writes_keeps_to_its_size_beside_the_spares_of_small_ones() {
+    for twentieths in 1..=40 {
+        assert_full_logs_keep_to_their_size([1000, SEGMENT_BYTES * twentieths / 20]);
+    }
 }

@@ -126,10 +126,11 @@ impl Budget {
     }
 
     /// The limit, less the unapplied envelopes that the checkpoints store. Those count for at most
-    /// a third of it, since they can be applied only if there is room to log more.
+    /// half of it, since they can be applied only if there is room to log more, and a log that is
+    /// full must be long enough to force a checkpoint.
     fn net_limit(&self) -> u64 {
         let drafted = self.draft.map_or(0, |it| it.checkpoint.restated_bytes);
-        self.limit - (self.saved.restated_bytes + drafted).min(self.limit / 3)
+        self.limit - (self.saved.restated_bytes + drafted).min(self.limit / 2)
     }
 }
 
@@ -167,6 +168,16 @@ mod tests {
         assert_eq!(budget.room(9000), LogRoom { paced: 125, most: 1000 });
         budget.finish_checkpoint();
         assert_eq!((budget.room(8500).most, budget.shrinkage(0)), (1000, 500));
+    }
+
+    /// The writes in flight are a sixth of the limit at most, but a gateway may send them again.
+    #[test]
+    fn the_log_makes_room_for_writes_in_flight_that_were_sent_twice() {
+        let mut budget = Budget::new(1200, 0, 0);
+        budget.begin_checkpoint(0, 200, 600);
+        budget.finish_checkpoint();
+        budget.begin_checkpoint(0, 400, 600);
+        assert_eq!(budget.room(600).most, 0);
     }
 
     #[test]

@@ -37,6 +37,8 @@ pub struct Log {
     head: Head,
     watermark: Watermark,
     end: Position,
+    /// How far segments have outgrown their files, less the spares that have given way to that.
+    growth: u64,
     buffer: Vec<u8>,
     failed: bool,
 }
@@ -82,7 +84,16 @@ impl Log {
         }
         let (head, end) = (Head::reopen(&*disk, &replay.tail)?, replay.tail.end);
         let watermark = Watermark::open(&*disk, end)?;
-        Ok(Log { disk, options, head, watermark, end, buffer: Vec::new(), failed: false })
+        Ok(Log {
+            disk,
+            options,
+            head,
+            watermark,
+            end,
+            growth: 0,
+            buffer: Vec::new(),
+            failed: false,
+        })
     }
 
     fn write_frame(&mut self, records: &[Bytes]) -> Result<()> {
@@ -95,6 +106,12 @@ impl Log {
         let grows = offset + frame_bytes as u64 > head.file_bytes;
         if grows && frame_bytes <= self.options.zero_ahead_bytes / 8 {
             self.buffer.resize(self.options.zero_ahead_bytes, 0);
+        }
+        self.growth += (offset + self.buffer.len() as u64).saturating_sub(head.file_bytes);
+        // Large frames fill the log with few segments, and the spares would be left beside it.
+        while let Some(rest) = self.growth.checked_sub(self.options.segment_bytes) {
+            self.growth = rest;
+            remove_spare(&*self.disk)?;
         }
         // Whoever shares the disk waits for about one whole sync, and a replica that is catching up
         // logs hundreds of megabytes at once. The frame still counts only when all of it is there.
@@ -182,6 +199,12 @@ pub(crate) fn begin(disk: &dyn Disk, options: Options) -> Result<()> {
 /// Whether a segment has no more than a header.
 fn is_frameless(disk: &dyn Disk, start: Position) -> Result<bool> {
     Ok(size_of(disk, &numbered(PREFIX, start))? <= SEGMENT_HEADER_BYTES as u64)
+}
+
+fn remove_spare(disk: &dyn Disk) -> Result<()> {
+    let Some(number) = list_numbered(disk, SPARE_PREFIX)?.pop() else { return Ok(()) };
+    let name = numbered(SPARE_PREFIX, number);
+    disk.remove(&name).map_err(Error::io("remove", &name))
 }
 
 /// Returns the file and its size.

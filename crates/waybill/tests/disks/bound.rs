@@ -1,6 +1,7 @@
 //! The disk stays within twice the data plus the log size.
 
-use std::path::Path;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::thread;
 
 use lab::Client;
@@ -15,9 +16,10 @@ const ITEM_BYTES: usize = 10_000;
 const WRITERS: [&str; 4] = ["eu", "eu", "us-east", "us-west"];
 
 /// The names are listed first, so a file that replaces another meanwhile is not counted beside it.
-fn disk_bytes(data: &Path) -> u64 {
-    let sizes = rig::files(data, "").into_iter().filter_map(|path| path.metadata().ok());
-    sizes.map(|file| file.len()).sum()
+fn measure(data: &Path) -> (u64, Vec<(OsString, u64)>) {
+    let size = |path: PathBuf| Some((path.file_name()?.into(), path.metadata().ok()?.len()));
+    let sizes = Vec::from_iter(rig::files(data, "").into_iter().filter_map(size));
+    (sizes.iter().map(|(_, bytes)| bytes).sum(), sizes)
 }
 
 fn data_bytes(client: &mut Client) -> u64 {
@@ -54,28 +56,31 @@ fn outrun_checkpoints(batch: usize, excess_bytes: usize) {
     cluster.kill("ap").unwrap();
     let (mut client, data) = (cluster.client("eu"), cluster.data_dir("eu-0"));
     let item = "x".repeat(ITEM_BYTES);
-    for _ in 0..ITEMS / 100 {
-        call(&mut client, &format!("RPUSH list {}", vec![&item[..]; 100].join(" ")));
+    for number in 0..ITEMS / 100 {
+        // A push that waits behind a slow checkpoint gets `UNKNOWN`, and must then be sent again.
+        let push = format!("WB.ONCE {number} RPUSH list {}", vec![&item[..]; 100].join(" "));
+        eventually("a push", || (!call(&mut client, &push).is_error()).then_some(()));
     }
     let used = eventually("the list to be reported", || {
         Some(data_bytes(&mut client)).filter(|&used| used >= (ITEMS * ITEM_BYTES) as u64)
     });
 
-    let mut fullest = 0;
+    let mut fullest = measure(&data);
     thread::scope(|scope| {
         let writers = WRITERS.map(|region| {
             let (client, item) = (cluster.client(region), &item);
             scope.spawn(move || overwrite(client, item, batch))
         });
         while !writers.iter().all(|writer| writer.is_finished()) {
-            fullest = fullest.max(disk_bytes(&data));
+            fullest = measure(&data).max(std::mem::take(&mut fullest));
             thread::yield_now();
         }
     });
-    println!("at most {fullest} bytes on disk, for {used} of data");
+    let (fullest, files) = fullest;
+    println!("at most {fullest} bytes on disk, for {used} of data: {files:?}");
     assert!(fullest <= 2 * used + LOG_SIZE + excess_bytes as u64);
     assert_eq!(call(&mut client, "LLEN list"), Reply::Integer(ITEMS as i64));
 
     call(&mut client, "DEL list");
-    eventually("the room to be given back", || (disk_bytes(&data) <= LOG_SIZE).then_some(()));
+    eventually("the room to be given back", || (measure(&data).0 <= LOG_SIZE).then_some(()));
 }
