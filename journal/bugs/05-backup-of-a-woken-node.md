@@ -15,3 +15,6 @@ and whose clock is near the highest. `export` and `restore` pick their time with
 As before, a backup ends with an error if its source fails after it has been chosen.
 
 **Test.** `a_backup_takes_its_time_from_a_majority_and_does_without_the_rest` in `crates/waybill/tests/disks/backup.rs`, and the unit test in `crates/node/src/backup/running.rs`.
+
+**Checked.** An independent check found that one replica whose clock was far ahead failed every backup for which it answered early. Any majority will do, so the tool now takes the one with the lowest clocks, and waits for
+another answer if it needs one. The test is `a_replica_whose_clock_is_far_ahead_is_left_out_once_a_majority_can_do_without_it`.
