@@ -14,3 +14,5 @@ An import also fails if a database of Redis got its first keys while it ran, whi
 **Cost.** A cluster that several applications share must be mirrored with `--db`, one database at a time.
 
 **Test.** `a_mirror_that_succeeds_leaves_no_finished_job_in_waybill` and `a_stream_whose_entries_have_many_fields_is_copied` in `crates/waybill/tests/migrating`.
+
+**Checked.** An independent check read the change and found no fault. It added `an_import_fails_if_a_database_gets_its_first_keys_meanwhile` and `an_import_waits_for_a_server_that_has_not_learnt_the_time`.

@@ -224,6 +224,30 @@ fn a_mirror_that_succeeds_leaves_no_finished_job_in_waybill() {
 }
 
 #[test]
+fn an_import_fails_if_a_database_gets_its_first_keys_meanwhile() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    let mut source = redis.client();
+    run(&mut source, "RPUSH jobs early");
+    run(&mut source, "SELECT 3");
+    let port = redis.intercept("SCAN", move || {
+        run(&mut source, "RPUSH jobs late");
+        None
+    });
+    assert_says(import(&cluster, port, ""), 1, &["database 3 got its first keys"]);
+    assert_says(import(&cluster, port, ""), 0, &["Copied 1 key"]);
+}
+
+/// A node says so only for a moment after its start. Redis stands in for it, since both are asked alike.
+#[test]
+fn an_import_waits_for_a_server_that_has_not_learnt_the_time() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    run(&mut redis.client(), "RPUSH jobs job");
+    let refusal = "-ERR this node has not yet learnt the time from a replica\r\n";
+    let port = redis.intercept("TIME", move || Some(refusal));
+    assert_says(import(&cluster, port, ""), 0, &["Copied 1 key"]);
+}
+
+#[test]
 fn a_stream_whose_entries_have_many_fields_is_copied() {
     let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
     let mut source = redis.client();

@@ -1,6 +1,10 @@
 //! Real Redis servers, which end with the test.
 
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 use lab::local::free_ports;
 use lab::{Client, Login};
@@ -44,6 +48,40 @@ impl Redis {
 
     pub fn client(&self) -> Client {
         self.connect().unwrap()
+    }
+
+    /// Returns the port of a relay to this server. The first time that `command` comes, the relay
+    /// runs `act`, and keeps the command back if that has a reply of its own.
+    pub fn intercept(
+        &self,
+        command: &'static str,
+        act: impl FnOnce() -> Option<&'static str> + Send + 'static,
+    ) -> u16 {
+        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.port);
+        let (relay_port, act) =
+            (listener.local_addr().unwrap().port(), Arc::new(Mutex::new(Some(act))));
+        let relay = move |client: TcpStream| {
+            let server = TcpStream::connect(("127.0.0.1", port))?;
+            let (mut replies, mut caller) = (server.try_clone()?, client.try_clone()?);
+            thread::spawn(move || io::copy(&mut replies, &mut caller));
+            let mut buffer = [0; 4096];
+            while let length @ 1.. = (&client).read(&mut buffer)? {
+                let is_it = String::from_utf8_lossy(&buffer[..length]).contains(command);
+                let act = act.lock().unwrap().take_if(|_| is_it);
+                match act.and_then(|act| act()) {
+                    Some(reply) => (&client).write_all(reply.as_bytes())?,
+                    None => (&server).write_all(&buffer[..length])?,
+                }
+            }
+            server.shutdown(Shutdown::Both)
+        };
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let relay = relay.clone();
+                thread::spawn(move || relay(client));
+            }
+        });
+        relay_port
     }
 
     fn connect(&self) -> Option<Client> {
