@@ -12,3 +12,6 @@ the session anew, and the next copy of the old batch ran.
 **Cost.** It changes what a log means. No write fails that did not before, since the gateway gives up such a batch anyway.
 
 **Test.** `a_batch_is_applied_once_however_long_its_gateway_slept` in `crates/machine/src/state/tests.rs`.
+
+**Checked.** An independent check still got a write applied twice. A batch's age is by its gateway's clock, so if that was over an hour ahead, the batch was still young when its session was forgotten. A shard now keeps a session until
+every batch that it has applied is too old to run. The test is `a_batch_is_applied_once_though_its_gateways_clock_was_hours_ahead`.

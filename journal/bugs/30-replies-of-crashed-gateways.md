@@ -14,3 +14,7 @@ We tried asking that the other session be heard 5 s later than this one. That le
 successor's, and then 5 s of silence from the successor.
 
 **Test.** `the_replies_of_a_crashed_gateway_are_freed_once_its_node_has_another` in `crates/machine/src/state/tests.rs`.
+
+**Checked.** An independent check found that this could leave a hole in a live gateway's pipeline. The dropped replies included an `OOM`, and the write that had been sent behind it ran when the session was restarted. A restarted session
+now runs no op that was sent before its gateway had either all the old outcomes or the news of the restart. That costs such a gateway one more round trip, and holds after a restore too.
+The test is `a_restarted_session_runs_no_write_that_was_sent_behind_a_dropped_outcome`.
