@@ -15,3 +15,7 @@ until the manifest, the sizes of its packs and the log have proved sound. Unused
 
 **Test.** `a_disk_that_lacks_a_file_is_left_as_it_is` in `crates/store/tests/crashes.rs`, and
 `a_restored_lone_replica_that_lacks_files_refuses_to_start_and_changes_nothing` in `crates/waybill/tests/disks/damage.rs`.
+
+**Checked.** An independent check removed every combination of a lone replica's kinds of file, and emptied them too. The node refused and changed nothing, or had all its data, or waited with an empty folder and served nothing.
+The exception is the documented way to give up a log's end: without both `watermark` and the last segment, it goes on without that segment's writes. A flipped bit in a pack is found only after the log's torn tail has been cut off,
+but any start cuts that off, and it holds nothing that was acknowledged.

@@ -17,3 +17,5 @@ format number, because an older build would drop the fields that it lacks.
 
 **Test.** `crates/waybill/tests/disks/formats.rs` has a folder and a backup of that build. `a_settled_format_keeps_its_meaning`, in
 `crates/machine/tests/frozen`, fails if the frozen replies change and the format does not.
+
+**Checked.** An independent check followed the changelog's steps with a cluster and with `waybill serve`, and went back to the old build. All the data arrived. The steps did not say that short passwords must be replaced first, and now do.

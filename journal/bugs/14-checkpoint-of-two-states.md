@@ -13,3 +13,5 @@ So it went on with its own state, and next saved only the slots that had changed
 **Cost.** None.
 
 **Test.** `a_full_disk_at_any_step_of_saving_a_peers_state_never_mixes_it_with_our_own` in `crates/replica/tests/snapshots.rs`.
+
+**Checked.** An independent check followed every error of a commit. One between the rename and its sync never passes for a full disk, so no other step leaves the caller wrong about which checkpoint stands.

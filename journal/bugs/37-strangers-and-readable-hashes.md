@@ -13,3 +13,6 @@
 
 **Test.** `reset_gives_a_stranger_no_more_time` and `strangers_who_send_on_behind_their_passwords_evict_only_each_other`, in `crates/gateway/tests/login.rs`.
 `only_its_owner_can_read_a_file_with_password_hashes`, in `crates/waybill/tests/deploying.rs`.
+
+**Checked.** An independent check sent thousands of strangers, with and without TLS: unread errors, `QUIT` behind unread output, half handshakes, 16 KB passwords, and endless headers to the HTTP port. All were closed
+by their deadline, none of the floods took over 105 MiB, and a user could log in after each.

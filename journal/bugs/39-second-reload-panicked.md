@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `a_reload_that_could_not_open_its_new_shards_can_be_repeated` in `crates/waybill/tests/disks/damage.rs`.
+
+**Checked.** An independent check read the change and repeated the case on real processes, and found no fault.

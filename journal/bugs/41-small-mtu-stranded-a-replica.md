@@ -11,3 +11,5 @@
 **Cost.** Bulk links and transfers send about a fifth more packets, and links inside a region use no jumbo frames.
 
 **Test.** `the_ports_that_other_regions_dial_keep_to_small_segments`, in `crates/waybill/tests/deploying.rs`.
+
+**Checked.** An independent check read the change and repeated the case on real processes, and found no fault.
