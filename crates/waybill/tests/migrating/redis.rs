@@ -66,7 +66,8 @@ impl Redis {
             thread::spawn(move || io::copy(&mut replies, &mut caller));
             let mut buffer = [0; 4096];
             while let length @ 1.. = (&client).read(&mut buffer)? {
-                let is_it = String::from_utf8_lossy(&buffer[..length]).contains(command);
+                let is_it =
+                    String::from_utf8_lossy(&buffer[..length]).lines().any(|it| it == command);
                 let act = act.lock().unwrap().take_if(|_| is_it);
                 match act.and_then(|act| act()) {
                     Some(reply) => (&client).write_all(reply.as_bytes())?,
