@@ -16,6 +16,7 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 
 - **A late reply is missed if both clocks of every node stood still**, which [nothing can show](bugs/21-one-machines-clock.md).
   It is also missed if a frozen machine's wall clock stood still too, and order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known) or had not been told to it yet, as [within a second of a pause or a jump](bugs/19-late-reply-after-a-freeze.md#what-is-open).
+- **A batch consumer's items can be put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 - **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 
 ## Wrong answers
