@@ -350,6 +350,26 @@ fn no_node_can_be_stopped_by_a_file_that_the_running_cluster_contradicts() {
     assert_eq!(objections(only_a_peer_knows), "eu-1 knows of a shard 60");
 }
 
+/// It may have been given a shard since, and be too busy to answer.
+#[test]
+fn a_node_without_shards_is_not_released_on_the_word_of_the_file_alone() {
+    let node = |name: &str, shards: &str| {
+        format!(
+            "[[node]]\nname = '{name}'\nregion = 'eu'\ndata = 'd'\nclient = '{name}:1'\n\
+             peer = '{name}:2'\nshards = [{shards}]\n"
+        )
+    };
+    let config = Config::parse(&format!("cluster = 'c'\n{}{}", node("a", "0"), node("b", "")));
+    let (config, stopping) = (config.unwrap(), [NodeId(1)]);
+    assert!(StopVerdict::witnesses(&config, &stopping).contains(&NodeId(0)));
+    let is_safe = |revision: Option<u32>| {
+        let report = revision.map(|revision| Report { revision, ..Report::default() });
+        let answers = [report.ok_or("silent".into()), Err("silent".into())];
+        StopVerdict::new(&config, &answers, &stopping).safe
+    };
+    assert_eq!([Some(0), Some(1), None].map(is_safe), [true, false, false]);
+}
+
 #[test]
 fn a_very_bad_day_still_fits_a_screen() {
     let mut fleet = Fleet::new();
