@@ -23,6 +23,9 @@ Always taking the lowest epoch would be simpler. But then one shard whose restor
 copies its peers instead. `restore --shard` dials the named shards too, which takes 2 s if a machine is switched off. A claim has one more field. If all the earlier shards are restored with an old file and
 an added shard is started later on its old disks, that shard gets its slots back, and what was written to them in between is set aside.
 
+An independent check found that restored shards still won if they moved the slot before they met the added one, and [that is fixed](16-two-owners.md). It left the last cost as it is. Two histories of the slot then hold acknowledged
+writes, and the added shard's disks are the same whether it was meant to go or was only down. The operator chooses by giving the nodes a file that has it.
+
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_restore_of_some_shards_changes_no_owner_that_the_map_names`, `a_restore_of_both_sides_of_a_later_move_can_be_undone` and
-`a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `disks/regrouping.rs` has the refusal on real processes.
+`a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too. `disks/regrouping.rs` has the refusal on real processes.
 Default seeds now name a running shard in `--shard`.

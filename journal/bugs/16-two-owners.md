@@ -1,6 +1,6 @@
 # 16. A slot had two owners after an operator excused its owner, or turned all older shards back
 
-**Fixed in part.** What is left needs the true owner to be running and out of reach, and we argue below that no system can prevent it.
+**Fixed in part.** What is left needs the true owner to be running and out of reach. We argue below that it cannot be prevented while a shard that kept running serves whatever becomes of the others.
 
 **How it showed.** Shard A gave a slot to shard B, and then got disks from before that. Both served the slot if A was started with `trust-disk --without-shard B`, or if B had been added
 later and every earlier shard went back together with its cluster file. Neither needed any fault of the network.
@@ -13,7 +13,15 @@ A node that serves slots of an added shard says so in the hello of each link tha
 If its own shard has never known the other, it must have gone back, because every active shard logs an added one before that gets slots. Its replica stops serving, and logs what it has heard so that its peers stop too. They serve again
 once they have the other's map, which takes the latest file. One stray disk or file cannot cause this: the stranger must be serving, which takes a majority of its shard, and a node that merely has an old file has the shard in its map.
 
-**Cost.** A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
+An independent check found that jobs were still popped twice with no fault of the network. A single node served before the added shard's next dial, in three tries of five. And if the added shard had restarted too, it waited in silence while the others
+served its old queue. So a shard whose replicas have all restarted now listens for 1.5 s. An added shard that is starting, with a majority up, says so too, and the listening begins anew with each such hello. That stops no shard which runs, because a shard that
+does not know the time cannot apply its log, and so cannot tell whether it has slots.
+
+The check also found that shards which had gone back won the slot for good if they moved it while cut off. A claim now keeps, through moves, the number of shards that its founder knew, so the added shard still outbids it. A shard logs that it has
+started on an excuse, and then gives no slot away until it has heard every active shard.
+
+**Cost.** No shard serves within 1.5 s of a restart of all its replicas, where a single node used to serve at once. That opens its client ports only then, so that no first command is refused. Machines that are left over from a larger cluster hold up a cold start while a majority of their shard runs.
+The moves of a shard that has ever started on an excuse may wait for a third shard. A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
 The hello and the map each have one more field.
 
 **What is impossible.** Take two histories. In the first, A gives a slot to B and gets its earlier disks back, and B runs on, but no message from B, or from any shard that has heard of the move, arrives for a time T. In the second, no slot moves, A
@@ -21,10 +29,12 @@ loses power, and B is dead. Let the operator do the same in both: excuse B, or, 
 In the second they must serve within some time, or else an excuse does nothing, and no cluster comes back from a power cut. So for a longer T they serve in the first too.
 
 B cannot step aside instead. What it sees in the first history is what it sees when A is merely down, and a shard that kept running is promised to serve through that. If B needed a lease from A, then A's death would stop B, and to excuse A there would be the same bug the other way round.
-A witness outside the shards only moves the question, since it can be put back or excused as they can.
+With three shards or more, a lease from a majority of them would prevent the case of the excuse. But every shard would then stop when most others do, and one owner would rest on a clock. With two shards, or with an old file, even that does not help:
+the shards that went back are a majority of all that they know.
 
-So any design has a time within which B must be heard. Ours is 3 s for an excuse. For an old file it is the length of a cold start, at least 0.3 s for several nodes, against B's dials every 0.1 s within a region and 0.5 s from elsewhere. A cluster of one node starts at once, and so may serve
-until the next dial. Whenever B is heard later, the second owner stops then, and [B keeps the slot](03-restore-overrules.md) unless the others have moved it again meanwhile.
+So any design has a time within which B must be heard. Ours is 3 s for an excuse. For an old file it is 1.5 s, against B's dials every 0.1 s within a region and 0.5 s from elsewhere. Whenever B is heard later, the second owner stops then, and
+[B keeps the slot](03-restore-overrules.md).
 
-**Test.** In `crates/sim/tests/cluster/owners.rs`: `a_shard_that_can_make_itself_heard_is_neither_excused_nor_overlooked`, whose scenes `mutations.rs` plays without each rule, and the two tests `known_bug_16_…`, which are expected to fail.
+**Test.** In `crates/sim/tests/cluster/owners.rs`: `a_shard_that_can_make_itself_heard_is_neither_excused_nor_overlooked`, `shards_that_went_back_listen_for_an_added_one`, `an_added_shard_that_has_restarted_is_heard_too` and
+`a_shard_moves_no_slot_until_it_has_heard_the_one_that_it_excused`, whose scenes `mutations.rs` plays without each rule, and the two tests `known_bug_16_…`, which are expected to fail. Two older scenes, of a *take* that is held up and of a lopsided link, still start without listening, since what they test is over within 1.5 s.
 `a_shard_that_is_restored_with_an_old_file_yields_to_the_added_shard_that_it_hears` in `crates/waybill/tests/disks/owners.rs` has real processes and TLS. Default seeds excuse a shard that can be reached, but put no cluster file back.

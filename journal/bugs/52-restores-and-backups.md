@@ -13,4 +13,7 @@ that folder failed with "File exists".
 **Cost.** Such a restore loads the other shard's data into memory. If the nodes' disks differ about a move, their restores differ and refuse each other, so a node that was behind may exit with status 3, and must be started with
 an empty `shard-N`. What a killed `export` leaves stays until someone deletes it.
 
+An independent check killed shared nodes eight times within a second of a move's start, in both directions, and each restore was right. When it gave two of four nodes another restore on purpose, nothing served until their folders were emptied, as their logs advised.
+
 **Test.** `one_shard_is_restored_though_another_must_stop_with_its_nodes` in `crates/waybill/tests/disks/owners.rs`, and `what_a_killed_backup_left_gives_way_and_nothing_else_does` in `crates/node/src/backup/folder.rs`.
+That check saw the second fail without its fix.

@@ -11,4 +11,6 @@ the crash, against a limit of 117. With the crash at ten slightly different mome
 
 **Cost.** During such a stall, detours wait in their own queue, and are refused as crowded if it lasts a second.
 
+An independent check read the change. Detours that wait are still refused in time, and the replica does not spin for them.
+
 **Test.** That test, unchanged.

@@ -18,6 +18,14 @@ const LOG_AGAIN: Duration = Duration::from_secs(1);
 /// One is enough to stop the shard, and any further one keeps dialling.
 const STRANGERS_MAX: usize = 64;
 
+/// What a node says of an added shard, when a majority of that is up.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Presence {
+    pub shard: ShardId,
+    /// It serves slots. Otherwise it is starting, and may have some.
+    pub is_serving: bool,
+}
+
 #[derive(Default)]
 pub struct Strangers {
     shards: BTreeSet<ShardId>,
