@@ -52,7 +52,7 @@ fn a_new_command_waits_for_the_last_node_and_no_job_is_lost() {
     for (done, region) in REGIONS[..3].iter().enumerate() {
         restart(&cluster, region);
         assert!(is_error(&ask(region, "wb.next n"), "until every node"));
-        assert!(is_error(&ask(region, from_script), "not allowed from script"));
+        assert!(is_error(&ask(region, from_script), "cannot run Waybill's own commands"));
         assert!(is_error(&ask("ap", "wb.next n"), "unknown command"));
         for producer in REGIONS {
             ask(producer, &format!("rpush jobs {producer}-{done}"));
