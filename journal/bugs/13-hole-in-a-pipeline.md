@@ -45,7 +45,9 @@ For the same reason nothing proves that a client *has* read its error, so the re
 `INCR`s or pops sends anyway. Only `WB.WRITES` is proof. It ends the refusals at once, and with `STRICT` there is no hole whatever the timing.
 
 The same holds across slots for a client that repeats a whole pipeline whose first reply is `TRYAGAIN`, as go-redis does unless its re-sends are off. If the tail had not arrived when that reply left,
-it can be applied twice. Only never to say `TRYAGAIN` would avoid that. `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
+it can be applied twice. For a connection that has never pipelined, only never to say `TRYAGAIN` would avoid that. For one that has, the node could say `UNKNOWN` instead, or refuse every slot for those 10 s.
+Neither has been tried: the first hides that a lone write is safe to repeat, and the second lets one failed shard stop a pooled connection's writes to all the others.
+`waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
 
 **Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
