@@ -19,6 +19,20 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 before the shard has settled the outage, either that machine restarts with its wall clock put right, or a replica forgets that the write came late, because it restarts or takes a peer's checkpoint. In the first case the log is that of a sound node which wrote, crashed
 and stayed down, and that outage must count. One age for all lives cannot serve both. What is left to try is to put off, as the outage is counted, only the lives that such writes began.
 
+Two more cases are open.
+
+- **An outage does not count if a write came late to every replica that is up, and its author is gone.** That takes no wrong clock: pause all but the author, kill it, and resume the rest. Every life in the shard is then longer by the
+  pause, which was not so before this fix. The log is that of an author which woke from a freeze, so the shard errs towards keeping keys. Putting off only the lives that such writes began would close this too.
+- **In a cluster of one region, a node that hears no majority of it goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before.
+
+**An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
+
+- With one or two regions, one node whose clocks gained a minute stalled its shard, [its time won](23-clocks-that-never-met.md), and its reading alone took that minute off every life. Two lanes must now agree, and an only lane
+  is checked by its region. Lives in a cluster of one region are then longer by the stall, about 10 s. See `one_fast_node_ends_no_life_early_in_a_cluster_of_one_or_two_regions`.
+- A node that was cut off refused even stale reads of the keys whose time had just been up, for the whole cut. See `a_node_that_is_cut_off_answers_stale_reads_of_keys_whose_time_was_just_up`.
+- An export put a shard's dates off by as long as that shard's time was behind the backup's. See `an_export_keeps_the_dates_of_a_shard_that_stopped_before_the_others`.
+- A leap that both shards wrote off during a copy was added to every life that moved. See `a_leap_that_both_shards_write_off_during_a_copy_is_not_added_to_a_life`.
+
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 
 | For a key whose time is up | Before | After |
@@ -30,4 +44,4 @@ and stayed down, and that outage must count. One age for all lives cannot serve 
 Grants are new in the log, the heartbeats and the checkpoints. An idle shard with lives syncs five envelopes a second in each lane. An outage that no sound clocks can vouch for does not count.
 
 **Test.** `crates/sim/tests/cluster/lives.rs`, the tests in `crates/machine/src/state/ageing.rs`, and `a_life_ends_early_or_late_without_the_rule_that_it_needs`. The simulator's `judge/lives.rs` holds every write of every run
-against the true time, both ways. The open case is `known_bug_17_nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits`.
+against the true time, both ways. The open cases are the three `known_bug_17_` tests in `crates/sim/tests/cluster/lives.rs`.

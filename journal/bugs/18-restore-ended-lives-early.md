@@ -12,3 +12,5 @@ count the time since as they would an outage. So a leap of the running shards' o
 **Cost.** A restored shard that has lives takes its first write one commit later.
 
 **Test.** `a_restore_counts_the_time_since_the_backup_and_no_more` in `crates/sim/tests/cluster/lives.rs`. Without `Rule::RestoresGoByReadings` its life ends 60 s early.
+
+An independent check ran the first case again, and found no early end. It did find [an export with late dates](17-lives-ended-early.md).

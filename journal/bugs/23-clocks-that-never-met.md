@@ -13,3 +13,5 @@ The calendar then takes the earliest date, or one fast node could make `EXPIREAT
 **Cost.** Such a stall still lasts 10 s and an overlap. `TIME` can be behind for 20 s afterwards. A shard that is restored with a time far ahead now takes the cluster's clock along, where it used to wait. Pongs have two new fields.
 
 **Test.** `crates/sim/tests/cluster/stalls.rs` has the three cases, the date, and random storms of one node's clocks. `clocks_stall_a_cluster_without_the_rule_that_it_needs` shows each scene fail without its rule.
+
+An independent check found that the leap was not harmless to a shard of one or two replicas. [That is fixed](17-lives-ended-early.md).

@@ -12,3 +12,5 @@ Dropping such a clock was tried, and let the calendar step ahead. If the node is
 **Cost.** Writes still wait once, for as long as the freeze. The node's replica serves nothing for up to half a minute, and its region's commands go to another.
 
 **Test.** `a_clock_that_is_set_back_holds_writes_up_only_once` in `crates/sim/tests/cluster/stalls.rs`, which fails without `StallRule::NodesAheadStandBack`.
+
+An independent check timed the cost in `a_node_that_was_cut_off_while_the_others_restarted_does_not_serve_ahead_of_them`. The node that is ahead has bounds fit for writes after about 30 s, and without the rule after about 18 s.
