@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use wire::{ONCE_WINDOW, Time};
 
-use crate::suspensions::{BACKLOG, Burst, DRIFT_ONE_IN, ORDER_LEAP_BEYOND, RELEARN_FOR};
+use crate::suspensions::{BACKLOG, Burst, DRIFT_ONE_IN, ORDER_LEAP_BEYOND};
+
+/// Replicas have told the time again this long after a skip of the monotonic clock.
+const RELEARN_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Standstills {
