@@ -11,3 +11,8 @@
 **Cost.** A step of a wall clock ahead holds that node's commands for a round trip. A stall of over 50 ms delays its commits by up to a round trip more. Each reading of the monotonic clock reads two more clocks, and a node with peers takes a turn at least every 30 ms.
 
 **Test.** `sim/tests/cluster/freezes.rs`.
+
+An independent check found two more faults, and both are fixed.
+
+- Two nodes of five were suspended together, and a third was lost meanwhile. Its last answer and their own votes made a majority, so they proved a time 4 s in the past, and vouched for each other's stale reads. Answers from before a standstill are now dropped as soon as newer ones make a majority. The test is `two_suspended_nodes_make_no_majority_with_an_old_answer`.
+- A thread that lost its core between reading the two clocks took that for a leap, so a busy node held its commands for a round trip with no fault. It now reads them again, which costs one more reading each time. The test is in `node/clock.rs`.

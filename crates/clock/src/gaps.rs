@@ -24,6 +24,8 @@ pub const UNWITNESSED_MAX: Nanos = SECOND;
 pub enum GapRule {
     /// A gap does not count for `earliest` until the peers have answered again.
     AwaitAnswers,
+    /// No answer from before a standstill counts after it.
+    DropOldAnswers,
 }
 
 switch::rules!(GapRule);

@@ -349,7 +349,8 @@ fn disks_and_wall_clocks_outweigh_the_only_voter_after_a_long_suspension() {
 #[test]
 fn two_voters_of_five_that_were_suspended_do_not_outvote_one_that_was_not() {
     assert_needs(Rule::MinoritiesSetNothingBack, "fallen behind", || {
-        // Prompt answers would end the danger too.
+        // Prompt answers would end the danger too, and so would dropping the old ones.
+        switch::set(crate::GapRule::DropOldAnswers, false);
         switch::set(Rule::SuspensionsPromptPings, false);
         let mut world = running(5, 2)?;
         world.is_judged = |node| node >= 4;
@@ -515,7 +516,8 @@ fn pings_that_are_under_way_through_a_suspension_leave_no_false_round_trip() {
 #[test]
 fn a_shard_that_wakes_from_a_suspension_steps_no_calendar() {
     assert_needs(Rule::SleepersStepNoCalendar, "ahead of the right date", || {
-        // Prompt answers would end the danger too.
+        // Prompt answers would end the danger too, and so would dropping the old ones.
+        switch::set(crate::GapRule::DropOldAnswers, false);
         switch::set(Rule::SuspensionsPromptPings, false);
         let mut world = running(3, 3)?;
         world.is_judged = |node| node % 3 != 0;
