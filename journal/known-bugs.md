@@ -14,8 +14,8 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 
 ## A job can be lost without a ledger entry
 
-- **A late reply is missed if both clocks of every node stood still**, which [nothing can show](bugs/21-one-machines-clock.md).
-  It is also missed if a frozen machine's wall clock stood still too, and order time showed [no gap of 0.6 s](one-clocks-word.md#what-is-still-known) or had not been told to it yet, as [within a second of a pause or a jump](bugs/19-late-reply-after-a-freeze.md#what-is-open).
+- **A late reply is missed if both clocks of a majority of the regions stood still**, which [nothing need show](bugs/21-one-machines-clock.md).
+  It is also missed if a freeze of both clocks for [under 0.6 s](bugs/19-late-reply-after-a-freeze.md#what-is-open) made it late.
 - **A batch consumer's items can be put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 - **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 
@@ -64,7 +64,7 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
   98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
-- On a link of 100 kB/s, the first pipeline of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md) with no fault: pops time out and are listed, where they should be refused.
+- On a link of under 500 kB/s, the first pipeline of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md) with no fault: pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 - Two of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): both recover slowly.
 - A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.

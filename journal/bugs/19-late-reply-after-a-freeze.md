@@ -14,6 +14,16 @@ Confirmations are now taken back more often, and that showed an older bug, by wh
 
 **Test.** `sim/tests/cluster/suspensions.rs`, from `a_step_of_the_wall_clocks_counts_as_a_suspension` on, and `taking_one_confirmation_back_keeps_the_receipts_beside_it_open` in `gateway/shards/deliveries.rs`.
 
+## What an independent check found
+
+A monotonic clock that had jumped ahead hid as much of a later freeze of both clocks. That happened in three ways, and all are fixed.
+
+- For a second after a *skip*, which is a pause or a jump of over 0.4 s, the gateway ignored what order time gained. It now takes every skip for a jump. What order time then gains counts for each request that came after the skip began.
+- Shorter jumps added up, and were forgotten at only 0.4 ms a second. The gateway now expects order time to be no further on than its node's own bounds say.
+- A node that was frozen before any replica had told it the time had nothing to compare with. If its wall clock is then over 0.6 s from most others, the replies under way are in doubt.
+
+The cost is needless entries for the pops that reach a node within about a quarter of a second after a pause of 2 s or more, or after a start with a wrong wall clock. The tests are `a_reply_is_in_doubt_though_its_node_was_frozen_just_after_a_skip` and the three after it.
+
 ## What is open
 
-A late reply is missed if its node is frozen with both its clocks within a second of a skip, which is a pause or a jump of over 0.4 s. For that second the gateway ignores what order time gains, since the statuses that waited out a pause would seem to show a gap. The test is `known_bug_19_a_reply_is_in_doubt_though_its_node_was_frozen_just_after_a_skip`. One fix is to take every skip for a jump, and to count all that order time then gains. That would list the pops that follow any long pause, and has not been tried. A cheaper one would end the second at the first answer to a ping that left after the skip.
+A freeze of both clocks for under 0.6 s is not counted, since a replica's time gains as much when its head start grows. So a reply of up to 2.6 s can be in no ledger after one such freeze. The test is `known_bug_19_a_reply_is_in_doubt_though_a_short_freeze_made_it_just_too_late`. One fix is to confirm a reply only once a witness has told the time since, and to take its age from the two machines' bounds. It has not been tried.

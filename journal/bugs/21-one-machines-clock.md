@@ -20,7 +20,7 @@ These are medians of five turns each with `reads = "local"` and with witnesses, 
 | `GET` of another shard, 50 clients | 0.97 to 1.00 | 35,100 to 33,500 |
 | `MGET` of three shards, 1 client | 0.15 to 0.23 | 2,200 to 1,400 |
 
-In a region of two nodes, an overloaded shard now delays its neighbour: in the simulator that neighbour's reads had a p99 of 52 ms, where it was 2.5. A third node ends that.
+In a region of two nodes, an overloaded shard now delays its neighbour: in the simulator that neighbour's reads had a p99 of 52 ms, where it was 2.5. With a neighbour short of CPU or network it was 100 to 125 ms, and nothing was refused. A third node ends that.
 
 **Test.** `sim/tests/cluster/freezes.rs`, which also takes each rule out. Seeds with `--clocks` freeze one node with both its clocks.
 
@@ -29,3 +29,5 @@ In a region of two nodes, an overloaded shard now delays its neighbour: in the s
 **A read is stale if every machine that it hears from was frozen with both its clocks, while the others could commit.** Take that run, and another in which there was no freeze and no write. Those machines have the same state, clocks and messages in both, so they give the same answer, and it is wrong in one. So either a read hears from a member of every write quorum, or writes wait for ever for a frozen region. Quorums span regions, so no read that stays in its region survives that region's freeze. `reads = "quorum"` does. A node and its one witness that freeze together, as on one host, are the same case in small. That is a price and no limit: more witnesses would cover more machines. The test is `known_bug_21_a_region_that_was_frozen_with_both_its_clocks_reads_nothing_from_its_past`.
 
 **A late reply is in no ledger if both clocks of every node stood still.** Every node has the same state, clocks and messages as in a run without the freeze, in which the reply was in time. Only the client's timer ran. A ledger that listed this reply would list every reply. The test is `known_bug_21_a_reply_is_in_doubt_though_every_clock_of_every_node_stood_still`.
+
+An independent check found both arguments sound, and the second one's case wider than it says. It is enough that both clocks of a majority of the regions stood still: the others may be down for all that those know, so they must be able to confirm a reply without them. The test is `known_bug_21_a_reply_is_in_doubt_though_both_clocks_of_a_majority_stood_still`. Both arguments take it that a node consults no clock outside the cluster. The check also stopped, stuttered and killed a witness under reads by every route, with one to three nodes a region, and no read failed.

@@ -125,3 +125,13 @@ fn known_bug_54_a_pipelined_pop_strands_no_job_on_the_narrowest_link() {
     let (_, stranded) = run_pipeline(100_000, 400);
     assert_eq!(stranded, 0, "bug 54: these pops took jobs, and were not answered in time");
 }
+
+/// Which of these rates show it changes with the least difference in timing.
+#[test]
+#[should_panic(expected = "bug 54")]
+fn known_bug_54_nor_on_any_link_of_a_few_hundred_kilobytes() {
+    for kilobytes in (260..=450).rev().step_by(10) {
+        let (_, stranded) = run_pipeline(kilobytes * 1000, 400);
+        assert_eq!(stranded, 0, "bug 54: jobs are listed at {kilobytes} kB/s");
+    }
+}
