@@ -14,7 +14,7 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 
 ## A job can be lost without a ledger entry
 
-- **A late reply is missed if both clocks of a majority of the regions stood still**, which [nothing need show](bugs/21-one-machines-clock.md).
+- **A late reply is missed if both clocks of every node stood still, or of a majority that is out of touch with the rest**, which [nothing can show](bugs/21-one-machines-clock.md).
   It is also missed if a freeze of both clocks for [under 0.6 s](bugs/19-late-reply-after-a-freeze.md#what-is-open) made it late.
 - **A batch consumer's items can be put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 - **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).

@@ -30,4 +30,4 @@ In a region of two nodes, an overloaded shard now delays its neighbour: in the s
 
 **A late reply is in no ledger if both clocks of every node stood still.** Every node has the same state, clocks and messages as in a run without the freeze, in which the reply was in time. Only the client's timer ran. A ledger that listed this reply would list every reply. The test is `known_bug_21_a_reply_is_in_doubt_though_every_clock_of_every_node_stood_still`.
 
-An independent check found both arguments sound, and the second one's case wider than it says. It is enough that both clocks of a majority of the regions stood still: the others may be down for all that those know, so they must be able to confirm a reply without them. The test is `known_bug_21_a_reply_is_in_doubt_though_both_clocks_of_a_majority_stood_still`. Both arguments take it that a node consults no clock outside the cluster. The check also stopped, stuttered and killed a witness under reads by every route, with one to three nodes a region, and no read failed.
+An independent check found both arguments sound, and the second one's case wider than it says. It is enough that both clocks of a majority of the regions stood still while the rest were out of touch, since a majority must be able to confirm a reply without them. The test is `known_bug_21_a_reply_is_in_doubt_though_a_majority_was_frozen_out_of_touch_with_the_rest`. Both arguments take it that a node consults no clock outside the cluster. The check also stopped, stuttered and killed a witness under reads by every route, with one to three nodes a region, and no read failed.
