@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and the wrong guesses.
 An entry describes the code as it was then; [docs/](../docs/README.md) describes it as it is. If a decision no longer
-stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs.md) lists what is wrong today.
+stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each bug, fixed or open.
 
 **Ordering**
 

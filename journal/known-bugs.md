@@ -1,6 +1,7 @@
 # Known bugs
 
 This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
+The [README](../README.md#known-issues) names every numbered bug that is open, and [bugs/](bugs/README.md) has an entry for each.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
 ## Default seeds that fail

@@ -22,6 +22,8 @@ These are medians of five turns each with `reads = "local"` and with witnesses, 
 
 In a region of two nodes, an overloaded shard now delays its neighbour: in the simulator that neighbour's reads had a p99 of 52 ms, where it was 2.5. With a neighbour short of CPU or network it was 100 to 125 ms, and nothing was refused. A third node ends that.
 
+[What the fixes cost together](../cost-of-correctness.md) has figures from a quiet machine.
+
 **Test.** `sim/tests/cluster/freezes.rs`, which also takes each rule out. Seeds with `--clocks` freeze one node with both its clocks.
 
 ## What has no fix

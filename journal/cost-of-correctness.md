@@ -1,0 +1,26 @@
+# What the fixes cost together
+
+Each [bug's entry](bugs/README.md) says what its own fix cost. This compares `3a93944a` with `29780fd4`, which has the fixes of lost data, wrong answers and clocks.
+The two ran in turn on a 32-core machine with nothing else on it, three times each, with default settings. Each cell has the range of the three runs.
+
+| | Before | After |
+|---|---|---|
+| **One node in each region** | | |
+| 5,000 workers on one list: pops a second | 37,200 to 37,500 | 28,600 to 28,700 |
+| Their p99, ms | 156 to 158 | 185 to 187 |
+| A lone `GET` in us-east: p50, ms | 0.04 to 0.10 | 61 |
+| **Three nodes in each region** | | |
+| 5,000 workers on one list: pops a second | 36,800 to 36,900 | 36,700 to 36,800 |
+| Their p99, ms | 158 to 159 | 160 |
+| 25,000 pops a second at 1% loss: p99, ms | 159 to 160 | 160, 163 and 765 |
+| A lone `GET` of the node's own shard: p50, ms | 0.12 to 0.14 | 0.24 to 0.26 |
+| A lone `GET` of another shard: p50, ms | 0.17 to 0.19 | 0.18 to 0.21 |
+
+Nearly all of the cost is that of [witnesses](bugs/21-one-machines-clock.md) where a region has one node. The run with a p99 of 765 ms failed no pop, and we have not traced it.
+The machine's processors waited for their host for 16 s in that run, but for 31 s in one that was normal.
+
+```sh
+waybill local up --dir DIR --shards 1 --detach        # or 3; with --packets and `local fault slow all --loss 1` for loss
+waybill bench --nodes DIR/nodes.json hot-queue --duration 6 --closed        # or --rate 25000
+redis-benchmark -p 7000 -c 1 GET k
+```
