@@ -128,6 +128,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
 - [one-checker.md](one-checker.md): moving the audit's checks into `waybill check`, and the measuring scripts into the lab
+- [cost-of-correctness.md](cost-of-correctness.md): the speed before and after the fixes of lost data, wrong answers and clocks
 - [cost-of-the-layout.md](cost-of-the-layout.md): the lines and the speed before and after the machine, the host and the core were set apart
 - [judging-real-time.md](judging-real-time.md): strict serializability in all three checkers, and what wrong clocks excuse
 - [delay-proxy.md](delay-proxy.md): the wide-area network of a local cluster

@@ -16,8 +16,11 @@ The two ran in turn on a 32-core machine with nothing else on it, three times ea
 | A lone `GET` of the node's own shard: p50, ms | 0.12 to 0.14 | 0.24 to 0.26 |
 | A lone `GET` of another shard: p50, ms | 0.17 to 0.19 | 0.18 to 0.21 |
 
-Nearly all of the cost is that of [witnesses](bugs/21-one-machines-clock.md) where a region has one node. The run with a p99 of 765 ms failed no pop, and we have not traced it.
+Nearly all of that cost is that of [witnesses](bugs/21-one-machines-clock.md) where a region has one node. The run with a p99 of 765 ms failed no pop, and we have not traced it.
 The machine's processors waited for their host for 16 s in that run, but for 31 s in one that was normal.
+
+Consumers that take batches by `MULTI`, `LRANGE` and `LTRIM` pay for [their `unseen` entries](bugs/02-silence-cleared-a-receipt.md). Eight of them each pushed and took 2,000 jobs at a time, on a list of its own,
+over links of 2 ms and with no witnesses. They took 148,000 to 169,000 jobs a second before, and **65,000 to 76,000** at `a7ad5af6`.
 
 ```sh
 waybill local up --dir DIR --shards 1 --detach        # or 3; with --packets and `local fault slow all --loss 1` for loss

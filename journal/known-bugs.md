@@ -13,6 +13,14 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 | A clock is slow | 13009653, 13013841 |
 | A large write is refused with no fault | 13006200, 13011519 |
 
+Of 600 seeds from 15000000, three fail at `29780fd4`.
+
+| Verdict | Seed | |
+|---|---|---|
+| A late reply is not in doubt | 15000074 | A shard's only replica was frozen with both its clocks, while its links were being cut. It looks like [bug 21](bugs/21-one-machines-clock.md) |
+| A blocked pop lost its place | 15000124 | Its node was stopping, and [refused it](bugs/15-short-scans-and-early-nil.md). The judge of waiters does not know that refusal |
+| An entry is in doubt for no reason | 15000257 | Not traced. Nothing is lost |
+
 ## A job can be lost without a ledger entry
 
 - **A late reply is missed if both clocks of every node stood still, or of a majority that is out of touch with the rest**, which [nothing can show](bugs/21-one-machines-clock.md).
@@ -36,6 +44,7 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 
 ## Errors with no fault, and stalls
 
+- A jump of a node's monotonic clock [ends the holds](bugs/new-jump-ends-a-hold.md) of the writes in flight.
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - In a tie of two voters under long one-way lag, a sound clock can step back to a slow one, by 80 ms in 12016828 at `6b06d6e5`.
