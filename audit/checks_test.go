@@ -198,6 +198,8 @@ var cases = []testCase{
 	{check: "deadline", record: inTheCut, sound: "3000..3100", planted: "3000..5600", fault: cutOff},
 	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -WRONGTYPE"},
 	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -CLUSTERDOWN"},
+	{check: "errors", record: "round.first 1 3000..3100 KEYS * => -CLUSTERDOWN", sound: "3000..3100", planted: "300..400", fault: killed},
+	{check: "errors", record: "move 2 0..10 WB.MOVE START => OK\nround.first 1 20..30 KEYS * => -CLUSTERDOWN", sound: "START", planted: "STATUS"},
 	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "full"},
 	{check: "progress", sound: "2000..2100 LPOP k => nil", planted: "2000..2100 LPOP k => -TRYAGAIN", fault: cutOff, record: `queue.pop 1 0..100 LPOP k => nil
 		queue.pop 1 2000..2100 LPOP k => nil

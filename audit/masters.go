@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -75,6 +76,16 @@ func outageAndAftermath(n Nemesis) {
 	n.during(Fault{Kind: "kill-node", Detail: node, Nodes: words(node), Deaf: true, Mild: true}, 10*sec,
 		func() { n.order("kill", node) }, func() { n.start(node) })
 	time.Sleep(38 * sec)
+}
+
+// MayRefuseSum allows the errors of a round. CLUSTERDOWN says that a list of masters is old, which takes a fault or a move.
+func (h *History) MayRefuseSum(op *Op) bool {
+	if !strings.HasPrefix(op.Role, "round.") {
+		return false
+	}
+	followsFault := func(f *Fault) bool { return f.Begin <= op.Got }
+	followsMove := func(move *Op) bool { return move.Role == "move" && move.Cmd[1] == "START" && move.Sent <= op.Got }
+	return op.Failed("ERR") || op.Failed("CLUSTERDOWN") && (slices.ContainsFunc(h.Faults, followsFault) || slices.ContainsFunc(h.Ops, followsMove))
 }
 
 func checkClusterScans(h *History, r *Report) {
