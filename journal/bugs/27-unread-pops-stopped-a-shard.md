@@ -8,8 +8,10 @@
 
 **Fix.** A settlement names about 4,096 such replies. The others are put in doubt once, and the shard hears no more of them.
 
-An independent check read the fix and repeated the case, and found nothing.
+That first sent all 1.5 million doubts in one settlement, and the shard then fell behind for some 20 s. So a settlement now carries at most 65,536, and confirms nothing beyond the first that has to wait.
+No read or write of the other clients failed after that, and the slowest took 0.9 s.
 
 **Cost.** Those entries stay `in-doubt` even if their replies arrive after all, or are certainly never sent. While one client holds that many, the same goes for any other reply of that node and shard that is unread after 1.5 s.
+While doubts wait, so do the confirmations behind them.
 
-**Test.** `replies_that_nobody_reads_are_put_in_doubt_once_and_not_named_for_ever` in `crates/gateway/src/shards/deliveries.rs`.
+**Test.** `replies_that_nobody_reads_are_put_in_doubt_once_and_not_named_for_ever` and `a_flood_of_doubts_goes_in_parts_and_none_is_confirmed_meanwhile`, in `crates/gateway/src/shards/deliveries.rs`.
