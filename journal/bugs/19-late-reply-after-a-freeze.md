@@ -23,7 +23,7 @@ A monotonic clock that had jumped ahead hid as much of a later freeze of both cl
 - A node that was frozen before any replica had told it the time had nothing to compare with. If its wall clock is then over 0.6 s from most others, the replies under way are in doubt.
 
 The cost is needless entries for the pops that reach a node after a pause of 2 s or more but before a replica has told it the time, or after a start with a wrong wall clock.
-It first counted for a quarter of a second longer, which failed `a_pop_that_waited_unread_through_a_pause_is_in_doubt` on real processes. The tests are `a_reply_is_in_doubt_though_its_node_was_frozen_just_after_a_skip` and the three after it.
+It first counted for a quarter of a second longer, which failed `a_pop_that_waited_unread_through_a_pause_is_in_doubt` on real processes. It still does once replicas have shown that the skip was a jump, since a later gain is then a freeze. The tests are `a_reply_is_in_doubt_though_its_node_was_frozen_just_after_a_skip` and the three after it.
 
 ## What is open
 
