@@ -37,7 +37,7 @@ Of 600 seeds from 15000000, three fail at `29780fd4`.
 - **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
-- **A key can outlive its expiry by about 0.1 s** with right clocks, if its shard's nodes are [very short of CPU](bugs/new-starved-nodes-lengthen-lives.md).
+- **A key can outlive its expiry by a fraction of a second** with right clocks, if its shard's nodes are [very short of CPU](bugs/new-starved-nodes-lengthen-lives.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
 - **A cluster client's `SCAN` or `KEYS` can leave out a shard** if its list of masters is old and [no node that it asks knows that](bugs/15-short-scans-and-early-nil.md).

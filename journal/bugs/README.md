@@ -70,4 +70,4 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | New | [Reads on a detour delayed a region's own after a crash](new-detours-behind-a-stall.md) | Fixed |
 | New | [The disk passed its bound by a few segments](new-disk-passed-its-bound.md) | Fixed |
 | New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | **Open** |
-| New | [Nodes that are short of CPU can make lives longer](new-starved-nodes-lengthen-lives.md) | **Open** |
+| New | [A wrong clock, or nodes that were short of CPU, made lives longer](new-starved-nodes-lengthen-lives.md) | **Fixed in part** |
