@@ -12,9 +12,10 @@ A read can then find a key after its time. `waybill check` judges that to 2 ms, 
 - A replica that first starts after the shard has lives begins with a reach that is a commit behind.
 
 **Fix.** A shard writes off nothing under 0.25 s, where it was 50 ms. Less than that moves no date, and a read of a key that is due waits for it. A giver still vouches for no more than 50 ms, so no life that moves ends early for it.
+A restored cluster of one node still writes off from 50 ms, since it then stops measuring. An independent check found that its lives would otherwise end up to 0.3 s early.
 
-**Cost.** Until the lanes have made such time up, at a millisecond a second, a write finds a key gone that much later, and a life that moves is longer by its hand-over.
+**Cost.** Until the lanes have made such time up, at a millisecond a second, a write finds a key gone that much later, a read of a key that is due waits that much longer, and a life that moves is longer by its hand-over.
 
 **Still open.** Limits that trail by over 0.3 s still lead to a write-off. What is left to try is to charge a fall only as far as it goes below the earlier ones.
 
-**Test.** `a_little_unmeasured_time_moves_no_date_but_is_not_vouched_for`, in `crates/machine/src/state/ageing.rs`. `known_bug_17_no_life_is_longer_for_clocks_that_stray_and_return` beside it shows what is open.
+**Test.** `a_little_unmeasured_time_moves_no_date_but_is_not_vouched_for`, in `crates/machine/src/state/ageing.rs`, and `a_lone_node_that_is_restored_counts_no_short_leap`. `known_bug_17_no_life_is_longer_for_clocks_that_stray_and_return` beside it shows what is open.
