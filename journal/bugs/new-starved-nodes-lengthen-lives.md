@@ -14,6 +14,8 @@ A read can then find a key after its time. `waybill check` judges that to 2 ms, 
 **Fix.** A shard writes off nothing under 0.25 s, where it was 50 ms. Less than that moves no date, and a read of a key that is due waits for it. A giver still vouches for no more than 50 ms, so no life that moves ends early for it.
 A restored cluster of one node still writes off from 50 ms, since it then stops measuring. An independent check found that its lives would otherwise end up to 0.3 s early.
 
+On a busy machine, a series of clock faults then moved no date in three clusters. It had moved dates in all three before, by up to 204 ms.
+
 **Cost.** Until the lanes have made such time up, at a millisecond a second, a write finds a key gone that much later, a read of a key that is due waits that much longer, and a life that moves is longer by its hand-over.
 
 **Still open.** Limits that trail by over 0.3 s still lead to a write-off. What is left to try is to charge a fall only as far as it goes below the earlier ones.
