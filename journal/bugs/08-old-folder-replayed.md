@@ -8,7 +8,7 @@ folder, and handed the job out again.
 **Cause.** A log holds commands and not results. Their meaning had changed several times, but the store's `FORMAT` and the links'
 `VERSION` were still 1, and the store read every format up to its own.
 
-**Fix.** Both are 2, and the store reads no other format. It checks the format before it looks for damage, since a young folder of format 1
+**Fix.** Both are raised, and the store reads no other format. It checks the format before it looks for damage, since a young folder of format 1
 has no manifest, and before it makes a lock file. A backup holds a state and no log, so backups of `3a93944a` are still read. New backups have a new
 format number, because an older build would drop the fields that it lacks.
 
