@@ -22,6 +22,7 @@ An independent check compared 20,000 odd forms of commands with Redis, in script
 - Redis ends an option, a cursor or a range's score at a zero byte. A command that fails is now tried again with its arguments cut so, and if it then succeeds the request is undone.
 - A command's name with a zero byte, a cursor of `-0`, going through `_G` or a library, and `math.random` beyond 32 bits now stop the request.
 - A vertical tab before a number, a stream id such as `1--0`, a zero byte in an item of `SORT`, and a metatable with the field `__readonly` now work as in Redis.
+- `collectgarbage('count')`, `getmetatable` of a library and `redis.acl_check_cmd` of a command that scripts cannot run gave other values than in Redis, so a script's own `assert` could fail. They now stop the request.
 
 It also saw that a rollback takes back messages, the waking of blocked pops and reads, receipts and what `WATCH` sees, on three shards and in two databases. A loaded script stays loaded.
 

@@ -9,6 +9,7 @@ macro_rules! refusals {
 refusals! {
     CHUNK = "gave loadstring a text that is too long or too deeply nested";
     CJSON_NEW = "uses cjson.new, which Waybill lacks";
+    COLLECTOR = "asks collectgarbage for a count or a setting, and Waybill has no collector";
     COMPILED_SIZE = "would be too large once compiled";
     COMPILING_TIME = "would take too long to compile";
     EMPTY_INTEGER = "gave struct an integer of size 0";

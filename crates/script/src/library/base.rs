@@ -15,10 +15,9 @@ pub const VALUES_MAX: i64 = 8000;
 pub const LIBRARY: Library = &[
     ("_VERSION", Constant(Value::String(b"Lua 5.1"))),
     ("assert", Stock),
-    // The collector never runs, but scripts that ask for it need not fail.
-    ("collectgarbage", Ours(|lua| lua.answer(Value::Number(0.0)))),
+    ("collectgarbage", Ours(collectgarbage)),
     ("error", Stock),
-    ("getmetatable", Stock),
+    ("getmetatable", Guarded(read_only::refuse_metatable)),
     ("ipairs", Stock),
     ("loadstring", Ours(loadstring)),
     ("next", Guarded(read_only::refuse_listing)),
@@ -51,6 +50,17 @@ pub fn charge_for_strings(lua: &Lua) -> Result<(), Error> {
         Value::String(text) => lua.charge(lua.prices().value() + lua.prices().scan(text.len())),
         _ => lua.charge(lua.prices().value()),
     })
+}
+
+/// The collector never runs. A script may ask for it to, but not for an answer that would show that.
+fn collectgarbage(lua: &Lua) -> Result<usize, Error> {
+    match lua.get(1) {
+        Value::Nil | Value::String(b"collect" | b"stop" | b"restart") => {
+            lua.answer(Value::Number(0.0))
+        }
+        Value::String(b"step") => lua.answer(Value::Boolean(true)),
+        _ => Err(lua.refuse(refusals::COLLECTOR)),
+    }
 }
 
 /// Lua's own count of the values overflows, and it then writes past its stack (CVE-2025-46817).

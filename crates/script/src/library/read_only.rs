@@ -66,11 +66,20 @@ pub fn look_through_view(lua: &Lua) -> Result<(), Error> {
 
 /// The guard of the functions that go through a table, and would find a view empty.
 pub fn refuse_listing(lua: &Lua) -> Result<(), Error> {
+    refuse_if_view(lua, refusals::LISTING)
+}
+
+/// The guard of `getmetatable`, which would find one where a library has none in Redis.
+pub fn refuse_metatable(lua: &Lua) -> Result<(), Error> {
+    refuse_if_view(lua, refusals::METATABLE)
+}
+
+fn refuse_if_view(lua: &Lua, reason: &'static str) -> Result<(), Error> {
     let top = lua.top();
     if let Some(metatable) = lua.metatable(1)?
         && lua.field(metatable, MARK)?.is_true()
     {
-        return Err(lua.refuse(refusals::LISTING));
+        return Err(lua.refuse(reason));
     }
     lua.truncate(top);
     Ok(())
