@@ -26,6 +26,7 @@ var (
 	polite = &Fault{Kind: "stop-node", To: 9 * sec, End: 9 * sec, Nodes: words("ap-0"), Deaf: true}
 
 	lateStop = &Fault{Kind: "stop-node", Begin: 12 * sec, To: 40 * sec, End: 40 * sec, Nodes: words("ap-0"), Deaf: true}
+	deaf     = &Fault{Kind: "deaf-subscribers", To: 9 * sec, End: 9 * sec}
 	jumped   = &Fault{Kind: "jump-mono", To: 9 * sec, End: 9 * sec, Nodes: words("eu-0")}
 )
 
@@ -102,6 +103,15 @@ const (
 		backup.read 2 5000..5001 LRANGE log{b}backup => []
 		final.log 9 9000..9001 LRANGE log{a}backup => [a b]
 		final.log 9 9000..9001 LRANGE log{b}backup => [c]`
+	beside = `neighbour 1 1000..1100 SET k 1 => OK
+		neighbour 1 2000..2900 PING => PONG`
+	rewritten = `churn 1 0..10 SET a 1 => OK
+		churn 1 20..30 SET b 2 => -UNKNOWN
+		size.disk 0 40..50 (size) => 67108872`
+	restamped = `stamp 1 0..10 MSET a 111 b 111 => OK
+		stamp 2 20..30 MSET a 222 b 222 => OK
+		size.state 0 40..50 (size) => 16
+		size.stamps 3 40..50 INFO memory => causal_metadata_bytes:8`
 	labelled = `final.sched 9 9000..9001 WB.UNCLAIMED k => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 unseen]]
 		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 1]]`
 )
@@ -239,6 +249,23 @@ var cases = []testCase{
 	{check: "backup", record: twoBackedUp, sound: "backup => [a]", planted: "backup => []"},
 	{check: "backup", record: twoBackedUp, sound: "backup => []", planted: "backup => [c]"}, // It is not of one point.
 
+	{check: "permissions", record: "trespass 1@eu-0:reader 0..10 LPOP k => -NOPERM", sound: "-NOPERM", planted: "nil"},
+	{check: "permissions", record: "trespass 1@eu-0:reader 0..10 LPOP k => -NOPERM", sound: "-NOPERM", planted: "-UNKNOWN"},
+	{check: "permissions", record: "trespass 1@eu-0:confined 0..10 EVAL s 0 => -NOPERM", sound: "-NOPERM", planted: "a"},
+	{check: "errors", record: "trespass 1 0..10 LPOP k => -NOPERM", sound: "trespass", planted: "x"},
+	{check: "no-secret", record: "secret 1 0..10 SLOWLOG GET => [[AUTH (redacted)]]", sound: "(redacted)", planted: password},
+	{check: "unharmed", record: beside, sound: "=> OK", planted: "=> -TRYAGAIN", fault: deaf},
+	{check: "unharmed", record: beside, sound: "=> OK", planted: "=> -OOM", fault: deaf},
+	{check: "unharmed", record: beside, sound: "2000..2900", planted: "2000..3100", fault: deaf},
+	{check: "client-memory", record: "size.backlog 0 0..10 (size) => 40000000", sound: "=> 4", planted: "=> 8"},
+	{check: "client-memory", record: "size.memory.unfinished-commands 0 0..10 (size) => 400000000", sound: "=> 4", planted: "=> 9"},
+	{check: "client-memory", record: "size.memory.unread-replies 0 0..10 (size) => 2000000000", sound: "=> 2", planted: "=> 3"},
+	{check: "disk", record: rewritten, sound: "67108872", planted: "67108873"},
+	{check: "disk", record: rewritten, sound: "SET b 2 => -UNKNOWN", planted: "SET a 2 => OK"}, // Replaced data does not count.
+	{check: "disk", record: rewritten, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
+	{check: "metadata", record: restamped, sound: "=> 16", planted: "=> 17"},
+	{check: "metadata", record: restamped, sound: "bytes:8", planted: "bytes:9"},
+
 	// An unseen entry accounts only for a scheduler's job whose reply arrived.
 	{check: "scheduler", record: strings.Replace(pushFails, "in-doubt", "unseen", 1), sound: "[a]\n\t\tsched.push 2 31..40 RPUSH ready a => -UNKNOWN", planted: "-BROKEN"},
 	{check: "accounted", record: strings.Replace(lateJob, "{q}hot => a", "{q}hot => -BROKEN", 1), sound: "in-doubt", planted: "unseen", fault: paused},
@@ -264,7 +291,7 @@ func TestARefusalThatIsLeftOverFromAPoliteStopIsABreach(t *testing.T) {
 }
 
 // These are judged while the cluster runs, and reach the report as they are.
-var sighted = words("owners", "calendar", "recovers", "no-crash")
+var sighted = words("owners", "calendar", "recovers", "no-crash", "no-secret")
 
 func TestEachCheckPassesASoundRecordAndFailsAPlantedFault(t *testing.T) {
 	for i, c := range cases {
@@ -288,7 +315,7 @@ func TestABadSightIsABreach(t *testing.T) {
 }
 
 func TestThePromisesNameExactlyTheChecksThatAreTested(t *testing.T) {
-	named, tested := map[string]bool{}, map[string]bool{"none": true}
+	named, tested := map[string]bool{}, map[string]bool{}
 	each(promises(), func(p Promise) {
 		each(p.checks, func(check string) { named[check[strings.Index(check, ":")+1:]] = true })
 	})

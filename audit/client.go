@@ -22,6 +22,9 @@ const patience = 15 * sec
 // padding stands in the record for an argument of 3 MB.
 const padding = "(3 MB)"
 
+// bulk stands in the record for an argument of 100 kB.
+const bulk = "(100 kB)"
+
 // widening stands in the record for 1,000 bytes at the end of an item.
 const widening = "(1kB)"
 
@@ -199,7 +202,9 @@ func (c *Client) connect() (*conn, error) {
 			socket.Close()
 			return link, err
 		}
-		if link.Conn = secured; c.mode != "stranger" {
+		if link.Conn = secured; forbidden[c.mode] != nil {
+			setUps = [][]string{words("AUTH", c.mode, password)}
+		} else if c.mode != "stranger" {
 			setUps = append([][]string{words("AUTH", password)}, setUps...)
 		}
 	}
@@ -255,15 +260,24 @@ func encode(output []byte, words []string) []byte {
 	for _, cmd := range split(words) {
 		output = fmt.Appendf(output, "*%d\r\n", len(cmd))
 		for _, word := range cmd {
-			if word == padding {
-				word = strings.Repeat("x", 3_000_000)
-			} else if item, isWide := strings.CutSuffix(word, widening); isWide {
-				word = item + wide
-			}
+			word = expand(word)
 			output = fmt.Appendf(output, "$%d\r\n%s\r\n", len(word), word)
 		}
 	}
 	return output
+}
+
+// expand gives what a word of the record stands for.
+func expand(word string) string {
+	switch item, isWide := strings.CutSuffix(word, widening); {
+	case word == padding:
+		return strings.Repeat("x", 3_000_000)
+	case word == bulk:
+		return strings.Repeat("x", 100_000)
+	case isWide:
+		return item + wide
+	}
+	return word
 }
 
 func decode(input *bufio.Reader) (any, error) {

@@ -58,7 +58,7 @@ func StartCluster(dir string, port int, profile Profile) *Cluster {
 	}
 	if profile.isSecured {
 		c.env = append(c.env, "WAYBILL_PASSWORD="+password)
-		options = append(options, "--tls", "--set", fmt.Sprintf(`user = [{name = "default", role = "admin", scripts = true, password_hash = "%s"}]`, passwordHash()))
+		options = append(options, "--tls", "--set", users(passwordHash()))
 	}
 	atExit(func() { await(10*sec, c.lock.TryLock); c.Stop() }) // The lock is kept, so that no fault starts a node again.
 	must(0, c.Local("up", options...))

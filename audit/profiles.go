@@ -53,8 +53,12 @@ var profiles = []Profile{
 		faults: []fault{freeze("node"), anyJump, together(freeze("region"), anyLink)}},
 	{name: "steps", workloads: []workload{refusedSteps}, faults: []fault{anyProcess, anyLink, down("kill", "all")}},
 	{name: "ledger", seconds: 25, workloads: []workload{abandoners}, settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{down("kill", "node"), cutLink}},
-	{name: "tls", workloads: plus(resetters, strangers), isSecured: true, faults: []fault{down("kill", "node"), down("stop", "node"), pause("region"), anyLink}},
+	{name: "tls", workloads: plus(resetters, strangers, trespassers), isSecured: true, faults: []fault{down("kill", "node"), down("stop", "node"), pause("region"), anyLink}},
 	{name: "masters", workloads: []workload{scans, clusterScans}, faults: []fault{outageAndAftermath, anyProcess, anyLink, shardOut}},
 	{name: "backups", workloads: []workload{backups, mover}, shim: true,
 		faults: []fault{backUpAtWaking, anyProcess, anyLink, backUpAtWaking, anyDisk, anyJump, backUpAtWaking}},
+	{name: "subscribers", workloads: []workload{neighbours, pubsub}, settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{deafSubscribers, greedySubscribers}},
+	{name: "hoarders", workloads: []workload{queue(24)}, faults: []fault{unfinishedCommands, unreadReplies}},
+	{name: "churn", workloads: []workload{churn}, settings: smallDisks, faults: []fault{longAbsence, anyLink, down("kill", "all")}},
+	{name: "metadata", seconds: 30, workloads: []workload{passersBy}, faults: []fault{anyProcess, anyLink, down("kill", "all"), wipe}},
 }

@@ -41,7 +41,8 @@ func Check(h *History) *Report {
 	r.profile, r.ops, r.faults = h.Profile, len(h.Ops), len(h.Faults)
 	checks := []func(*History, *Report){checkCounters, checkRegisters, checkChains, checkOnceReplies, checkExpiry, checkPubsub, checkScans,
 		checkHeld, checkErrors, checkDeadline, checkMinority, checkProgress, checkPoliteStop, checkBystanders, checkHotQueue, checkWaitingLine,
-		checkTimeouts, checkClusterScans, checkStrangers, checkBackups, checkMemory}
+		checkTimeouts, checkClusterScans, checkStrangers, checkBackups, checkMemory,
+		checkDisks, checkMetadata, checkGrowth, checkNeighbours, checkUsers}
 	for _, sight := range h.Sights {
 		if sight.Check == "settled" { // Without the final contents, everything would look lost.
 			checks = append(checks, checkQueue, checkLogs, checkPipelines, checkTransactions, checkOncePops, checkMembers, checkScheduler, checkAgreement,

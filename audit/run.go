@@ -101,7 +101,9 @@ func Record(profile Profile, dir string, port int, seed int64) string {
 		r.lookAtLedgerKeys(readers[0] + "-0")
 		r.Saw("settled", true, "")
 	}
-	r.lookAtLogs()
+	if r.lookAtLogs(); r.isSecured {
+		r.lookForSecrets()
+	}
 	must(0, r.out.Flush())
 	return file.Name()
 }
