@@ -48,8 +48,6 @@ Of 600 seeds from 15000000, three fail at `29780fd4`.
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - In a tie of two voters under long one-way lag, a sound clock can step back to a slow one, by 80 ms in 12016828 at `6b06d6e5`.
-- Two replicas that both lose their disks before the first commit can end in different foundings, and never commit (`waybill-sim order --replay 13131564`; also at `63760e48`).
-  One was given back a disk that still had its founding mark. That was the only failure among about 165,000 ordering seeds at `4f6026b4`.
 - The simulator lets a fetch that began on a throttled link keep that rate after the heal, and so fails 12003480 and 12017401 at `6b06d6e5`.
 - A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload`, seeds 13 and 92 at `75008449`).
 - A shard whose nodes all stall for hundreds of milliseconds still [closes a lane now and then](steady-lanes.md#results).

@@ -1,11 +1,15 @@
 # 45. Two replicas end in different foundings, and never commit
 
-**Open.** No fix has been attempted yet.
+**Fixed.**
 
 **How it showed.** In `waybill-sim order --replay 13131564` at `3a93944a`, both disks of a shard of two are lost before any commit, and one comes back with only its mark.
 
 **Cause.** That disk counts its peer as empty on an old message, and founds the shard again.
 
-**Fix.** Planned: empty disks answer the challenge too, and count only once they have.
+**Fix.** An empty disk answers a marked one's challenge, and counts towards a founding only once it has. The reverse race is closed too: having answered, the empty disk asks that lane anew,
+so that a late word from the lane's earlier disk cannot draw it into the earlier founding.
+A marked disk's word is still taken unconfirmed. That can mislead only a disk on which `form` was run a second time, which is a stray like any other.
 
-**Test.** `known_bug_45_an_old_message_from_an_empty_disk_founds_nothing`, in `crates/sim/tests/foundings.rs`, is expected to fail.
+**Cost.** A founding that counts on an empty disk takes one more round trip. Empty disks send a message that they did not send before.
+
+**Test.** `an_old_message_from_an_empty_disk_founds_nothing` and `an_empty_disk_that_has_helped_to_found_the_shard_joins_no_earlier_founding`, in `crates/sim/tests/foundings.rs`.
