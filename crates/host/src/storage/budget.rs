@@ -121,6 +121,20 @@ impl Budget {
         self.saved.data_bytes.saturating_sub(data_bytes)
     }
 
+    /// Whether two checkpoints that each restated this much would take more than the limit allows for.
+    pub fn is_too_much_to_restate(&self, unapplied_bytes: u64) -> bool {
+        unapplied_bytes > self.limit / 4
+    }
+
+    /// Whether the log has room only because of what was found in it at the start.
+    pub fn leans_on_allowance(&self, log_bytes: u64) -> bool {
+        log_bytes + self.unreplayed >= self.log_limit()
+    }
+
+    pub fn end_allowance(&mut self) {
+        self.unreplayed = 0;
+    }
+
     fn log_limit(&self) -> u64 {
         self.net_limit() + self.saved.growth() + self.unreplayed
     }

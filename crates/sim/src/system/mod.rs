@@ -10,6 +10,7 @@
 //! that decides, from the `host` crate down, is the code that ships.
 
 pub mod adversary;
+mod backlog_faults;
 mod clients;
 mod clock_faults;
 mod cluster_file;

@@ -37,6 +37,7 @@ fn seeds_that_once_failed_pass() {
     use Feature::*;
     use Weather::*;
 
+    let early = || Feature::all().filter(|&it| it <= Refusals);
     let mixed: &[Feature] = &[Moves, Scripts, Sets, Uploads];
     let seeds: &[(u64, Option<Weather>, &[Feature])] = &[
         // A stale read.
@@ -69,7 +70,7 @@ fn seeds_that_once_failed_pass() {
         (7084, Some(Stormy), mixed),
         (7112, Some(Stormy), mixed),
         (20_810, None, &[Restores, Sets, Streams, Clocks, Uploads]),
-        (4_001_044, None, &Vec::from_iter(Feature::all().filter(|it| ![Moves, Sets].contains(it)))),
+        (4_001_044, None, &Vec::from_iter(early().filter(|it| ![Moves, Sets].contains(it)))),
         // The judge or the simulated operator was wrong.
         (5_002_113, None, &[Scripts, Resizing, Uploads]),
         (10_253, None, &[Scripts, Redirects, Resizing, Database, Schedulers, Sets, Clocks]),
