@@ -1,11 +1,16 @@
 # 55. A move lets later blocked pops go first
 
-**Open.** No fix has been attempted yet.
+**Fixed.**
 
 **How it showed.** While a list's slot moved, 9 to 12 jobs of 140 went to workers that had blocked 3 s after others that still waited. No job is lost or doubled.
 
 **Cause.** The giver dismisses its parked pops, and each gateway parks its own again. Those of a near region get there first.
 
-**Fix.** Planned: the taker wakes nobody until the parked pops have had time to return.
+**Fix.** *Give* keeps the place of each pop that it dismisses, and the places go along with *take*, or return with the slots (`machine/state/kept_places.rs`). No blocking pop takes an item
+while an earlier place is kept in that key's line. A place is released when its pop comes back, and lapses 0.7 s after the hand-over, since its client may have left.
+A pop that is away for longer is passed over, as that of any node that is out of touch.
 
-**Test.** `known_bug_55_blocked_pops_keep_their_order_through_a_move`, in `crates/sim/tests/cluster/known_bugs.rs`, is expected to fail.
+**Cost.** A job that is pushed during a hand-over waits for the first worker in line to come back, or for up to 0.8 s if that worker has gone. Keys on which nobody was blocked are not delayed.
+It changes what a log means, and adds a tagged field to the state and to *take*.
+
+**Test.** `crates/sim/tests/cluster/kept_places.rs`. The simulator's judge of waiters now holds every move to this order.

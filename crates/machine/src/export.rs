@@ -91,7 +91,10 @@ impl Exporter {
 
     pub fn begin_pass(&mut self, state: &State, departure: &Departure) {
         let Departure { given_at, last_ledger_id, .. } = *departure;
-        let take = (departure.phase() == Phase::Given).then_some(Take { given_at, last_ledger_id });
+        let take = (departure.phase() == Phase::Given).then(|| {
+            let kept_places = state.tables.kept_places.lines_in(&departure.slots).collect();
+            Take { given_at, last_ledger_id, kept_places }
+        });
         let snapshot = self.slots.iter().map(|slot| (slot, state.keyspace.clone_slot(slot)));
         let snapshot = Vec::from_iter(snapshot);
         let skips = take.is_some() && !Rule::LastPassAfterGive.is_kept();

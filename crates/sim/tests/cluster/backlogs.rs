@@ -32,7 +32,7 @@ fn run_within_bounds(scene: &mut Scene, seconds: usize, mut each: impl FnMut(&mu
         let used = scene.copy_disks(3)[&0].used_bytes();
         assert!(used < 4 * LOG_SIZE as u64, "80 KB of data take {used} bytes of disk");
     }
-    let done: usize = spans.iter().map(|it| scene.load.measure(it, |_| true).done() as usize).sum();
+    let done: usize = spans.iter().map(|it| scene.load.measure(it, |_| true).done()).sum();
     assert!(done > 40 * seconds, "{done}");
 }
 

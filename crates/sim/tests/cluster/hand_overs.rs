@@ -96,6 +96,22 @@ pub fn parked_pops(plan: Plan) -> Verdict {
     end(world)
 }
 
+/// The first pop in line is slow to come back, and the pushes are not.
+pub fn pushes_amid_parked_pops(plan: Plan) -> Verdict {
+    let (mut world, tag) = found(plan)?;
+    for node in [3, 4, 0] {
+        send(&mut world, node, Ask::Write(format!("BLPOP {tag}q {tag}{node} 20")));
+        world.run_for(SECOND / 2)?;
+    }
+    start(&mut world, &tag);
+    reach(&mut world, |it| it.phase() == MovePhase::Given)?;
+    world.stall_thread(3, Side::Gateway, SECOND / 3);
+    for item in 1..=3 {
+        ask(&mut world, 4, Ask::Write(format!("RPUSH {tag}q i{item}")))?;
+    }
+    end(world)
+}
+
 /// Every region pipelines writes to the moving slot and to one of the taker's, without a pause.
 pub fn pipelines(plan: Plan) -> Verdict {
     let (mut world, tag) = found(plan)?;
@@ -279,6 +295,7 @@ fn no_scene_breaks_a_promise() {
     let scenes = [
         repeat_after_the_move,
         parked_pops,
+        pushes_amid_parked_pops,
         pipelines,
         strict_pipeline,
         pop_in_doubt,

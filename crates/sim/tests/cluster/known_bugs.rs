@@ -4,38 +4,10 @@
 use std::time::Duration;
 
 use resp::Reply;
-use waybill_sim::system::history::ConnectionId;
-use waybill_sim::system::load::{Command, Traffic};
-use waybill_sim::system::{Capacity, Crash, Feature, Plan};
+use waybill_sim::system::{Capacity, Feature, Plan};
 
-use crate::hand_overs;
 use crate::scene::Scene;
-use crate::script::{Script, millis, write};
-
-fn raw(script: &mut Script, node: usize, command: String) -> ConnectionId {
-    let connection = script.connect_raw(node);
-    script.send_raw(connection, &[command]);
-    connection
-}
-
-/// The last replica still gets every envelope through one peer, but hears too few to start.
-#[test]
-#[should_panic(expected = "bug 38")]
-fn known_bug_38_a_replica_that_cannot_apply_keeps_a_bounded_backlog() {
-    let log_size = 1 << 20;
-    let mut scene = Scene::new(Plan { log_size, ..Plan::finite(1, 4) });
-    for peer in [0, 2] {
-        scene.cut(3, peer);
-        scene.cut(peer, 3);
-    }
-    scene.crash(3, Crash::Kill);
-    scene.start(3);
-    scene.add(Traffic { value_bytes: Some(20_000), ..Traffic::new(0, 0, Command::Set(4), 50.0) });
-    let span = scene.run(20_000);
-    assert!(scene.load.measure(&span, |_| true).done() > 800);
-    let used = scene.copy_disks(3)[&0].used_bytes();
-    assert!(used < 4 * log_size as u64, "bug 38: 80 KB of data take {used} bytes of disk");
-}
+use crate::script::{Script, raw, write};
 
 #[test]
 #[should_panic(expected = "bug 44")]
@@ -65,25 +37,6 @@ fn known_bug_46_lossy_udp_falls_back_to_a_sound_tcp() {
     assert!(calls.failed() == 0, "bug 46: {calls}");
 }
 
-/// Any outage strands the pops that are in flight when it begins, which is one for each worker.
-#[test]
-#[should_panic(expected = "bug 48")]
-fn known_bug_48_pops_are_refused_while_a_majority_of_disks_hang() {
-    let mut script = Script::new(Plan::new(1, 4));
-    let (client, key) = (script.client(0), script.tag(0));
-    for job in 0..40 {
-        script.ask(client, write(format!("RPUSH {key}jobs j{job}")));
-    }
-    [2, 3].into_iter().for_each(|node| script.stall_disk(node, millis(20_000)));
-    for _ in 0..10 {
-        raw(&mut script, 0, format!("LPOP {key}jobs"));
-        script.wait(2000);
-    }
-    script.wait(10_000);
-    let stranded = script.unclaimed(0);
-    assert!(stranded <= 2, "bug 48: one worker stranded {stranded} jobs");
-}
-
 /// The simulator's TCP loses nothing, so a narrow connection stands in for one that loss has slowed.
 #[test]
 #[should_panic(expected = "bug 51")]
@@ -103,29 +56,6 @@ fn known_bug_51_a_write_of_8_mb_succeeds_within_five_tries() {
         script.take_raw(connection).remove(0).1
     });
     assert!(replies.contains(&Reply::OK), "bug 51: {replies:?}");
-}
-
-#[test]
-#[should_panic(expected = "bug 55")]
-fn known_bug_55_blocked_pops_keep_their_order_through_a_move() {
-    let mut script = Script::new(hand_overs::plan());
-    let tag = script.tag(0);
-    let mut park = |node, count| {
-        let workers = Vec::from_iter(
-            (0..count).map(|_| raw(&mut script, node, format!("BLPOP {tag}jobs 0"))),
-        );
-        script.wait(1000);
-        workers
-    };
-    let (_early, late) = (park(3, 150), park(0, 20));
-    hand_overs::start(&mut script, &tag);
-    for job in 0..140 {
-        raw(&mut script, 4, format!("RPUSH {tag}jobs j{job}"));
-        script.wait(30);
-    }
-    script.wait(2000);
-    let served = late.into_iter().filter(|&worker| !script.take_raw(worker).is_empty()).count();
-    assert_eq!(served, 0, "bug 55: jobs went to the workers that came later");
 }
 
 /// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.

@@ -225,7 +225,9 @@ impl State {
 
     /// Any slot that the shard gains by this gets a new epoch.
     fn set_owned(&mut self, owned: SlotSet) {
-        self.record_gain(&owned.difference(&self.tables.moves.owned));
+        let gained = owned.difference(&self.tables.moves.owned);
+        self.record_gain(&gained);
+        self.tables.kept_places.open(&gained, self.tables.stamp + self.lifetimes().kept_place());
         self.change_owned(owned);
     }
 

@@ -1,0 +1,72 @@
+//! Blocked pops keep their order while their list's slot moves.
+
+use replica::MovePhase;
+use waybill_sim::system::Crash;
+
+use crate::hand_overs;
+use crate::script::{Script, raw, write};
+
+#[test]
+fn blocked_pops_keep_their_order_through_a_move() {
+    let mut script = Script::new(hand_overs::plan());
+    let tag = script.tag(0);
+    let mut park = |node, count| {
+        let workers = Vec::from_iter(
+            (0..count).map(|_| raw(&mut script, node, format!("BLPOP {tag}jobs 0"))),
+        );
+        script.wait(1000);
+        workers
+    };
+    let (_early, late) = (park(3, 150), park(0, 20));
+    hand_overs::start(&mut script, &tag);
+    for job in 0..140 {
+        raw(&mut script, 4, format!("RPUSH {tag}jobs j{job}"));
+        script.wait(30);
+    }
+    script.wait(2000);
+    let served = late.into_iter().filter(|&worker| !script.take_raw(worker).is_empty()).count();
+    assert_eq!(served, 0, "jobs went to the workers that came later");
+}
+
+/// Moves the slot while a pop of the far region is first in line, and one of node 4 second.
+/// Returns once the slot has been given, and a job is on its way.
+fn give_with_two_in_line(script: &mut Script, pop: impl Fn(usize) -> String) -> [usize; 2] {
+    let (tag, mut workers) = (script.tag(0), [3, 4].into_iter().enumerate());
+    let pops = [(); 2].map(|()| {
+        let (number, node) = workers.next().unwrap();
+        let worker = script.client(node);
+        let call = script.send(worker, vec![write(pop(number))]).start;
+        script.wait(1000);
+        call
+    });
+    hand_overs::start(script, &tag);
+    hand_overs::reach(script, |it| it.phase() == MovePhase::Given).unwrap();
+    let producer = script.client(4);
+    script.send(producer, vec![write(format!("RPUSH {tag}jobs a"))]);
+    pops
+}
+
+#[test]
+fn every_kind_of_blocked_pop_waits_for_one_that_is_slow_to_come_back() {
+    for pop in ["BLPOP @jobs 0", "BRPOP @other @jobs 0", "BLMOVE @jobs @busy LEFT RIGHT 0"] {
+        let mut script = Script::new(hand_overs::plan());
+        let tag = script.tag(0);
+        let timed = |number| pop.replace('@', &tag).replace(" 0", &format!(" 6{number}"));
+        let [first, second] = give_with_two_in_line(&mut script, timed);
+        script.stall_thread(3, waybill_sim::system::Side::Gateway, crate::script::millis(350));
+        script.wait(1500);
+        assert!(script.all_succeeded(first..first + 1), "{pop}");
+        assert_eq!(script.answer(second), None, "{pop}");
+    }
+}
+
+#[test]
+fn a_place_whose_pop_never_comes_back_lapses() {
+    let mut script = Script::new(hand_overs::plan());
+    let tag = script.tag(0);
+    let [_, second] = give_with_two_in_line(&mut script, |it| format!("BLPOP {tag}jobs 6{it}"));
+    script.crash(3, Crash::Kill);
+    script.wait(2000);
+    assert!(script.all_succeeded(second..second + 1));
+    script.end();
+}
