@@ -2,6 +2,7 @@
 
 use replica::MovePhase;
 use waybill_sim::system::Crash;
+use waybill_sim::system::history::Answer;
 
 use crate::hand_overs;
 use crate::script::{Script, raw, write};
@@ -69,4 +70,22 @@ fn a_place_whose_pop_never_comes_back_lapses() {
     script.wait(2000);
     assert!(script.all_succeeded(second..second + 1));
     script.end();
+}
+
+/// It cannot be told nil while the list has a job, nor take one that is kept for another.
+#[test]
+fn a_pop_that_times_out_behind_a_kept_place_gets_no_error() {
+    let mut served_late = 0;
+    for tenths in 14..36 {
+        let mut script = Script::new(hand_overs::plan());
+        let (tag, timeouts) = (script.tag(0), [60.0, f64::from(tenths) / 10.0]);
+        let pop = |it: usize| format!("BLPOP {tag}jobs {}", timeouts[it]);
+        let [_, second] = give_with_two_in_line(&mut script, pop);
+        script.crash(3, Crash::Kill);
+        let took = script.finish(second..second + 1);
+        let answer = script.answer(second).unwrap().clone();
+        assert!(script.all_succeeded(second..second + 1), "{tenths}: {answer}");
+        served_late += usize::from(answer != Answer::Nil && took.as_secs_f64() > timeouts[1] + 0.3);
+    }
+    assert!(served_late > 0, "no timeout fell in the time for which the place was kept");
 }
