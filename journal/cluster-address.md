@@ -65,6 +65,6 @@ answer `OK` and leave a third of the keys. The client's list of masters was from
 A node cannot see a client's list, so these commands are now refused for 5 s after a home fails, until all nodes have noticed, and for 30 s after it
 returns. The first fix refused them throughout an outage, but with 60 nodes in a region one is often away. A list that is
 older still gives a short answer. Refusing always would be exact, but would break every cluster client's `SCAN`. Flushing all shards from
-any node would delete more than the same command does in Redis. [Bug 15](bugs/15-short-scans-and-early-nil.md) has since brought back the refusal throughout an outage, and added two more.
+any node would delete more than the same command does in Redis. [Bug 15](bugs/15-short-scans-and-early-nil.md) has since brought back the refusal throughout an outage, and added three more.
 
 A cursor carries seven bits of a hash of the node's share, so that a scan fails, 127 times in 128, if the share has changed under it.

@@ -1,6 +1,6 @@
 # 15. A cluster client's `SCAN` came short, and a stopping node answered nil too soon
 
-**Fixed in part.** The early nil is fixed. A short sum now needs an old list of masters of which no node that is asked knows.
+**Fixed in part.** The early nil is fixed. A short sum now needs a client that keeps an old list of masters after an error, or that shares its address with another.
 
 **How it showed.** A client took its list of masters during an outage. Over 30 s after the node's return, its `SCAN` and `KEYS` left out that node's shard, with no error.
 They also missed the slots that moved to a master that had been walked already, if the client went on over 5 s later.
@@ -9,12 +9,14 @@ A client sent `RPUSH` and `BLPOP key 30` in one pipeline. When its node was aske
 
 **Cause.** Nodes refused those sums only for a fixed time after a change. The nil was meant to spare the client an error.
 
-**Fix.** A node refuses `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` on its cluster address on three more grounds, none of which runs out with time.
+**Fix.** A node refuses `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` on its cluster address on four more grounds, none of which runs out with time.
 
 - It names a stand-in for any home. The stand-in may see things otherwise.
 - It has given the client's host a list that lacks a master. That holds until the same connection asks again. If that has closed, it holds until the host has been refused, and has then asked again.
   A connection that has been given a list is judged by its own.
 - Its own slots have changed since it last told that host so, or that connection if it is older than the change.
+- It may have stood in for a home since then, or has restarted and cannot know. Every list that lacks a master names stand-ins, so this covers lists that other nodes gave, and the pattern with a `{tag}` that Jedis sends to only one node.
+  redis-py with a list from an outage found 199 of 300 keys once the list's giver had restarted. It now reloads the list by itself, and finds all.
 
 A blocking pop or read behind a write now gets `TRYAGAIN` from a stopping node. With no write before it, the connection closes as for a lone one. To close it behind a write would make stock clients send that write again.
 
@@ -32,16 +34,21 @@ That leaves three exact rules, and an independent check weighed each.
   `KEYS` and `DBSIZE` may not repeat at all. That is a wrong answer for everybody in place of one for a few.
 - **One master answers for all shards, and is in every list.** A list names only nodes that have slots, so it would keep a slot while it is dead. Jobs in that slot would stand, and so would every command that clients send to all masters.
 
-We took none of them. The plain address is exact. A sum can still be short in these cases:
+We took none of them. Two more rules escape the argument, because they make A and B ask different addresses.
 
-- The node that gave the old list has restarted since, or has no slots, or is not asked. A node that is stopping or catching up is not in its own list. Jedis sends a pattern with a `{tag}` to only one node,
-  and a former stand-in finds no key for it.
+- **Name the absent master in every list, with an empty range of slots.** We tried that through a proxy, and the attempt failed. While that master was down, node-redis 4.7 could not connect at all, and redis-py could load no script.
+- **Name stand-ins at a port of their own, which refuses sums.** That is exact for outages, though not for moves. We did not build it: every firewall, NAT and chart would need a third client port, and one that lacked it would find out only when a node failed.
+
+The plain address is exact. A sum can still be short in these cases:
+
+- The client goes on, or starts again, with its old list after an error. Only the node that gave the list can tell, until it restarts.
 - Two clients share an address, and one of them takes the refusal that was due to the other, which has no open connection to that node.
-- The client goes on adding up after an error.
+- No node that is asked knows of the outage: each missed it, came later, or has lost its disk since.
 
 **Cost.** Those four commands fail on the cluster address for as long as any node of the region is away, where it was for 5 s. A client that replaces its old list through another node is refused
-until it asks this one, or closes the connection and then asks. After a move, a client's sum fails once at each node whose slots have changed. A polite stop can give `TRYAGAIN` to a pipelined blocking command,
+until it asks this one, or closes the connection and then asks. After a move, a client's sum fails once at each node whose slots have changed. After an outage it fails once at each of up to four stand-ins, and once at each node that has restarted, though its list may be whole. A polite stop can give `TRYAGAIN` to a pipelined blocking command,
 and to the writes to its slot behind it.
 
-**Test.** `sums.rs` and `leaving::a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped` in the gateway's tests. The two tests named `known_bug_15_…` show the restart and the tag. The simulator no longer allows an early nil at a stopping node,
-and `waybill check` no longer allows a scan to miss or repeat a key during moves and faults.
+**Test.** `sums.rs` and `leaving::a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped` in the gateway's tests. `known_bug_15_a_client_that_keeps_its_old_list_is_refused_again` shows what is left.
+The simulator's judge held the refused pop to its place in line (seed 15000124), which was its own mistake: `pipelines::a_pop_that_a_stopping_node_refuses_gives_up_its_place`.
+The simulator no longer allows an early nil at a stopping node, and `waybill check` no longer allows a scan to miss or repeat a key during moves and faults.

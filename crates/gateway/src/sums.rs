@@ -3,6 +3,9 @@
 //! The sum is whole only if the client asks every master, and no slot moves between its requests. A node
 //! sees neither the client's list of masters nor its other requests. But it knows which lists it has given
 //! to the client's host, and when its own slots last changed. Neither of those grows harmless with time.
+//!
+//! A list that lacks a master names stand-ins for it, and its client asks those. So a node that may have stood in
+//! warns each host once, whoever gave the list. After a restart it cannot know, and does the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -29,7 +32,7 @@ struct Host {
     left_behind: Option<Masters>,
     /// It has been refused for those lists, so its next request for a list replaces them.
     is_told: bool,
-    /// When it was last told that slots had moved.
+    /// When it was last told to start again.
     warned: Duration,
 }
 
@@ -71,16 +74,19 @@ impl Sums {
         has_left_one || host.connections.values().flat_map(|it| &it.list).any(is_short)
     }
 
-    /// Whether the client must be refused because its sum may have begun before this node's slots
-    /// changed, at `moved`. Each host is refused once for that, and so is each older connection.
-    pub fn refuses_move(&mut self, now: Duration, client: &Profile, moved: Duration) -> bool {
+    /// The client has been warned of whatever changed before this time. Each host needs a warning, and so
+    /// does each connection that is older than the change.
+    pub fn warned_at(&self, client: &Profile) -> Duration {
+        let Some(host) = self.hosts.get(&client.peer.ip()) else { return Duration::ZERO };
+        let own = host.connections.get(&client.id).map_or(Duration::ZERO, |it| it.warned);
+        host.warned.min(own.max(client.opened))
+    }
+
+    /// The client is being told to reload its list and start again.
+    pub fn note_warning(&mut self, now: Duration, client: &Profile) {
         let host = self.host(client);
-        let connection = host.connections.entry(client.id).or_default();
-        let is_news = host.warned.min(connection.warned.max(client.opened)) < moved;
-        if is_news {
-            (host.warned, connection.warned) = (now, now);
-        }
-        is_news
+        host.warned = now;
+        host.connections.entry(client.id).or_default().warned = now;
     }
 
     fn host(&mut self, client: &Profile) -> &mut Host {

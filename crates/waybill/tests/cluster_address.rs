@@ -56,7 +56,8 @@ fn await_slots(client: &mut Client, expected: &[(i64, u16)]) {
     eventually("the slots to be advertised", || (slots(client) == expected).then_some(()));
 }
 
-/// A lane may have opened only after the first cluster client came.
+/// A lane may have opened only after the first cluster client came. A connection from before that
+/// would be refused once more.
 fn await_settled(cluster: &TestCluster, names: &[&str]) {
     for name in names {
         let mut client = connect(cluster, name);
@@ -136,12 +137,12 @@ fn a_node_counts_the_commands_of_cluster_clients_that_it_forwards() {
 /// Jedis sends such a scan only to the node of the tag's slot, and other clients send it to all.
 #[test]
 fn a_tagged_pattern_is_answered_by_the_one_node_that_has_its_slot() {
-    let (cluster, mut client, _) = start();
+    let (cluster, ..) = start();
     // In slot 9842, which is in shard 1.
     let key = "{1}:job";
     assert_eq!(call(&mut cluster.client("us-east"), &format!("SET {key} 1")), Reply::OK);
-    let mut other = connect(&cluster, "eu-1");
     await_settled(&cluster, &NAMES);
+    let [mut client, mut other] = ["eu-0", "eu-1"].map(|name| connect(&cluster, name));
     let found = |client: &mut Client, pattern: &str| {
         let listed = items(call(client, &format!("KEYS {pattern}"))).len();
         let scanned = scan(client, pattern).len();
@@ -171,7 +172,7 @@ fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
 
 #[test]
 fn the_nodes_answers_about_all_keys_add_up_or_are_refused() {
-    let (cluster, mut client, homes) = start();
+    let (cluster, _, homes) = start();
     let mut plain = cluster.client("us-east");
     let all = BTreeSet::from_iter((0..100).map(|number| format!("key:{number}")));
     all.iter().for_each(|key| plain.queue(&["SET", key, "1"]));
@@ -189,6 +190,7 @@ fn the_nodes_answers_about_all_keys_add_up_or_are_refused() {
     assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
     assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all]);
 
+    let mut client = connect(&cluster, "eu-0");
     let Reply::Integer(own) = call(&mut client, "DBSIZE") else { panic!("no count") };
     assert_eq!(call(&mut client, "FLUSHALL"), Reply::OK);
     assert_eq!(call(&mut plain, "DBSIZE"), Reply::Integer(100 - own));

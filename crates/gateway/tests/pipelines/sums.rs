@@ -113,25 +113,45 @@ fn a_sum_that_may_have_begun_before_a_move_is_refused_however_late() {
     assert_eq!(refusal(&mut rig, older, "KEYS *"), None);
 }
 
-/// To the node, this client is one whose list is whole.
 #[test]
-#[should_panic(expected = "bug 15")]
-fn known_bug_15_an_old_list_is_refused_by_a_node_that_has_restarted_since() {
-    give_list_during_outage(&mut Rig::in_cluster());
-    let refusal = refusal_on_new_connection(&mut Rig::in_cluster(), "SCAN 0");
-    assert!(refusal.is_some(), "bug 15: the sum leaves out the other master");
+fn a_node_that_has_restarted_cannot_know_which_lists_it_gave() {
+    for (start, first) in [(1, None), (2, Some("-CLUSTERDOWN"))] {
+        let mut rig = Rig::in_cluster_at_start(start);
+        let client = connect(&mut rig);
+        rig.wait(client, LONG_AFTER);
+        assert_eq!(refusal(&mut rig, client, "SCAN 0").as_deref(), first);
+        assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
+    }
 }
 
-/// Jedis asks only the node that its list names for the tag. Here that list came from a third node.
-#[test]
-#[should_panic(expected = "bug 15")]
-fn known_bug_15_a_former_stand_in_does_not_call_a_tags_slot_empty() {
+/// The other master has been away, long ago. This node gave no list then, but others may have.
+fn former_stand_in() -> Rig {
     let mut rig = Rig::in_cluster();
-    let client = connect(&mut rig);
+    let client = rig.client();
     rig.gateway.handle_link_down(rig.now, NEAR[0]);
     rig.wait(client, 1);
     rig.open(NEAR[0], Duration::ZERO);
     rig.wait(client, LONG_AFTER);
-    let reply = refusal(&mut rig, client, "KEYS {bar}*");
-    assert!(reply.as_deref() != Some("*0"), "bug 15: the tag's shard was not asked");
+    rig
+}
+
+/// Jedis sends a pattern with a tag only to the node that its list names for that.
+#[test]
+fn a_former_stand_in_refuses_a_sum_whoever_gave_the_list() {
+    for command in ["SCAN 0", "KEYS *", "KEYS {bar}*", "DBSIZE", "FLUSHALL"] {
+        let mut rig = former_stand_in();
+        assert_eq!(refusal_on_new_connection(&mut rig, command).unwrap(), "-CLUSTERDOWN");
+        assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
+    }
+}
+
+/// To the node, this client has reloaded its list from another node, as it was told to.
+#[test]
+#[should_panic(expected = "bug 15")]
+fn known_bug_15_a_client_that_keeps_its_old_list_is_refused_again() {
+    let mut rig = former_stand_in();
+    let client = connect(&mut rig);
+    assert_eq!(refusal(&mut rig, client, "KEYS {bar}*").unwrap(), "-CLUSTERDOWN");
+    let again = refusal(&mut rig, client, "KEYS {bar}*").unwrap();
+    assert_ne!(again, "*0", "bug 15: the tag's shard was not asked");
 }
