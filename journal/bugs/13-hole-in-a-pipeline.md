@@ -44,16 +44,22 @@ The independent check holds this argument to be right. Even proof that a program
 For the same reason nothing proves that a client *has* read its error, so the refusals cannot safely be shorter. An acknowledgement is the host's. A repeat of the failed command is what a pipeline of
 `INCR`s or pops sends anyway. Only `WB.WRITES` is proof. It ends the refusals at once, and with `STRICT` there is no hole whatever the timing.
 
-The same holds across slots for a client that repeats a whole pipeline whose first reply is `TRYAGAIN`, as go-redis does unless its re-sends are off. If the tail had not arrived when that reply left,
-it can be applied twice. For a connection that has never pipelined, only never to say `TRYAGAIN` would avoid that. For one that has, the node could say `UNKNOWN` instead, or refuse every slot for those 10 s.
-Neither has been tried: the first hides that a lone write is safe to repeat, and the second lets one failed shard stop a pooled connection's writes to all the others.
+We also weighed a challenge: hold refusals back for random times, and see whether the client falls silent and resumes just as they leave. That would show that it has read the first error.
+But the refusals would then end early in a *later* pipeline that pauses for half a second, which is safe today. So the refusals are as long as they were.
+The audit [charges them to the fault](../../audit/README.md#what-a-polite-stop-is-not-charged-with) behind their first error.
+
+**A tail that is repeated.** go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`. With one shard down, and a stall of the uplink between the second and the third of three pushes, it
+pushed the third to a healthy shard four times, as a plain and as a cluster client. A first command with anything behind it now gets `UNKNOWN` on a connection that has pipelined, and the push is applied once.
+Other cluster clients repeat refused commands one by one, so they would leave out the first and make a hole. On the cluster address the rule therefore holds only for a client that names its library as go-redis, as that does by default.
+
+The repeat remains if only the first command had arrived, or only reads on a connection that has never pipelined a write. The node then sees a lone command, whose client must be told that it is safe to repeat.
 `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
 
 **Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
-A connection that has always waited for its replies pays nothing.
+A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer retries it by itself. A connection that has always waited for its replies pays nothing.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
-`redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs.
-The tests named `known_bug_13_…` show the first and the third case, and the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
+`redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` shows the repeat.
+The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.
