@@ -12,11 +12,10 @@ use crate::record::{HOLD, MILLISECOND, Micros, Mode, Via, Window};
 /// A write that could not be sent until this long before the end of its hold is refused.
 const LAST_COMMIT: Micros = 400 * MILLISECOND;
 
-/// The faults under which a node may refuse a held write: it is stopping or holds too much, or its
-/// clock says that the time is up.
-const ENDS_HOLDS: [Kind; 7] = {
+/// The faults under which a node may refuse a held write: it is stopping or holds too much.
+const ENDS_HOLDS: [Kind; 6] = {
     use Kind::*;
-    [Stop, StopRegion, Replace, FullDisk, FailingDisk, Overload, ClockMonotonic]
+    [Stop, StopRegion, Replace, FullDisk, FailingDisk, Overload]
 };
 
 impl Judge<'_> {
@@ -74,9 +73,11 @@ impl Judge<'_> {
     }
 
     fn gave_up_early(&self, op: &Op) -> bool {
+        // After a long jump, a node cannot tell whether the shard remembers an id or a blocked pop.
+        let jump = (op.is_once || op.timeout_micros > 0).then_some(&Kind::ClockMonotonic);
         let is_excuse = |fault: &Window| {
             fault.nodes.contains(self.history.node(op))
-                && ENDS_HOLDS.iter().any(|kind| kind.name() == fault.kind)
+                && ENDS_HOLDS.iter().chain(jump).any(|kind| kind.name() == fault.kind)
         };
         let spared = if op.outcome == Outcome::Refused { LAST_COMMIT } else { 0 };
         !op.got_no_reply

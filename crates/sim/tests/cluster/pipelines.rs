@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge;
-use waybill_sim::system::{Feature, Features, Plan};
+use waybill_sim::system::{Feature, Features, Plan, World};
 
 use crate::script::{Script, millis, read, write};
 
@@ -341,4 +341,58 @@ fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
     }
     #[cfg(feature = "mutations")]
     assert_eq!(last_reply(60, || switch::take_out([gateway::Rule::CrossingInputIsPipelined])), "2");
+}
+
+/// The writes are in flight at the jump, or wait for a cut to heal. A pop has parked.
+#[test]
+fn held_writes_outlast_a_jump_of_their_nodes_clocks() {
+    let succeeds = |is_cut: bool, jump: fn(&mut World, usize, Duration), take_rules_out: fn()| {
+        let mut script = Script::new(Plan::new(1, 3));
+        take_rules_out();
+        let [client, worker] =
+            [0; 2].map(|node| script.connect(node, Reads::Linearizable, millis(20_000)));
+        let tag = script.tag(0);
+        let pop = script.send(worker, vec![write(format!("BLPOP {tag}q 0"))]);
+        script.wait(1000);
+        if is_cut {
+            script.cut_off(0);
+            script.wait(2000);
+        }
+        let writes = [format!("APPEND {tag}a 1,"), format!("RPUSH {tag}q i1")].map(write);
+        let writes = script.send(client, writes.into());
+        script.wait(10);
+        jump(&mut script, 0, Duration::from_secs(2400));
+        script.wait(3000);
+        script.heal();
+        script.finish(writes.clone());
+        let is_served = script.all_succeeded(writes);
+        if is_served {
+            script.finish(pop.clone());
+            assert!(script.all_succeeded(pop.clone()), "{:?}", script.answer(pop.start));
+            script.end();
+        }
+        is_served
+    };
+    for is_cut in [false, true] {
+        assert!(succeeds(is_cut, World::jump_monotonic, || {}));
+        assert!(succeeds(is_cut, World::jump_both, || {}));
+    }
+    #[cfg(feature = "mutations")]
+    assert!(!succeeds(false, World::jump_monotonic, || {
+        switch::take_out([gateway::Rule::SkipsEndNoHolds])
+    }));
+}
+
+/// Seed 15000124, and the judge's own mistake. Such a pop leaves the line, as one whose connection closes does.
+#[test]
+fn a_pop_that_a_stopping_node_refuses_gives_up_its_place() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let (client, tag) = (script.client(0), script.tag(0));
+    let asks = [format!("APPEND {tag}a 1,"), format!("BLPOP {tag}q 30")].map(write);
+    let calls = script.send(client, asks.into());
+    script.wait(1000);
+    script.leave(0);
+    script.finish(calls.clone());
+    assert_eq!(script.history.calls[calls.end - 1].error_code(), Some("TRYAGAIN"));
+    script.end();
 }
