@@ -67,7 +67,7 @@ func buffered(r *Run) {
 
 func checkHeld(h *History, r *Report) {
 	for _, op := range h.Of("pipe.held") {
-		if !op.Failed("UNSENT") && h.Profile != "full" && !h.WasDeaf(op) && !h.HasJumped(op) {
+		if !op.Failed("UNSENT") && h.Profile != "full" && !h.WasDeaf(op) {
 			r.Expect("held", op.Done() || h.MetDeadSocket(op), op.Got, "%v", op)
 		}
 	}
@@ -80,7 +80,7 @@ func (c *cutShort) mayEndAt(op *Op, pause Time) bool {
 		return pause >= 20*ms
 	}
 	age := op.Got - failed.Sent
-	return age >= 10*sec && pause >= 500*ms || age >= 20*sec && pause >= 20*ms
+	return age >= refusalsLastAtLeast && pause >= 500*ms || age >= 20*sec && pause >= 20*ms
 }
 
 func checkPipelines(h *History, r *Report) {

@@ -26,12 +26,14 @@ func checkTimeouts(h *History, r *Report) {
 
 func checkPoliteStop(h *History, r *Report) {
 	var conns map[int][]*Op
+	var served servedWrites
 	for _, f := range h.Faults {
 		if f.Kind != "stop-node" || !h.IsAlone(f) || h.Profile == "full" || h.Profile == "moves" {
 			continue
 		}
 		if conns == nil {
 			conns = groupBy(h.Ops, func(op *Op) int { return op.Conn })
+			served = groupBy(slices.DeleteFunc(slices.Clone(h.Ops), func(op *Op) bool { return !op.IsWrite() || !op.Done() }), nodeAndSlot)
 		}
 		for _, ops := range conns {
 			var past cutShort
@@ -39,7 +41,7 @@ func checkPoliteStop(h *History, r *Report) {
 				// On a busy machine, uploads are refused with no fault at all.
 				isExempt := op.Failed("BROKEN", "ERR") || op.Mode == "cluster" || op.Role == "pipe.upload" || op.WasProvoked() || op.Mode == "stranger" || op.WasDenied()
 				if op.IsWrite() && op.Sent > f.Begin && op.Got < f.To && !f.Struck(op.Node) && !isExempt {
-					r.Expect("polite-stop", op.Done() || h.isEarlierFaults(past.firstError(op), f), op.Got, "%v", op)
+					r.Expect("polite-stop", op.Done() || h.isEarlierFaults(past.firstError(op), f, served), op.Got, "%v", op)
 				}
 				past.note(op)
 			}
@@ -47,25 +49,35 @@ func checkPoliteStop(h *History, r *Report) {
 	}
 }
 
-// isEarlierFaults says that an error came before the stop began, during another kind of fault or in the 3 s after it.
-func (h *History) isEarlierFaults(failed *Op, stop *Fault) bool {
+// servedWrites are the writes that succeeded, by nodeAndSlot.
+type servedWrites map[[2]string][]*Op
+
+func nodeAndSlot(op *Op) [2]string { return [2]string{op.Node, op.Slot()} }
+
+// isEarlierFaults says that an error came before the stop began, and before its node was over another kind of fault.
+// That is 3 s after the node has served the error's slot again, which takes long on a busy machine.
+func (h *History) isEarlierFaults(failed *Op, stop *Fault, served servedWrites) bool {
 	return failed != nil && failed.Got < stop.Begin && slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		return f.Kind != "stop-node" && f.During(failed.Sent-3*sec, failed.Got)
+		showsRecovery := func(op *Op) bool { return op.Sent >= f.End && op.Got+3*sec < failed.Sent }
+		return f.Kind != "stop-node" && f.Begin <= failed.Got && !slices.ContainsFunc(served[nodeAndSlot(failed)], showsRecovery)
 	})
 }
 
-// After a write has failed, a connection that has pipelined is refused that write's slot for at most this long.
-const refusalsLast = 21 * sec
+// After a write has failed, a connection that has pipelined is refused that write's slot for at most 21 s.
+// A pipeline that begins in the first 10 s has 21 s of its own, so the most is 31 s.
+const refusalsLastAtLeast, refusalsLast = 10 * sec, 21 * sec
 
 // cutShort follows one connection, to find the error that a refusal is left over from.
 type cutShort struct {
 	previous     *Op
+	batchSent    Time // When the pipeline of `previous` began
 	hasPipelined bool
 	failures     map[string]*Op // By slot: its latest write that was not refused for an earlier one, if that failed
 }
 
 func (c *cutShort) note(op *Op) {
 	c.hasPipelined = c.hasPipelined || c.previous != nil && c.previous.IsWrite() && op.Sent < c.previous.Got
+	c.batchSent = c.pipelineBegan(op)
 	if c.previous = op; c.failures == nil {
 		c.failures = map[string]*Op{}
 	}
@@ -76,10 +88,24 @@ func (c *cutShort) note(op *Op) {
 	}
 }
 
+func (c *cutShort) pipelineBegan(op *Op) Time {
+	if c.previous != nil && c.previous.Batch == op.Batch {
+		return c.batchSent
+	}
+	return op.Sent
+}
+
 // firstError gives the failed write that the op was refused for, or nil if there is none that could explain it.
 func (c *cutShort) firstError(op *Op) *Op {
 	failed := c.failures[op.Slot()]
-	if failed == nil || !op.IsBehindFailure() || !c.hasPipelined || op.Sent-failed.Got > refusalsLast {
+	if failed == nil || !op.IsBehindFailure() || !c.hasPipelined {
+		return nil
+	}
+	since := failed.Got
+	if began := c.pipelineBegan(op); began < since+refusalsLastAtLeast {
+		since = max(since, began)
+	}
+	if op.Sent-since > refusalsLast {
 		return nil
 	}
 	return failed
