@@ -13,13 +13,14 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 | A clock is slow | 13009653, 13013841 |
 | A large write is refused with no fault | 13006200, 13011519 |
 
-Of 600 seeds from 15000000, three fail at `29780fd4`.
+Of 600 seeds from 15000000, three fail at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md).
 
 | Verdict | Seed | |
 |---|---|---|
 | A late reply is not in doubt | 15000074 | A shard's only replica was frozen with both its clocks, while its links were being cut. It looks like [bug 21](bugs/21-one-machines-clock.md) |
-| A blocked pop lost its place | 15000124 | Its node was stopping, and [refused it](bugs/15-short-scans-and-early-nil.md). The judge of waiters does not know that refusal |
 | An entry is in doubt for no reason | 15000257 | Not traced. Nothing is lost |
+
+Seed 15000156 has that last verdict too, at `8ba0b2d9`.
 
 ## A job can be lost without a ledger entry
 
@@ -40,11 +41,12 @@ Of 600 seeds from 15000000, three fail at `29780fd4`.
 - **A key can outlive its expiry by a fraction of a second** with right clocks, if its shard's nodes are [very short of CPU](bugs/new-starved-nodes-lengthen-lives.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
-- **A cluster client's `SCAN` or `KEYS` can leave out a shard** if its list of masters is old and [no node that it asks knows that](bugs/15-short-scans-and-early-nil.md).
+  go-redis can also apply a pipeline's tail twice, if only its first command had arrived when that got `TRYAGAIN`.
+- **A cluster client's `SCAN` or `KEYS` can leave out a shard** if it [keeps an old list of masters](bugs/15-short-scans-and-early-nil.md) after `CLUSTERDOWN`, or another client at its address got that error in its place.
 
 ## Errors with no fault, and stalls
 
-- A jump of a node's monotonic clock [ends the holds](bugs/new-jump-ends-a-hold.md) of the writes in flight.
+- A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent, and a blocked pop.
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - In a tie of two voters under long one-way lag, a sound clock can step back to a slow one, by 80 ms in 12016828 at `6b06d6e5`.

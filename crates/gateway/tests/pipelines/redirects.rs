@@ -72,3 +72,18 @@ fn a_redirect_with_no_fault_keeps_no_slot_refused_for_long() {
 fn a_home_that_fails_behind_a_redirect_cuts_the_pipeline_like_any_fault() {
     assert!(!is_served_again(19_000, |rig| rig.gateway.handle_link_down(rig.now, NEAR[0])));
 }
+
+/// The node cannot tell that the second write comes from a client which has repeated the first.
+#[test]
+#[should_panic(expected = "known bug")]
+fn known_bug_a_home_that_stops_just_behind_a_redirect_fails_no_write() {
+    let mut rig = Rig::in_cluster();
+    let client = rig.client_at(Entrance::Cluster);
+    rig.open(FAR, Duration::from_millis(60));
+    rig.increment(client, FIRST);
+    assert_eq!(rig.wait(client, 100), ["-MOVED"]);
+    rig.respond(NEAR[0], Response::Status(Status { node_is_stopping: true, ..open() }));
+    rig.increment(client, FIRST);
+    let replies = rig.wait(client, 100);
+    assert!(replies.is_empty(), "known bug: the write got {replies:?}");
+}
