@@ -33,7 +33,6 @@ Seed 15000156 has that last verdict too, at `8ba0b2d9`.
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine or a replica that got the write restarts](bugs/17-lives-ended-early.md) before the shard has settled the outage.
-- **`undo-restore` undoes an earlier restore** of the same day, on a node on which the restore that is meant [was never run](bugs/11-undo-of-a-repeated-restore.md).
 - **Lives are longer by an outage** in which a write came late to every replica that is up, if [its author is gone](bugs/17-lives-ended-early.md).
 - **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.

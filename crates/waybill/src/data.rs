@@ -51,6 +51,9 @@ pub enum Command {
     UndoRestore {
         #[command(flatten)]
         node: Node,
+        /// The id that `restore` printed on this node; needed once the restored shard has run
+        #[arg(long, conflicts_with = "to")]
+        id: Option<String>,
         /// Only these of the node's shards
         #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
         shard: Vec<ShardId>,
@@ -147,17 +150,21 @@ impl Command {
                     accept_loss,
                     is_same_cluster: same_cluster,
                 };
-                restore.run()?.iter().for_each(|restored| print_restored(restored, config));
+                let restored = restore.run()?;
+                restored.iter().for_each(|restored| print_restored(restored, config));
+                if let Some(id) = restored.iter().find_map(|it| it.undo_id.as_ref()) {
+                    println!("To undo this on {name}, run `waybill undo-restore` with --id {id}");
+                }
                 println!(
                     "Start the nodes once all replicas are stopped and restored from this same \
                      folder. To mend one node, do not restore it: start it with an empty folder."
                 );
             }
-            Command::UndoRestore { node: Node { config, name }, shard, to } => {
+            Command::UndoRestore { node: Node { config, name }, id, shard, to } => {
                 let config = Config::load(&config)?;
                 let all = match to {
                     Some(earlier) => vec![backup::undo_restore_to(&config, &name, &earlier)?],
-                    None => backup::undo_restore(&config, &name, &shard)?,
+                    None => backup::undo_restore(&config, &name, &shard, id.as_deref())?,
                 };
                 for undone in all {
                     let (shard, from) = (undone.shard, undone.from);
@@ -201,7 +208,7 @@ impl Command {
 }
 
 fn print_restored(restored: &backup::Restored, config: &Config) {
-    let backup::Restored { shard, date: time, slots, keys, bytes, set_aside } = restored;
+    let backup::Restored { shard, date: time, slots, keys, bytes, set_aside, .. } = restored;
     println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
     println!("Its slots: {}.", if slots.is_empty() { "none".into() } else { slots.to_string() });
     if *bytes > config.limits.max_memory {

@@ -169,6 +169,11 @@ pub fn succeeds(mut command: Command) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
+/// The option by which `undo-restore` knows the restore that printed this.
+pub fn id_option(printed: &str) -> String {
+    printed.lines().find_map(|line| Some(&line[line.find("--id ")?..])).unwrap().into()
+}
+
 pub fn is_refused(command: Command, reason: &str) {
     Process::spawn(command).assert_fails_with(reason);
 }
