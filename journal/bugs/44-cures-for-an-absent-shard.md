@@ -1,11 +1,14 @@
-# 44. The documented cures for an absent shard fail
+# 44. The documented cures for an absent shard failed
 
-**Open.** No fix has been attempted yet.
+**Fixed.**
 
-**How it showed.** After a power cut, `trust-disk --without-shard` does not get a healthy shard serving if the absent shards have most of the nodes, whether they are dead or were never started. It also refuses if the absent shard was added on the same nodes, unless `--shard` is given.
+**How it showed.** After a power cut, `trust-disk --without-shard` did not get a healthy shard serving if the absent shards had most of the nodes, whether they were dead or had never been started. It also refused if the absent shard was added on the same nodes, unless `--shard` was given.
 
-**Cause.** A cold start needs half of the wall clocks in the cluster file, those of excused shards included. `trust-disk` also wants to vouch for the excused shard's empty folder.
+**Cause.** A cold start needed half of the wall clocks in the cluster file, those of excused shards included. `trust-disk` also wanted to vouch for the excused shard's empty folder.
 
-**Fix.** Planned: count only the wall clocks of shards that are not excused, and skip those shards' folders.
+**Fix.** A node that has an excuse does not count the nodes that host only excused shards. It still needs half of the others, listens for 5 s first, and starts no later than most of those that it hears. Its peers take the time from it.
+The excuse ends once it has the time. `trust-disk` skips the folders of excused shards. A restarted shard still waits for every shard that is not excused.
 
-**Test.** `known_bug_44_a_shard_serves_again_once_two_dead_shards_are_excused`, in `crates/sim/tests/cluster/known_bugs.rs`, is expected to fail.
+**Cost.** Such a start goes by fewer wall clocks, and misses a step of the calendar that only the excused shards have logged. No life ends early unless most of the shard's own clocks are ahead, as at any other start.
+
+**Test.** `a_shard_serves_again_once_two_dead_shards_are_excused_and_ends_no_life_early` in `crates/sim/tests/cluster/lives.rs`, and `a_shard_that_was_added_on_nodes_that_then_restarted_can_be_excused` in `crates/waybill/tests/deploying.rs`.

@@ -236,6 +236,24 @@ fn a_shard_on_a_new_host_and_on_old_nodes_takes_the_place_of_the_first() {
 }
 
 #[test]
+fn a_shard_that_was_added_on_nodes_that_then_restarted_can_be_excused() {
+    let mut site = Site::found(2);
+    set(&mut site.connect(2, Some("app")), "k");
+    site.run("add-shards --config cluster.toml --region a=a-0 --region b=b-0").unwrap();
+    for name in ["a-0", "b-0"] {
+        site.kill(name);
+        site.start(name, "cluster.toml", name);
+    }
+    eventually("the start", || site.log("a-0").contains("listening").then_some(()));
+    site.kill("a-0");
+    let trust = "trust-disk --config cluster.toml --name a-0 --accept-risk --without-shard";
+    assert!(site.run(&format!("{trust} 0,1")).unwrap_err().contains("a shard that waits"));
+    site.run(&format!("{trust} 1")).unwrap();
+    site.start("a-0", "cluster.toml", "a-0");
+    set(&mut site.connect(3, Some("app")), "k");
+}
+
+#[test]
 fn init_and_status_say_what_a_layout_survives() {
     let site = Site::found(1);
     let mut regions = String::new();

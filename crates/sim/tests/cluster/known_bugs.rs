@@ -7,21 +7,7 @@ use resp::Reply;
 use waybill_sim::system::{Capacity, Feature, Plan};
 
 use crate::scene::Scene;
-use crate::script::{Script, raw, write};
-
-#[test]
-#[should_panic(expected = "bug 44")]
-fn known_bug_44_a_shard_serves_again_once_two_dead_shards_are_excused() {
-    let mut script = Script::new(Plan::new(3, 4));
-    (0..3).for_each(|shard| script.stop_shard(shard));
-    script.wait(1000);
-    script.excuse(0, &[1, 2]);
-    script.start_shard(0);
-    script.wait(45_000);
-    let (client, key) = (script.client(0), script.tag(0));
-    let answer = script.ask(client, write(format!("RPUSH {key}jobs a")));
-    assert_eq!(answer, "1", "bug 44: the healthy shard does not serve");
-}
+use crate::script::{Script, raw};
 
 #[test]
 #[should_panic(expected = "bug 46")]
