@@ -830,16 +830,6 @@ fn with_one_of_three_regions_down_a_node_restarts_only_on_a_trusted_disk() {
     assert!(site.run(&format!("{trust} --accept-risk")).unwrap_err().contains("is empty"));
 }
 
-/// A dead node exports no metric of its own, so only Prometheus's `up` can tell of it.
-#[test]
-#[should_panic(expected = "bug 47")]
-fn known_bug_47_a_critical_alert_needs_no_live_node() {
-    let alerts = include_str!("../../../deploy/alerts.yml");
-    let critical = alerts.split("- alert:").filter(|rule| rule.contains("severity: critical"));
-    let count = critical.filter(|rule| rule.contains("up{") || rule.contains("absent(")).count();
-    assert!(count > 0, "bug 47: nothing critical fires when every node is down");
-}
-
 /// `/ready` says yes while the node's replica is catching up, so it cannot stand for `/can-stop`.
 #[test]
 #[should_panic(expected = "bug 52")]

@@ -1,5 +1,6 @@
 //! Real processes whose disks are lost, old, torn, damaged, full, saved and restored.
 
+mod alerts;
 mod backup;
 mod bound;
 mod catch_up;
