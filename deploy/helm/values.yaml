@@ -15,6 +15,10 @@ regions:
   - { name: eu, nodes: 1, nodeSelector: {} }
   - { name: ap, nodes: 1, nodeSelector: {} }
 
+# Nodes that do not start, such as [eu-2, ap-2]. A new pod of one waits in its container `hold`, where
+# you can run `form`, `restore` and the other commands for a stopped node. It goes on once you take it out.
+held: []
+
 # Set this if `waybill init` was given --http-login.
 httpLogin: false
 

@@ -832,9 +832,28 @@ fn with_one_of_three_regions_down_a_node_restarts_only_on_a_trusted_disk() {
 
 /// `/ready` says yes while the node's replica is catching up, so it cannot stand for `/can-stop`.
 #[test]
-#[should_panic(expected = "bug 52")]
-fn known_bug_52_the_chart_lets_no_drain_go_by_readiness_alone() {
+fn the_chart_lets_no_drain_go_by_readiness_alone() {
     let chart = include_str!("../../../deploy/helm/templates/nodes.yaml");
-    let evicts = chart.contains("maxUnavailable: 1") && chart.contains("path: /ready,");
-    assert!(!evicts, "bug 52: a drain may evict a second replica while the first catches up");
+    assert!(chart.contains("\n  maxUnavailable: 0\n") && !chart.contains("AlwaysAllow"));
+}
+
+/// `scripts/check-deploy` renders the chart, and grows and restores a cluster in this way.
+#[test]
+fn the_chart_holds_a_node_until_it_is_released() {
+    let chart = include_str!("../../../deploy/helm/templates/nodes.yaml");
+    assert!(
+        chart.contains(r#"$.Files.Get "hold.sh" | toJson }}, hold, /etc/waybill-held/$(NODE)]"#)
+    );
+    let folder = TempDir::new().unwrap();
+    // In place of a sleep, each turn of the loop is counted, and the third releases the node.
+    let sleep = r#"sleep() { turns=x$turns; echo turn; [ $turns != xxx ] || rm eu-0; };"#;
+    let script = format!("{sleep}\n{}", include_str!("../../../deploy/helm/hold.sh"));
+    File::create(folder.path().join("eu-0")).unwrap();
+    for (node, turns) in [("eu-1", 0), ("eu-0", 3)] {
+        let mut hold = Command::new("sh");
+        let output =
+            hold.args(["-c", &script, "hold", node]).current_dir(&folder).output().unwrap();
+        assert!(output.status.success());
+        assert_eq!(String::from_utf8(output.stdout).unwrap().matches("turn\n").count(), turns);
+    }
 }

@@ -1,4 +1,4 @@
-{{/* What a node's pod and its `form` job share. Each takes the root and a region. */}}
+{{/* What a node's containers and its `form` job share. Each takes the root and a region. */}}
 
 {{- define "waybill.container" -}}
 image: {{ required "set `image` to the one that you built" .root.Values.image | quote }}
