@@ -7,8 +7,11 @@
 **Cause.** A node checked only the name in its own certificate.
 
 **Fix.** At a start and at a reload, a node that has peers verifies its own certificate as they would, for both ends of a link. At a reload it also does so against the authorities that it had before,
-since its peers may still have those. Files that have not changed pass, so an expired certificate keeps no user from being removed. A node cannot see whether a peer has reloaded a new authority.
+since its peers may still have those. Files that have not changed pass, so an expired certificate keeps no user from being removed.
 
-**Cost.** A node with peers does not start if its certificate is not valid by its own date. An authority cannot be added and used in one reload.
+That left two siblings: a reload could drop an authority while peers still showed certificates of it, or use one that a peer had not loaded. Open links keep their first certificates, so they cannot tell. A reload that changes the node's
+certificate or authorities now dials every other node with the new ones. It is refused if TLS fails where it did not with the old ones, or if it drops an authority and a node does not answer.
 
-**Test.** `a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start`, in `crates/waybill/tests/deploying.rs`.
+**Cost.** A node with peers does not start if its certificate is not valid by its own date. An authority cannot be added and used in one reload. While a node is down, only a restart drops an authority. A reload of certificates waits up to 12 s for a node that hangs, and a SIGTERM waits behind it.
+
+**Test.** `a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start` and `a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old`, in `crates/waybill/tests/deploying.rs`.

@@ -540,6 +540,57 @@ fn a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start()
 }
 
 #[test]
+fn status_names_the_nodes_that_keep_a_removed_user() {
+    let site = Site::found(2);
+    (2..=3).for_each(|host| set(&mut site.connect(host, Some("app")), "k"));
+    let await_flagged = |wanted: serde_json::Value| {
+        eventually("the finding", || {
+            let (Ok(text) | Err(text)) = site.run("status --config cluster.toml --json");
+            let status: serde_json::Value = serde_json::from_str(&text).unwrap();
+            let mut findings = status["findings"].as_array().unwrap().iter();
+            let nodes = findings.find(|it| it["kind"] == "other-users").map(|it| &it["nodes"]);
+            (status["nodes_answering"] == 2 && nodes.cloned().unwrap_or_default() == wanted)
+                .then_some(())
+        });
+    };
+    await_flagged(serde_json::Value::Null);
+    site.edit(|file| file.replace("name = \"app\"", "name = \"another\""));
+    await_flagged(["a-0", "b-0"].into());
+    site.reload("a-0", "reloaded addresses");
+    await_flagged(["b-0"].into());
+    site.reload("b-0", "reloaded addresses");
+    await_flagged(serde_json::Value::Null);
+}
+
+/// Both nodes read one folder, but each has only what was there at its last reload.
+#[test]
+fn a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old() {
+    let mut site = Site::found(2);
+    (2..=3).for_each(|host| set(&mut site.connect(host, Some("app")), "k"));
+    site.run("init --dir spare --region a=127.0.0.2").unwrap();
+    let authorities = site.path("certs/ca.pem");
+    let [old, new] = [&authorities, &site.path("spare/certs/ca.pem")]
+        .map(|file| fs::read_to_string(file).unwrap());
+    let (both, refused) = (old + &new, "not reloaded: b-0 and this node would refuse each other");
+    fs::write(&authorities, &both).unwrap();
+    site.reload("a-0", "reloaded addresses");
+    fs::copy(site.path("spare/certs/ca.key"), site.path("certs/ca.key")).unwrap();
+    site.run("certify --config cluster.toml --name a-0").unwrap();
+    site.reload("a-0", refused);
+    site.reload("b-0", "reloaded addresses");
+    site.reload("a-0", "reloaded addresses");
+
+    fs::write(&authorities, &new).unwrap();
+    site.reload("a-0", refused);
+    site.kill("b-0");
+    site.reload("a-0", "not reloaded: ca.pem drops an authority, and b-0 cannot be asked");
+    site.run("certify --config cluster.toml --name b-0").unwrap();
+    site.start("b-0", "cluster.toml", "b-0");
+    set(&mut site.connect(3, Some("app")), "k");
+    site.reload("a-0", "reloaded addresses");
+}
+
+#[test]
 fn only_its_owner_can_read_a_file_with_password_hashes() {
     let site = Site::init(1);
     assert_eq!(fs::metadata(site.path("cluster.toml")).unwrap().mode() & 0o077, 0);
