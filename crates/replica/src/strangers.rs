@@ -3,7 +3,7 @@
 //! An added shard gets its first slots only once every active shard has logged that. So a shard that
 //! knows nothing of one that has slots has gone back in time, together with its cluster file and every
 //! shard that could have told it. Any of its slots may be the stranger's, so it serves none until its
-//! map knows that shard.
+//! map knows that shard, and that has answered it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -49,9 +49,15 @@ impl Strangers {
     }
 
     /// Follows the shard's map. Returns what to log, so that the replicas which no stranger reaches stop too.
-    pub fn review(&mut self, latest: Time, map: &OwnerMap) -> Option<OwnerMap> {
-        self.shards.extend(map.heard_since(*self.started.get_or_insert(latest)));
-        self.shards.retain(|&shard| map.state(shard) == ShardState::Joining);
+    pub fn review(
+        &mut self,
+        latest: Time,
+        map: &OwnerMap,
+        has_answered: impl Fn(ShardId) -> bool,
+    ) -> Option<OwnerMap> {
+        let is_unknown = |&shard: &ShardId| map.state(shard) == ShardState::Joining;
+        self.shards.extend(map.heard_since(*self.started.get_or_insert(latest)).filter(is_unknown));
+        self.shards.retain(|shard| is_unknown(shard) || !has_answered(*shard));
         let mut news = None::<OwnerMap>;
         for &shard in std::mem::take(&mut self.just_heard).intersection(&self.shards) {
             if map.last_heard(shard).is_none_or(|heard| heard + LOG_AGAIN < latest) {
