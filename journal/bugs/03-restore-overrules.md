@@ -20,12 +20,20 @@ founded slots the present time as their epoch even if it had not heard from ever
 Always taking the lowest epoch would be simpler. But then one shard whose restore is undone, after the whole cluster was restored, would take slots from the others that serve them.
 
 **Cost.** A slot that a running shard has forgotten comes back only by a restore of that shard. A node that was left out of a restore cannot be restored once its shard runs, and
-copies its peers instead. `restore --shard` dials the named shards too, which takes 2 s if a machine is switched off. A claim has one more field. If all the earlier shards are restored with an old file and
-an added shard is started later on its old disks, that shard gets its slots back, and what was written to them in between is set aside.
+copies its peers instead. `restore --shard` dials the named shards too, which takes 2 s if a machine is switched off. A claim has one more field.
 
-An independent check found that restored shards still won if they moved the slot before they met the added one, and [that is fixed](16-two-owners.md). It left the last cost as it is. Two histories of the slot then hold acknowledged
-writes, and the added shard's disks are the same whether it was meant to go or was only down. The operator chooses by giving the nodes a file that has it.
+An independent check found that restored shards still won if they moved the slot before they met the added one, and [that is fixed](16-two-owners.md).
+
+**The opposite case.** If all the earlier shards were restored with an old file, and the added shard was started days later on its old disks, it took its slots back, and all that had been written to them since was set aside.
+An id for each added shard would not help, since the restored shards get the very file that it had. What differs is that one history ended before the other began. So each shard records when it last ran a write.
+An added shard that is starting makes no claim against shards that began to serve after that, and after it was last heard serving. It sets its own keys aside. One that runs, or has served since, keeps its slots as before.
+
+For that, a cluster's only shard gives its slots an epoch with its first write. That can be above the added shard's, so a shard that has heard a stranger serves again only once the stranger has answered its map.
+
+The two times are order times of shards that were not in touch, so wall clocks that were far off can choose the wrong side. Either way the loser's keys are set aside, and `status` says so. Shards that come back from snapshots
+of their disks have their old epochs, and so still lose to an added shard, as does a shard that was wrongly started on an excuse.
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_restore_of_some_shards_changes_no_owner_that_the_map_names`, `a_restore_of_both_sides_of_a_later_move_can_be_undone` and
-`a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too. `disks/regrouping.rs` has the refusal on real processes.
+`a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too, and so are
+`an_added_shard_that_is_started_late_takes_no_slot_from_a_restored_cluster` and `an_added_shard_that_has_served_since_the_restore_keeps_its_slots_through_a_restart`. `disks/regrouping.rs` has the refusal on real processes.
 Default seeds now name a running shard in `--shard`.
