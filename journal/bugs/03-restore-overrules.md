@@ -30,8 +30,10 @@ An added shard that is starting makes no claim against shards that began to serv
 
 For that, a cluster's only shard gives its slots an epoch with its first write. That can be above the added shard's, so a shard that has heard a stranger serves again only once the stranger has answered its map.
 
-The two times are order times of shards that were not in touch, so wall clocks that were far off can choose the wrong side. Either way the loser's keys are set aside, and `status` says so. Shards that come back from snapshots
-of their disks have their old epochs, and so still lose to an added shard, as does a shard that was wrongly started on an excuse.
+The two times are order times of shards that were not in touch, so wall clocks that were far off can choose the wrong side. Either way the loser's keys are set aside, and `status` says so.
+
+Shards that come back from snapshots have their old epochs. When they first hear of the added shard, they claim anew those of its slots that they have written to since, and the same rule decides. A shard that was wrongly
+started on an excuse still loses to the shard that it excused, as `trust-disk` warns.
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_restore_of_some_shards_changes_no_owner_that_the_map_names`, `a_restore_of_both_sides_of_a_later_move_can_be_undone` and
 `a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too, and so are
