@@ -16,3 +16,9 @@ An import also fails if a database of Redis got its first keys while it ran, whi
 **Test.** `a_mirror_that_succeeds_leaves_no_finished_job_in_waybill` and `a_stream_whose_entries_have_many_fields_is_copied` in `crates/waybill/tests/migrating`.
 
 **Checked.** An independent check read the change and found no fault. It added `an_import_fails_if_a_database_gets_its_first_keys_meanwhile` and `an_import_waits_for_a_server_that_has_not_learnt_the_time`.
+
+A second check found two more, which are fixed:
+
+- An import from a Redis that was still loading its one large key exited with 0, and had copied nothing of 6 million jobs. Redis answers `INFO` meanwhile, and lists no database until it has a whole key.
+  A replica that has lost its master likewise passes for a server with old keys or none. An import now refuses both. The test is `an_import_refuses_a_redis_that_is_loading_or_has_lost_its_master`.
+- A mirror never replaced a large collection with a string, and exited with 1 however often it ran. The test is `a_mirror_replaces_a_large_collection_with_a_string`.

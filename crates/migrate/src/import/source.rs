@@ -137,7 +137,8 @@ impl Inventory {
         };
         for (master, address) in inventory.masters.addresses.clone().into_iter().enumerate() {
             let mut server = source.connect(&address, only.map_or(0, |pair| pair.from))?;
-            let listing = text(server.call(&[b"INFO", b"keyspace"])?)?;
+            let listing = text(server.call(&[b"INFO", b"default"])?)?;
+            check_has_its_data(&address, &listing)?;
             let databases = listing.lines().filter_map(parse_database);
             for listed in databases.filter(|it| only.is_none_or(|pair| pair.from == it.number)) {
                 inventory.add(&address, listed);
@@ -176,6 +177,19 @@ impl Inventory {
             ));
         }
     }
+}
+
+/// Such a server answers `INFO`, and would pass for one with fewer keys or with older ones.
+fn check_has_its_data(address: &Address, info: &str) -> Result<()> {
+    let problem = info.lines().find_map(|line| match line {
+        "loading:1" => Some("is loading its data; import when it has finished"),
+        "master_link_status:down" => Some(
+            "is a replica that is out of touch with its master, so its keys may be old or missing; \
+             import from the master, or first promote this one with REPLICAOF NO ONE",
+        ),
+        _ => None,
+    });
+    problem.map_or(Ok(()), |it| Err(Failure::Lasting(format!("Redis at {address} {it}"))))
 }
 
 #[derive(Debug, PartialEq)]

@@ -224,6 +224,16 @@ fn a_mirror_that_succeeds_leaves_no_finished_job_in_waybill() {
 }
 
 #[test]
+fn a_mirror_replaces_a_large_collection_with_a_string() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    let mut source = redis.client();
+    run(&mut source, &format!("RPUSH jobs {}", "finished ".repeat(5000).trim_end()));
+    assert_says(import(&cluster, redis.port, ""), 0, &["Copied 1 key"]);
+    run(&mut source, "SET jobs retired");
+    assert_says(import(&cluster, redis.port, "--mirror"), 0, &["Copied 1 key", "Different: 0"]);
+}
+
+#[test]
 fn an_import_fails_if_a_database_gets_its_first_keys_meanwhile() {
     let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
     let mut source = redis.client();
@@ -235,6 +245,18 @@ fn an_import_fails_if_a_database_gets_its_first_keys_meanwhile() {
     });
     assert_says(import(&cluster, port, ""), 1, &["database 3 got its first keys"]);
     assert_says(import(&cluster, port, ""), 0, &["Copied 1 key"]);
+}
+
+/// Redis answers `INFO` meanwhile, and lists only the databases of which it has loaded a whole key.
+#[test]
+fn an_import_refuses_a_redis_that_is_loading_or_has_lost_its_master() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    let port = redis.intercept("default", || Some("$11\r\nloading:1\r\n\r\n"));
+    assert_says(import(&cluster, port, ""), 1, &["is loading"]);
+    run(&mut redis.client(), "REPLICAOF 127.0.0.1 1");
+    assert_says(import(&cluster, redis.port, ""), 1, &["out of touch with its master"]);
+    run(&mut redis.client(), "REPLICAOF NO ONE");
+    assert_says(import(&cluster, redis.port, ""), 0, &[]);
 }
 
 /// A node says so only for a moment after its start. Redis stands in for it, since both are asked alike.
