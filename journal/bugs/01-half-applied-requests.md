@@ -26,6 +26,9 @@ An independent check compared 20,000 odd forms of commands with Redis, in script
 
 It also saw that a rollback takes back messages, the waking of blocked pops and reads, receipts and what `WATCH` sees, on three shards and in two databases. A loaded script stays loaded.
 
+A second check compared 80 more expressions of Lua with Redis. Some still have another value and stop nothing: the text of a NaN or an address, random numbers, the result of `collectgarbage('step')`, a weak table after a collection,
+and a library that is given to `cjson.encode`, `cmsgpack.pack` or the iterator of `pairs({})`. None raises an error. A script that raises its own because of one keeps what it has done, as after any error of its own.
+
 **Cost.** A script can no longer probe with `pcall` for a command that Redis has, nor shrug off `OOM` or `NOPERM`. An `EVALSHA` of an unknown script aborts its `MULTI`, though Redis would run the rest: a
 shard cannot tell a script that nobody sent from one that it has evicted or missed. `next` costs one more call. An integer with a zero byte after it undoes its request, though Redis gives an ordinary error. Logs replay differently, so the store's format and the links' version rise.
 

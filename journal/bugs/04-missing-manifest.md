@@ -19,3 +19,5 @@ until the manifest, the sizes of its packs and the log have proved sound. Unused
 **Checked.** An independent check removed every combination of a lone replica's kinds of file, and emptied them too. The node refused and changed nothing, or had all its data, or waited with an empty folder and served nothing.
 The exception is the documented way to give up a log's end: without both `watermark` and the last segment, it goes on without that segment's writes. A flipped bit in a pack is found only after the log's torn tail has been cut off,
 but any start cuts that off, and it holds nothing that was acknowledged.
+
+A second check read the code again, and removed each one and each pair of the cluster file, the identity files, the lock and the shard's folder. No start served an empty shard beside files that held data.

@@ -18,3 +18,5 @@ As before, a backup ends with an error if its source fails after it has been cho
 
 **Checked.** An independent check found that one replica whose clock was far ahead failed every backup for which it answered early. Any majority will do, so the tool now takes the one with the lowest clocks, and waits for
 another answer if it needs one. The test is `a_replica_whose_clock_is_far_ahead_is_left_out_once_a_majority_can_do_without_it`.
+
+A second check restored 50 backups, taken under kills, pauses, freezes, jumps of the clocks, wiped disks and moves, into 1 to 7 shards. Each had every write that was acknowledged before it. Three more ended with an error, because their stream broke off.

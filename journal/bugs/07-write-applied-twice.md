@@ -15,3 +15,5 @@ the session anew, and the next copy of the old batch ran.
 
 **Checked.** An independent check still got a write applied twice. A batch's age is by its gateway's clock, so if that was over an hour ahead, the batch was still young when its session was forgotten. A shard now keeps a session until
 every batch that it has applied is too old to run. The test is `a_batch_is_applied_once_though_its_gateways_clock_was_hours_ahead`.
+
+A second check followed a batch through a forgotten session, a restarted one and a restore, by reading, and found no way to apply it twice.

@@ -15,3 +15,5 @@ No read or write of the other clients failed after that, and the slowest took 0.
 While doubts wait, so do the confirmations behind them.
 
 **Test.** `replies_that_nobody_reads_are_put_in_doubt_once_and_not_named_for_ever` and `a_flood_of_doubts_goes_in_parts_and_none_is_confirmed_meanwhile`, in `crates/gateway/src/shards/deliveries.rs`.
+
+An independent check pipelined 150,000 pops, with and without TLS, and read them late or in part. Every job was read or listed, and none that was read was `undelivered`.

@@ -12,3 +12,5 @@ got `UNKNOWN` after 6 s, where 1.5 s is promised. The node took 3 GiB, though it
 **Cost.** A large backlog takes one system call for each 256 KiB.
 
 **Test.** `unread_replies_are_not_moved_as_more_come_and_go_out_in_order`, in `crates/gateway/src/connection/output.rs`.
+
+An independent check read the positions and the subscribers' accounting. It also reset connections, with and without TLS, part of the way through pipelined pops of 1 kB to 900 kB. No job was lost, and none that was read was `undelivered`.
