@@ -13,20 +13,14 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 | A clock is slow | 13009653, 13013841 |
 | A large write is refused with no fault | 13006200, 13011519 |
 
-Of 600 seeds from 15000000, three fail at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md).
-
-| Verdict | Seed | |
-|---|---|---|
-| A late reply is not in doubt | 15000074 | A shard's only replica was frozen with both its clocks, while its links were being cut. It looks like [bug 21](bugs/21-one-machines-clock.md) |
-| An entry is in doubt for no reason | 15000257 | Not traced. Nothing is lost |
-
-Seed 15000156 has that last verdict too, at `8ba0b2d9`.
+Of 600 seeds from 15000000, three failed at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md), and two are [fixed](bugs/19-late-reply-after-a-freeze.md).
+Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 
 ## A job can be lost without a ledger entry
 
 - **A late reply is missed if both clocks of every node stood still, or of a majority that is out of touch with the rest**, which [nothing can show](bugs/21-one-machines-clock.md).
-  It is also missed if a freeze of both clocks for [under 0.6 s](bugs/19-late-reply-after-a-freeze.md#what-is-open) made it late.
-- **A batch consumer's items can be put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
+  It is also missed if a freeze [undoes a jump at once](bugs/19-late-reply-after-a-freeze.md#what-is-open), and the request waits it out in the network.
+- **A batch consumer whose address uses several nodes has its items put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 - **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 
 ## Wrong answers

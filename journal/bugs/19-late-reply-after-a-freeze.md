@@ -1,6 +1,6 @@
 # 19. A late reply was in no ledger after a freeze
 
-**Fixed in part.** One case is open, below. What no machine can see is [bug 21](21-one-machines-clock.md).
+**Fixed in part.** One case is open, and is argued below to have no fix. What no machine can see is [bug 21](21-one-machines-clock.md).
 
 **How it showed.** A pop was answered after over 4 s, and its job was in neither the list nor the ledger. That happened if all nodes were suspended, if all wall clocks stepped as one node thawed, or if one region was frozen with both its clocks while the others restarted.
 
@@ -25,6 +25,26 @@ A monotonic clock that had jumped ahead hid as much of a later freeze of both cl
 The cost is needless entries for the pops that reach a node after a pause of 2 s or more but before a replica has told it the time, or after a start with a wrong wall clock.
 It first counted for a quarter of a second longer, which failed `a_pop_that_waited_unread_through_a_pause_is_in_doubt` on real processes. It still does once replicas have shown that the skip was a jump, since a later gain is then a freeze. The tests are `a_reply_is_in_doubt_though_its_node_was_frozen_just_after_a_skip` and the three after it.
 
+## Short freezes, and freezes behind a jump
+
+**A freeze of both clocks for under 0.6 s was not counted**, since a replica's time gains as much when its head start grows. The bounds on the cluster's clock have no head start, so a reply's age is now counted by those too (`gateway/freezes.rs`).
+The first attempt used only `earliest`, and missed the freeze: the frozen node's vote covers both times for 3.5 s, and so do its neighbour's bounds. So a reply is judged by a witness's `latest`, told after the reply arrived (`gateway/confirmations.rs`).
+With `reads = "local"`, or fewer than three nodes, it is the node's own. The test is `a_reply_is_in_doubt_though_a_short_freeze_made_it_just_too_late`.
+
+**Seed 15000074** was a shard's only replica, which was frozen, and confirmed a reply while it was cut off. That is within [bug 21's argument](21-one-machines-clock.md#what-has-no-fix), but such a node need not confirm alone, and now waits for a witness.
+The test is `a_reply_is_late_though_its_frozen_node_confirms_it_alone`.
+
+**A freeze within a second of a jump passed for a pause**, which does not count for the requests that arrive after it. A skip is now a pause only if order time gains just its length, and no witness has shown a jump first.
+The test is `a_jump_does_not_make_the_freeze_behind_it_pass_for_a_pause`.
+
+**Seed 15000257** had a needless entry. A step of the wall clocks took back a confirmation that the shard had applied 2 s before, since a follow-up still kept its receipt. An applied confirmation is now final.
+The test is `a_step_of_the_wall_clocks_long_after_the_reply_puts_no_follow_up_in_doubt`, in `follow_ups.rs`.
+
+These cost a question to a witness for each round trip in which replies are confirmed. A pause counts for up to 0.6 s against the pops that follow it at once, and wide bounds add their width, so a reply of under 2 s can be listed.
+A node that stops while it hears no witness waits for a second, and lists its last pops.
+
 ## What is open
 
-A freeze of both clocks for under 0.6 s is not counted, since a replica's time gains as much when its head start grows. So a reply of up to 2.6 s can be in no ledger after one such freeze. The test is `known_bug_19_a_reply_is_in_doubt_though_a_short_freeze_made_it_just_too_late`. One fix is to confirm a reply only once a witness has told the time since, and to take its age from the two machines' bounds. It has not been tried.
+A jump and a freeze of the same length, with no turn between them, leave every machine with the clocks and messages of a pause. A request that waited that out in the network then looks like one that was sent after the pause.
+To list it, we would have to list the pops that follow every pause, and `a_pop_that_waited_unread_through_a_pause_is_in_doubt` forbids that. No node sees any other delay in the network either.
+The test is `known_bug_19_a_reply_is_in_doubt_though_a_freeze_has_undone_a_jump_at_once`.

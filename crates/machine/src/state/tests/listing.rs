@@ -47,25 +47,67 @@ fn a_flood_pushes_out_only_unseen_entries_of_its_own_sort() {
     for (rig, restarts) in rigs.iter_mut().zip([false, true]) {
         rig.list("events", 5000, None);
         rig.list("due", 50, unseen(UnseenRank::Plain, 1));
-        rig.list("results", 50, unseen(UnseenRank::Troubled, 2));
+        rig.list("results", 50, unseen(UnseenRank::Matched, 2));
+        // Each is larger than the flood's keys, and differs from them only in its rank or its kind.
+        rig.list("rank", 3000, unseen(UnseenRank::Missed, 2));
+        rig.list("kind", 3000, unseen(UnseenRank::Plain, 3));
         for turn in 0..20 {
             rig.list("events", 2000, unseen(UnseenRank::Plain, 1));
-            rig.list(&format!("result{turn}"), 400, unseen(UnseenRank::Plain, 2));
+            rig.list(&format!("result{turn}"), 1600, unseen(UnseenRank::Plain, 2));
             if restarts && turn == 16 {
                 rig.restart();
             }
         }
         assert_eq!(rig.labels("events")[..5000], vec![Reply::bulk("in-doubt"); 5000]);
-        for key in ["due", "results"] {
-            assert_eq!(rig.labels(key), vec![Reply::bulk("unseen"); 50]);
+        for (key, count) in [("due", 50), ("results", 50), ("rank", 3000), ("kind", 3000)] {
+            assert_eq!(rig.labels(key), vec![Reply::bulk("unseen"); count]);
         }
         let Stats { unclaimed, unseen, unseen_dropped, .. } = rig.state.stats();
-        assert_eq!((unclaimed, unseen + unseen_dropped as usize), (5000, 48_100));
+        assert_eq!((unclaimed, unseen + unseen_dropped as usize), (5000, 78_100));
         assert_eq!(unseen, 32_768);
         let overview = Reply::Array(vec![Reply::bulk("events"), Reply::Integer(5000)]);
         assert_eq!(rig.read("wb.unclaimed"), Reply::Array(vec![overview]));
     }
     assert!(rigs[0].state.tables.encode() == rigs[1].state.tables.encode());
+}
+
+/// One rank's fair share of a single room would be half of it.
+#[test]
+fn no_flood_in_calm_pushes_out_an_entry_that_a_fault_was_near() {
+    let mut rig = Rig::new();
+    for _ in 0..10 {
+        rig.list("due", 1500, unseen(UnseenRank::Spared, 1));
+        rig.list("due", 1500, unseen(UnseenRank::Troubled, 1));
+    }
+    (0..20).for_each(|_| rig.list("events", 2000, unseen(UnseenRank::Plain, 1)));
+    assert_eq!(rig.state.ledger().iter().filter(|it| it.key == "due").count(), 30_000);
+    assert_eq!(rig.state.stats().unseen, 30_000 + 32_768);
+}
+
+/// A consumer that has used the first job sends just what a scheduler does whose first push has reached no node.
+#[test]
+#[should_panic(expected = "bug 02")]
+fn known_bug_02_a_lost_job_outlasts_a_flood_of_its_own_sort() {
+    let mut rig = Rig::new();
+    rig.list("due", 1, unseen(UnseenRank::Plain, 1));
+    (0..17).for_each(|_| rig.list("due", 2000, unseen(UnseenRank::Plain, 1)));
+    assert!(rig.state.ledger().iter().any(|it| it.id == 1), "bug 02");
+}
+
+#[test]
+fn a_receipt_that_was_spared_is_unseen_if_its_gateway_falls_silent() {
+    let mut rig = Rig::new();
+    let [spared, other] = ["a", "b"].map(|key| rig.take(key, 1));
+    let (through, renewed) = (other.number, vec![spared.number, other.number]);
+    let settlement = Settlement { through, renewed, spared: vec![spared], ..Settlement::default() };
+    let batch = Batch { settlement: Some(settlement), ..rig.batch(1, &[]) };
+    rig.apply(1, vec![batch]);
+    rig.restart();
+    rig.wait(2, 6 * SECOND);
+    assert_eq!(
+        ["a", "b"].map(|key| rig.labels(key)),
+        ["unseen", "in-doubt"].map(|it| [Reply::bulk(it)])
+    );
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! Decides whether a reply that has been delivered was in time.
+//!
+//! Its age is counted twice, by [the bounds on the cluster's clock](crate::freezes) and by
+//! [the other clocks](crate::suspensions), and it is late if either count says so. It is judged only once a witness
+//! has told the time since it arrived, so that its age does not rest on one machine's clocks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::config::Rule;
+use crate::freezes::Freezes;
+use crate::popped::{Fate, Popped};
+use crate::shards::{Shards, WitnessQuestion};
+use crate::suspensions::Suspensions;
+
+#[derive(Default)]
+pub struct Confirmations {
+    pub freezes: Freezes,
+    /// Delivered replies, each with the first question that leaves after it arrived. A node that hears no witness
+    /// commits nothing, which bounds these.
+    unwitnessed: VecDeque<(WitnessQuestion, Popped)>,
+    /// The first question after the last skip, and that skip's length. The answer tells a jump from a pause.
+    skip: Option<(WitnessQuestion, Duration)>,
+}
+
+impl Confirmations {
+    pub fn note_skip(&mut self, length: Duration, shards: &mut Shards) {
+        self.skip = Some((shards.witnesses_mut().ask(), length));
+    }
+
+    /// Takes a reply with the fate that the monotonic clock gives it.
+    #[inline]
+    pub fn note(&mut self, (popped, fate): (Popped, Fate), shards: &mut Shards) {
+        match fate {
+            Fate::Delivered => {
+                self.unwitnessed.push_back((shards.witnesses().next_question(), popped));
+            }
+            _ => settle((popped, fate), shards),
+        }
+    }
+
+    /// Whether [`Confirmations::advance`] has a reply to judge or a question to ask.
+    pub fn has_work(&self, shards: &Shards) -> bool {
+        let next = shards.witnesses().next_question();
+        self.unwitnessed.front().is_some_and(|it| it.0 == next || shards.witnesses().is_off())
+    }
+
+    /// Settles the replies that a witness has answered for. A stopping node cannot wait for ever.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        is_leaving: bool,
+        suspensions: &mut Suspensions,
+        shards: &mut Shards,
+    ) {
+        if let Some((question, length)) = self.skip
+            && let Some(told) = shards.witnesses().time_told(question)
+        {
+            if self.freezes.gain(now, told) < length / 2 && Rule::PausesMustFit.is_kept() {
+                suspensions.note_jump();
+            }
+            self.skip = None;
+        }
+        while let Some(&(question, _)) = self.unwitnessed.front() {
+            let witnesses = shards.witnesses_mut();
+            let told = witnesses.time_told(question);
+            if told.is_none() && !(is_leaving && witnesses.is_out()) {
+                return witnesses.want(question);
+            }
+            let (_, popped) = self.unwitnessed.pop_front().expect("it was there");
+            let is_in_time = told.is_some_and(|told| {
+                let lost = self.freezes.lost(popped.sent, now, told);
+                popped.reached.saturating_add(lost) <= popped.late_after
+                    || !Rule::BoundsShowFreezes.is_kept()
+            });
+            let fate = if is_in_time { suspensions.review(now, &popped) } else { Fate::InDoubt };
+            settle((popped, fate), shards);
+        }
+    }
+}
+
+pub fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
+    let shard = shards.get_mut(popped.shard);
+    match fate {
+        Fate::Delivered => shard.confirm(popped.receipt),
+        Fate::InDoubt | Fate::NeverSent => shard.doubt(popped.receipt, fate == Fate::NeverSent),
+    }
+}
