@@ -13,6 +13,7 @@
 mod clients;
 mod faults;
 pub mod history;
+mod holdups;
 pub mod judge;
 pub mod keys;
 mod local;

@@ -11,6 +11,7 @@ use lab::system::Interrupt;
 
 use crate::clients::{Endpoints, Load, Route};
 use crate::faults::{Injector, Kind, Schedule, Shim};
+use crate::holdups::while_watching;
 use crate::keys::Keys;
 use crate::moves::while_moving;
 use crate::record::{Entry, Recorder};
@@ -113,10 +114,11 @@ impl Local {
             }
             self.interrupt.check()
         };
-        load.run(|| {
+        let play = || {
             thread::sleep(WARM_UP);
             if self.moves { while_moving(&load, play_faults) } else { play_faults() }
-        })?;
+        };
+        while_watching(&cluster, &load, || load.run(play))?;
         announce("reading the final state");
         let Load { nodes, keys, login, .. } = &load;
         Survey { nodes, keys, login, is_waybill }.record(recorder);

@@ -30,6 +30,7 @@ pub enum Entry {
     Batch(Batch),
     Story(Story),
     Fault(Window),
+    Holdup(Holdup),
     /// It is recorded before it is asked for, and may then fail.
     Move(Move),
     /// A slot with keys was seen in another shard than before.
@@ -70,6 +71,30 @@ pub struct Batch {
     /// A time just before the first byte was sent.
     pub sent: Micros,
     pub calls: Vec<Call>,
+    /// The long waits for its replies, in their order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silences: Vec<Silence>,
+}
+
+/// A time in which a reply had certainly not reached its client, however late the client's own thread ran.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Silence {
+    /// The place of the call in its batch.
+    pub call: usize,
+    /// The whole batch had been sent by this time.
+    pub flushed: Micros,
+    /// By this time, so had the replies ahead of it been received.
+    pub from: Micros,
+    pub until: Micros,
+}
+
+/// For `length` in all, between the two times, a node's machine did not let it run or nobody saw whether it did.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holdup {
+    pub node: String,
+    pub from: Micros,
+    pub until: Micros,
+    pub length: Micros,
 }
 
 /// All that happened to a few keys which nothing else uses.

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use serde::Serialize;
 
 use crate::history::History;
-use crate::judge::timing::{self, ANSWER_LIMIT, POP_TARGET, Pops, Timings};
+use crate::judge::timing::{self, POP_TARGET, Pops, Timings};
 use crate::judge::{self, Status, Tally, Verdict, Verdicts};
 use crate::record::{MILLISECOND, Micros};
 
@@ -96,7 +96,7 @@ impl Display for Verdict {
 
 impl Display for Timings {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let (target, limit) = (POP_TARGET / MILLISECOND, ANSWER_LIMIT / MILLISECOND);
+        let target = POP_TARGET / MILLISECOND;
         writeln!(
             f,
             "Slowest pop at other nodes in ms, +failed pops; * is over the {target} ms target."
@@ -119,16 +119,7 @@ impl Display for Timings {
             }
             writeln!(f, "  {}", fault.remark)?;
         }
-        writeln!(
-            f,
-            "{} of {} held writes got TRYAGAIN or UNKNOWN.",
-            self.held_failures, self.held
-        )?;
-        write!(f, "{} unheld writes at working nodes waited over {limit} ms", self.late_answers)?;
-        match &self.latest_answer {
-            Some(latest) => writeln!(f, ", the longest {latest}."),
-            None => writeln!(f, "."),
-        }
+        writeln!(f, "{} of {} held writes got TRYAGAIN or UNKNOWN.", self.held_failures, self.held)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A line is one pipeline: `CLIENT[FLAG]@NODE SENT-ANSWERED COMMAND = REPLY; ...`, with times in ms.
 //! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. `*` marks the
 //! cluster address, and `+` the same after a redirect. Other lines give a
-//! key's `final` state, an `incident`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
+//! key's `final` state, an `incident`, a `holdup`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
 //! between the regions, or `chaos`. `%` marks a held connection, `$` a strict one, and `.` and `:`
 //! a plain and a strict pipeline that came in pieces. The pipelines after a `story` line are that story's.
 
@@ -13,8 +13,8 @@ use waybill_check::judge::Promise::{self, *};
 use waybill_check::judge::Status;
 use waybill_check::keys::Keys;
 use waybill_check::record::{
-    Answer, Ask, Batch, Call, Entry, Final, Header, Mode, Plot, Story, Tie, Via, Window,
-    WrongClocks,
+    Answer, Ask, Batch, Call, Entry, Final, Header, Holdup, Mode, Plot, Silence, Story, Tie, Via,
+    Window, WrongClocks,
 };
 
 /// With two shards, `{a}` is in the second and `{b}` in the first.
@@ -63,7 +63,14 @@ fn entry(line: &str) -> Entry {
             };
             Entry::Story(Story { plot, batches: Vec::new() })
         }
-        "stop" => Entry::Fault(Window { kind: first.into(), nodes: vec![rest.into()], ..window() }),
+        "stop" | "overload" | "full-disk" | "clock-all" | "freeze" => {
+            Entry::Fault(Window { kind: first.into(), nodes: vec![rest.into()], ..window() })
+        }
+        "holdup" => {
+            let ((from, until), (node, millis)) = (span(second), rest.split_once(' ').unwrap());
+            let length = 1000 * millis.parse::<u64>().unwrap();
+            Entry::Holdup(Holdup { node: node.into(), from, until, length })
+        }
         "cut" => Entry::Fault(Window { isolated: vec![rest.into()], ..window() }),
         "skew" => {
             Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Minority(5000)), ..window() })
@@ -122,6 +129,7 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
         opened: if tie == Tie::Same { 0 } else { sent },
         sent,
         calls: calls.split("; ").map(call).collect(),
+        silences: vec![Silence { call: 0, flushed: sent, from: sent, until: answered }],
     }
 }
 
@@ -463,9 +471,9 @@ fn a_redirected_push_that_applied() {
 
 #[test]
 fn a_strict_pipeline_with_a_hole() {
-    let refused = "0-41000 GET {a}counter = nil; INCR {a}counter = -TRYAGAIN";
-    plant(&[Pipelines], &format!("1<%|$> {refused}; INCR {{b}}counter = 1"));
-    plant(&[Pipelines], &format!("1<.|:> {refused}; INCR {{a}}counter = 1"));
+    let refused = "GET {a}counter = nil; INCR {a}counter = -TRYAGAIN";
+    plant(&[Pipelines], &format!("1<%|$> 0-40000 {refused}; INCR {{b}}counter = 1"));
+    plant(&[Pipelines], &format!("1<.|:> 0-<1400|40000> {refused}; INCR {{a}}counter = 1"));
 }
 
 #[test]
@@ -495,8 +503,18 @@ fn a_wait_that_ends_early() {
     plant(&[Hold], &format!("1% 0-<39600|39599> {first}"));
     plant(&[Hold], &format!("stop 0-9 <east|west> \n 1% 0-3000 {first}"));
     plant(&[Hold], &format!("1<%|$> 0-3000 {first}; {second}"));
-    plant(&[Hold], &format!("1<%|$> 0-41000 {first} \n 1<%|$> 42000-43000 {first}"));
-    plant(&[Hold], &format!("1% 0-41000 {first} \n 1% <63000-63001|65000-65001> {first}"));
+    plant(&[Hold], &format!("<stop|overload> 0-9 east \n 1% 0-3000 {first}"));
+    plant(&[Hold], &format!("<stop|full-disk> 0-9 east \n 1% 0-3000 {first}"));
+    let behind = format!("{first} an earlier write failed");
+    let failed = format!("1% 0-40000 {first} \n");
+    plant(&[Hold], &format!("1<%|$> 0-40000 {first} \n 1<%|$> 41000-42000 {behind}"));
+    plant(&[Hold], &format!("{failed} 1% 41000-42000 <{behind}|{first}>"));
+    plant(&[Hold], &format!("{failed} <1|2>% 41000-42000 {behind}"));
+    // One refusal does not excuse the next.
+    plant(
+        &[Hold],
+        &format!("{failed} 1% 60000-60001 {behind} \n 1% <71000-71001|73000-73001> {behind}"),
+    );
     plant(&[Linearizable], "1 0-<500|100> BLPOP {a}queue 0.5 = nil");
 }
 
@@ -562,6 +580,9 @@ fn a_key_that_expires_at_the_wrong_time() {
     plant("1 400-550 GET k = nil; GET k = <nil|x>");
     plant("1 300-400 GET k = nil \n <chaos|cut> 0-200 west");
     plant("1 300-400 GET k = nil \n <chaos|skew> 0-200 west");
+    plant("1 300-400 GET k = nil \n <chaos|clock-all> 0-200 west");
+    plant("1 700-800 GET k = x \n <freeze|stop> 0-200 west");
+    plant("1 300-400 GET k = <x|nil> \n freeze 0-200 west");
 }
 
 #[test]
@@ -621,9 +642,39 @@ fn a_run_that_did_too_little_does_not_pass() {
 }
 
 #[test]
-#[should_panic(expected = "bug 56")]
-fn known_bug_56_a_refusal_that_took_a_minute_fails_the_check() {
-    let report = judge("1 0-60000 INCR {a}counter = -TRYAGAIN \n final {a}counter nil", 0);
-    let broken = report.verdicts.with_status(Status::Broken);
-    assert!(!broken.is_empty(), "bug 56: no verdict objects, though 1.5 s are promised");
+fn a_write_that_is_answered_late() {
+    let plant = |script: &str| plant(&[AnswerTime], script);
+    let refused = "INCR {a}counter = -TRYAGAIN";
+    plant(&format!("1 0-<1500|60000> {refused} \n final {{a}}counter nil"));
+    plant("1 0-<1500|1501> INCR {a}counter = 1");
+    plant("1 0-<1500|5000> INCR {a}counter = ?");
+    plant("1 0-<2000|2001> BLPOP {a}queue 0.5 = -UNKNOWN");
+    plant(&format!("1% 0-<40100|40101> {refused}"));
+    plant(&format!("1 0-2000 GET {{a}}counter = nil<|; {refused}>"));
+    plant("story small - \n 1 0-<1500|1501> SET k x");
+}
+
+#[test]
+fn a_late_answer_is_excused_by_no_more_than_its_node_was_held_up() {
+    let plant = |holdups: &str| {
+        plant(&[AnswerTime], &format!("1 1000-3000 INCR {{a}}counter = -TRYAGAIN \n {holdups}"))
+    };
+    plant("holdup 1000-3000 east <500|499>");
+    plant("holdup 1000-3000 <east|west> 500");
+    plant("holdup 0-<1500|1499> east 1400");
+    plant("holdup 1000-1400 east 300 \n holdup <2800|2801>-4000 east 300");
+    plant("<holdup 0-9000 east 9000|stop 0-9000 east>");
+}
+
+#[test]
+fn a_late_item_that_is_not_in_the_ledger() {
+    let pushed = "stop 0-9 east \n holdup 0-50000 east 50000 \n 1 0-1 RPUSH {a}queue x = 1";
+    let plant = |pop: &str, ledger: &str| {
+        plant(&[Accounted], &format!("{pushed} \n {pop} \n final {{a}}queue []{ledger}"))
+    };
+    plant("2 10-2111 LPOP {a}queue = x", "< unclaimed x|>");
+    plant("2 10-<2110|2111> LPOP {a}queue = x", "");
+    plant("2 10-<2110|2111> GET {a}counter = nil; LPOP {a}queue = x", "");
+    plant("2 10-<2610|2611> BLPOP {a}queue 0.5 = [q x]", "");
+    plant("2<%|> 10-3000 LPOP {a}queue = x", "");
 }

@@ -125,7 +125,6 @@ impl Client {
         Ok(())
     }
 
-    /// The next reply, which may be an error reply.
     /// Sends only the first so many bytes of the pipeline.
     pub fn flush_part(&mut self, bytes: usize) -> io::Result<()> {
         let rest = self.output.split_off(bytes.min(self.output.len()));
@@ -134,6 +133,20 @@ impl Client {
         outcome
     }
 
+    /// Waits for the first bytes of a reply. False if the timeout came first, which loses nothing.
+    pub fn wait_for_reply(&mut self) -> io::Result<bool> {
+        if self.parsed < self.input.len() {
+            return Ok(true);
+        }
+        match self.read_more() {
+            Err(it) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// The next reply, which may be an error reply.
     pub fn receive(&mut self) -> io::Result<Reply> {
         self.flush()?;
         self.read_reply(0)
@@ -153,7 +166,13 @@ impl Client {
                 self.parsed += used;
                 return Ok(reply);
             }
-            self.input.drain(..std::mem::take(&mut self.parsed));
+            self.read_more()?;
+        }
+    }
+
+    fn read_more(&mut self) -> io::Result<()> {
+        self.input.drain(..std::mem::take(&mut self.parsed));
+        loop {
             let held = self.input.len();
             self.input.resize(held + held.clamp(READ_BYTES_MIN, READ_BYTES_MAX), 0);
             let read = self.stream.read(&mut self.input[held..]);
@@ -161,8 +180,8 @@ impl Client {
             match read {
                 Ok(0) => return Err(io::Error::other("the server closed the connection")),
                 // A read with a timeout is not restarted after a signal, such as a node's SIGCHLD.
-                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                _ => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                read => return read.map(drop),
             }
         }
     }

@@ -144,6 +144,15 @@ fn so_it_does_when_all_wall_clocks_step_and_monotonic_ones_jump() {
 }
 
 #[test]
+fn so_it_does_when_clocks_stand_still_or_jump_a_little() {
+    let report = run(|check| {
+        check.duration = Duration::from_secs(20);
+        check.faults = Some(vec![Kind::Suspend, Kind::Freeze, Kind::ClockNudge]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
 fn redis_with_asynchronous_replicas_fails() {
     let report = run(|check| {
         (check.redis, check.duration) = (Some(Redis::Replicas), Duration::from_secs(12));

@@ -1,6 +1,7 @@
 //! The clients. Each is a thread with a [`Style`] of connecting and a kind of [`Work`], and records
 //! every command and reply. None of them judges anything.
 
+mod listener;
 mod maps;
 mod session;
 mod stories;

@@ -11,6 +11,7 @@ use lab::Client;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::listener::Listener;
 use super::maps::RegionMap;
 use super::{Endpoints, Stage};
 use crate::keys;
@@ -353,16 +354,19 @@ impl<'a> Session<'a> {
     fn dial(&self, node: usize) -> Option<Connection> {
         let load = self.stage.load;
         let (endpoints, opened) = (load.endpoints.read().unwrap()[node], load.recorder.now());
-        let is_held = self.mode().holds() && load.is_waybill;
         let open = |addr| {
             let mut client = Client::connect_within(addr, &load.login, DIAL_TIMEOUT).ok()?;
-            client.set_timeout(if is_held { HOLD + PATIENCE } else { PATIENCE }).ok()?;
+            client.set_timeout(self.patience()).ok()?;
             Some(client)
         };
         let Endpoints { writes, reads } = endpoints;
         let reads = if reads == writes { None } else { Some(open(reads)?) };
         let writes = open(if self.is_direct { load.nodes[node].cluster_addr? } else { writes })?;
         Some(Connection { node, endpoints, opened, writes, reads, has_pipelined: false })
+    }
+
+    fn patience(&self) -> Duration {
+        if self.mode().holds() && self.stage.load.is_waybill { HOLD + PATIENCE } else { PATIENCE }
     }
 
     fn usual_via(&self) -> Via {
@@ -379,7 +383,7 @@ impl<'a> Session<'a> {
     }
 
     fn exchange(&mut self, commands: Vec<impl Into<Ask>>, via: Via, waits: bool) -> Vec<Answer> {
-        let (load, mode) = (self.stage.load, self.mode());
+        let (load, mode, patience) = (self.stage.load, self.mode(), self.patience());
         let Some(connection) = self.connections.first_mut() else {
             return vec![Answer::Lost; commands.len()];
         };
@@ -415,9 +419,10 @@ impl<'a> Session<'a> {
         }
         let sent = began_to_drip.unwrap_or_else(|| load.recorder.now());
         let mut is_open = socket.flush().is_ok() && waits;
-        let receive = |ask: Ask| {
+        let mut listener = Listener::new(socket, load.recorder, patience);
+        let receive = |(place, ask): (usize, Ask)| {
             let next = |_| {
-                let reply = is_open.then(|| socket.receive().ok()).flatten();
+                let reply = is_open.then(|| listener.receive(place).ok()).flatten();
                 is_open = reply.is_some();
                 reply.map_or(Answer::Lost, record::answer)
             };
@@ -428,14 +433,16 @@ impl<'a> Session<'a> {
             let got = replies.into_iter().find(|it| is_abort && it.is_refusal()).unwrap_or(last);
             Call(ask, got, load.recorder.now())
         };
-        let calls: Vec<Call> = asks.into_iter().map(receive).collect();
+        let calls: Vec<Call> = asks.into_iter().enumerate().map(receive).collect();
+        let silences = listener.into_silences();
         let (node, opened) = (connection.node as u32, connection.opened);
         if !is_open {
             self.disconnect();
         }
         let replies = calls[calls.len() - count..].iter().map(|call| call.1.clone()).collect();
         let (client, tie) = (self.client, std::mem::take(&mut self.tie));
-        let batch = Batch { client, node, tie, mode, via, is_dripped, opened, sent, calls };
+        let batch =
+            Batch { client, node, tie, mode, via, is_dripped, opened, sent, calls, silences };
         match &mut self.story {
             Some(story) => story.push(batch),
             None => load.recorder.add(&Entry::Batch(batch)),

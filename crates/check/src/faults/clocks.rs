@@ -15,6 +15,9 @@ use crate::record::{MILLISECOND, WrongClocks};
 /// In milliseconds. Errors about the size of a commit are the hardest to notice.
 const ERRORS: [i64; 5] = [20, 60, 200, 600, 4000];
 
+/// A freeze of both clocks for under 0.6 s is known to hide a late reply, which is bug 19.
+const SHORTEST_FREEZE: Duration = Duration::from_secs(1);
+
 impl Act<'_> {
     pub(super) fn skew_node(&mut self, millis: i64) -> Result<()> {
         let struck = self.shim()?.get(self.node, Knob::CallsStruck)?;
@@ -63,14 +66,52 @@ impl Act<'_> {
         self.aim_at_node_or_region();
         let millis = *[2000, 60_000, DAY_MILLIS].choose(&mut self.random).expect("not empty");
         self.window.remark = format!("{millis:+} ms");
-        let shim = self.shim()?;
-        let struck = shim.get(self.node, Knob::CallsStruck)?;
-        for node in &self.window.nodes {
-            let micros = shim.get(node, Knob::MonotonicOffsetMicros)? + millis * 1000;
-            shim.set(node, Knob::MonotonicOffsetMicros, micros)?;
-        }
+        let struck = self.shim()?.get(self.node, Knob::CallsStruck)?;
+        self.shift_monotonic(millis * 1000)?;
         self.hold();
         self.remark_if_unfelt(struck)
+    }
+
+    pub(super) fn nudge(&mut self) -> Result<()> {
+        self.aim_at_node_or_region();
+        let (millis, moves_both) = (self.random.random_range(5..=500), self.random.random());
+        self.note_wrong_clocks(format!("{millis:+} ms{}", if moves_both { ", both" } else { "" }));
+        self.shift_monotonic(millis * 1000)?;
+        self.set_clocks(if moves_both { millis * 1000 } else { 0 })?;
+        self.hold();
+        self.set_clocks(0)
+    }
+
+    pub(super) fn suspend(&mut self) -> Result<()> {
+        self.aim_at_node_or_region();
+        let target = self.window.target.clone();
+        self.stop_monotonic(self.strike.length)?;
+        self.cluster.resume(&target)
+    }
+
+    /// It strikes one node, since nothing can show the freeze of a node together with its witness.
+    pub(super) fn freeze(&mut self) -> Result<()> {
+        let micros = self.stop_monotonic(self.strike.length.max(SHORTEST_FREEZE))?;
+        self.set_clocks(-micros)?;
+        self.cluster.resume(self.node)?;
+        // A time daemon puts the wall clock right in the end.
+        self.sleep(500..2500);
+        self.set_clocks(0)
+    }
+
+    /// Pauses the nodes, and leaves them so with their monotonic clocks set back. Returns by how many microseconds.
+    fn stop_monotonic(&mut self, length: Duration) -> Result<i64> {
+        self.cluster.pause(&self.window.target)?;
+        self.hold_while(|_| thread::sleep(length));
+        let micros = (self.window.until - self.window.from) as i64;
+        self.shift_monotonic(-micros)?;
+        Ok(micros)
+    }
+
+    fn shift_monotonic(&self, micros: i64) -> Result<()> {
+        let (shim, knob) = (self.shim()?, Knob::MonotonicOffsetMicros);
+        let mut nodes = self.window.nodes.iter();
+        nodes.try_for_each(|node| shim.set(node, knob, shim.get(node, knob)? + micros))
     }
 
     pub(super) fn drift(&mut self) -> Result<()> {

@@ -105,7 +105,7 @@ impl<'a> Injector<'a> {
         })
     }
 
-    /// Wrong wall clocks excuse something only in an episode that `starts_clocks` by them.
+    /// Wrong wall clocks excuse something only in an episode that `starts_clocks` by them. A nudge may go unnoticed, so it always counts.
     fn perform(&self, strike: &Strike, starts_clocks: bool) -> Result<()> {
         thread::sleep(strike.delay);
         let recorder = self.load.recorder;
@@ -118,7 +118,8 @@ impl<'a> Injector<'a> {
             Act { injector: self, cluster: self.cluster, strike, region, node, random, window };
         act.aim_at(node);
         act.perform()?;
-        let wrong_clocks = act.window.wrong_clocks.filter(|_| starts_clocks);
+        let wrong_clocks =
+            act.window.wrong_clocks.filter(|_| starts_clocks || strike.kind == Kind::ClockNudge);
         recorder.add(&Entry::Fault(Window { ended: recorder.now(), wrong_clocks, ..act.window }));
         Ok(())
     }
@@ -164,6 +165,9 @@ impl Act<'_> {
             Kind::ClockShard => self.skew_shard(),
             Kind::ClockStep => self.step_all(),
             Kind::ClockMonotonic => self.jump_monotonic(),
+            Kind::ClockNudge => self.nudge(),
+            Kind::Suspend => self.suspend(),
+            Kind::Freeze => self.freeze(),
             Kind::CutRegion | Kind::LongCut => self.cut_region(),
             Kind::RovingCut => self.rove(),
             Kind::Line => self.form_line(),

@@ -97,6 +97,12 @@ pub enum Kind {
     ClockStep,
     /// The monotonic clock of a node, or of all of a region's, jumps ahead by 2 s to a day
     ClockMonotonic,
+    /// The same by 5 to 500 ms, and half of the time the wall clock jumps with it
+    ClockNudge,
+    /// A node or a region is paused, and its monotonic clocks stand still meanwhile
+    Suspend,
+    /// A node is paused for a second or more, and both of its clocks stand still
+    Freeze,
     KillAll,
     /// All nodes lose power in the middle of their writes
     PowerLoss,
@@ -137,12 +143,19 @@ impl Kind {
         use Kind::*;
         matches!(self, ClockSeconds | ClockDayAhead | ClockDayBehind | ClockShard)
             || matches!(self, ClockRegion | ClockAll | ClockDrift | ClockAtStart)
-            || matches!(self, ClockStep | ClockMonotonic)
+            || matches!(self, ClockStep | ClockMonotonic | ClockNudge | Suspend | Freeze)
     }
 
     /// Whether nodes start with nothing but wall clocks to go by, or with wrong ones.
     pub(super) fn starts_clocks_by_walls(self) -> bool {
         matches!(self, Kind::KillAll | Kind::PowerLoss | Kind::Brownout | Kind::ClockAtStart)
+    }
+
+    /// Whether it may resume or restart a node outside its own region.
+    fn reaches_other_processes(self) -> bool {
+        use Kind::*;
+        matches!(self, KillTwo | PauseTwo | KillAll | PowerLoss | Brownout | RollBack)
+            || matches!(self, AtSeal | AtStart | AtRejoin | AtCatchUp | AtInstall | AtCheckpoint)
     }
 
     /// The promises allow a shard one such disk at a time.
@@ -167,6 +180,13 @@ impl Kind {
         // A cold start just after every wall clock has stepped cannot tell the step from a long stop.
         if [self, other].contains(&Kind::ClockStep)
             && both(|it| it == Kind::ClockStep || it.starts_clocks_by_walls())
+        {
+            return false;
+        }
+        // Clocks are set back by the length of a suspension, so their node must not have run meanwhile.
+        let either = |is: fn(Kind) -> bool| is(self) || is(other);
+        if either(|it| matches!(it, Kind::Suspend | Kind::Freeze))
+            && either(Kind::reaches_other_processes)
         {
             return false;
         }

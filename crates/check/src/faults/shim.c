@@ -56,9 +56,14 @@ static void shift(struct timespec *now, int64_t micros) {
 }
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
-    int result = real_clock_gettime ? real_clock_gettime(clock, now)
+    int64_t offset;
+    int result;
+    /* A thread that is suspended in between must not add the new offset to the old time. */
+    do {
+        offset = control->clock_offset_us;
+        result = real_clock_gettime ? real_clock_gettime(clock, now)
                                     : syscall(SYS_clock_gettime, clock, now);
-    int64_t offset = control->clock_offset_us;
+    } while (offset != control->clock_offset_us);
     if (result == 0 && offset && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
         strike();
         shift(now, offset);
@@ -69,11 +74,21 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 /* Stands in for the vDSO's clock_gettime, which returns a negated errno. */
 static int vdso_clock_gettime(clockid_t clock, struct timespec *now) {
     static int64_t felt;
-    if (syscall(SYS_clock_gettime, clock, now) != 0) return -errno;
+    static int64_t latest;
+    int64_t offset;
+    do {
+        offset = control->monotonic_offset_us;
+        if (syscall(SYS_clock_gettime, clock, now) != 0) return -errno;
+    } while (offset != control->monotonic_offset_us);
     if (clock != CLOCK_MONOTONIC_RAW) return 0;
-    int64_t offset = control->monotonic_offset_us;
     if (offset != felt) strike();
     shift(now, felt = offset);
+    /* The clock never goes back, even for a thread that ran on into its node's suspension. */
+    int64_t nanos = now->tv_sec * BILLION + now->tv_nsec, seen = 0;
+    while (seen < nanos && !__atomic_compare_exchange_n(&latest, &seen, nanos, 0, __ATOMIC_SEQ_CST,
+                                                        __ATOMIC_SEQ_CST)) {
+    }
+    if (seen > nanos) *now = (struct timespec){seen / BILLION, seen % BILLION};
     return 0;
 }
 

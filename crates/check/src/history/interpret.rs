@@ -45,7 +45,10 @@ impl History {
             self.memory.fuses.remove(&batch.client);
         }
         self.judge_redirects(batch, line, watched.is_some());
-        for call in batch.calls.iter().filter(|call| call.1.redirect().is_none()) {
+        for (place, call) in batch.calls.iter().enumerate() {
+            if call.1.redirect().is_some() {
+                continue;
+            }
             self.direct_calls += usize::from(batch.via != Via::Gateway);
             match &call.0 {
                 Ask::Transaction { commands, .. } => {
@@ -56,7 +59,9 @@ impl History {
                     let commands = [parse(text)?];
                     let op = self.open_op(batch, line, &commands);
                     self.close_op(op, line, call, &commands, std::slice::from_ref(&call.1));
-                    self.ops[op].invites_resend = std::ptr::eq(call, &batch.calls[0])
+                    let silence = batch.silences.iter().rfind(|it| it.call <= place);
+                    self.ops[op].least_wait = silence.map_or(0, |it| it.until - it.flushed);
+                    self.ops[op].invites_resend = place == 0
                         && call.1.code() == Some("TRYAGAIN")
                         && !call.1.is_disguised_refusal();
                     if matches!(batch.calls[0].0, Ask::Watch(_)) && self.ops[op].is_done() {
@@ -209,6 +214,9 @@ impl History {
             is_alone: batch.calls.len() == 1,
             is_once: false,
             got_no_reply: false,
+            is_behind_failure: false,
+            is_behind_redirect: false,
+            least_wait: 0,
         });
         op
     }
@@ -225,6 +233,9 @@ impl History {
         self.ops[op].outcome = self.judge_error(call, line);
         self.ops[op].answered = call.2;
         self.ops[op].got_no_reply |= call.1 == Answer::Lost;
+        let says = |words| matches!(&call.1, Answer::Error(text) if text.contains(words));
+        self.ops[op].is_behind_failure = says("an earlier write");
+        self.ops[op].is_behind_redirect = says("that got MOVED");
         if !self.ops[op].is_done() {
             return;
         }

@@ -10,7 +10,9 @@ pub use history::Outcome;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::keys::Keys;
-use crate::record::{self, Answer, Entry, Final, Micros, Mode, SECOND, Story, Tie, Via, Window};
+use crate::record::{
+    self, Answer, Ask, Entry, Final, Holdup, Micros, Mode, SECOND, Story, Tie, Via, Window,
+};
 
 /// An index into [`History::ops`].
 pub type OpId = usize;
@@ -64,6 +66,22 @@ pub struct Op {
     pub is_alone: bool,
     pub is_once: bool,
     pub got_no_reply: bool,
+    /// Its error says that it was refused only because of an earlier command of its connection.
+    pub is_behind_failure: bool,
+    pub is_behind_redirect: bool,
+    /// Its reply certainly came this long after it was sent. Zero if the wait was short.
+    pub least_wait: Micros,
+}
+
+/// A long silence of a node that owed the answer to a write.
+pub struct Wait {
+    pub node: u32,
+    pub mode: Mode,
+    /// The call whose reply was next, and its line in the record.
+    pub call: record::Call,
+    pub line: u32,
+    pub from: Micros,
+    pub until: Micros,
 }
 
 /// An operation's read or write of one version of a counter or a log.
@@ -133,6 +151,9 @@ pub struct History {
     pub layout: Option<Keys>,
     pub knows_faults: bool,
     pub faults: Vec<Window>,
+    pub waits: Vec<Wait>,
+    /// By node.
+    pub holdups: FxHashMap<String, Vec<Holdup>>,
     /// The slots that anyone has asked to move, so far.
     pub moved: cluster::SlotSet,
     /// The shards that they were to leave or enter.
@@ -199,17 +220,20 @@ impl History {
                 batch.client += self.offsets.0;
                 batch.node += self.offsets.1;
                 self.nodes.get(batch.node as usize).context("no header lists this node")?;
-                self.include(&batch);
+                self.include(&batch, line);
                 self.interpret(&batch, line)?;
             }
             Entry::Story(mut story) => {
                 for batch in &mut story.batches {
                     batch.client += self.offsets.0;
-                    self.include(batch);
+                    batch.node += self.offsets.1;
+                    self.nodes.get(batch.node as usize).context("no header lists this node")?;
+                    self.include(batch, line);
                 }
                 self.stories.push((story, line));
             }
             Entry::Fault(window) => self.faults.push(window),
+            Entry::Holdup(it) => self.holdups.entry(it.node.clone()).or_default().push(it),
             Entry::Move(it) => {
                 self.moved = self.moved.union(&it.slots.parse()?);
                 self.moving_shards.extend([it.from, it.to]);
@@ -223,8 +247,17 @@ impl History {
         Ok(())
     }
 
-    /// Widens the run's time and its count of clients.
-    fn include(&mut self, batch: &record::Batch) {
+    /// Notes its waits, and widens the run's time and its count of clients.
+    fn include(&mut self, batch: &record::Batch, line: u32) {
+        for &record::Silence { call, from, until, .. } in &batch.silences {
+            // A read holds up the replies of the writes behind it. After anything else they have not been taken up.
+            let rest = batch.calls.get(call..).unwrap_or_default();
+            let next = rest.iter().find(|it| !matches!(it.0, Ask::Read(_)));
+            if next.is_some_and(|it| !it.0.writes().is_empty()) {
+                let (node, mode, call) = (batch.node, batch.mode, rest[0].clone());
+                self.waits.push(Wait { node, mode, call, line, from, until });
+            }
+        }
         self.clients = self.clients.max(batch.client + 1);
         self.began = if self.ended == 0 { batch.sent } else { self.began.min(batch.sent) };
         self.ended = self.ended.max(batch.calls.last().map_or(0, |call| call.2));

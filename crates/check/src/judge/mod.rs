@@ -7,12 +7,13 @@
 //! - `queues`: each item by name, and the four ways in which a queue can fail to be linearizable.
 //! - `order`: all keys together, as one graph of what must precede what.
 //! - `real_time`: which operations must follow the answers that came before they were sent.
-//! - `pipelines`, `cuts` and `waits`: what is promised about failures.
+//! - `pipelines`, `cuts`, `waits` and `lateness`: what is promised about failures.
 //! - `stories`: what needs keys of its own, such as expiry and `SCAN`. Only `small_keys` searches.
 //!
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
 
 mod cuts;
+mod lateness;
 mod order;
 mod pipelines;
 mod queues;
@@ -63,6 +64,7 @@ pub fn judge(history: &History, slack: Micros) -> Judgement {
     judge.cuts();
     judge.blocking_pops();
     judge.holds();
+    judge.late_pops();
     judge.coverage();
     if history.stories.iter().any(|(story, _)| story.plot == Plot::Flush) {
         // Such a run has nothing but stories, and is not meant to test the rest.
@@ -71,6 +73,7 @@ pub fn judge(history: &History, slack: Micros) -> Judgement {
         }
     }
     judge.stories();
+    judge.answer_times();
     Judgement { verdicts: judge.verdicts, tally }
 }
 

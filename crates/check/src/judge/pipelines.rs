@@ -12,7 +12,7 @@ use crate::history::{Kind, Op, OpId, Outcome};
 use crate::record::{Micros, Mode, SECOND};
 
 /// Refusals end at a pause, so many microseconds after the error that began them.
-pub(super) const REFUSALS_END: Range<Micros> = 10 * SECOND..23 * SECOND;
+const REFUSALS_END: Range<Micros> = 10 * SECOND..23 * SECOND;
 
 /// What a node can have seen of one connection.
 #[derive(Default)]

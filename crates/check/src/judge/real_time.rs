@@ -1,7 +1,7 @@
 //! When one operation must follow another, because it was sent after that was answered.
 //!
 //! That is always so, with three exceptions. The last two are recorded only for wall clocks by which
-//! nodes may start their clocks, since running nodes ignore them.
+//! nodes may start their clocks, since running nodes ignore them, and for a jump that is too short to notice.
 //!
 //! - A read under `READONLY` may be stale.
 //! - While a minority of clocks is wrong, a client must not cross between regions faster than
@@ -12,7 +12,7 @@ use crate::history::{History, Op};
 use crate::record::{Micros, Mode, SECOND, WrongClocks};
 
 /// How long the cluster's clock may take to settle, beyond the time for which it was led astray.
-const AFTERMATH: Micros = 3 * SECOND;
+pub(super) const AFTERMATH: Micros = 3 * SECOND;
 
 pub struct RealTime<'a> {
     history: &'a History,

@@ -2,6 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::real_time::AFTERMATH;
 use super::{Judge, Promise, ROUNDING, small_keys};
 use crate::Kind;
 use crate::history::Outcome;
@@ -12,6 +13,9 @@ use crate::record::{
 /// How long after its error a `FLUSHALL` in doubt may still run. The documents set no limit, but
 /// without one the first such flush would excuse every later loss.
 const DOUBT_LIMIT: Micros = 20 * SECOND;
+
+/// A shard counts no time of which it is unsure. So under these a key may go late, but never early.
+const SLOW_LIVES: [Kind; 4] = [Kind::ClockAll, Kind::ClockNudge, Kind::Suspend, Kind::Freeze];
 
 /// One command of a story.
 pub(super) struct Step<'a> {
@@ -130,7 +134,7 @@ impl Judge<'_> {
         }
     }
 
-    /// The promise holds unless most wall clocks are wrong in different ways, or nodes start by wrong ones.
+    /// The promise holds unless nodes start by wrong wall clocks.
     /// If those are a minority, a key may go late, but never early.
     fn expiry(&self, steps: &[Step], found: &mut Findings) {
         let Some(set) = steps.iter().find(|it| it.is("SET") && it.is_done()) else { return };
@@ -152,9 +156,13 @@ impl Judge<'_> {
             let is_excuse = |it: &Window| match it.wrong_clocks {
                 Some(WrongClocks::Majority) => true,
                 Some(WrongClocks::Minority(_)) => is_there,
-                None => it.kind == Kind::ClockAll.name(),
+                None => false,
             };
-            let is_untimely = error > slack && !self.overlaps(set.sent, read.answered, is_excuse);
+            let slows = |it: &Window| SLOW_LIVES.iter().any(|kind| kind.name() == it.kind);
+            let since = set.sent.saturating_sub(AFTERMATH);
+            let is_excused = self.overlaps(set.sent, read.answered, is_excuse)
+                || is_there && self.overlaps(since, read.answered, slows);
+            let is_untimely = error > slack && !is_excused;
             found.test(is_untimely || is_there && is_gone, Promise::Expiry, what);
             is_gone |= !is_there;
         }

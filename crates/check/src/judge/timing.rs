@@ -1,4 +1,4 @@
-//! How long things took. This is reported and never judged, since a busy machine can slow anything.
+//! How long things took. This is only reported, since a busy machine can slow anything. `lateness` judges the 1.5 s.
 
 use serde::Serialize;
 
@@ -17,9 +17,6 @@ pub struct Timings {
     pub faults: Vec<FaultTiming>,
     /// Outside all faults.
     pub calm: Pops,
-    /// Unheld writes at a node that no fault had stopped, and that took over [`ANSWER_LIMIT`].
-    pub late_answers: usize,
-    pub latest_answer: Option<String>,
     /// Writes under `WB.HOLD` that got `TRYAGAIN` or `UNKNOWN` all the same, and all such writes.
     pub held_failures: usize,
     pub held: usize,
@@ -68,20 +65,6 @@ pub fn measure(history: &History) -> Timings {
     let touches =
         |op: &Op, fault: &Window| op.answered > fault.began && op.sent < fault.ended + AFTERMATH;
     let is_calm = |op: &&Op| !history.faults.iter().any(|fault| touches(op, fault));
-    let is_late = |&id: &usize| {
-        let op = &history.ops[id];
-        let is_stopped = |fault: &Window| {
-            fault.isolated.is_empty()
-                && fault.nodes.contains(history.node(op))
-                && touches(op, fault)
-        };
-        op.answered - op.sent > ANSWER_LIMIT
-            && (op.writes() && !op.mode.holds() && !op.is_once && !op.verb.starts_with("BL"))
-            && (op.is_alone || op.outcome != Outcome::Done)
-            && !history.faults.iter().any(is_stopped)
-    };
-    let late: Vec<usize> = (0..history.ops.len()).filter(is_late).collect();
-    let latest = late.iter().max_by_key(|&&id| history.ops[id].answered - history.ops[id].sent);
     let mut faults: Vec<_> = history.faults.iter().map(|f| time_fault(history, &pops, f)).collect();
     faults.sort_by(|a, b| a.at_seconds.total_cmp(&b.at_seconds));
     let held = history.ops.iter().filter(|op| op.writes() && op.mode.holds());
@@ -92,8 +75,6 @@ pub fn measure(history: &History) -> Timings {
         held: held.count(),
         faults,
         calm: Pops::of(pops.iter().copied().filter(is_calm)),
-        late_answers: late.len(),
-        latest_answer: latest.map(|&id| history.describe(id)),
     }
 }
 

@@ -23,6 +23,7 @@ pub enum Promise {
     CutOffReads,
     Ledger,
     Hold,
+    AnswerTime,
     Expiry,
     Scan,
     Flush,
@@ -30,7 +31,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Promise; 19] = {
+    pub const ALL: [Promise; 20] = {
         use Promise::*;
         [
             Saved,
@@ -48,6 +49,7 @@ impl Promise {
             CutOffReads,
             Ledger,
             Hold,
+            AnswerTime,
             Expiry,
             Scan,
             Flush,
@@ -75,6 +77,7 @@ impl Promise {
             }
             Promise::Ledger => ("ledger", "\"undelivered\" is true, and an entry is settled once"),
             Promise::Hold => ("hold", "a held write waits through an outage"),
+            Promise::AnswerTime => ("answer-time", "a node that can run answers a write in 1.5 s"),
             Promise::Expiry => ("expiry", "a key expires neither early nor late, and stays gone"),
             Promise::Scan => ("scan", "SCAN returns each lasting key once"),
             Promise::Flush => ("flush", "FLUSHALL runs once, at its place in the pipeline"),

@@ -2,58 +2,65 @@
 
 use rustc_hash::FxHashMap;
 
-use super::pipelines::REFUSALS_END;
 use super::timing::ANSWER_LIMIT;
 use super::{Judge, Promise, ROUNDING};
 use crate::Kind;
 use crate::history::{Op, Outcome};
-use crate::record::{HOLD, MILLISECOND, Micros, Mode, Via, Window};
+use crate::record::{HOLD, MILLISECOND, Micros, Mode, SECOND, Via, Window};
 
 /// A write that could not be sent until this long before the end of its hold is refused.
 const LAST_COMMIT: Micros = 400 * MILLISECOND;
 
-/// The faults under which a node may refuse a held write: it is stopping or holds too much.
-const ENDS_HOLDS: [Kind; 6] = {
-    use Kind::*;
-    [Stop, StopRegion, Replace, FullDisk, FailingDisk, Overload]
-};
+/// Refusals behind a failed write end this long after its error at the latest.
+const REFUSALS_END: Micros = 32 * SECOND;
+
+/// The faults under which a node may refuse a held write: it is stopping.
+const ENDS_HOLDS: [Kind; 3] = [Kind::Stop, Kind::StopRegion, Kind::Replace];
 
 impl Judge<'_> {
     pub(super) fn blocking_pops(&mut self) {
         let history = self.history;
-        let jumps = |fault: &Window| fault.kind == Kind::ClockMonotonic.name();
+        let jumps = |op: &Op, fault: &Window| {
+            fault.nodes.contains(history.node(op))
+                && [Kind::ClockMonotonic, Kind::ClockNudge].iter().any(|it| it.name() == fault.kind)
+        };
         for (id, op) in history.ops.iter().enumerate() {
             let is_nil = op.is_done() && op.value == 0 && !op.is_once;
             let is_early = op.answered + ROUNDING < op.sent + Micros::from(op.timeout_micros);
-            if is_nil && is_early && !self.overlaps(op.sent, op.answered, jumps) {
+            if is_nil && is_early && !self.overlaps(op.sent, op.answered, |it| jumps(op, it)) {
                 let describe = || format!("{} did not wait for its timeout", history.describe(id));
                 self.verdicts.breach(Promise::Linearizable, describe);
             }
         }
     }
 
-    /// A fault may cut a held pipeline short only if it spans slots and is not strict.
+    /// A fault may cut a held pipeline short only if it spans shards and is not strict.
     pub(super) fn holds(&mut self) {
         let history = self.history;
         if !history.knows_faults || history.ops.iter().all(|op| !op.mode.holds()) {
             return;
         }
-        // By connection and slot: until when a failed write may have those behind it refused.
-        let mut refused_until: FxHashMap<_, Micros> = FxHashMap::default();
-        let place = |op: &Op| (op.client, op.opened, history.keys[op.key].slot);
+        // By connection and slot: when a write last failed for a reason of its own.
+        let mut causes: FxHashMap<_, Micros> = FxHashMap::default();
+        let place = |op: &Op| (op.connection(), history.keys[op.key].slot);
         let (mut next, mut waited) = (0, 0);
         for ops in history.ops.chunk_by(|a, b| a.shares_pipeline_with(b)) {
             let (first, id) = (&ops[0], next);
             next += ops.len();
-            let failure = ops.iter().position(|op| op.writes() && !op.is_done());
-            let follows_failure =
-                refused_until.get(&place(first)).is_some_and(|&it| first.sent < it);
-            let failed = ops.iter().filter(|op| op.writes() && !op.is_done());
-            refused_until.extend(failed.map(|op| (place(op), op.answered + REFUSALS_END.end)));
-            let is_in_one_slot =
-                ops.iter().all(|op| history.keys[op.key].slot == history.keys[first.key].slot);
+            let has_failed = |op: &Op| op.writes() && !op.is_done();
+            let own = ops.iter().filter(|op| has_failed(op) && !op.is_behind_failure);
+            causes.extend(own.map(|op| (place(op), op.answered)));
+            // Such a refusal keeps a pipeline from having a hole, or from changing its order.
+            let is_consequence = |op: &Op| {
+                let is_recent = |cause: &Micros| op.sent < cause + REFUSALS_END;
+                op.mode == Mode::Held
+                    && op.is_behind_failure
+                    && causes.get(&place(op)).is_some_and(is_recent)
+                    || op.is_behind_redirect && op.via != Via::Gateway
+            };
+            let failure = ops.iter().position(|op| has_failed(op) && !is_consequence(op));
             let must_wait = match first.mode {
-                Mode::Held => is_in_one_slot && !follows_failure && first.via == Via::Gateway,
+                Mode::Held => ops.iter().all(|op| history.shard(op) == history.shard(first)),
                 mode => mode == Mode::Strict,
             };
             match failure.filter(|_| must_wait) {
