@@ -13,15 +13,16 @@ use waybill_sim::system::{Capacity, Crash, Plan};
 use crate::scene::Scene;
 use crate::script::millis;
 
+/// In a region of two nodes, each is the other's only witness. So they are isolated only without witnesses.
 #[test]
 fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
-    overload_first_shard(Plan::finite(2, 4));
+    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) });
 }
 
 /// The last shard's nodes ask the first's to vouch for them, and need a third in their region to turn to.
 #[test]
 fn nor_does_it_trouble_the_nodes_for_which_it_is_a_witness() {
-    overload_first_shard(Plan { reads: ReadProof::Witness, ..Plan::finite(3, 4) });
+    overload_first_shard(Plan::finite(3, 4));
 }
 
 fn overload_first_shard(plan: Plan) {
@@ -57,10 +58,12 @@ fn overload_first_shard(plan: Plan) {
 
 fn assert_passes(cause: Cause, has_loaders: bool) {
     let (jitter, length) = (millis(1), millis(9000));
-    let drill = Drill { seed: 1, distance: 1.0, jitter, has_loaders, cause, length };
-    let broken =
-        Vec::from_iter(drill.run(false).unwrap().verdicts().iter().map(|it| it.to_string()));
-    assert!(broken.is_empty(), "{broken:#?}");
+    for reads in [ReadProof::Local, ReadProof::Witness] {
+        let drill = Drill { seed: 1, distance: 1.0, jitter, has_loaders, cause, length, reads };
+        let broken =
+            Vec::from_iter(drill.run(false).unwrap().verdicts().iter().map(|it| it.to_string()));
+        assert!(broken.is_empty(), "{reads:?}: {broken:#?}");
+    }
 }
 
 /// Its region's loaders were refused, the whole shard was throttled, and it sealed healthy lanes.

@@ -5,7 +5,7 @@ use waybill_sim::system::history::{Answer, Ask, Clocks, Reads};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::{History, Plan};
 
-use crate::script::{Script, millis, read, write};
+use crate::script::{Script, barrier, millis, read, write};
 
 fn text(text: &str) -> Answer {
     Answer::Text(text.into())
@@ -131,6 +131,12 @@ const FLAWS: &[(&str, Flaw)] = &[
         steps(it, 0).into_iter().for_each(|step| step.stamp += std::time::Duration::from_millis(1))
     }),
     ("no errors", |it| answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()))),
+    // The faults came only afterwards.
+    ("no errors", |it| {
+        it.has_faults = true;
+        it.calm_until = it.calls[find(it, "APPEND {0}a")].answered() + millis(1);
+        answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()));
+    }),
     ("refusals", |it| {
         it.has_faults = true;
         answer(it, "APPEND {0}a", Answer::Error("TRYAGAIN".into()));
@@ -310,4 +316,46 @@ fn a_script_that_goes_on_past_a_refusal_is_found() {
     let step = steps(&mut history, 0).into_iter().find(|it| holds(it, "DOOMED"));
     step.unwrap().kind = StepKind::Ran(":1\r\n".into());
     assert!(judge_history(&history, &plan).is_err_and(|it| it.to_string().contains("went on")));
+}
+
+/// Judges one connection's failed writes, of which the last has an applied write to `{0}a` behind it.
+/// Each has its key, the milliseconds for which the client waited before it, and its error.
+fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'static str> {
+    let plan = Plan { max_memory: 1 << 30, ..Plan::new(1, 3) };
+    let mut script = Script::new(plan.clone());
+    let client = script.client(0);
+    for (id, &(_, pause, _)) in failures.iter().enumerate() {
+        script.wait(pause);
+        let applied = (id + 1 == failures.len()).then(|| write("APPEND {0}a 1,"));
+        let calls = script.send(client, [barrier()].into_iter().chain(applied).collect());
+        script.finish(calls);
+    }
+    script.wind_down().unwrap();
+    let mut history = script.history.clone();
+    (history.has_faults, history.connections[client].hold) = (true, millis(hold));
+    for (call, &(key, _, error)) in history.calls.iter_mut().zip(failures) {
+        call.ask = write(format!("APPEND {key} never,"));
+        call.answer.as_mut().unwrap().1 = Answer::Error(error.into());
+    }
+    judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
+}
+
+const BEHIND: &str = "TRYAGAIN an earlier write failed";
+
+#[test]
+fn a_hole_is_excused_only_once_its_cut_has_lapsed() {
+    let after = |other_key, pause| {
+        let other = (other_key, 25_000, "UNKNOWN");
+        judge_failures(0, &[("{0}a", 0, "UNKNOWN"), other, ("{0}a", pause, BEHIND)])
+    };
+    assert_eq!(after("{2}a", 1100), Ok(()));
+    assert_eq!(after("{2}a", 500), Err("no holes"));
+    assert_eq!(after("{0}b", 1100), Err("no holes"));
+}
+
+#[test]
+fn a_held_write_is_judged_though_an_earlier_one_has_failed() {
+    let second = |error| judge_failures(60_000, &[("{2}a", 0, "OOM"), ("{2}a", 100, error)]);
+    assert_eq!(second(BEHIND), Ok(()));
+    assert_eq!(second("TRYAGAIN"), Err("holding"));
 }

@@ -10,6 +10,8 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use cluster::ReadProof;
+
 use anstream::println;
 
 pub use self::report::Report;
@@ -52,6 +54,7 @@ pub struct Drill {
     pub cause: Cause,
     /// How long the cause lasts.
     pub length: Duration,
+    pub reads: ReadProof,
 }
 
 impl Drill {
@@ -72,12 +75,16 @@ impl Drill {
             },
         };
         let has_loaders = dice.chance(0.6) && matches!(cause, Cause::SlowNode { .. });
-        Drill { seed, distance, jitter, has_loaders, cause, length: Duration::from_secs(12) }
+        let (length, reads) = (Duration::from_secs(12), ReadProof::default());
+        Drill { seed, distance, jitter, has_loaders, cause, length, reads }
     }
 
     /// Fails only on a wrong answer. [`Report::verdicts`] judges the rest.
     pub fn run(self, is_traced: bool) -> Verdict<Report> {
-        let plan = Plan { distance: self.distance, jitter: self.jitter, ..Plan::finite(2, 4) };
+        // A bystander needs a witness that is not in trouble, so an idle shard gives each region a third node.
+        let shards = if self.reads == ReadProof::Local { 2 } else { 3 };
+        let Drill { distance, jitter, reads, .. } = self;
+        let plan = Plan { distance, jitter, reads, ..Plan::finite(shards, 4) };
         let mut world = World::new(plan, self.seed);
         HOT_NODES.for_each(|node| world.set_capacity(node, self.usual_capacity()));
         world.wait_until_whole()?;
