@@ -408,6 +408,13 @@ fn a_minority_that_acts_alone() {
 }
 
 #[test]
+fn only_a_long_cut_must_show_a_stale_read() {
+    let is_untested =
+        |cut| judge(cut, 0).verdicts.with_status(Status::Untested).contains(&CutOffReads);
+    assert!(is_untested("cut 0-2001 west") && !is_untested("cut 0-2000 west"));
+}
+
+#[test]
 fn two_regions_that_write_while_the_others_are_cut_off() {
     plant(&[Minority], "cut 10-20 north \n cut <14|10>-20 south \n 1 11-13 INCR {a}counter = 1");
 }

@@ -50,6 +50,10 @@ impl Judge<'_> {
             let needed = usize::from(cuts.iter().any(is_telling));
             self.verdicts.saw(Promise::Minority, writes, "writes tried without a majority", 5);
             self.verdicts.saw(Promise::Minority, held, "held and applied after the heal", 0);
+            // In a short cut, every read may wait for the heal. Then there is nothing to judge.
+            if read_only == 0 && cuts.iter().all(|cut| cut.until <= cut.from + 2 * LAST_WORD) {
+                return;
+            }
             self.verdicts.saw(Promise::CutOffReads, read_only, "reads under READONLY", 1);
             self.verdicts.saw(Promise::CutOffReads, refused, "that had to wait or fail", needed);
         }

@@ -10,7 +10,9 @@ use crate::scene::Scene;
 /// Each link between regions carries this many bytes a second.
 fn on_links_of(bytes_per_second: u32, shards: usize) -> Scene {
     let link = Bandwidth { bytes_per_second, ..Bandwidth::UNLIMITED };
-    Scene::new(Plan { bandwidths: vec![Some(link); 4], ..Plan::finite(shards, 4) })
+    // Which rates show bug 54 changes with any traffic on the links, so no witness adds its own.
+    let reads = cluster::ReadProof::Local;
+    Scene::new(Plan { bandwidths: vec![Some(link); 4], reads, ..Plan::finite(shards, 4) })
 }
 
 /// Runs until every call has its answer, and returns how many of them failed.

@@ -340,7 +340,7 @@ fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'sta
     judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
 }
 
-const BEHIND: &str = "TRYAGAIN an earlier write failed";
+const BEHIND: &str = "UNKNOWN an earlier write failed";
 
 #[test]
 fn a_hole_is_excused_only_once_its_cut_has_lapsed() {
@@ -357,5 +357,5 @@ fn a_hole_is_excused_only_once_its_cut_has_lapsed() {
 fn a_held_write_is_judged_though_an_earlier_one_has_failed() {
     let second = |error| judge_failures(60_000, &[("{2}a", 0, "OOM"), ("{2}a", 100, error)]);
     assert_eq!(second(BEHIND), Ok(()));
-    assert_eq!(second("TRYAGAIN"), Err("holding"));
+    assert_eq!(second("UNKNOWN"), Err("holding"));
 }
