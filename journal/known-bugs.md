@@ -39,42 +39,26 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 
 ## Errors with no fault, and stalls
 
+What only costs time is on [the page on performance](../docs/performance.md#other-things-that-are-slow).
+
 - A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent, and a blocked pop.
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
-- In a tie of two voters under long one-way lag, a sound clock can step back to a slow one, by 80 ms in 12016828 at `6b06d6e5`.
-- The simulator lets a fetch that began on a throttled link keep that rate after the heal, and so fails 12003480 and 12017401 at `6b06d6e5`.
-- A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload`, seeds 13 and 92 at `75008449`).
-- A shard whose nodes all stall for hundreds of milliseconds still [closes a lane now and then](steady-lanes.md#results).
-- One slow node once [delayed another shard's reads](one-slow-replica.md#what-remains) by up to 85 ms (seed 67 of the same), probably through the clock's bounds.
-- While a cluster of one region has an added shard in two, wrong wall clocks can leave it with [two clocks that never meet](tracing-a-sweep.md#two-cold-starts-that-never-met), and it stops serving.
-  To cure it, set the wall clocks right, stop every node, and start the first region before the other.
+- A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload --replay 13`). Seeds 5 and 92 no longer do.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order.
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots just afterwards with no warning heard, and its answer is slower than the news of that.
-- A lane that has just reopened after a stall can be closed again for seconds, with no new fault ([default seed 11028247](tracing-a-sweep.md#the-sixth-sweep) at `da6deb88`). Its clients take a detour.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
   A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
-- A TCP flow with BBR, such as a rebuild's, that fills a bottleneck with a short queue [delays live messages](congestion.md#what-is-still-weak) through it by up to 2 s at the p99, though they keep their rate.
-  `waybill-sim link --bottleneck 8 --queue 50 --rival linux-bbr` shows it.
-- A live link that nearly fills a bottleneck whose queue holds only a few milliseconds [overfeeds it](congestion.md#what-is-still-weak), and loses up to a third of its packets.
-- The first lost packet or burst on a link that has long been clean [costs a round trip](transport.md#what-is-still-weak).
 - Over real packets, a write of 60 MiB is [refused](quic-in-the-node.md#bulk-links) without `WB.HOLD`, and at 1% loss so is one of 8 MiB.
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
-- A [flood of UDP](quic-in-the-node.md#floods) at a node's peer port doubled the pop p99.
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
   98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
 - On a link of under 500 kB/s, the first pipeline of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md) with no fault: pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
-- Two of 2,000 seeds of the clock's own simulator fail [after a cold start with wrong wall clocks](one-clocks-word.md#what-is-still-known): both recover slowly.
-- A replica that has keys, and is too far behind for the log, [stays with a slow source](returning.md#what-is-still-known) for its copy. A catch-up can delay pops elsewhere by 0.4 s where the peers' uplinks are nearly full.
-- 240 processes on one 32-core machine [collapsed at 150,000 operations a second](idle-cost.md#under-load) at `74a93dfa`. So did `b8cf72bc`, which was overloaded at half that rate too.
-- A region that returns [waits longer for its slowest pop](../docs/performance.md#since-the-links-use-quic) than at `74a93dfa`: 1.6 s against 0.5 to 0.7 after a restart at peak load, and 0.7 s against 0.3 after a cut. We have not traced it. After a cut it is the same with `links.transport = "tcp"`, in two runs of each, so QUIC is not the cause there.
-- When us-east is paused, the slowest pop in ap takes [350 to 358 ms](../docs/performance.md#since-the-links-use-quic), and the target is 350. `74a93dfa` took 358 too.
-- Two contrived scripts take [over 100 ms](patching-lua.md#still-known) for 48 ms charged.
 
 ## How often default seeds fail
 

@@ -14,4 +14,4 @@ The simulator had faults of its own, which cluttered the sweeps. It now sends a 
 
 **Test.** `waybill-sim cluster --only --clocks --pubsub --weather stormy`.
 
-An independent check took out one more allowance, for a listing of keys within a second of a suspension. Real time is still not judged once half of the clocks have been wrong and one was suspended or has jumped.
+An independent check took out one more allowance, for a listing of keys within a second of a suspension. Real time is not judged once half of the monotonic clocks have been suspended or have jumped a little, which is no minority.

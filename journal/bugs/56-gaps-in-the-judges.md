@@ -1,11 +1,28 @@
 # 56. The judges allow more than the promises do
 
-**Open.** No fix has been attempted yet.
+**Fixed in part.** No time was left for the allowances that are listed at the end.
 
-**How it showed.** `waybill check` counts answers that break the 1.5 s, and never fails a run for them. In a stormy run the simulator accepts any `TRYAGAIN` or `UNKNOWN`, at any node and time.
+**How it showed.** `waybill check` counted answers that broke the 1.5 s, and never failed a run for them. It never suspended a node, and never asked that a late reply is in the ledger.
+In a stormy run the simulator accepted any `TRYAGAIN` or `UNKNOWN`, even before the first fault, and its scripted scenes had no witnesses.
 
 **Cause.** Allowances were added after failing runs, where the system should have been fixed.
 
-**Fix.** Planned: remove each allowance that the promises do not justify, and fix what then fails.
+**Fix.** `waybill check` has the verdict [`answer-time`](../../docs/testing.md#the-verdicts), which takes the kernel's word for how long a node was kept from running. It asks that a late pop's item is in the ledger, and draws
+`suspend`, `freeze` and `clock-nudge`. A held write may no longer fail for a bad disk or an overload, on the cluster address, or in a pipeline of one shard. After an earlier failure it may fail only with the error that says so,
+and one such refusal no longer excuses the next. No key may go early under `clock-all`.
 
-**Test.** `known_bug_56_a_refusal_that_took_a_minute_fails_the_check`, in `crates/check/tests/planted.rs`, is expected to fail.
+In the simulator, scenes and drills have witnesses, and a storm excuses nothing before its first fault. Every failed write is held against its hold. A hole counts if any error of its connection is under a second old.
+Wrong wall clocks and one suspension no longer end the judging of real time: that takes half of the monotonic clocks.
+
+**Cost.** None for a node. The drills in CI run twice, with witnesses and without. A busy machine blunts `answer-time`: at a load of 245 on 32 cores, nodes were held up for about a fifth of a wait.
+
+**Test.** `crates/check/tests/planted.rs` and `crates/sim/tests/cluster/planted.rs` plant a flaw for each. Real nodes whose monotonic clocks were slowed, so that they answered after 2.1 s, broke `answer-time`.
+
+## What is open
+
+- After a storm's first fault, the simulator accepts any `TRYAGAIN` or `UNKNOWN`. It sets no time limit on a blocked read or a hand-over in such a run, and any subscriber may be dropped.
+  `known_bug_56_a_refusal_long_after_the_last_fault_is_named`, beside the simulator's planted flaws, is expected to fail.
+- Once most wall clocks have been wrong, it judges the calendar only at the end of the run.
+- Both judges count the 1.5 s from the last reply on a connection, and `waybill check` does so even if that was an error.
+- No simulated fault lasts as long as a `WB.ONCE` id or the longest hold, and `waybill check` has no subscribers.
+- A few scenes keep `reads = "local"`. With witnesses, an overloaded shard delays its only neighbour in a region of two nodes, and other rates of narrow links show [bug 54](54-late-pops-on-narrow-links.md).

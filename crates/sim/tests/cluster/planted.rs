@@ -359,3 +359,10 @@ fn a_held_write_is_judged_though_an_earlier_one_has_failed() {
     assert_eq!(second(BEHIND), Ok(()));
     assert_eq!(second("UNKNOWN"), Err("holding"));
 }
+
+#[test]
+#[should_panic(expected = "bug 56")]
+fn known_bug_56_a_refusal_long_after_the_last_fault_is_named() {
+    let verdict = judge_failures(0, &[("{2}a", 60_000, "UNKNOWN")]);
+    assert!(verdict.is_err(), "bug 56: any fault excuses every later error");
+}
