@@ -27,11 +27,11 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine or a replica that got the write restarts](bugs/17-lives-ended-early.md) before the shard has settled the outage.
-- **Lives are longer by an outage** in which a write came late to every replica that is up, if [its author is gone](bugs/17-lives-ended-early.md).
+- **A write in a pipeline across shards finds a key whose time is just up**, and [what it adds goes with that key](bugs/17-lives-ended-early.md).
+- **The last lives that a node began before it died** [can be longer](bugs/17-lives-ended-early.md) by an outage that follows.
 - **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
-- **A key can outlive its expiry by a fraction of a second** with right clocks, if its shard's nodes are [very short of CPU](bugs/new-starved-nodes-lengthen-lives.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
   go-redis can also apply a pipeline's tail twice, if only its first command had arrived when that got `TRYAGAIN`.

@@ -17,12 +17,14 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 
 **Still open.** A machine wakes from a freeze of both its clocks while its shard has no majority, and stamps a write in the past. The write commits later, and its client is told `UNKNOWN`. Its life is short by the freeze if,
 before the shard has settled the outage, either that machine restarts with its wall clock put right, or a replica forgets that the write came late, because it restarts or takes a peer's checkpoint. In the first case the log is that of a sound node which wrote, crashed
-and stayed down, and that outage must count. One age for all lives cannot serve both. What is left to try is to put off, as the outage is counted, only the lives that such writes began.
+and stayed down, and that outage must count.
+Such a life could be put off whenever its author has restarted. But that would also put off the locks that were acknowledged just before any power loss, with right clocks.
 
-Two more cases are open.
+These cases are open too.
 
-- **An outage does not count if a write came late to every replica that is up, and its author is gone.** That takes no wrong clock: pause all but the author, kill it, and resume the rest. Every life in the shard is then longer by the
-  pause, which was not so before this fix. The log is that of an author which woke from a freeze, so the shard errs towards keeping keys. Putting off only the lives that such writes began would close this too.
+- **A write in a pipeline across shards finds a key that is due**, and what it adds goes with that key 0.2 s later. No read has found the key gone by then, so the order is still serial. An attempt to reject all such writes
+  failed: the next write of the pipeline had taken effect in its own shard, so the client got `TRYAGAIN` with no fault. A script that makes up the name of a due key finds it too.
+- **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
 - **In a cluster of one region, a node that hears no majority of it goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
@@ -33,15 +35,24 @@ Two more cases are open.
 - An export put a shard's dates off by as long as that shard's time was behind the backup's. See `an_export_keeps_the_dates_of_a_shard_that_stopped_before_the_others`.
 - A leap that both shards wrote off during a copy was added to every life that moved. See `a_leap_that_both_shards_write_off_during_a_copy_is_not_added_to_a_life`.
 
+**Two later fixes** undo harm that this one did with right clocks.
+
+- An outage did not count at all if a write came late to every replica that was up, and its author was gone. Each envelope now names its lane, and the shard lists the lives that it began until they are vouched for.
+  Only those are put off. See `an_outage_counts_though_a_write_came_late_and_its_author_is_gone` and `only_the_lives_that_a_late_batch_gave_a_length_are_put_off`.
+- A push that was sent just after its list's time was up was acknowledged, and vanished with the list. Such a write is now void, and is sent again. See `a_push_to_a_list_whose_time_is_up_begins_a_new_list`.
+  It takes one or two commits longer, and a write that comes while its connection has one in flight at another shard may wait a commit. Each op takes one more bit of the log.
+
+Two fast replicas of four can end lives early. They are half of the regions and no minority, so that breaks no promise.
+
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 
 | For a key whose time is up | Before | After |
 |---|---|---|
 | A read 3 ms later finds it | Never | Never |
 | That read takes | 0 to 2 ms | 150 to 176 ms |
-| A write finds it for another | Under 40 ms | 160 to 200 ms |
+| A write in a pipeline across shards finds it for another | Under 40 ms | 160 to 200 ms |
 
 Grants are new in the log, the heartbeats and the checkpoints. An idle shard with lives syncs five envelopes a second in each lane. An outage that no sound clocks can vouch for does not count.
 
 **Test.** `crates/sim/tests/cluster/lives.rs`, the tests in `crates/machine/src/state/ageing.rs`, and `a_life_ends_early_or_late_without_the_rule_that_it_needs`. The simulator's `judge/lives.rs` holds every write of every run
-against the true time, both ways. The open cases are the three `known_bug_17_` tests in `crates/sim/tests/cluster/lives.rs`.
+against the true time, both ways. The open cases are the `known_bug_17_` tests in `crates/sim/tests/cluster/lives.rs`.

@@ -454,11 +454,12 @@ fn a_clock_that_has_jumped_wins_no_tie_by_what_the_wall_clocks_said_before() -> 
 /// Cluster seed 1002742. Both nodes start cold before either hears the other's vote.
 #[test]
 fn neighbours_that_start_cold_over_a_slow_link_keep_the_order_across_shards() {
-    assert_needs(Rule::ColdVotesCoverDelay, "is below", || {
+    let scene = |error: Nanos| {
         let mut world = running(1, 2)?;
         world.nodes.iter_mut().for_each(|node| (node.clock, node.drift_ppm) = (None, 0));
         set_walls(&mut world, 0);
         world.run(60 * SECOND)?;
+        world.nodes[0].wall_error += error;
         world.nodes[1].slowness = 200 * MILLISECOND;
         (0..2).for_each(|node| world.start(node));
         for _ in 0..2000 {
@@ -470,7 +471,13 @@ fn neighbours_that_start_cold_over_a_slow_link_keep_the_order_across_shards() {
             }
         }
         widest(&mut world, 0..2).map(drop)
-    });
+    };
+    scene(0).unwrap();
+    // With right wall clocks both start at the right time. A wrong one may be within the doubt, or beyond it.
+    for error in [50 * MILLISECOND, SECOND] {
+        switch::set(Rule::ColdVotesCoverDelay, true);
+        assert_needs(Rule::ColdVotesCoverDelay, "is below", || scene(error));
+    }
 }
 
 /// Cluster seed 40. The witnesses would bear out a clock that is this little ahead.

@@ -1,7 +1,7 @@
 //! The pipelines of one session in which the shard has left a write out.
 //!
 //! A gateway sends a connection's writes without waiting for their replies. If one gets `OOM`, or is
-//! put off as too costly, those behind it may be on their way already, and would leave a hole. So the
+//! put off for its cost or for a key that is due, those behind it may be on their way already, and would leave a hole. So the
 //! shard voids them until the gateway has seen that outcome. Other connections are not affected.
 
 use std::collections::BTreeMap;

@@ -1,0 +1,111 @@
+//! With right clocks, no fault moves the date of an expiry.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use waybill_sim::system::history::{Ask, Reads};
+use waybill_sim::system::{Crash, Plan, Side};
+
+use crate::lives::Scene;
+
+/// Each round strikes some nodes with a write under way, and perhaps kills one. Returns the first round after which a
+/// date had moved, and what it did.
+fn first_move(seed: u64) -> Option<String> {
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let &(shards, regions) = [(1, 3), (1, 4), (2, 4), (3, 3), (1, 5), (2, 2)].choose(&mut dice)?;
+    let distance = *[0.1, 1.0].choose(&mut dice)?;
+    let jitter = Duration::from_millis(*[0, 0, 2, 20].choose(&mut dice)?);
+    let plan = Plan { distance, jitter, ..Plan::new(shards, regions) };
+    let (nodes, mut scene) = (plan.nodes(), Scene::new(plan));
+    let tag = |shard| scene.0.plan().tags(shard).next().unwrap().to_string();
+    let tags = Vec::from_iter((0..shards).map(tag));
+    tags.iter().for_each(|tag| _ = scene.begin(0, &format!("{tag}key")));
+    let dates = |scene: &mut Scene| {
+        let date = |tag| scene.ask(0, &format!("PEXPIRETIME {tag}key")).parse::<i64>().unwrap();
+        Vec::from_iter(tags.iter().map(date))
+    };
+    let (before, mut faults) = (dates(&mut scene), Vec::new());
+    for _ in 0..6 {
+        let (kind, longest) = (dice.random_range(0..7), *[80, 400, 3000].choose(&mut dice)?);
+        let share = *[0.3, 0.7, 1.0].choose(&mut dice)?;
+        for _ in 0..if longest < 1000 { 8 } else { 1 } {
+            for node in Vec::from_iter((0..nodes).filter(|&node| scene.0.is_up(node))) {
+                let client = scene.0.connect(node, Reads::Linearizable, Duration::ZERO);
+                let write = format!("SET {}lock{node} 1 PX 5000", tags.choose(&mut dice)?);
+                scene.0.send(client, vec![Ask::Setting(write)]);
+            }
+            scene.wait(dice.random_range(0..30));
+            for node in 0..nodes {
+                let length = Duration::from_millis(dice.random_range(longest / 2..longest));
+                let kind = if kind == 6 { dice.random_range(0..6) } else { kind };
+                match kind {
+                    _ if !dice.random_bool(share) => {}
+                    0 => scene.0.pause(node, dice.random_range(0..4), length),
+                    1 => scene.0.stall_disk(node, length),
+                    2 => scene.0.stall_thread(node, Side::Replicas, length),
+                    3 => scene.0.lag(node, length / 4),
+                    4 => (0..nodes).filter(|&it| it != node).for_each(|it| scene.0.cut(node, it)),
+                    _ => scene.0.crash(node, Crash::PowerLoss),
+                }
+            }
+            scene.wait(longest / 2);
+            if dice.random_bool(0.2) {
+                scene.0.crash(dice.random_range(0..nodes), Crash::Kill);
+            }
+            scene.wait(longest / 2);
+            (0..nodes).filter(|_| dice.random_bool(0.7)).for_each(|node| scene.0.start(node));
+        }
+        scene.wait(dice.random_range(0..3000));
+        scene.0.heal();
+        scene.wait(3000);
+        faults.push((kind, longest, share));
+        let after = dates(&mut scene);
+        if after != before {
+            let moved = Vec::from_iter(after.iter().zip(&before).map(|(new, old)| new - old));
+            let layout = (shards, regions, distance, jitter);
+            return Some(format!("seed {seed} in {layout:?}: by {moved:?} ms after {faults:?}"));
+        }
+    }
+    None
+}
+
+#[test]
+fn no_stall_pause_or_outage_moves_a_date() {
+    let moves = Vec::from_iter((0..8).filter_map(first_move));
+    assert!(moves.is_empty(), "{moves:#?}");
+}
+
+/// All nodes lose power, and the fault strikes every `stride`th as they start. Returns how far a date has moved.
+fn move_by_cold_start(plan: Plan, stride: usize, fault: impl Fn(&mut Scene, usize)) -> i64 {
+    let (nodes, mut scene) = (plan.nodes(), Scene::new(plan));
+    scene.begin(0, "key");
+    let date = |scene: &mut Scene| scene.ask(0, "PEXPIRETIME key").parse::<i64>().unwrap();
+    let before = date(&mut scene);
+    (0..nodes).for_each(|node| scene.0.crash(node, Crash::PowerLoss));
+    scene.wait(10_000);
+    (0..nodes).for_each(|node| scene.0.start(node));
+    for _ in 0..10 {
+        (0..nodes).step_by(stride).for_each(|node| fault(&mut scene, node));
+        scene.wait(400);
+    }
+    scene.0.heal();
+    scene.wait(5000);
+    date(&mut scene) - before
+}
+
+#[test]
+fn nor_does_a_cold_start_on_slow_links_or_starved_machines() {
+    for (shards, regions) in [(1, 3), (1, 4), (2, 4), (3, 3), (3, 1)] {
+        for (stride, millis) in [(1, 100), (1, 350), (2, 100), (2, 350)] {
+            let length = Duration::from_millis(millis);
+            let plan = || Plan::new(shards, regions);
+            let lag = move_by_cold_start(plan(), stride, |it, node| it.0.lag(node, length));
+            let pause = |it: &mut Scene, node| it.0.pause(node, node % 3, length);
+            let pause = move_by_cold_start(plan(), stride, pause);
+            let case = (shards, regions, stride, millis);
+            assert_eq!((lag, pause), (0, 0), "in {case:?}");
+        }
+    }
+}
