@@ -18,14 +18,14 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 **Still open.** A machine wakes from a freeze of both its clocks while its shard has no majority, and stamps a write in the past. The write commits later, and its client is told `UNKNOWN`. Its life is short by the freeze if,
 before the shard has settled the outage, either that machine restarts with its wall clock put right, or a replica forgets that the write came late, because it restarts or takes a peer's checkpoint. In the first case the log is that of a sound node which wrote, crashed
 and stayed down, and that outage must count.
-Such a life could be put off whenever its author has restarted. But that would also put off the locks that were acknowledged just before any power loss, with right clocks.
+Such a life could be put off whenever its author has restarted. But that would also put off the locks that were acknowledged just before any power loss, with right clocks. No time was left to try it.
 
 These cases are open too.
 
-- **A write in a pipeline across shards finds a key that is due**, and what it adds goes with that key 0.2 s later. No read has found the key gone by then, so the order is still serial. An attempt to reject all such writes
+- **A write in a pipeline across shards finds a key that is due**, and what it adds goes with that key up to 0.2 s later. No read has found the key gone by then, so the order is still serial. An attempt to reject all such writes
   failed: the next write of the pipeline had taken effect in its own shard, so the client got `TRYAGAIN` with no fault. A script that makes up the name of a due key finds it too.
 - **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
-- **In a cluster of one region, a node that hears no majority of it goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before.
+- **In a cluster of one region, a node that hears no majority of it goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before. No time was left for that.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
 
