@@ -1,11 +1,14 @@
-# 42. Lost TCP flows stop every region for 10 to 18 s
+# 42. Lost TCP flows stopped every region for 10 to 18 s
 
-**Open.** No fix has been attempted yet.
+**Fixed.**
 
 **How it showed.** A firewall forgot the open TCP connections between regions, while new ones and UDP passed. No write succeeded anywhere for 9.5 s, or for 18 s if only the clock's connections were lost.
 
-**Cause.** The clock's votes last 2 s, but a silent clock link is kept for 20. A silent live link is excused for 10 s while QUIC brings its messages.
+**Cause.** The clock's votes last 2 s, but a silent clock link was kept for 20, and a bulk link for 8. Both counted on being closed with the live link beside them. That one may be silent for 10 s while QUIC brings its messages.
 
-**Fix.** Planned: no link may stay silent for longer than what depends on it lasts.
+**Fix.** No link counts on the failure of another. A clock link between two replicas of a shard is dropped after a second of silence, and a bulk link after two. The live link keeps its excuse,
+since nothing depends on its socket while QUIC works, and the excuse ends as soon as QUIC fails.
 
-**Test.** `known_bug_42_a_silent_clock_link_is_dropped_before_its_votes_run_out`, in `crates/node/src/links/table/tests.rs`, is expected to fail.
+**Cost.** An idle bulk link has two keep-alives a second each way, where it had one in 2 s. Heavy loss gets these links dialled again more often.
+
+**Test.** `a_silent_clock_or_bulk_link_is_dropped_without_waiting_for_the_live_one`, in `crates/node/src/links/table/tests.rs`.

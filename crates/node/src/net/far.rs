@@ -48,6 +48,10 @@ impl FarSockets {
         self.refusal.as_deref()
     }
 
+    pub fn is_loopback(&self) -> bool {
+        self.is_loopback
+    }
+
     /// A socket works without any of this, so a failure is ignored. The size of its segments counts
     /// only if it has yet to connect, and then in both directions.
     pub fn adjust(&self, socket: SockRef, kind: Kind) {
