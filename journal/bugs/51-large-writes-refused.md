@@ -1,11 +1,17 @@
-# 51. Writes of 4 to 16 MB are refused for ever on lossy links
+# 51. Writes of 4 to 16 MB were refused for ever on lossy links
 
-**Open.** No fix has been attempted yet.
+**Fixed.**
 
-**How it showed.** At 1% loss, a `SET` of 8 MB got `TRYAGAIN` at every try. A new cluster's first write of 4 MB can fail with no loss. Under `WB.HOLD` they succeed.
+**How it showed.** At 1% loss, a `SET` of 8 MB got `TRYAGAIN` at every try. A new cluster's first write of 4 MB failed with no loss. Default seeds 13006200 and 13011519 at `4f6026b4` refused writes of 4.5 and 2.2 MB.
 
-**Cause.** An upload has 1.25 s, its fragments go over TCP, and a retry begins again from nothing.
+**Cause.** There were four. A cold TCP connection needs eight round trips for 4 MB. The upload window took any commit that was 20 ms slower for its own queue, though a lost packet or a longer route does the same.
+A gateway with long turns could not catch up with its pace. And a retry began again from nothing.
 
-**Fix.** None is known. A longer deadline is no fix, since stock clients would then send the write again.
+**Fix.** A bulk link between regions goes through its slow start as it opens, with padding. An upload that is near its deadline allows 200 ms of queueing, and catches up by a whole commit.
+If the links still cannot carry it in time, its node keeps the op for 5 s, and the same op goes on from there. When fragments are late and time is short, the reference waits for them, so that the answer is `TRYAGAIN` and not `UNKNOWN`.
+The 1.5 s is unchanged.
 
-**Test.** `known_bug_51_a_write_of_8_mb_succeeds_within_five_tries`, in `crates/sim/tests/cluster/known_bugs.rs`, is expected to fail.
+**Cost.** Up to 3 MiB each way whenever a bulk link opens, and up to 128 MiB of a node's memory after refused uploads. An upload without a hold may delay its shard's other writes by 200 ms.
+A retry begins from nothing if it comes later than 5 s, or to another node. A connection that pipelines is refused for longer than that after any failure, so it must retry on a new one or use `WB.HOLD`.
+
+**Test.** `uploads::a_write_that_cannot_cross_in_one_try_succeeds_within_five_and_takes_effect_once` in the simulator, and the tests in `upload_window.rs`, `remnants.rs` and `warm_up.rs`. The simulator has no slow start, so only real packets show what the padding does.

@@ -3,6 +3,8 @@
 //! The fragments change no key and need no place in the connection's order. The write itself is a
 //! small reference to them, which follows the last one without waiting for its commit. If any was
 //! lost, the reference comes back void, and the write is sent again like any other.
+//!
+//! An upload that fails leaves a [`Remnant`], from which the same write goes on if it comes again.
 
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use wire::{Fragment, Op, UploadId};
 
 use super::Pipeline;
 use super::dispatch::Wait;
-use crate::shards::{Applicant, Purpose, ShardResult, Shards, Write};
+use crate::shards::{Applicant, Purpose, Remnant, ShardResult, Shards, Write};
 
 /// How far the connection's next command has been uploaded. The shard checks all of this itself.
 pub struct Upload {
@@ -37,20 +39,37 @@ impl Pipeline {
         shards: &mut Shards,
     ) -> Result<(), Wait> {
         let number = self.queue.cursor();
-        let new = Upload {
-            number,
-            shard,
-            since: now,
-            sent_bytes: 0,
-            held_bytes: 0,
-            in_flight: 0,
-            has_gap: false,
-        };
         let known = self.upload.take().filter(|it| (it.number, it.shard) == (number, shard));
-        let mut upload = known.unwrap_or_else(|| Box::new(new));
+        let mut upload = known.unwrap_or_else(|| self.begin_upload(now, shard, shards));
         let sent = self.send_fragments(now, &mut upload, shards);
         self.upload = Some(upload);
         sent
+    }
+
+    fn begin_upload(&mut self, now: Duration, shard: ShardId, shards: &mut Shards) -> Box<Upload> {
+        let (head, number) = (self.queue.head(), self.queue.cursor());
+        self.resumed = self.resumed.split_off(&head);
+        let op = self.queue.at(number).plan().work.op(0);
+        let remnant = op.and_then(|op| shards.remnants().take(shard, op));
+        let sent_bytes = remnant.map_or(0, |remnant| {
+            self.resumed.insert(number, remnant.id);
+            // The last fragment goes again, and its outcome says what the shard really has.
+            (remnant.sent_bytes - 1) / self.sizes.fragment_bytes * self.sizes.fragment_bytes
+        });
+        let (held_bytes, in_flight, has_gap) = (0, 0, false);
+        Box::new(Upload { number, shard, since: now, sent_bytes, held_bytes, in_flight, has_gap })
+    }
+
+    /// The command is failing. If it was being uploaded, a retry may go on from here.
+    pub(super) fn leave_upload(&mut self, now: Duration, number: u64, shards: &mut Shards) {
+        if let Some(upload) = self.upload.take_if(|it| it.number == number)
+            && let Upload { shard, sent_bytes, .. } = *upload
+            && sent_bytes > 0
+            && let Some(op) = self.queue.at(number).plan().work.op(0).cloned()
+        {
+            let id = self.upload_id(number);
+            shards.remnants().keep(now, Remnant { shard, op, id, sent_bytes });
+        }
     }
 
     fn send_fragments(
@@ -66,14 +85,14 @@ impl Pipeline {
             upload.sent_bytes = upload.held_bytes;
         }
         let total = self.queue.at(number).plan().work.op(0).map_or(0, Bytes::len);
+        let leave_by = self.leave_by(self.queue.at(number));
+        let time_left = leave_by.map_or(Duration::MAX, |last| last.saturating_sub(now));
         while upload.sent_bytes < total {
             if !shards.get(shard).is_ready() {
                 return Err(Wait::Shard(shard));
             }
             let unsent_bytes = total - upload.sent_bytes;
             let fragment_bytes = unsent_bytes.min(self.sizes.fragment_bytes);
-            let leave_by = self.leave_by(self.queue.at(number));
-            let time_left = leave_by.map_or(Duration::MAX, |last| last.saturating_sub(now));
             let (client, since) = (self.client, upload.since);
             let applicant = Applicant { client, since, fragment_bytes, unsent_bytes, time_left };
             shards.get_mut(shard).admit_fragment(now, applicant).map_err(Wait::Upload)?;
@@ -83,6 +102,11 @@ impl Pipeline {
             shards.write_fragment(now, shard, Write::keyless(ticket, &op), fragment_bytes);
             upload.sent_bytes = (index + 1) * self.sizes.fragment_bytes;
             upload.in_flight += 1;
+        }
+        // Behind late fragments the reference might end as `UNKNOWN`. A refusal is certain, and
+        // its retry has nothing left to upload.
+        if upload.in_flight > 0 && time_left < shards.get(shard).upload_lag(now) * 3 / 2 {
+            return Err(Wait::Results);
         }
         Ok(())
     }
@@ -129,6 +153,7 @@ impl Pipeline {
     }
 
     fn upload_id(&self, number: u64) -> UploadId {
-        UploadId { client: self.client, command: number }
+        let own = UploadId { client: self.client, command: number };
+        self.resumed.get(&number).copied().unwrap_or(own)
     }
 }

@@ -6,6 +6,9 @@
 //! A queue shows one commit after it began, and by then it is as long as the last growth was fast.
 //! So the window grows slowly, unless the op would otherwise come near its deadline.
 //!
+//! Such an op also puts up with much slower commits. A lost packet or a longer route delays them as a
+//! queue does, and no smaller window would cure that.
+//!
 //! It does not count what is in flight. It is told, from the session's open batches, so nothing can leak.
 
 use std::time::Duration;
@@ -15,6 +18,8 @@ use crate::config::FRAGMENT_BYTES;
 
 /// The delay that fragments may add to a commit. The window grows while they add less than half.
 const QUEUEING: Duration = Duration::from_millis(20);
+/// The same for a hurried op. It covers TCP's repair of a loss, and is what ordinary writes may add.
+const HURRIED_QUEUEING: Duration = Duration::from_millis(200);
 
 /// An op is *hurried* while its pace would use more than an eighth of the time that it has left.
 const HURRY_FACTOR: u32 = 8;
@@ -28,7 +33,7 @@ const HURRIED_GROWTH: f64 = 2.0;
 /// This keeps fragments just below the rate at which a replica sends envelopes to three peers.
 const SPACING_MIN: Duration = Duration::from_micros(1100);
 
-/// A sender that is woken this late still catches up.
+/// After a pause, a sender may begin this far ahead of its pace.
 const SLACK: Duration = Duration::from_millis(5);
 
 /// Stands in for the time of a commit until one has been seen.
@@ -47,7 +52,14 @@ pub struct UploadWindow {
     /// load adds to a commit is thus not taken for the fragments' own queue.
     quickest: Duration,
     is_quickest_stale: bool,
+    latest: Duration,
+    /// The window is hurried for all the time of a hurried op, whoever shares it meanwhile.
     is_hurried: bool,
+    hurried_until: Duration,
+    /// It has shrunk for more than the little queueing that an unhurried op allows.
+    is_narrow: bool,
+    /// What was in flight when the last fragment had left. The end of an op drains the window.
+    filled: f64,
     next_send: Duration,
     /// Fragments sent before the last shrinking say nothing about its effect.
     shrunk: Option<Duration>,
@@ -60,7 +72,11 @@ impl Default for UploadWindow {
             limit: FIRST,
             quickest: USUAL_COMMIT,
             is_quickest_stale: true,
+            latest: Duration::ZERO,
             is_hurried: false,
+            hurried_until: Duration::ZERO,
+            is_narrow: false,
+            filled: 0.0,
             next_send: Duration::ZERO,
             shrunk: None,
         }
@@ -91,13 +107,21 @@ impl UploadWindow {
         self.turns.note_sent(applicant);
         if applicant.fragment_bytes == FRAGMENT_BYTES {
             let needed = self.spacing().mul_f64(weight(applicant.unsent_bytes));
-            self.is_hurried = needed * HURRY_FACTOR > applicant.time_left;
+            if needed * HURRY_FACTOR > applicant.time_left {
+                let until = now + applicant.time_left.min(LONGEST_COMMIT);
+                self.hurried_until = self.hurried_until.max(until);
+            }
+            self.is_hurried = now < self.hurried_until;
         }
-        if self.is_hurried && self.shrunk.is_none() {
+        if self.is_hurried && !self.is_narrow {
             self.limit = self.limit.max(HURRIED_FIRST);
         }
         let spacing = self.spacing().mul_f64(weight(applicant.fragment_bytes));
-        self.next_send = self.next_send.max(now.saturating_sub(SLACK)) + spacing;
+        // A busy gateway comes late for each fragment, and would lose most of its window.
+        let catches_up = self.is_hurried && in_flight_bytes > 0;
+        let slack = if catches_up { self.quickest } else { SLACK };
+        self.next_send = self.next_send.max(now.saturating_sub(slack)) + spacing;
+        self.filled = weight(in_flight_bytes + applicant.fragment_bytes);
         Ok(())
     }
 
@@ -119,6 +143,7 @@ impl UploadWindow {
         }
         let in_flight = weight(in_flight_bytes);
         if !was_sent_once {
+            self.is_narrow = true;
             if Some(sent) >= self.shrunk {
                 (self.limit, self.shrunk) = ((self.limit / 2.0).max(1.0), Some(now));
             }
@@ -128,14 +153,29 @@ impl UploadWindow {
         if std::mem::take(&mut self.is_quickest_stale) || took < self.quickest {
             self.quickest = took;
         }
-        let allowed = self.quickest + QUEUEING;
-        if took > allowed && Some(sent) >= self.shrunk {
-            // By Little's law, this much in flight would have taken `allowed`.
-            self.limit = (self.limit.min(in_flight) * allowed.div_duration_f64(took)).max(1.0);
-            self.shrunk = Some(now);
-        } else if took + QUEUEING / 2 <= allowed && self.limit <= in_flight * 3.0 {
-            self.limit += if self.is_hurried { HURRIED_GROWTH } else { GROWTH };
+        self.latest = took;
+        self.is_narrow |= took > self.quickest + HURRIED_QUEUEING;
+        let allowed = self.quickest + if self.is_hurried { HURRIED_QUEUEING } else { QUEUEING };
+        // By Little's law, this many times as much in flight would have taken `allowed`.
+        let fit = allowed.div_duration_f64(took);
+        if took > allowed {
+            if Some(sent) >= self.shrunk {
+                self.limit = (self.limit.min(in_flight.max(self.filled)) * fit).max(1.0);
+                self.shrunk = Some(now);
+            }
+        } else if self.limit <= in_flight * 3.0 {
+            self.limit += match (self.is_hurried, took <= self.quickest + QUEUEING / 2) {
+                (true, true) => HURRIED_GROWTH,
+                (true, false) => (fit - 1.0).min(HURRIED_GROWTH),
+                (false, true) => GROWTH,
+                (false, false) => 0.0,
+            };
         }
+    }
+
+    /// By how much the last commit, or a fragment that has `waited` so long, is behind the quickest.
+    pub fn lag(&self, waited: Duration) -> Duration {
+        self.latest.max(waited).saturating_sub(self.quickest)
     }
 
     /// Fragments take another path from now on.
@@ -175,5 +215,72 @@ mod tests {
             now += Duration::from_secs(1);
         }
         assert!(window.limit >= FIRST);
+    }
+
+    /// Uploads so many fragments, with a turn every `turn` ms. One that leaves at some time takes
+    /// `commit` of that time. Returns when the last has left.
+    fn upload(
+        mut window: UploadWindow,
+        mut unsent: usize,
+        turn: u64,
+        commit: impl Fn(u64) -> u64,
+    ) -> u64 {
+        let ms = Duration::from_millis;
+        let mut flying = std::collections::VecDeque::new();
+        for now in (0..).step_by(turn as usize) {
+            while let Some(sent) = flying.pop_front_if(|&mut sent| sent + commit(sent) <= now) {
+                let in_flight = (flying.len() + 1) * FRAGMENT_BYTES;
+                window.note_commit(FRAGMENT_BYTES, in_flight, ms(sent), ms(now), true);
+            }
+            let applicant = |unsent| Applicant {
+                client: 0,
+                since: Duration::ZERO,
+                fragment_bytes: FRAGMENT_BYTES,
+                unsent_bytes: unsent * FRAGMENT_BYTES,
+                time_left: ms(IN_TIME.saturating_sub(now)),
+            };
+            while window.admit(ms(now), applicant(unsent), flying.len() * FRAGMENT_BYTES).is_ok() {
+                flying.push_back(now);
+                unsent -= 1;
+                if unsent == 0 {
+                    return now;
+                }
+            }
+        }
+        unreachable!()
+    }
+
+    const IN_TIME: u64 = 1150;
+
+    /// Seed 13006200. A polite stop made commits 40 ms longer, and the window shrank to one.
+    #[test]
+    fn a_longer_route_does_not_make_a_write_late() {
+        assert!(
+            upload(UploadWindow::default(), 120, 1, |sent| if sent == 0 { 135 } else { 175 })
+                < IN_TIME
+        );
+    }
+
+    /// The same seed. A held write had shrunk the window first.
+    #[test]
+    fn a_hurried_write_does_not_inherit_the_window_of_a_patient_one() {
+        let window =
+            UploadWindow { limit: 1.0, shrunk: Some(Duration::ZERO), ..Default::default() };
+        assert!(upload(window, 34, 1, |sent| if sent == 0 { 135 } else { 290 }) < IN_TIME);
+    }
+
+    /// Seed 13011519.
+    #[test]
+    fn a_gateway_with_long_turns_still_fills_its_window() {
+        assert!(upload(UploadWindow::default(), 34, 60, |_| 246) < IN_TIME);
+    }
+
+    /// At 1% loss, most fragments wait a round trip for a lost packet of their own or an earlier one.
+    #[test]
+    fn lost_packets_do_not_make_a_write_late() {
+        assert!(
+            upload(UploadWindow::default(), 34, 1, |sent| if sent == 0 { 135 } else { 290 })
+                < IN_TIME
+        );
     }
 }

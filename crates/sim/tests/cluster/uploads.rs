@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use resp::Reply;
 use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::history::{Answer, Ask, CallId, Reads};
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, millis, write};
+use crate::script::{Script, millis, raw, write};
 
 const HOLD: Duration = Duration::from_secs(60);
 
@@ -179,4 +180,43 @@ fn an_upload_does_not_fill_its_sessions_outbox() {
     script.finish(calls.clone());
     assert!(script.all_succeeded(calls));
     script.end();
+}
+
+/// The simulator's TCP loses nothing, so a narrow connection stands in for one that loss has slowed.
+fn on_links_of_4_mb() -> Script {
+    let link = Some(Bandwidth { bytes_per_second: 4_000_000, queue_bytes: 32 << 20 });
+    let (bandwidths, upload_sizes) = (vec![link; 4], Default::default());
+    Script::new(Plan { bandwidths, upload_sizes, ..Plan::new(1, 4) })
+}
+
+/// Sends the command on a new connection, and returns its reply 3 s later.
+fn try_once(script: &mut Script, command: String) -> Reply {
+    let connection = raw(script, 3, command);
+    script.wait(3000);
+    script.take_raw(connection).remove(0).1
+}
+
+fn is_refusal(reply: &Reply) -> bool {
+    format!("{reply:?}").contains("TRYAGAIN")
+}
+
+#[test]
+fn a_write_that_cannot_cross_in_one_try_succeeds_within_five_and_takes_effect_once() {
+    for bytes in [8_000_000, 16_000_000] {
+        let mut script = on_links_of_4_mb();
+        let command = format!("APPEND {{0}}large {}", "x".repeat(bytes));
+        let reply =
+            (0..5).map(|_| try_once(&mut script, command.clone())).find(|it| !is_refusal(it));
+        assert_eq!(reply, Some(Reply::Integer(bytes as i64)));
+    }
+}
+
+#[test]
+fn a_write_never_goes_on_from_the_upload_of_another() {
+    let mut script = on_links_of_4_mb();
+    let set = |first: &str| format!("SET {{0}}large {first}{}", "x".repeat(6_000_000));
+    assert!(is_refusal(&try_once(&mut script, set("1"))));
+    assert!((0..5).any(|_| try_once(&mut script, set("2")) == Reply::OK));
+    let first = try_once(&mut script, "GETRANGE {0}large 0 0".into());
+    assert_eq!(first, Reply::Bulk("2".into()));
 }
