@@ -1,11 +1,17 @@
-# 46. Lossy UDP never falls back to TCP, and narrow links serve nothing for a while
+# 46. Lossy UDP never fell back to TCP, and narrow links served nothing for a while
 
-**Open.** No fix has been attempted yet.
+**Fixed.**
 
-**How it showed.** Under load, with 10 to 30% of UDP lost and TCP sound, most writes fail for as long as that lasts. On links that are narrower than the load, no pop succeeded for 8 to 27 s, in 10 runs of 17.
+**How it showed.** Under load, with 10 to 30% of UDP lost and TCP sound, most writes failed for as long as that lasted. On links of 600 kB/s under 2,000 pops a second, no pop succeeded for 8 to 27 s, in 10 runs of 17.
 
-**Cause.** A trickle of confirmations keeps QUIC trusted while its queue grows. The second case is not traced; the two carriers seem to crowd each other out.
+**Cause.** A trickle of confirmations kept QUIC trusted while its queue grew. On the narrow links, a lost packet stalled a link, and its receiver then called it broken. Both other replicas
+relayed that author's envelopes, over links that were nearly full already, and so stalled those too. Each new QUIC connection also sent the whole backlog again, beside TCP.
 
-**Fix.** Planned: judge QUIC by the age of its oldest unconfirmed message. By itself that makes the second case worse, so the two must be fixed together.
+**Fix.** A connection is given up if it stays late and loses packets that no full queue explains. The link then rests on TCP alone, and a new connection must pass a probation before it is trusted.
+Sending on both carriers for as long as QUIC is late also cures the first case, but doubles the load on a narrow link. For the second case, no envelope is relayed unasked over a link whose echoes show a queue.
 
-**Test.** `known_bug_46_lossy_udp_falls_back_to_a_sound_tcp`, in `crates/sim/tests/cluster/known_bugs.rs`, which shows the first case, is expected to fail.
+**Cost.** Writes are slow for the first second or two of such a loss, and can fail. That lasts longer on a path with jitter, where the verdict takes 6 s. QUIC comes back up to about a minute after the loss ends.
+A replica whose link is broken, and whose other links are full, must fetch the envelopes that it lacks. An overloaded link still refuses writes, and leaves some unknown.
+A connection that pipelines is then [refused for 10 s](13-hole-in-a-pipeline.md), so a load whose connections all pipeline, as `waybill bench`'s do, can still see no pop for that long while others are served.
+
+**Test.** `packets::lossy_udp_falls_back_to_a_sound_tcp` and `lossy_udp_is_left_for_tcp_until_the_loss_ends` in the simulator, and `no_envelope_is_relayed_unasked_over_a_link_that_has_a_queue` in `crates/order`.

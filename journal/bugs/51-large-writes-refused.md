@@ -15,3 +15,4 @@ The 1.5 s is unchanged.
 A retry begins from nothing if it comes later than 5 s, or to another node. A connection that pipelines is refused for longer than that after any failure, so it must retry on a new one or use `WB.HOLD`.
 
 **Test.** `uploads::a_write_that_cannot_cross_in_one_try_succeeds_within_five_and_takes_effect_once` in the simulator, and the tests in `upload_window.rs`, `remnants.rs` and `warm_up.rs`. The simulator has no slow start, so only real packets show what the padding does.
+On `4f6026b4`, a first form of the new window cured seed 13011519. In 13006200 it showed that a hurried write inherited a window that a patient one had shrunk. That has a fix and a test too, but no time was left to run that seed again.

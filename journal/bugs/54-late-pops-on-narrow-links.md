@@ -1,16 +1,18 @@
 # 54. On narrow links, pipelined pops were late and their jobs were listed
 
-**Fixed in part.** It no longer shows on links of 500 kB/s to 1 MB/s. It does at 100 kB/s, and at some rates up to 430 kB/s.
+**Fixed in part.** It no longer shows on links of 130 kB/s or more. It can still at about 120 kB/s or less, where an attempt failed.
 
-**How it showed.** On links of 1 MB/s, a pipeline of large pushes and pops had ten pops answered after 2.06 s. Their jobs went to the ledger, where the pops should have been refused. Nothing was lost.
+**How it showed.** On links of 100 kB/s to 1 MB/s, pops in a pipeline of large pushes were answered late or not at all. Their jobs went to the ledger, where the pops should have been refused. Nothing was lost.
 
-**Cause.** A gateway's first window to a shard had up to 512 KiB, which is half a second of such a link. The queue that this built made later commits slower than a pop is allowed for.
+**Cause.** A gateway's first window had up to 512 KiB. A burst of up to 128 KiB went in one heartbeat, and its lane was silent while that crossed. So the lane was sealed, and then each lane through which the burst was sent again.
+A pop was always allowed 650 ms to commit, however slow commits were. And a late pop could wait for its refusal for so long that the load was forgotten, and it was sent after all.
 
-**Fix.** The first window has 128 KiB, as it had in clusters of four shards or more. A link that cannot carry that within a write's time still strands the pops that are in it. A node knows nothing
-of a link's rate before its first commit, so a smaller window would only move that limit. We did not try to measure the link beforehand.
+**Fix.** The first window has 128 KiB. A heartbeat carries 12 KiB until the load or a prompt burst has shown that the links take more, and the rest goes in chunks. A pop that load has held up is allowed
+a quarter more than the last commit took, and stays late until it is refused.
 
-**Cost.** In a cluster of fewer than four shards, a node's first burst can take two commits more, since a window doubles with each.
+A link that needs all of a write's time for the first window can still strand the pops in it. First windows of 16, 32 and 64 KiB only changed which rates show that, since one job of 10 KB already silences such a lane.
+Going by the load alone kept every burst on TCP, and at 1% loss a hot queue then had writes refused.
 
-**Test.** `admission::a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too` in the simulator, which used to be ignored. `known_bug_54_…` beside it shows what is left.
+**Cost.** In a cluster of fewer than four shards, a node's first burst can take two commits more. A lane's first write or burst of over 12 KiB travels on TCP and not on QUIC, so a lost packet costs it a round trip.
 
-An independent check read the change and ran its tests. A second one tried nine rates from 200 to 700 kB/s, with and without witnesses. Either way some of them strand jobs, and which ones depends on the timing: 47 at 400 kB/s without, and 9 at 350 kB/s with. So the test at 250 kB/s passes by its timing alone.
+**Test.** In the simulator's `admission`: `a_pipelined_pop_strands_no_job_on_any_link_of_a_few_hundred_kilobytes`, `a_pop_behind_pushes_that_commit_slowly_is_refused` and their neighbours. `known_bug_54_…` beside them shows what is left.

@@ -10,7 +10,7 @@ const SAFETY: &str = "lane peer disk clock commit cut barrier heartbeat tenure s
     start founding invariants";
 const LIVENESS: &str = "link_stats patience network view jitter_margin head_start heartbeat_timer \
     ballots start_delay fetch_server retention straggler sources large_gaps repair pace reopening \
-    failure_detector backlog";
+    failure_detector backlog heartbeat_room";
 
 #[test]
 fn modules_import_only_downward() {

@@ -207,6 +207,24 @@ fn blocked_udp_and_small_packets_cost_a_short_wait_and_no_message() {
 }
 
 #[test]
+fn lossy_udp_is_left_for_tcp_until_the_loss_ends() {
+    for (loss, jitter) in [(0.1, 0), (0.2, 0), (0.3, 0), (0.2, 30)] {
+        let mut link = loaded(Conditions::default());
+        link.set_jitter(ms(jitter));
+        link.impair(losing(loss));
+        link.run_for(seconds(10));
+        let report = link.run_for(seconds(40));
+        assert!(report.delay(1.0) < ms(10), "{loss}, {jitter}: {report}");
+        // There are two probations of up to 3 s, with parity. Both carriers throughout would be over 2.
+        assert!(report.expansion() < 1.5, "{loss}, {jitter}: {report}");
+
+        link.impair(Conditions::default());
+        link.run_for(seconds(75));
+        assert_eq!([0, 1].map(|end| link.stats(end).carrier), [Carrier::Quic; 2]);
+    }
+}
+
+#[test]
 fn every_message_arrives_intact_whatever_happens_to_the_packets() {
     for seed in 0..12 {
         let mut dice = waybill_sim::dice::Dice::new(seed);

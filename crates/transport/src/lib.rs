@@ -7,6 +7,7 @@
 //! ```text
 //! endpoint       all links, and which of them a packet is for
 //!   link         one link: invitations, and which carrier a message takes
+//!     lateness   whether loss has made QUIC too slow to be kept
 //!     outbox     the messages that the other end has not confirmed
 //!     connection one QUIC connection
 //!       feedback   what quinn learns from acknowledgements, in rounds

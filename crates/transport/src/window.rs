@@ -87,6 +87,21 @@ impl Window {
         self.last_congested.is_some()
     }
 
+    pub fn has_heavy_loss_without_queue(&self) -> bool {
+        self.flights.have_heavy_loss() && !self.flights.have_queue()
+    }
+
+    /// The share of packets that most of the last flights have lost at least.
+    pub fn steady_loss(&self) -> f64 {
+        self.flights.steady_loss(|_| true)
+    }
+
+    /// The same, if only the flights that met no queue count as having lost any.
+    pub fn steady_loss_without_queue(&self) -> f64 {
+        let shortest = self.flights.shortest_round_trip();
+        self.flights.steady_loss(|flight| flight.round_trip <= shortest + QUEUE_MIN)
+    }
+
     /// Returns whether the flight's losses were due to congestion. `usual_loss` is the share that
     /// the path loses without any.
     pub fn handle_flight(&mut self, now: Duration, flight: Flight, usual_loss: f64) -> bool {
@@ -178,8 +193,22 @@ impl Flights {
 
     /// The previous flight counts too, since another flow may have yielded and emptied the queue.
     fn have_queue(&self) -> bool {
-        let shortest = self.iter().map(|flight| flight.round_trip).min().unwrap_or_default();
+        let shortest = self.shortest_round_trip();
         self.iter().take(2).any(|flight| flight.round_trip > shortest + QUEUE_MIN)
+    }
+
+    fn shortest_round_trip(&self) -> Duration {
+        self.iter().map(|flight| flight.round_trip).min().unwrap_or_default()
+    }
+
+    /// The lower quartile, so that the overflows of a queue that comes and goes do not count.
+    fn steady_loss(&self, counts: impl Fn(&Flight) -> bool) -> f64 {
+        let mut shares = [0.0; LOAD_FLIGHTS];
+        for (share, flight) in shares.iter_mut().zip(self.iter()).filter(|(_, it)| counts(it)) {
+            *share = flight.lost_packets as f64 / flight.packets().max(1) as f64;
+        }
+        shares.sort_by(f64::total_cmp);
+        shares[LOAD_FLIGHTS / 4]
     }
 
     fn have_heavy_loss(&self) -> bool {

@@ -90,10 +90,21 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
 /// Pipelines pops behind pushes that the link takes seconds to carry. Returns how many commands were
 /// done, and how many jobs are listed.
 fn run_pipeline(bytes_per_second: u32, depth: usize) -> (usize, usize) {
+    run_pipelines(bytes_per_second, depth, 10_000, 1)
+}
+
+fn run_pipelines(
+    bytes_per_second: u32,
+    depth: usize,
+    job_bytes: usize,
+    nodes: usize,
+) -> (usize, usize) {
     let mut scene = on_links_of(bytes_per_second, 1);
-    let push = format!("RPUSH {{}}jobs {}", "x".repeat(10_000));
+    let push = format!("RPUSH {{}}jobs {}", "x".repeat(job_bytes));
     let command = Command::Any(vec![push, "LPOP {}jobs".into()]);
-    scene.add(Traffic { command, ..Traffic::bulk_loader(0, 0, depth) });
+    for node in 0..nodes {
+        scene.add(Traffic { command: command.clone(), ..Traffic::bulk_loader(node, 0, depth) });
+    }
     let span = scene.run(1);
     scene.load.scale_rate(|_| true, 0.0);
     scene.run(8000);
@@ -120,20 +131,40 @@ fn a_pipelined_pop_is_refused_in_time_on_a_narrow_link_too() {
     assert!(matches!(run_pipeline(250_000, 400), (10.., 0)));
 }
 
-/// This link takes longer to carry the first window than a write may wait.
+/// This link needs nearly all the time of a write to carry the first window.
 #[test]
-#[should_panic(expected = "bug 54")]
-fn known_bug_54_a_pipelined_pop_strands_no_job_on_the_narrowest_link() {
+fn a_pipelined_pop_strands_no_job_on_the_narrowest_link() {
     let (_, stranded) = run_pipeline(100_000, 400);
-    assert_eq!(stranded, 0, "bug 54: these pops took jobs, and were not answered in time");
+    assert_eq!(stranded, 0, "these pops took jobs, and were not answered in time");
 }
 
-/// Which of these rates show it changes with the least difference in timing.
+/// A burst in one heartbeat silenced its lane, and then each lane through which it was sent again.
 #[test]
-#[should_panic(expected = "bug 54")]
-fn known_bug_54_nor_on_any_link_of_a_few_hundred_kilobytes() {
+fn a_pipelined_pop_strands_no_job_on_any_link_of_a_few_hundred_kilobytes() {
     for kilobytes in (260..=450).rev().step_by(10) {
         let (_, stranded) = run_pipeline(kilobytes * 1000, 400);
-        assert_eq!(stranded, 0, "bug 54: jobs are listed at {kilobytes} kB/s");
+        assert_eq!(stranded, 0, "jobs are listed at {kilobytes} kB/s");
+    }
+}
+
+/// Each commit takes longer than a pop is usually allowed. The late pop then waits for so long to be
+/// refused that the load was once forgotten meanwhile, and it was sent after all.
+#[test]
+fn a_pop_behind_pushes_that_commit_slowly_is_refused() {
+    for (kilobytes, job_bytes, nodes) in [(120, 30_000, 1), (250, 200_000, 1), (120, 1000, 4)] {
+        let (done, stranded) = run_pipelines(kilobytes * 1000, 400, job_bytes, nodes);
+        assert!(done > 0 && stranded == 0, "{kilobytes} kB/s, {job_bytes}: {done}, {stranded}");
+    }
+}
+
+/// These links need all the time of a write for the first windows, which nothing can refuse.
+#[test]
+#[should_panic(expected = "bug 54")]
+fn known_bug_54_first_windows_at_every_gateway_strand_no_job_on_the_narrowest_links() {
+    for job_bytes in [10_000, 5000, 20_000] {
+        for kilobytes in (100..=125).rev() {
+            let (_, stranded) = run_pipelines(kilobytes * 1000, 400, job_bytes, 4);
+            assert_eq!(stranded, 0, "bug 54: jobs are listed at {kilobytes} kB/s");
+        }
     }
 }

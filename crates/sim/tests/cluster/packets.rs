@@ -46,3 +46,16 @@ fn blocking_udp_or_shrinking_packets_costs_a_short_wait() {
         assert!(pops.percentile(100) < millis(900), "{payload_max}: {pops}");
     }
 }
+
+#[test]
+fn lossy_udp_falls_back_to_a_sound_tcp() {
+    let mut scene = Scene::new(Plan { features: [Feature::Packets].into(), ..Plan::finite(1, 4) });
+    scene.add_queue(0, 60.0);
+    scene.run(1500);
+    scene.impair_packets(|_, _| true, |it| it.loss = 0.25);
+    scene.run(10_000);
+    let span = scene.run(5000);
+    scene.run(2000);
+    let calls = scene.load.measure(&span, |_| true);
+    assert!(calls.failed() == 0, "{calls}");
+}
