@@ -219,9 +219,9 @@ var cases = []testCase{
 	politeCase(`13000..13001 SET {a}l 3 => -`+behind, "13000..13001 SET {a}l 3 => -TRYAGAIN"),
 	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "11900..12100 SET {a}k 1 => -UNKNOWN\nx 1 11900..12101"), // The first error came during the stop.
 	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "1500..12100 SET {a}k 1 => -UNKNOWN\nx 1 1500..12101"),
-	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "9000..9100 SET {a}k 1 => -UNKNOWN\nx 2 5000..5100 SET {a}m 1 => OK\nx 1 9000..9101"), // No fault explains it.
-	politeCase("x 1 13000", "x 1 11900..12500 SET {a}k 4 => -UNKNOWN\nx 1 13000"),                                                                             // Another write failed during the stop.
-	politeCase("x 1 13000", "x 1 11000..11100 SET {a}k 4 => OK\nx 1 13000"),                                                                                   // The refusals had ended.
+	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "9000..9100 SET {a}k 1 => -UNKNOWN\nx 1 9000..9101"), // No fault explains it.
+	politeCase("x 1 13000", "x 1 11900..12500 SET {a}k 4 => -UNKNOWN\nx 1 13000"),                                            // Another write failed during the stop.
+	politeCase("x 1 13000", "x 1 11000..11100 SET {a}k 4 => OK\nx 1 13000"),                                                  // The refusals had ended.
 	politeCase("13000..13001", "23000..23001"),
 	politeCase("{a}l", "{b}l"),
 	politeCase("x 1 13000", "x 2 13000"),
@@ -307,13 +307,6 @@ func TestALaterPipelineMayBeRefusedFor21SecondsOfItsOwn(t *testing.T) {
 		if last.Sent = c.sent; (past.firstError(&last) != nil) != c.isExcused {
 			t.Error(c)
 		}
-	}
-}
-
-func TestAFaultLastsUntilItsNodeServesTheSlotAgain(t *testing.T) {
-	slow := strings.ReplaceAll(strings.ReplaceAll(leftOver, "1500..1900", "9000..9100"), "1500..1901", "9000..9101")
-	if report := (testCase{fault: lateStop, earlier: killed}).judge(slow); !report.IsClean() {
-		t.Error(report.breaches)
 	}
 }
 

@@ -26,14 +26,12 @@ func checkTimeouts(h *History, r *Report) {
 
 func checkPoliteStop(h *History, r *Report) {
 	var conns map[int][]*Op
-	var served servedWrites
 	for _, f := range h.Faults {
 		if f.Kind != "stop-node" || !h.IsAlone(f) || h.Profile == "full" || h.Profile == "moves" {
 			continue
 		}
 		if conns == nil {
 			conns = groupBy(h.Ops, func(op *Op) int { return op.Conn })
-			served = groupBy(slices.DeleteFunc(slices.Clone(h.Ops), func(op *Op) bool { return !op.IsWrite() || !op.Done() }), nodeAndSlot)
 		}
 		for _, ops := range conns {
 			var past cutShort
@@ -41,7 +39,7 @@ func checkPoliteStop(h *History, r *Report) {
 				// On a busy machine, uploads are refused with no fault at all.
 				isExempt := op.Failed("BROKEN", "ERR") || op.Mode == "cluster" || op.Role == "pipe.upload" || op.WasProvoked() || op.Mode == "stranger" || op.WasDenied()
 				if op.IsWrite() && op.Sent > f.Begin && op.Got < f.To && !f.Struck(op.Node) && !isExempt {
-					r.Expect("polite-stop", op.Done() || h.isEarlierFaults(past.firstError(op), f, served), op.Got, "%v", op)
+					r.Expect("polite-stop", op.Done() || h.isEarlierFaults(past.firstError(op), f), op.Got, "%v", op)
 				}
 				past.note(op)
 			}
@@ -49,17 +47,10 @@ func checkPoliteStop(h *History, r *Report) {
 	}
 }
 
-// servedWrites are the writes that succeeded, by nodeAndSlot.
-type servedWrites map[[2]string][]*Op
-
-func nodeAndSlot(op *Op) [2]string { return [2]string{op.Node, op.Slot()} }
-
-// isEarlierFaults says that an error came before the stop began, and before its node was over another kind of fault.
-// That is 3 s after the node has served the error's slot again, which takes long on a busy machine.
-func (h *History) isEarlierFaults(failed *Op, stop *Fault, served servedWrites) bool {
+// isEarlierFaults says that an error came before the stop began, during another kind of fault or in the 3 s after it.
+func (h *History) isEarlierFaults(failed *Op, stop *Fault) bool {
 	return failed != nil && failed.Got < stop.Begin && slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		showsRecovery := func(op *Op) bool { return op.Sent >= f.End && op.Got+3*sec < failed.Sent }
-		return f.Kind != "stop-node" && f.Begin <= failed.Got && !slices.ContainsFunc(served[nodeAndSlot(failed)], showsRecovery)
+		return f.Kind != "stop-node" && f.During(failed.Sent-3*sec, failed.Got)
 	})
 }
 
