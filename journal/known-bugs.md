@@ -41,7 +41,7 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 
 What only costs time is on [the page on performance](../docs/performance.md#other-things-that-are-slow).
 
-- A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent, and a blocked pop.
+- A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent.
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload --replay 13`). Seeds 5 and 92 no longer do.

@@ -52,14 +52,19 @@ The audit [charges them to the fault](../../audit/README.md#what-a-polite-stop-i
 pushed the third to a healthy shard four times, as a plain and as a cluster client. A first command with anything behind it now gets `UNKNOWN` on a connection that has pipelined, and the push is applied once.
 Other cluster clients repeat refused commands one by one, so they would leave out the first and make a hole. On the cluster address the rule therefore holds only for a client that names its library as go-redis, as that does by default.
 
-The repeat remains if only the first command had arrived, or only reads on a connection that has never pipelined a write. The node then sees a lone command, whose client must be told that it is safe to repeat.
+An independent check stalled go-redis behind two reads, and it still pushed four times. For a client that names itself so, any second command is now enough. The check also found that
+[a refused sum](15-short-scans-and-early-nil.md) made it repeat a pipeline.
+
+The repeat remains if only the first command had arrived, or only reads from a client that hides its library and has never pipelined a write. The node then sees a lone command, and must answer both alike.
+The only exact rule is never to give go-redis a first `TRYAGAIN`. No lone write of any Go program would then be known to be unapplied, and none would be retried through a short fault. We judged that worse than the bug,
+which needs a stall exactly at the end of the first command, and the re-sends that the guide says to turn off.
 `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
 
 **Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
-A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer retries it by itself. A connection that has always waited for its replies pays nothing.
+A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer retries it by itself, even if it only reads. A connection that has always waited for its replies pays nothing.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
-`redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` shows the repeat.
+`redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and `cuts::go_redis_is_kept_from_repeating_a_pipeline_of_which_only_reads_have_come` show the repeat.
 The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.

@@ -18,6 +18,9 @@ A client sent `RPUSH` and `BLPOP key 30` in one pipeline. When its node was aske
 - It may have stood in for a home since then, or has restarted and cannot know. Every list that lacks a master names stand-ins, so this covers lists that other nodes gave, and the pattern with a `{tag}` that Jedis sends to only one node.
   redis-py with a list from an outage found 199 of 300 keys once the list's giver had restarted. It now reloads the list by itself, and finds all.
 
+An independent check found that `CLUSTERDOWN` made go-redis send a whole pipeline again. After a restart, `KEYS` and `RPUSH` in one pipeline pushed the job twice, with no error. That refusal now follows
+[the rule for a first `TRYAGAIN`](../pipeline-retries.md), and so takes 20 ms. On a new cluster, redis-py, go-redis and node-redis were never refused. After a rolling restart of five nodes, redis-py recovered by itself, and the other two gave their callers one error.
+
 A blocking pop or read behind a write now gets `TRYAGAIN` from a stopping node. With no write before it, the connection closes as for a lone one. To close it behind a write would make stock clients send that write again.
 
 **Why no rule is exact and harmless.** The client adds up the sum, and a node sees neither its list nor its other requests. Suppose that some list which a node has ever given lacks the master M.
@@ -34,7 +37,7 @@ That leaves three exact rules, and an independent check weighed each.
   `KEYS` and `DBSIZE` may not repeat at all. That is a wrong answer for everybody in place of one for a few.
 - **One master answers for all shards, and is in every list.** A list names only nodes that have slots, so it would keep a slot while it is dead. Jobs in that slot would stand, and so would every command that clients send to all masters.
 
-We took none of them. Two more rules escape the argument, because they make A and B ask different addresses.
+So a fix is possible, but only by taking these commands away from cluster clients. We took none of the three. Two more rules escape the argument, because they make A and B ask different addresses.
 
 - **Name the absent master in every list, with an empty range of slots.** We tried that through a proxy, and the attempt failed. While that master was down, node-redis 4.7 could not connect at all, and redis-py could load no script.
 - **Name stand-ins at a port of their own, which refuses sums.** That is exact for outages, though not for moves. We did not build it: every firewall, NAT and chart would need a third client port, and one that lacked it would find out only when a node failed.

@@ -23,7 +23,7 @@ fn ask_for_list(rig: &mut Rig, client: ClientId) {
 /// The error with which the node refuses to add its share, if it does.
 fn refusal(rig: &mut Rig, client: ClientId, command: &str) -> Option<String> {
     rig.send(client, &format!("{command}\r\n"));
-    rig.wait(client, 1).pop()
+    rig.wait(client, 50).pop()
 }
 
 fn refusal_on_new_connection(rig: &mut Rig, command: &str) -> Option<String> {
@@ -142,6 +142,17 @@ fn a_former_stand_in_refuses_a_sum_whoever_gave_the_list() {
         let mut rig = former_stand_in();
         assert_eq!(refusal_on_new_connection(&mut rig, command).unwrap(), "-CLUSTERDOWN");
         assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
+    }
+}
+
+/// go-redis sends a whole pipeline again if its first reply is `CLUSTERDOWN`.
+#[test]
+fn a_refused_sum_invites_no_repeat_of_a_write_behind_it() {
+    for (behind, first) in [("INCR foo", "-UNKNOWN"), ("PING", "-CLUSTERDOWN")] {
+        let mut rig = former_stand_in();
+        let client = connect(&mut rig);
+        rig.send(client, &format!("DBSIZE\r\n{behind}\r\n"));
+        assert_eq!(rig.wait(client, 50)[0], first);
     }
 }
 

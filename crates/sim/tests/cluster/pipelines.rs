@@ -361,7 +361,7 @@ fn held_writes_outlast_a_jump_of_their_nodes_clocks() {
         let writes = [format!("APPEND {tag}a 1,"), format!("RPUSH {tag}q i1")].map(write);
         let writes = script.send(client, writes.into());
         script.wait(10);
-        jump(&mut script, 0, Duration::from_secs(2400));
+        jump(&mut script, 0, Duration::from_secs(7200));
         script.wait(3000);
         script.heal();
         script.finish(writes.clone());
