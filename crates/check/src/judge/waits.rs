@@ -80,8 +80,8 @@ impl Judge<'_> {
     }
 
     fn gave_up_early(&self, op: &Op) -> bool {
-        // After a long jump, a node cannot tell whether the shard remembers an id or a blocked pop.
-        let jump = (op.is_once || op.timeout_micros > 0).then_some(&Kind::ClockMonotonic);
+        // After a long jump, a node cannot tell whether the shard remembers an id.
+        let jump = op.is_once.then_some(&Kind::ClockMonotonic);
         let is_excuse = |fault: &Window| {
             fault.nodes.contains(self.history.node(op))
                 && ENDS_HOLDS.iter().chain(jump).any(|kind| kind.name() == fault.kind)
