@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cluster::ReadProof;
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge;
 use waybill_sim::system::{Feature, Features, Plan, World};
@@ -216,8 +217,8 @@ fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
 /// to for silent, and so ended the refusals behind a write that had failed meanwhile.
 #[test]
 fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
-    let run = |take_rules_out: fn()| {
-        let mut script = Script::new(Plan::finite(1, 3));
+    let run = |reads, take_rules_out: fn()| {
+        let mut script = Script::new(Plan { reads, ..Plan::finite(1, 3) });
         take_rules_out();
         let (clients, tag) = ([0; 10].map(|node| script.client(node)), script.tag(0));
         let (last, others) = clients.split_last().unwrap();
@@ -234,6 +235,9 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
         script.finish(calls);
         script.wind_down().and_then(|()| judge(&script))
     };
+    run(ReadProof::default(), || {}).unwrap();
+    // Witnesses bring another timing, in which the flaw does not show.
+    let run = |take_rules_out: fn()| run(ReadProof::Local, take_rules_out);
     run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
@@ -253,21 +257,21 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
 /// gateway took the client for silent, although more of the pipeline had come meanwhile.
 #[test]
 fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
-    let begin = || {
-        let mut script = Script::new(Plan::finite(1, 3));
+    let begin = |reads| {
+        let mut script = Script::new(Plan { reads, ..Plan::finite(1, 3) });
         let (client, tag) = (script.client(0), script.tag(0));
         script.cut_off(0);
         script.wait(600);
         let failed = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
         (script, client, tag, failed)
     };
-    let (mut script, _, _, failed) = begin();
-    script.finish(failed.clone());
-    let error_arrives = script.history.calls[failed.start].answered();
-    // Some of these fall within the turn that writes the error.
-    let run_all = |take_rules_out: fn()| {
+    let run_all = |reads, take_rules_out: fn()| {
+        let (mut script, _, _, failed) = begin(reads);
+        script.finish(failed.clone());
+        let error_arrives = script.history.calls[failed.start].answered();
+        // Some of these fall within the turn that writes the error.
         (0..12).try_for_each(|step| {
-            let (mut script, client, tag, _) = begin();
+            let (mut script, client, tag, _) = begin(reads);
             take_rules_out();
             let wait = error_arrives - Duration::from_micros(200 + 5 * step) - script.now();
             script.run_for(wait)?;
@@ -279,6 +283,9 @@ fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
             script.wind_down().and_then(|()| judge(&script)).map(drop)
         })
     };
+    run_all(ReadProof::default(), || {}).unwrap();
+    // Witnesses bring another timing, in which the flaw does not show.
+    let run_all = |take_rules_out: fn()| run_all(ReadProof::Local, take_rules_out);
     run_all(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
@@ -309,8 +316,8 @@ fn a_job_whose_reply_left_in_a_write_that_failed_is_not_called_undelivered() {
 /// The clock's jump passes for a pause, so the error leaves while the rest of its pipeline is on its way.
 #[test]
 fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
-    let begin = |jump| {
-        let mut script = Script::new(Plan::new(1, 3));
+    let begin = |reads, jump| {
+        let mut script = Script::new(Plan { reads, ..Plan::new(1, 3) });
         let (client, tag) = (script.client(0), script.tag(0));
         script.cut_off(0);
         script.wait(2000);
@@ -319,12 +326,12 @@ fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
         script.jump_monotonic(0, millis(jump));
         (script, client, tag, failed)
     };
-    let last_reply = |jump, take_rules_out: fn()| {
-        let (mut script, _, _, failed) = begin(jump);
+    let last_reply = |reads, jump, take_rules_out: fn()| {
+        let (mut script, _, _, failed) = begin(reads, jump);
         script.finish(failed.clone());
         let error_arrives = script.history.calls[failed.start].answered();
 
-        let (mut script, client, tag, _) = begin(jump);
+        let (mut script, client, tag, _) = begin(reads, jump);
         take_rules_out();
         let wait = error_arrives - Duration::from_micros(100) - script.now();
         script.run_for(wait).unwrap();
@@ -337,10 +344,17 @@ fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
         reply
     };
     for jump in [25, 60, 110] {
-        assert_eq!(last_reply(jump, || {}), "TRYAGAIN");
+        for reads in [ReadProof::default(), ReadProof::Local] {
+            assert_eq!(last_reply(reads, jump, || {}), "TRYAGAIN");
+        }
     }
     #[cfg(feature = "mutations")]
-    assert_eq!(last_reply(60, || switch::take_out([gateway::Rule::CrossingInputIsPipelined])), "2");
+    assert_eq!(
+        last_reply(ReadProof::Local, 60, || switch::take_out([
+            gateway::Rule::CrossingInputIsPipelined
+        ])),
+        "2"
+    );
 }
 
 /// The writes are in flight at the jump, or wait for a cut to heal. A pop has parked.
