@@ -2,7 +2,7 @@
 //! objects if a replica applies a write before its time.
 
 use waybill_sim::system::history::Clocks;
-use waybill_sim::system::{Crash, Plan, World};
+use waybill_sim::system::{Crash, Plan, Side, World};
 
 use crate::script::{Script, barrier, millis, read, write};
 
@@ -57,6 +57,8 @@ fn a_new_connection_does_not_miss_the_half_of_a_pipeline_that_stalled_disks_hold
         (regions..2 * regions).for_each(|node| script.stall_disk(node, millis(1600)));
         // The shard's heartbeats have now reached their ceilings.
         script.wait(800);
+        // If the first write were read alone, the second would wait for its reply.
+        script.stall_thread(0, Side::Gateway, millis(5));
         script
             .send(writer, [&stalled, &sound].map(|tag| write(format!("APPEND {tag}a 1,"))).into());
         script.wait(300);
