@@ -8,11 +8,17 @@ Likewise a repeated loop of `undo-restore`, or one on a node that had had no dat
 **Cause.** It took the `replaced-N` folder with the highest number, and each node counted for itself.
 
 **Fix.** An undo names its restore. `restore` draws an id, prints it, and leaves it in a note in the shard's folder, with the name of the folder that it replaced. `undo-restore --id` follows only a note with that id.
-If `restore` replaces one that has never been part of a founding, and so has taken no write, it takes over that one's note. So a repeated restore is undone whole. Only such a restore is undone without an id.
+If `restore` replaces one that has never been part of a founding, and so has taken no write, it takes over that one's note. So a repeated restore is undone whole.
 
-A first fix let the node judge whether its last restore was the one meant: by its age, by the backup's date, and by a mark that a failed restore left. An independent check showed that this cannot be enough. A stopped node cannot know of a restore
-that was never run on it, so its disk and the command are those of a rightful undo of the one before. Those rules are gone. The backup's name would not do as the id, since both restores may be of one backup.
+Without an id, a node undoes its last restore. It refuses if that is over a day old, if an undo or a failed restore has followed it, or if the backup is from before the restore that came before.
+An independent check showed that this cannot be enough. A stopped node cannot know of a restore that was never run on it, so its disk and the command are those of a rightful undo of the one before.
+But its shard can know. If the restore had run, the disk that is put back is marked as provisional, in its log. Such a replica starts only once it has heard every peer in its own founding, and until then it outvotes none.
 
-**Cost.** Each node has an id of its own, so the same command line cannot be run on all of them. An operator who has lost an id finds it in the refusal, beside the restore's date.
+A second fix demanded the id whenever the shard had run. Another check found that this broke the command as it is used, with one line for all nodes.
 
-**Test.** `an_undo_goes_back_to_before_a_repeated_restore_and_guesses_nothing` and `an_undo_on_a_node_that_a_restore_missed_does_not_undo_the_one_before`, in `crates/waybill/tests/disks/foundings.rs`. The simulator has no folders.
+Each shard answers for itself. If the command is run for a whole shard that the mistaken restore never touched, and that was rightly restored within the day, it undoes that restore and says so. `--to` takes that back.
+
+**Cost.** The first start after an undo without ids needs every replica of the shard. If one is gone, the undo must be repeated with each node's id. It also needs the id if the earlier log cannot be read.
+
+**Test.** In `crates/waybill/tests/disks/foundings.rs`: `an_undo_goes_back_to_before_a_repeated_restore_and_guesses_nothing`, `a_majority_that_undoes_the_wrong_restore_serves_nothing_and_can_take_that_back`, and the three
+tests beside them whose names begin with `an_undo_`. The simulator has no folders.

@@ -152,6 +152,8 @@ pub enum Event {
     Retired,
     OtherFounding { lane: usize },
     Outvoted,
+    AwaitsEveryPeer,
+    Contradicted { lane: usize },
     FencedOff { ahead: Duration },
 }
 
@@ -189,6 +191,12 @@ impl fmt::Display for Event {
             }
             Event::FencedOff { ahead } => {
                 write!(f, "fenced off: its order time is {ahead:.0?} ahead of the cluster's clock")
+            }
+            Event::AwaitsEveryPeer => {
+                write!(f, "the disk is provisional, so every peer must answer")
+            }
+            Event::Contradicted { lane } => {
+                write!(f, "the disk is provisional, and lane {lane} is in another founding")
             }
             Event::Outvoted => write!(f, "retired: a majority belongs to another founding"),
         }

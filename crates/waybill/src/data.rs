@@ -51,7 +51,7 @@ pub enum Command {
     UndoRestore {
         #[command(flatten)]
         node: Node,
-        /// The id that `restore` printed on this node; needed once the restored shard has run
+        /// The id that `restore` printed on this node; without it, the node next waits for all its peers
         #[arg(long, conflicts_with = "to")]
         id: Option<String>,
         /// Only these of the node's shards
@@ -167,11 +167,7 @@ impl Command {
                     None => backup::undo_restore(&config, &name, &shard, id.as_deref())?,
                 };
                 for undone in all {
-                    let (shard, from) = (undone.shard, undone.from);
-                    println!("Shard {shard} has its data from before the restore, out of {from}.");
-                    if let Some(path) = undone.set_aside {
-                        println!("The files that it had since are in {}.", path.display());
-                    }
+                    print_undone(undone);
                 }
                 println!(
                     "Start the nodes once all that were restored have been put back. Then run \
@@ -204,6 +200,25 @@ impl Command {
             }
         }
         Ok(())
+    }
+}
+
+fn print_undone(backup::Undone { shard, from, set_aside, guessed }: backup::Undone) {
+    match from {
+        Some(from) if from.contains("undone") => println!("Shard {shard} is back on {from}."),
+        Some(from) => {
+            println!("Shard {shard} has its data from before the restore, out of {from}.")
+        }
+        None => println!("Shard {shard} keeps the data that it went back to, and is sure of it."),
+    }
+    if let Some(path) = set_aside {
+        println!("The files that it had since are in {}.", path.display());
+    }
+    if let Some(restore) = guessed {
+        println!(
+            "That was {restore}. This replica will wait until every other has gone back to the same \
+             data. If one is gone for good, run this again, with that id as --id."
+        );
     }
 }
 

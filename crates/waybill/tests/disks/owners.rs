@@ -67,9 +67,9 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     let backup = back_up(&cluster, "backup");
     call(&mut admin, "RPUSH {f}later 1");
     kill_shard(&cluster, 0);
-    let undo = |node: &str, id: &str| waybill("undo-restore", &cluster.config_path(), node, id);
-    is_refused(undo("eu-0", ""), "no restore");
-    let printed = restore_shard(&cluster, 0, &backup, "--shard 0");
+    let undo = |node: &str| waybill("undo-restore", &cluster.config_path(), node, "");
+    is_refused(undo("eu-0"), "no restore");
+    restore_shard(&cluster, 0, &backup, "--shard 0");
     start_shard(&cluster, 0);
     await_reply(&mut admin, "LLEN {f}later", 0);
     begin_move(&mut admin, &format!("1 0 {SLOT_OF_A}"));
@@ -78,9 +78,7 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     call(&mut admin, "LPOP {b}jobs");
 
     kill_shard(&cluster, 0);
-    for (node, printed) in nodes_of(0).iter().zip(printed) {
-        assert!(succeeds(undo(node, &id_option(&printed))).contains("undone-1"));
-    }
+    nodes_of(0).iter().for_each(|node| assert!(succeeds(undo(node)).contains("undone-1")));
     start_shard(&cluster, 0);
     let mut client = cluster.client("eu-0");
     await_reply(&mut client, "LLEN {f}later", 1);

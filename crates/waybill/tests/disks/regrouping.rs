@@ -76,13 +76,12 @@ pub fn kill_shard(cluster: &TestCluster, shard: usize) {
     nodes_of(shard).iter().for_each(|node| cluster.kill(node).unwrap());
 }
 
-/// Returns what each node printed.
-pub fn restore_shard(cluster: &TestCluster, shard: usize, from: &Path, rest: &str) -> Vec<String> {
+pub fn restore_shard(cluster: &TestCluster, shard: usize, from: &Path, rest: &str) {
     thread::scope(|scope| {
-        let run = |node: String| scope.spawn(move || succeeds(restore(cluster, &node, from, rest)));
-        let runs = Vec::from_iter(nodes_of(shard).into_iter().map(run));
-        runs.into_iter().map(|run| run.join().unwrap()).collect()
-    })
+        for node in nodes_of(shard) {
+            scope.spawn(move || succeeds(restore(cluster, &node, from, rest)));
+        }
+    });
 }
 
 pub fn start_shard(cluster: &TestCluster, shard: usize) {
@@ -150,7 +149,7 @@ fn a_backup_of_moving_slots_is_one_point_of_the_order_in_any_number_of_shards() 
     for (backup, shards) in backups.iter().zip([3, 1]) {
         let new = start(shards, "");
         new.kill("all").unwrap();
-        (0..shards).for_each(|shard| _ = restore_shard(&new, shard, backup, ""));
+        (0..shards).for_each(|shard| restore_shard(&new, shard, backup, ""));
         new.start("all").unwrap();
         new.wait_ready("all").unwrap();
         let mut client = patient(&new, "us-west");
@@ -243,7 +242,7 @@ fn some_shards_are_restored_with_the_slots_that_the_running_ones_do_not_own() {
     // Each slot stays with its last owner, whichever shard had it in the backup.
     for (from, value) in [(&both, "last"), (&saved, "saved")] {
         (0..2).for_each(|shard| kill_shard(&cluster, shard));
-        (0..2).for_each(|shard| _ = restore_shard(&cluster, shard, from, "--shard 0,1"));
+        (0..2).for_each(|shard| restore_shard(&cluster, shard, from, "--shard 0,1"));
         start_again(&cluster, "all");
         assert_one_owner_each(&mut admin, 3);
         assert_eq!(["GET c", "GET b"].map(|get| text(&call(&mut admin, get))), [value; 2]);
