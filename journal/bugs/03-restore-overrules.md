@@ -26,16 +26,21 @@ An independent check found that restored shards still won if they moved the slot
 
 **The opposite case.** If all the earlier shards were restored with an old file, and the added shard was started days later on its old disks, it took its slots back, and all that had been written to them since was set aside.
 An id for each added shard would not help, since the restored shards get the very file that it had. What differs is that one history ended before the other began. So each shard records when it last ran a write.
-An added shard that is starting makes no claim against shards that began to serve after that, and after it was last heard serving. It sets its own keys aside. One that runs, or has served since, keeps its slots as before.
+When shards that have gone back hear of the added shard, they claim anew those of its slots that they have changed since. If that is starting, and has neither written nor been heard serving after their last write, it
+makes no claim against those, and sets its own keys aside. One that runs, or has served since, keeps its slots as before.
 
 For that, a cluster's only shard gives its slots an epoch with its first write. That can be above the added shard's, so a shard that has heard a stranger serves again only once the stranger has answered its map.
 
 The two times are order times of shards that were not in touch, so wall clocks that were far off can choose the wrong side. Either way the loser's keys are set aside, and `status` says so.
 
-Shards that come back from snapshots have their old epochs. When they first hear of the added shard, they claim anew those of its slots that they have written to since, and the same rule decides. A shard that was wrongly
-started on an excuse still loses to the shard that it excused, as `trust-disk` warns.
+The same goes for shards that come back from snapshots. One that was wrongly started on an excuse still loses to a shard that it knew of, as `trust-disk` warns.
+
+An independent check broke the first form of this rule twice. A stopped added shard gave up *all* its slots to restored shards that had merely started, so its live jobs were set aside for a backup's, though nothing had been
+written to them. And after a snapshot, a database other than 0 was parted between two shards. Now only changed slots are given up, and such a database goes whole. A slot does not record why it changed, so one in which a key
+has only expired counts too, if the shard has run any write.
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_restore_of_some_shards_changes_no_owner_that_the_map_names`, `a_restore_of_both_sides_of_a_later_move_can_be_undone` and
 `a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too, and so are
 `an_added_shard_that_is_started_late_takes_no_slot_from_a_restored_cluster` and `an_added_shard_that_has_served_since_the_restore_keeps_its_slots_through_a_restart`. `disks/regrouping.rs` has the refusal on real processes.
+The later check added `an_added_shard_that_is_started_late_keeps_what_the_others_have_not_written_to` and `an_added_shard_that_is_started_late_yields_a_database_whole`.
 Default seeds now name a running shard in `--shard`.
