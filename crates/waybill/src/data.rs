@@ -99,7 +99,8 @@ is no snapshot, backup or copy, and it does not lie about fsync. If you are wron
 only it and the absent replicas had are lost although they were acknowledged, jobs may be handed out \
 twice, and the absent replicas may come back with other data than the rest. Slots that \
 have moved since to a shard which you name in --without-shard will have two owners if that shard runs \
-out of reach. Bringing an absent replica back has no such risk.";
+out of reach. Check the dates on the nodes that remain, too: if they are all ahead, keys expire early. \
+Bringing an absent replica back has no such risk.";
 
 #[derive(clap::Args)]
 pub struct Node {
