@@ -12,15 +12,15 @@ founded slots the present time as their epoch even if it had not heard from ever
 
 **Fix.** A restore changes no owner.
 
-- `restore --shard` leaves each slot to the shard that the map names. It refuses if a named shard answers, or if the map has an active shard that the file lacks.
+- `restore --shard` leaves each slot to the shard that the map names. It refuses if a named shard answers that the node does not host, or if the map has an active shard that the file lacks.
   These refusals are a courtesy: the rule holds for a named shard that is out of reach too.
 - A shard that serves before it has heard every other gives its founded slots the lowest epoch.
 - Such a claim also says how many shards the file had. A shard with a later number was not asked, and answers with a higher claim to the slots that are its own.
 
 Always taking the lowest epoch would be simpler. But then one shard whose restore is undone, after the whole cluster was restored, would take slots from the others that serve them.
 
-**Cost.** A slot that a running shard has forgotten comes back only by a restore of that shard. A node that was left out of a restore cannot be restored once its shard runs, and
-copies its peers instead. `restore --shard` dials the named shards too, which takes 2 s if a machine is switched off. A claim has one more field.
+**Cost.** A slot that a running shard has forgotten comes back only by a restore of that shard.
+`restore --shard` dials the named shards too, which takes 2 s if a machine is switched off. A claim has one more field.
 
 An independent check found that restored shards still won if they moved the slot before they met the added one, and [that is fixed](16-two-owners.md).
 

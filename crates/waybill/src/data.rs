@@ -227,6 +227,12 @@ fn print_restored(restored: &backup::Restored, config: &Config) {
     let backup::Restored { shard, date: time, slots, keys, bytes, set_aside, .. } = restored;
     println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
     println!("Its slots: {}.", if slots.is_empty() { "none".into() } else { slots.to_string() });
+    if restored.is_running {
+        println!(
+            "Shard {shard} still runs on other nodes, and this overrules none of them. Stop and \
+             restore them too, or run `waybill undo-restore` here."
+        );
+    }
     if *bytes > config.limits.max_memory {
         let size = bytesize::ByteSize(*bytes as u64);
         println!(
