@@ -15,3 +15,5 @@ A node that was never told to reload kept the user too. Each node now reports a 
 **Cost.** `status` exits with 3 on a file with a damaged hash. The finding stays until a reload succeeds or the node restarts.
 
 **Test.** `a_refused_reload_is_critical_until_one_succeeds` and `status_names_the_nodes_that_keep_a_removed_user`, in `crates/waybill/tests/deploying.rs`.
+
+An independent check read the digest's code and ran the second test ten times, and found nothing.

@@ -15,3 +15,5 @@ certificate or authorities now dials every other node with the new ones. It is r
 **Cost.** A node with peers does not start if its certificate is not valid by its own date. An authority cannot be added and used in one reload. While a node is down, only a restart drops an authority. A reload of certificates waits up to 12 s for a node that hangs, and a SIGTERM waits behind it.
 
 **Test.** `a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start` and `a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old`, in `crates/waybill/tests/deploying.rs`.
+
+An independent check read the reload's code and ran the second test ten times, and found nothing new. A start checks only the node's own files, so a restart can still drop an authority that a peer needs.

@@ -12,3 +12,5 @@ which `status` calls critical, have alerts too. The dashboard counts the shards 
 **Cost.** Five more gauges. A shard whose nodes Prometheus cannot reach counts as dead. A cluster that is taken away for good keeps its alert for a day. The sums cannot show a few missing slots while others are moving. The tests need `promtool`.
 
 **Test.** `every_outage_raises_a_critical_alert_and_one_dead_node_does_not`, in `crates/waybill/tests/disks/alerts.rs`, causes the outages and has `promtool` evaluate the rules on the nodes' metrics.
+
+An independent check ran that test ten times on a busy machine, and found nothing.

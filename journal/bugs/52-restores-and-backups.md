@@ -17,3 +17,5 @@ An independent check killed shared nodes eight times within a second of a move's
 
 **Test.** `one_shard_is_restored_though_another_must_stop_with_its_nodes` in `crates/waybill/tests/disks/owners.rs`, and `what_a_killed_backup_left_gives_way_and_nothing_else_does` in `crates/node/src/backup/folder.rs`.
 That check saw the second fail without its fix.
+
+An independent check read the chart and found nothing. It had no Kubernetes either.
