@@ -20,7 +20,7 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 
 - **A late reply is missed if both clocks of every node stood still, or of a majority that is out of touch with the rest**, which [nothing can show](bugs/21-one-machines-clock.md).
   It is also missed if a freeze [undoes a jump at once](bugs/19-late-reply-after-a-freeze.md#what-is-open), and the request waits it out in the network.
-- **A batch consumer whose address uses several nodes has its items put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
+- **A batch consumer whose address also writes, or uses several nodes, has its items put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 - **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 
 ## Wrong answers

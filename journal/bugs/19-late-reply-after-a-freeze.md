@@ -43,8 +43,11 @@ The test is `a_step_of_the_wall_clocks_long_after_the_reply_puts_no_follow_up_in
 These cost a question to a witness for each round trip in which replies are confirmed. A pause counts for up to 0.6 s against the pops that follow it at once, and wide bounds add their width, so a reply of under 2 s can be listed.
 A node that stops while it hears no witness waits for a second, and lists its last pops.
 
+An independent check gave a sound node's witness each fault of a clock, a pause and a crash, and found no needless entry (`no_prompt_reply_is_in_doubt_for_a_fault_of_a_witness`).
+Seed 19 of `--moves` had the same cause as seed 15000257.
+
 ## What is open
 
-A jump and a freeze of the same length, with no turn between them, leave every machine with the clocks and messages of a pause. A request that waited that out in the network then looks like one that was sent after the pause.
+A jump of both clocks and a freeze of the same length, to within 0.6 s, with no turn between them, leave every machine with the clocks and messages of a pause. A request that waited that out in the network then looks like one that was sent after the pause.
 To list it, we would have to list the pops that follow every pause, and `a_pop_that_waited_unread_through_a_pause_is_in_doubt` forbids that. No node sees any other delay in the network either.
 The test is `known_bug_19_a_reply_is_in_doubt_though_a_freeze_has_undone_a_jump_at_once`.

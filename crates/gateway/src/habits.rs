@@ -2,8 +2,8 @@
 //!
 //! A node sees the same when a consumer uses an item as when a scheduler's push reaches nobody. It also sees
 //! the same when a job is pushed on its queue as when it is only copied to a log. The earlier follow-ups of
-//! the request can tell these apart. They only ever add an entry to the ledger or choose its label, and a
-//! request without any is given the alarm while a node is away.
+//! the request can tell these apart. They only ever add an entry to the ledger or raise its rank, so to
+//! forget them loses nothing that a request without any would keep.
 
 use std::collections::BTreeMap;
 
@@ -18,9 +18,6 @@ const PROOF: u32 = 8;
 /// and they would fill the shard.
 const MISSED_MAX: u64 = 4096;
 
-/// So many calm follow-ups of one sort outweigh all earlier ones of the other.
-const LEANING_MAX: i8 = 8;
-
 const REQUESTS_MAX: usize = 4096;
 
 #[derive(Clone, Copy, Default)]
@@ -31,8 +28,6 @@ pub struct Habit {
     pub fell_short: bool,
     /// That follow-up showed all their writes, since none can have gone through another node.
     pub is_known: bool,
-    /// Positive if most calm follow-ups wrote a value for each item, and negative if most wrote fewer.
-    leaning: i8,
     credit: u32,
     missed: u64,
     last_use: u64,
@@ -52,6 +47,7 @@ pub struct Sighted {
 
 #[derive(Default)]
 pub struct Habits {
+    /// Only requests whose items have been sighted are here.
     by_request: BTreeMap<Signature, Habit>,
     uses: u64,
 }
@@ -63,29 +59,20 @@ impl Habits {
 
     pub fn note_sighted(&mut self, request: Signature, sighted: Sighted) {
         let Sighted { copies, is_handed_on, is_calm, spans_nodes } = sighted;
-        let habit = self.entry(request);
+        self.uses += 1;
+        if self.by_request.len() == REQUESTS_MAX && !self.by_request.contains_key(&request) {
+            // Of requests that all differ, none has more than one credit.
+            let mut ranks = Vec::from_iter(self.by_request.values().map(Habit::rank));
+            let middle = *ranks.select_nth_unstable(REQUESTS_MAX / 2).1;
+            self.by_request.retain(|_, it| it.rank() > middle);
+        }
+        let habit = self.by_request.entry(request).or_default();
         habit.copies = habit.copies.max(copies);
         if is_calm {
             (habit.fell_short, habit.is_known) = (copies < habit.copies, !spans_nodes);
         }
         habit.credit = habit.credit.saturating_add(is_handed_on.into());
-    }
-
-    /// Notes whether a value was written for each item of a follow-up whose writes all came through this node.
-    pub fn note_calm(&mut self, request: Signature, is_covered: bool) {
-        let step = if is_covered { 1 } else { -1 };
-        for request in [request, request.general()] {
-            let habit = self.entry(request);
-            habit.leaning = (habit.leaning + step).clamp(-LEANING_MAX, LEANING_MAX);
-        }
-    }
-
-    /// Whether a follow-up that has not sighted its items has gone as the calm ones do. A request that has had
-    /// none, such as one for a key that is read only once, goes by the others of its kind.
-    pub fn is_usual(&self, request: Signature, is_covered: bool) -> bool {
-        let Habit { leaning, credit, .. } = self.of(request);
-        let leaning = if leaning == 0 { self.of(request.general()).leaning } else { leaning };
-        credit == 0 && (leaning < 0 || leaning > 0 && is_covered)
+        habit.last_use = self.uses;
     }
 
     /// Notes a removal of so many items that were not all sighted. Returns whether that is so unlike the
@@ -96,19 +83,6 @@ impl Habits {
         habit.credit = habit.credit.saturating_sub(PROOF);
         habit.missed += if is_failure { items } else { 0 };
         is_failure
-    }
-
-    fn entry(&mut self, request: Signature) -> &mut Habit {
-        self.uses += 1;
-        if self.by_request.len() == REQUESTS_MAX && !self.by_request.contains_key(&request) {
-            // Of requests that all differ, none has more than one credit.
-            let mut ranks = Vec::from_iter(self.by_request.values().map(Habit::rank));
-            let middle = *ranks.select_nth_unstable(REQUESTS_MAX / 2).1;
-            self.by_request.retain(|_, it| it.rank() > middle);
-        }
-        let habit = self.by_request.entry(request).or_default();
-        habit.last_use = self.uses;
-        habit
     }
 }
 
@@ -151,16 +125,6 @@ mod tests {
         assert_eq!(failures(1000, 8), 0);
         assert_eq!(failures(1000, 10), 100);
         assert_eq!(failures(100_000, 10), MISSED_MAX);
-    }
-
-    #[test]
-    fn a_new_request_goes_by_its_kind_unless_it_hands_its_items_on() {
-        let mut habits = Habits::default();
-        assert!(!habits.is_usual(request(0), true));
-        habits.note_calm(request(0), true);
-        assert!(habits.is_usual(request(1), true) && !habits.is_usual(request(1), false));
-        habits.note_sighted(request(1), PUSHED);
-        assert!(!habits.is_usual(request(1), true));
     }
 
     #[test]
