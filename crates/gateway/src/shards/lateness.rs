@@ -12,6 +12,10 @@ pub const OVERDUE_AFTER: Duration = Duration::from_millis(1300);
 /// Half the time that a client waits. A commit takes between one sync and two, so a disk that lets
 /// a probe through in this time lets every pop through in twice that.
 const TIMELY: Duration = Duration::from_millis(700);
+/// Commits that are slower for another reason vary less. They will do if so many probes in a row take at
+/// most this long.
+const STEADY: Duration = Duration::from_secs(1);
+const STEADY_PROBES: usize = 12;
 const PROBES_MAX: usize = 256;
 
 #[derive(Default)]
@@ -21,11 +25,14 @@ pub struct Lateness {
     /// The serial and the departure of each unanswered probe, oldest first.
     probes: VecDeque<(u64, Duration)>,
     next_probe: Duration,
+    /// How many probes have been applied in a row within [`STEADY`].
+    in_time: usize,
 }
 
 impl Lateness {
     pub fn note_overdue(&mut self, waited: Duration) {
         self.took = self.took.max(Some(waited));
+        self.in_time = 0;
     }
 
     /// Whether a pop that is sent now should be answered within `time`.
@@ -59,7 +66,8 @@ impl Lateness {
         let took = now.saturating_sub(self.probes[position].1);
         self.probes.drain(..=position);
         self.took = Some(took);
-        if took <= TIMELY.max(usual) {
+        self.in_time = if took <= STEADY { self.in_time + 1 } else { 0 };
+        if took <= TIMELY.max(usual) || self.in_time == STEADY_PROBES {
             *self = Lateness::default();
         }
     }

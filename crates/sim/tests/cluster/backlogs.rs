@@ -135,3 +135,17 @@ fn a_pop_that_can_wait_for_slow_disks_is_served() {
         assert_eq!(script.ask(client, write(format!("LPOP {key}"))), format!("j{job}"));
     }
 }
+
+/// Every commit takes 0.77 s, which is slow but in time.
+#[test]
+fn pops_come_back_where_commits_are_slow_and_steady() {
+    let (mut script, key) = script_with_a_queue();
+    script.delay_requests(0, millis(600));
+    script.wait(5000);
+    let client = script.client(0);
+    assert_eq!(script.ask(client, write(format!("LPOP {key}"))), "j0");
+    (0..4).for_each(|node| script.stall_disk(node, millis(2000)));
+    assert_eq!(script.ask(client, write(format!("LPOP {key}"))), "UNKNOWN");
+    script.wait(10_000);
+    assert_eq!(script.ask(client, write(format!("LPOP {key}"))), "j2");
+}
