@@ -12,7 +12,7 @@ The same run now takes 28 MiB of disk and 83 MiB of memory.
 
 Two siblings had no bound either. Each restart added the size of the log that it found to the log's limit, which now ends once a running peer is known to be ahead.
 And while a majority's disks hung, the others went on logging writes, which [the fix of bug 48](48-hung-disks-drain-the-queue.md) ends.
-An independent check cut the power of shards of two to four replicas in 24 ways during a bulk load, with disks at 5 to 34 times the log's limit. Each came back and lost nothing.
+An independent check cut the power of shards of two to four replicas in 24 ways during a bulk load, with 5 to 34 MB on each disk and a log limit of 1 MB. Each came back and lost nothing.
 
 **Cost.** While the fault lasts, the replica copies a peer's changes each time its log fills. A replica that restarts with a log over its limit, as in a bulk load, copies a peer instead of replaying that log.
 The backlog can still reach a second of the shard's writes, if that is more than a quarter of the limit.
