@@ -135,8 +135,10 @@ impl Budget {
         self.unreplayed = 0;
     }
 
+    /// What the last checkpoint restates beyond half of the limit takes the room that growth would give.
     fn log_limit(&self) -> u64 {
-        self.net_limit() + self.saved.growth() + self.unreplayed
+        let uncounted = self.saved.restated_bytes.saturating_sub(self.limit / 2);
+        self.net_limit() + self.saved.growth().saturating_sub(uncounted) + self.unreplayed
     }
 
     /// The limit, less the unapplied envelopes that the checkpoints store. Those count for at most
@@ -192,6 +194,18 @@ mod tests {
         budget.finish_checkpoint();
         budget.begin_checkpoint(0, 400, 600);
         assert_eq!(budget.room(600).most, 0);
+    }
+
+    /// The last push of a load was sent twice, so the checkpoint has it though its data does not.
+    #[test]
+    fn growth_that_the_last_checkpoint_already_stores_earns_the_log_no_room() {
+        let mut budget = Budget::new(1200, 0, 0);
+        budget.begin_checkpoint(9000, 2000, 600);
+        budget.finish_checkpoint();
+        budget.note_state(10_000, 0);
+        assert_eq!(budget.room(0).most, 600);
+        budget.note_state(12_000, 0);
+        assert_eq!(budget.room(0).most, 2200);
     }
 
     #[test]

@@ -56,9 +56,11 @@ fn outrun_checkpoints(batch: usize, excess_bytes: usize) {
     cluster.kill("ap").unwrap();
     let (mut client, data) = (cluster.client("eu"), cluster.data_dir("eu-0"));
     let item = "x".repeat(ITEM_BYTES);
-    for number in 0..ITEMS / 100 {
+    // A checkpoint from the load is still on the disk later, so the load has no more in flight than the writers.
+    let in_flight = WRITERS.len() * batch;
+    for number in 0..ITEMS / in_flight {
         // A push that waits behind a slow checkpoint gets `UNKNOWN`, and must then be sent again.
-        let push = format!("WB.ONCE {number} RPUSH list {}", vec![&item[..]; 100].join(" "));
+        let push = format!("WB.ONCE {number} RPUSH list {}", vec![&item[..]; in_flight].join(" "));
         eventually("a push", || (!call(&mut client, &push).is_error()).then_some(()));
     }
     let used = eventually("the list to be reported", || {
