@@ -11,6 +11,9 @@ A gateway with long turns could not catch up with its pace. And a retry began ag
 If the links still cannot carry it in time, its node keeps the op for 5 s, and the same op goes on from there. When fragments are late and time is short, the reference waits for them, so that the answer is `TRYAGAIN` and not `UNKNOWN`.
 The 1.5 s is unchanged.
 
+An independent check had clients retry the same and nearly the same writes of 5 MB at one node, through a kill and a pause, and counted what was applied. No refused write was, none twice, and none with another's bytes.
+`uploads::only_the_tries_that_succeed_take_effect_when_clients_share_their_remnants` keeps that case. On links of 3 MB/s and a starved machine, a write of 6 MB took two to seven tries, and some tries still ended as `UNKNOWN`.
+
 **Cost.** Up to 3 MiB each way whenever a bulk link opens, and up to 128 MiB of a node's memory after refused uploads. An upload without a hold may delay its shard's other writes by 200 ms.
 A retry begins from nothing if it comes later than 5 s, or to another node. A connection that pipelines is refused for longer than that after any failure, so it must retry on a new one or use `WB.HOLD`.
 

@@ -220,3 +220,35 @@ fn a_write_never_goes_on_from_the_upload_of_another() {
     let first = try_once(&mut script, "GETRANGE {0}large 0 0".into());
     assert_eq!(first, Reply::Bulk("2".into()));
 }
+
+/// Two clients send the same op, so each goes on from what the other left, with a fault among the tries.
+#[test]
+fn only_the_tries_that_succeed_take_effect_when_clients_share_their_remnants() {
+    for crashed in [None, Some(0), Some(3)] {
+        let mut script = on_links_of_4_mb();
+        let command = format!("APPEND {{0}}large {}", "x".repeat(5_000_000));
+        let (mut done, mut refused, mut unknown) = (0, 0, 0);
+        for round in 0..6 {
+            let connections = [(); 2].map(|()| raw(&mut script, 3, command.clone()));
+            script.wait(700);
+            if let Some(node) = crashed.filter(|_| round == 1) {
+                script.crash(node, Crash::Kill);
+                script.wait(300);
+                script.start(node);
+            }
+            script.wait(2300);
+            for connection in connections {
+                match script.take_raw(connection).first() {
+                    Some((_, Reply::Integer(_))) => done += 1,
+                    Some((_, reply)) if is_refusal(reply) => refused += 1,
+                    _ => unknown += 1,
+                }
+            }
+        }
+        script.wait(6000);
+        let length = try_once(&mut script, "STRLEN {0}large".into());
+        let fits = |writes: i64| length == Reply::Integer(writes * 5_000_000);
+        assert!(done > 0 && refused > 0, "{crashed:?}: {done} done, {refused} refused");
+        assert!((done..=done + unknown).any(fits), "{crashed:?}: {done}, {unknown}, {length:?}");
+    }
+}
