@@ -10,6 +10,9 @@ relayed that author's envelopes, over links that were nearly full already, and s
 **Fix.** A connection is given up if it stays late and loses packets that no full queue explains. The link then rests on TCP alone, and a new connection must pass a probation before it is trusted.
 Sending on both carriers for as long as QUIC is late also cures the first case, but doubles the load on a narrow link. For the second case, no envelope is relayed unasked over a link whose echoes show a queue.
 
+An independent check ran the narrow links six times, and the load's longest time without a pop was 1.6 s. It also made TCP and UDP both lose 10%, where links then leave QUIC for a TCP that is no better.
+An attempt to cure that kept QUIC wherever the kernel said that TCP lost half as much. It ended nearly all of those fallbacks, but served no more pops, so we dropped it. Most of what such loss now costs comes from [the smaller heartbeats](54-late-pops-on-narrow-links.md).
+
 **Cost.** Writes are slow for the first second or two of such a loss, and can fail. That lasts longer on a path with jitter, where the verdict takes 6 s. QUIC comes back up to about a minute after the loss ends.
 A replica whose link is broken, and whose other links are full, must fetch the envelopes that it lacks. An overloaded link still refuses writes, and leaves some unknown.
 A connection that pipelines is then [refused for 10 s](13-hole-in-a-pipeline.md), so a load whose connections all pipeline, as `waybill bench`'s do, can still see no pop for that long while others are served.

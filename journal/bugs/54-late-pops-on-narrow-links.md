@@ -14,5 +14,8 @@ A link that needs all of a write's time for the first window can still strand th
 Going by the load alone kept every burst on TCP, and at 1% loss a hot queue then had writes refused.
 
 **Cost.** In a cluster of fewer than four shards, a node's first burst can take two commits more. A lane's first write or burst of over 12 KiB travels on TCP and not on QUIC, so a lost packet costs it a round trip.
+Where TCP loses much, no burst arrives promptly, so bursts stay on it. An independent check ran the hot queue on real packets and a starved machine, before and after the fixes of bugs 46 and 54. At 1% and 5% loss it served as many pops or more.
+At 7% it served a sixth fewer. At 10%, which it could not keep up with before either, it served as few as half as many, and far more writes ended as `UNKNOWN`.
+In two runs with the old room in heartbeats, those fell to a sixth. No time was left to give lossy links that room without giving it to narrow ones.
 
 **Test.** In the simulator's `admission`: `a_pipelined_pop_strands_no_job_on_any_link_of_a_few_hundred_kilobytes`, `a_pop_behind_pushes_that_commit_slowly_is_refused` and their neighbours. `known_bug_54_…` beside them shows what is left.
