@@ -38,6 +38,9 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
     let report = check.run(&|episode| eprintln!("{episode}")).unwrap();
     assert!(fs::read_to_string(folder.path().join("timeline.svg")).unwrap().contains("us-east"));
     eprintln!("{report}");
+    if !report.passed && check.redis.is_none() {
+        eprintln!("The record and the nodes' logs are kept in {}.", folder.keep().display());
+    }
     report
 }
 
@@ -68,7 +71,8 @@ fn so_it_does_under_five_kinds_of_fault() {
         check.duration = Duration::from_secs(20);
         check.faults = Some(vec![Kill, Pause, Stop, CutRegion, EmptyDisk]);
     });
-    assert!(report.passed);
+    // Its cut is long enough to show stale reads.
+    assert!(report.passed && report.verdicts.with_status(Status::Held).contains(&CutOffReads));
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::record::{Answer, Ask, Entry, Plot, Story};
 const SMALL_KEY_CLIENTS: usize = 4;
 const SMALL_KEY_COMMANDS: usize = 7;
 const SCANNED_KEYS: usize = 100;
+/// On a busy machine one scan can outlast a short run. So a scan that has begun may go on for this long after the run.
+const SCAN_OVERTIME: Duration = Duration::from_secs(30);
 
 impl Session<'_> {
     /// `play` returns what the story was about.
@@ -105,9 +107,14 @@ impl Session<'_> {
             .map(|key| map.map(|map| map.node_for(&Ask::Read(format!("GET {key}")))))
             .collect();
         let mut scanner = self.helper(Style::Hopping, map.is_some());
+        let (stage, mut run_ended) = (self.stage, None);
+        // Someone else's cluster may hold too many keys for a scan to end.
+        let overtime = if stage.load.knows_faults { SCAN_OVERTIME } else { Duration::ZERO };
         for &master in &masters {
             let mut cursor = "0".to_owned();
-            while !self.stage.is_over() {
+            while !stage.is_over()
+                || run_ended.get_or_insert_with(Instant::now).elapsed() < overtime
+            {
                 let page = vec![format!("SCAN {cursor} MATCH {prefix}* COUNT 30")];
                 let replies = match master {
                     Some(node) => scanner.send_to(node, page),
