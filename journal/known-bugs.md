@@ -28,6 +28,7 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine or a replica that got the write restarts](bugs/17-lives-ended-early.md) before the shard has settled the outage.
 - **A write in a pipeline across shards finds a key whose time is just up**, and [what it adds goes with that key](bugs/17-lives-ended-early.md).
+- **A life that begins just as both clocks of a node jump ahead** [is longer by that jump](bugs/17-lives-ended-early.md), up to 2 s.
 - **The last lives that a node began before it died** [can be longer](bugs/17-lives-ended-early.md) by an outage that follows.
 - **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
@@ -43,6 +44,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 
 - A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent.
 - On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
+- In a region of two nodes, an overloaded one delays the other, whose only near witness it is. In one scene the p99 of its reads went from 2.5 to 47 ms, and that of its writes from 156 to 200 ms. None failed.
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload --replay 13`). Seeds 5 and 92 no longer do.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.

@@ -25,6 +25,8 @@ These cases are open too.
 - **A write in a pipeline across shards finds a key that is due**, and what it adds goes with that key up to 0.2 s later. No read has found the key gone by then, so the order is still serial. An attempt to reject all such writes
   failed: the next write of the pipeline had taken effect in its own shard, so the client got `TRYAGAIN` with no fault. A script that makes up the name of a due key finds it too.
 - **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
+- **A life that begins just as both clocks of one node jump ahead is longer by that jump**, up to 2 s, so a read finds its key after its time. Older lives are not. No time was left to try a fix.
+  See `known_bug_17_no_life_is_longer_for_a_jump_of_both_clocks_of_one_node`, in `crates/sim/tests/cluster/dates.rs`.
 - **In a cluster of one region, a node that hears no majority of it goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before. No time was left for that.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.

@@ -18,6 +18,15 @@ Wrong wall clocks and one suspension no longer end the judging of real time: tha
 
 **Test.** `crates/check/tests/planted.rs` and `crates/sim/tests/cluster/planted.rs` plant a flaw for each. Real nodes whose monotonic clocks were slowed, so that they answered after 2.1 s, broke `answer-time`.
 
+**An independent check** found three allowances that were wider than they had to be.
+
+- `expiry` excused any late key under `suspend`, `freeze` and `clock-nudge`. The first two no longer lengthen a life, in the simulator or on real processes, and excuse nothing now.
+- Before a storm's first fault, one `UNKNOWN` of any repeated `WB.ONCE` excused every later error of its connection. Now only a blocked attempt that is taken over may get one, and only the writes that it cuts off may fail.
+- The scenes on narrow links ran without witnesses. They now run both ways, and so do the sound twins of the scenes from which a rule is taken out.
+
+It found no way for `answer-time` or `hold` to fail a sound cluster. At a load of 150 to 300 on 32 cores, no node that was not stopped was silent for 1.5 s in the records that it read.
+At a load of 380, short runs failed as `UNTESTED` because no scan had ended. A scan that has begun now goes on after the run, and is judged.
+
 ## What is open
 
 - After a storm's first fault, the simulator accepts any `TRYAGAIN` or `UNKNOWN`. It sets no time limit on a blocked read or a hand-over in such a run, and any subscriber may be dropped.
@@ -25,4 +34,5 @@ Wrong wall clocks and one suspension no longer end the judging of real time: tha
 - Once most wall clocks have been wrong, it judges the calendar only at the end of the run.
 - Both judges count the 1.5 s from the last reply on a connection, and `waybill check` does so even if that was an error.
 - No simulated fault lasts as long as a `WB.ONCE` id or the longest hold, and `waybill check` has no subscribers.
-- A few scenes keep `reads = "local"`. With witnesses, an overloaded shard delays its only neighbour in a region of two nodes, and other rates of narrow links show [bug 54](54-late-pops-on-narrow-links.md).
+- `waybill check` lets a key that is set during a `clock-nudge` go up to 0.5 s late, which is [bug 17](17-lives-ended-early.md), and sets no limit on a late key under `clock-all`.
+- One scene of overload passes only with `reads = "local"`. With witnesses it shows [bug 57](57-errors-and-stalls.md).

@@ -11,3 +11,4 @@ The items with a seed were run again. A slow node still fails its region's write
 The items that need separate or quiet machines, the rebuild among them, were not run again.
 
 **Test.** `known_bug_57_a_link_that_suddenly_narrows_strands_no_job`, in `crates/sim/tests/cluster/known_bugs.rs`, which shows one of them, is expected to fail.
+So is `known_bug_57_an_overloaded_witness_delays_nothing_in_a_region_of_two_nodes`, in `overload.rs` beside it.

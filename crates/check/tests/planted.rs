@@ -63,7 +63,7 @@ fn entry(line: &str) -> Entry {
             };
             Entry::Story(Story { plot, batches: Vec::new() })
         }
-        "stop" | "overload" | "full-disk" | "clock-all" | "freeze" => {
+        "stop" | "overload" | "full-disk" | "clock-all" | "freeze" | "suspend" => {
             Entry::Fault(Window { kind: first.into(), nodes: vec![rest.into()], ..window() })
         }
         "holdup" => {
@@ -72,8 +72,9 @@ fn entry(line: &str) -> Entry {
             Entry::Holdup(Holdup { node: node.into(), from, until, length })
         }
         "cut" => Entry::Fault(Window { isolated: vec![rest.into()], ..window() }),
-        "skew" => {
-            Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Minority(5000)), ..window() })
+        "skew" | "clock-nudge" => {
+            let wrong_clocks = Some(WrongClocks::Minority(5000));
+            Entry::Fault(Window { kind: first.into(), wrong_clocks, ..window() })
         }
         "chaos" => Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Majority), ..window() }),
         "final" => {
@@ -588,7 +589,10 @@ fn a_key_that_expires_at_the_wrong_time() {
     plant("1 300-400 GET k = nil \n <chaos|cut> 0-200 west");
     plant("1 300-400 GET k = nil \n <chaos|skew> 0-200 west");
     plant("1 300-400 GET k = nil \n <chaos|clock-all> 0-200 west");
-    plant("1 700-800 GET k = x \n <freeze|stop> 0-200 west");
+    plant("1 700-800 GET k = x \n <clock-all|freeze> 0-200 west");
+    plant("1 700-800 GET k = x \n <clock-nudge|suspend> 0-200 west");
+    plant("1 700-800 GET k = x \n clock-nudge <0|150>-200 west");
+    plant("1 <700|1200>-1300 GET k = x \n clock-nudge 0-200 west");
     plant("1 300-400 GET k = <x|nil> \n freeze 0-200 west");
 }
 

@@ -14,8 +14,8 @@ use crate::record::{
 /// without one the first such flush would excuse every later loss.
 const DOUBT_LIMIT: Micros = 20 * SECOND;
 
-/// A shard counts no time of which it is unsure. So under these a key may go late, but never early.
-const SLOW_LIVES: [Kind; 4] = [Kind::ClockAll, Kind::ClockNudge, Kind::Suspend, Kind::Freeze];
+/// A life that begins as a clock is nudged can be longer by the nudge. That is an open case of bug 17.
+const LONGEST_NUDGE: Micros = 500 * MILLISECOND;
 
 /// One command of a story.
 pub(super) struct Step<'a> {
@@ -153,15 +153,19 @@ impl Judge<'_> {
                 (false, false) => format!("{key} went {ms} ms before its time"),
                 (false, true) => continue,
             };
+            let is_nudge = |it: &Window| it.kind == Kind::ClockNudge.name();
             let is_excuse = |it: &Window| match it.wrong_clocks {
                 Some(WrongClocks::Majority) => true,
-                Some(WrongClocks::Minority(_)) => is_there,
+                Some(WrongClocks::Minority(_)) => is_there && !is_nudge(it),
                 None => false,
             };
-            let slows = |it: &Window| SLOW_LIVES.iter().any(|kind| kind.name() == it.kind);
+            // A shard counts no time of which it is unsure, as it is while all clocks disagree.
+            let slows = |it: &Window| it.kind == Kind::ClockAll.name();
             let since = set.sent.saturating_sub(AFTERMATH);
-            let is_excused = self.overlaps(set.sent, read.answered, is_excuse)
-                || is_there && self.overlaps(since, read.answered, slows);
+            let may_be_late = self.overlaps(since, read.answered, slows)
+                || error <= LONGEST_NUDGE + slack && self.overlaps(since, set.answered, is_nudge);
+            let is_excused =
+                self.overlaps(set.sent, read.answered, is_excuse) || is_there && may_be_late;
             let is_untimely = error > slack && !is_excused;
             found.test(is_untimely || is_there && is_gone, Promise::Expiry, what);
             is_gone |= !is_there;

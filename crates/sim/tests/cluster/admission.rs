@@ -1,5 +1,6 @@
 //! A cluster slows writers that send more than it can carry, and refuses a pop before that takes a job.
 
+use cluster::ReadProof;
 use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::judge::overload::{check_goodput, check_recovery, check_unnoticed};
 use waybill_sim::system::load::{Command, Traffic};
@@ -7,12 +8,13 @@ use waybill_sim::system::{Capacity, Plan};
 
 use crate::scene::Scene;
 
-/// Each link between regions carries this many bytes a second.
-fn on_links_of(bytes_per_second: u32, shards: usize) -> Scene {
+/// Each link between regions carries this many bytes a second. Any other traffic on it changes what happens, so
+/// there is a scene with witnesses and one without.
+fn on_links_of(bytes_per_second: u32, shards: usize) -> [Scene; 2] {
     let link = Bandwidth { bytes_per_second, ..Bandwidth::UNLIMITED };
-    // Which rates show bug 54 changes with any traffic on the links, so no witness adds its own.
-    let reads = cluster::ReadProof::Local;
-    Scene::new(Plan { bandwidths: vec![Some(link); 4], reads, ..Plan::finite(shards, 4) })
+    [ReadProof::Witness, ReadProof::Local].map(|reads| {
+        Scene::new(Plan { bandwidths: vec![Some(link); 4], reads, ..Plan::finite(shards, 4) })
+    })
 }
 
 /// Runs until every call has its answer, and returns how many of them failed.
@@ -28,25 +30,28 @@ fn failures(mut scene: Scene, time: u64) -> usize {
 
 #[test]
 fn a_burst_on_a_narrow_link_that_has_been_idle_is_slowed_and_not_refused() {
-    let mut scene = on_links_of(1_000_000, 1);
-    scene.add(Traffic::bulk_loader(0, 0, 300));
-    assert_eq!(failures(scene, 1), 0);
+    for mut scene in on_links_of(1_000_000, 1) {
+        scene.add(Traffic::bulk_loader(0, 0, 300));
+        assert_eq!(failures(scene, 1), 0);
+    }
 }
 
 #[test]
 fn loaders_that_begin_together_at_every_gateway_are_slowed_and_not_refused() {
     for (bytes_per_second, shards) in [(2_000_000, 4), (1_500_000, 6)] {
-        let mut scene = on_links_of(bytes_per_second, shards);
-        (0..4 * shards).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
-        assert_eq!(failures(scene, 2000), 0);
+        for mut scene in on_links_of(bytes_per_second, shards) {
+            (0..4 * shards).for_each(|node| scene.add(Traffic::bulk_loader(node, 0, 100)));
+            assert_eq!(failures(scene, 2000), 0);
+        }
     }
 }
 
 #[test]
 fn many_loaders_at_one_gateway_take_turns() {
-    let mut scene = on_links_of(4_000_000, 1);
-    scene.add(Traffic { connections: 16, ..Traffic::bulk_loader(0, 0, 150) });
-    assert_eq!(failures(scene, 1), 0);
+    for mut scene in on_links_of(4_000_000, 1) {
+        scene.add(Traffic { connections: 16, ..Traffic::bulk_loader(0, 0, 150) });
+        assert_eq!(failures(scene, 1), 0);
+    }
 }
 
 /// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
@@ -88,7 +93,7 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
 }
 
 /// Pipelines pops behind pushes that the link takes seconds to carry. Returns how many commands were
-/// done, and how many jobs are listed.
+/// done, and how many jobs are listed, each in the worse of the two scenes.
 fn run_pipeline(bytes_per_second: u32, depth: usize) -> (usize, usize) {
     run_pipelines(bytes_per_second, depth, 10_000, 1)
 }
@@ -99,18 +104,20 @@ fn run_pipelines(
     job_bytes: usize,
     nodes: usize,
 ) -> (usize, usize) {
-    let mut scene = on_links_of(bytes_per_second, 1);
     let push = format!("RPUSH {{}}jobs {}", "x".repeat(job_bytes));
     let command = Command::Any(vec![push, "LPOP {}jobs".into()]);
-    for node in 0..nodes {
-        scene.add(Traffic { command: command.clone(), ..Traffic::bulk_loader(node, 0, depth) });
-    }
-    let span = scene.run(1);
-    scene.load.scale_rate(|_| true, 0.0);
-    scene.run(8000);
-    let counts = (scene.load.measure(&span, |_| true).done(), scene.unclaimed(0));
-    scene.end();
-    counts
+    let [first, second] = on_links_of(bytes_per_second, 1).map(|mut scene| {
+        for node in 0..nodes {
+            scene.add(Traffic { command: command.clone(), ..Traffic::bulk_loader(node, 0, depth) });
+        }
+        let span = scene.run(1);
+        scene.load.scale_rate(|_| true, 0.0);
+        scene.run(8000);
+        let counts = (scene.load.measure(&span, |_| true).done(), scene.unclaimed(0));
+        scene.end();
+        counts
+    });
+    (first.0.min(second.0), first.1.max(second.1))
 }
 
 fn jobs_stranded_by_a_pipeline(bytes_per_second: u32, depth: usize) -> usize {

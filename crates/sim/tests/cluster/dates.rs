@@ -1,4 +1,4 @@
-//! With right clocks, no fault moves the date of an expiry.
+//! With right clocks, no fault moves the date of an expiry. Nor do one node's wrong clocks lengthen a life.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use waybill_sim::system::history::{Ask, Reads};
-use waybill_sim::system::{Crash, Plan, Side};
+use waybill_sim::system::{Crash, Plan, Side, World};
 
 use crate::lives::Scene;
 
@@ -108,4 +108,45 @@ fn nor_does_a_cold_start_on_slow_links_or_starved_machines() {
             assert_eq!((lag, pause), (0, 0), "in {case:?}");
         }
     }
+}
+
+/// Begins lives before and all through a fault of node 0's clocks. Returns by how many milliseconds the longest is
+/// longer than the one from before, which must itself be sound.
+fn lengthening(fault: impl Fn(&mut World)) -> i64 {
+    let mut scene = Scene::new(Plan { distance: 0.2, ..Plan::new(1, 3) });
+    let mut ends = vec![scene.begin(1, "k0")];
+    scene.wait(500);
+    fault(&mut scene.0);
+    let until = scene.0.now() + Duration::from_millis(3500);
+    while scene.0.now() < until {
+        ends.push(scene.begin(1, &format!("k{}", ends.len())));
+    }
+    scene.0.skew(0, 0);
+    scene.wait(5000);
+    let errors = Vec::from_iter(ends.iter().enumerate().map(|(key, end)| {
+        let left: i64 = scene.ask(1, &format!("PTTL k{key}")).parse().unwrap();
+        left + scene.0.now().as_millis() as i64 - end.as_millis() as i64
+    }));
+    assert!((0..COMMIT).contains(&errors[0]), "{errors:?}");
+    errors.iter().max().unwrap() - errors[0]
+}
+
+/// In milliseconds, a commit takes less than this there.
+const COMMIT: i64 = 50;
+
+#[test]
+fn no_life_is_longer_for_a_node_that_stands_still_or_whose_monotonic_clock_jumps() {
+    for fault in [World::freeze, World::suspend, World::jump_monotonic] {
+        for length in [400, 1000].map(Duration::from_millis) {
+            let longer = lengthening(|world| fault(world, 0, length));
+            assert!(longer < COMMIT, "by {longer} ms, after {length:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 17")]
+fn known_bug_17_no_life_is_longer_for_a_jump_of_both_clocks_of_one_node() {
+    let longer = lengthening(|world| world.jump_both(0, Duration::from_millis(400)));
+    assert!(longer < COMMIT, "bug 17: a life is longer by {longer} ms");
 }

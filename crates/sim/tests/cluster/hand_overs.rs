@@ -311,6 +311,10 @@ fn no_scene_breaks_a_promise() {
         taker_fails_at_give,
     ];
     for (number, scene) in scenes.into_iter().enumerate() {
-        scene(plan()).unwrap_or_else(|broken| panic!("scene {number} breaks {broken}"));
+        // `tests/mutations.rs` takes its rules out of the plan without witnesses, so that must be sound too.
+        for reads in [cluster::ReadProof::Witness, cluster::ReadProof::Local] {
+            let verdict = scene(Plan { reads, ..plan() });
+            verdict.unwrap_or_else(|broken| panic!("scene {number}, {reads:?}, breaks {broken}"));
+        }
     }
 }

@@ -8,7 +8,7 @@ use waybill_sim::system::judge::overload::{
     check_unnoticed,
 };
 use waybill_sim::system::load::{Command, Traffic};
-use waybill_sim::system::{Capacity, Crash, Plan};
+use waybill_sim::system::{Capacity, Crash, Plan, Verdict};
 
 use crate::scene::Scene;
 use crate::script::millis;
@@ -16,16 +16,24 @@ use crate::script::millis;
 /// In a region of two nodes, each is the other's only witness. So they are isolated only without witnesses.
 #[test]
 fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
-    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) });
+    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) }).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_an_overloaded_witness_delays_nothing_in_a_region_of_two_nodes() {
+    let verdict = overload_first_shard(Plan::finite(2, 4));
+    assert_eq!(verdict, Ok(()), "bug 57: its neighbour's commands wait for it");
 }
 
 /// The last shard's nodes ask the first's to vouch for them, and need a third in their region to turn to.
 #[test]
 fn nor_does_it_trouble_the_nodes_for_which_it_is_a_witness() {
-    overload_first_shard(Plan::finite(3, 4));
+    overload_first_shard(Plan::finite(3, 4)).unwrap();
 }
 
-fn overload_first_shard(plan: Plan) {
+/// Returns whether the other shard's traffic went on as before. All else is asserted.
+fn overload_first_shard(plan: Plan) -> Verdict {
     let other = plan.shards - 1;
     let mut scene = Scene::new(plan);
     (0..4).for_each(|node| scene.set_capacity(node, Capacity::VM.with_cores(0.2)));
@@ -49,11 +57,16 @@ fn overload_first_shard(plan: Plan) {
     let (before, during) = (&spans[0], spans[1].start..after.start);
     assert!(load.measure(&during, is_hot).failed() > 0, "it was not overloaded");
     check_goodput(load, is_hot, &spans).unwrap();
-    check_unnoticed(load, is_other_read, before, &during).unwrap();
-    check_unnoticed(load, is_other_write, before, &during).unwrap();
+    let isolation = check_unnoticed(load, is_other_read, before, &during).and(check_unnoticed(
+        load,
+        is_other_write,
+        before,
+        &during,
+    ));
     check_recovery(load, history, is_hot, before, &after).unwrap();
     check_lanes_stay_open(history, &(before.start..after.end)).unwrap();
     scene.end();
+    isolation
 }
 
 fn assert_passes(cause: Cause, has_loaders: bool) {

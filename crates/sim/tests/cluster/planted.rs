@@ -360,6 +360,36 @@ fn a_held_write_is_judged_though_an_earlier_one_has_failed() {
     assert_eq!(second("UNKNOWN"), Err("holding"));
 }
 
+/// Two attempts of one `WB.ONCE` run before any fault, and the first gets `UNKNOWN`. A later write of its connection
+/// gets this error.
+fn judge_race(command: &str, later: &str) -> Result<(), &'static str> {
+    let plan = Plan::new(1, 3);
+    let mut script = Script::new(plan.clone());
+    let [first, second] = [0, 1].map(|node| script.client(node));
+    let attempt = || vec![Ask::Once("id".into(), command.into())];
+    let taken_over = script.send(first, attempt()).start;
+    script.wait(500);
+    let calls = script.send(second, attempt());
+    script.finish(calls);
+    let behind = script.send(first, vec![barrier()]);
+    script.finish(behind.clone());
+    script.wind_down().unwrap();
+    let mut history = script.history.clone();
+    (history.has_faults, history.calm_until) = (true, std::time::Duration::MAX);
+    history.calls[behind.start].ask = write("APPEND {0}a never,");
+    for (call, error) in [(taken_over, "UNKNOWN"), (behind.start, later)] {
+        history.calls[call].answer.as_mut().unwrap().1 = Answer::Error(error.into());
+    }
+    judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
+}
+
+#[test]
+fn a_race_of_one_id_excuses_only_a_blocked_attempt_and_the_writes_that_it_cuts_off() {
+    assert_eq!(judge_race("BLPOP {0}q {0}1 2", BEHIND), Ok(()));
+    assert_eq!(judge_race("BLPOP {0}q {0}1 2", "UNKNOWN"), Err("no errors"));
+    assert_eq!(judge_race("APPEND {0}b 1,", BEHIND), Err("no errors"));
+}
+
 #[test]
 #[should_panic(expected = "bug 56")]
 fn known_bug_56_a_refusal_long_after_the_last_fault_is_named() {
