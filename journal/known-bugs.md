@@ -59,7 +59,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
   98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
-- On links of about 120 kB/s or less, the first pipelines of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md): pops time out and are listed, where they should be refused.
+- On links of about 250 kB/s or less, the first pipelines of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md): pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 
 ## How often default seeds fail
