@@ -20,7 +20,11 @@ A shard's only replica is ahead of its region by its neighbours' clocks, and not
 
 A shard still writes off nothing under 0.25 s, since one wrong clock can lower the other lanes' reach by a commit. A giver vouches for no more than 50 ms, and a restored cluster of one node writes off from 50 ms.
 
-**Cost.** A wall clock that is ahead by less than the delay of the answers can start order time that much ahead, and the calendar then steps back.
+**An independent check** starved every node of a new cluster in the simulator, and found a third cause in 10 starts of 389. A node that joined a voter which had stalled compared it with the wall clocks,
+and those of late neighbours seemed to be behind. So it took the stall for a jump, and started up to 0.2 s early. Others followed it, and the calendar then stepped by 50 to 60 ms in every shard.
+That comparison now allows for late answers too. See `nor_do_neighbours_that_answer_late` in `crates/clock/src/simulation/scenes.rs`. Pauses of up to 3 s of all nodes at once, with or without their disks, moved no date.
+
+**Cost.** A wall clock that is ahead by less than the delay of the answers can start order time that much ahead, and the calendar then steps back. A joining node with such a clock takes over a jump of that size.
 
 **Test.** `crates/sim/tests/cluster/dates.rs`, and `no_life_is_longer_for_clocks_that_stray_and_return` in `crates/machine/src/state/ageing.rs`. The simulator's `judge/lives.rs` objects to any shard that moves its dates
 while all clocks are right.

@@ -691,6 +691,25 @@ fn two_wall_clocks_of_six_start_no_node_behind_a_voter_that_has_stalled() {
     });
 }
 
+/// Every wall clock is right, but half of them seem to be behind, since their nodes answer late.
+#[test]
+fn nor_do_neighbours_that_answer_late() -> Verdict {
+    let mut world = running(3, 2)?;
+    set_walls(&mut world, 0);
+    (1..6).for_each(|node| world.nodes[node].clock = None);
+    take_turns(&mut world, 4 * SECOND)?;
+    world.nodes[0].paused_until = world.now + 200 * MILLISECOND;
+    take_turns(&mut world, SECOND)?;
+    [1, 3, 5].into_iter().for_each(|node| world.nodes[node].slowness = 150 * MILLISECOND);
+    (1..6).for_each(|node| world.start(node));
+    for _ in 0..1000 {
+        take_turns(&mut world, 10 * MILLISECOND)?;
+        let is_sound = |node| world.ahead(node).is_none_or(|it| it > -20 * MILLISECOND);
+        expect((0..6).all(is_sound), "a node has started behind")?;
+    }
+    expect(world.width(2).is_some(), "no proof")
+}
+
 /// Seed 1863, with the cut healed. One wrong wall clock makes the two start from their disks, behind node 2.
 #[test]
 fn a_node_that_was_cut_off_while_the_others_restarted_does_not_serve_ahead_of_them() {
