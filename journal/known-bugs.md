@@ -27,7 +27,7 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine or a replica that got the write restarts](bugs/17-lives-ended-early.md) before the shard has settled the outage.
-- **A write in a pipeline across shards finds a key whose time is just up**, and [what it adds goes with that key](bugs/17-lives-ended-early.md).
+- **A write in a pipeline across shards can find a key whose time is just up**, if its life was shorter than a commit, and [what it adds goes with that key](bugs/17-lives-ended-early.md).
 - **A life that begins just as both clocks of a node jump ahead** [is longer by that jump](bugs/17-lives-ended-early.md), up to 2 s.
 - **The last lives that a node began before it died** [can be longer](bugs/17-lives-ended-early.md) by an outage that follows.
 - **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).

@@ -22,8 +22,8 @@ Such a life could be put off whenever its author has restarted. But that would a
 
 These cases are open too.
 
-- **A write in a pipeline across shards finds a key that is due**, and what it adds goes with that key up to 0.2 s later. No read has found the key gone by then, so the order is still serial. An attempt to reject all such writes
-  failed: the next write of the pipeline had taken effect in its own shard, so the client got `TRYAGAIN` with no fault. A script that makes up the name of a due key finds it too.
+- **A write in a pipeline across shards can find a key that is due**, if the life was so short that its gateway has not heard of it, or if the write adds nothing, as a pop does. No read has found the key gone by then,
+  so the order is still serial. A script that makes up the name of a due key finds it too, and so does a write that has waited for 0.6 s. No time was left for these.
 - **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
 - **A life that begins just as both clocks of one node jump ahead is longer by that jump**, up to 2 s, so a read finds its key after its time. Older lives are not. No time was left to try a fix.
   See `known_bug_17_no_life_is_longer_for_a_jump_of_both_clocks_of_one_node`, in `crates/sim/tests/cluster/dates.rs`.
@@ -44,6 +44,10 @@ These cases are open too.
 - A push that was sent just after its list's time was up was acknowledged, and vanished with the list. Such a write is now void, and is sent again. See `a_push_to_a_list_whose_time_is_up_begins_a_new_list`.
   It takes one or two commits longer, and a write that comes while its connection has one in flight at another shard may wait a commit. Each op takes one more bit of the log.
 
+**A second independent check** closed that loss for pipelines across shards, whose writes cannot be sent again. An attempt to reject those had failed, since the client got `TRYAGAIN` with no fault. The gateway now holds them back
+while their shard has a due key. See `so_does_a_push_in_a_pipeline_across_shards`. Where keys expire all the time, such a pipeline takes about a commit longer, and replicas send their status with each commit.
+It also found [another way for dates to move](new-starved-nodes-lengthen-lives.md).
+
 Two fast replicas of four can end lives early. They are half of the regions and no minority, so that breaks no promise.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
@@ -52,7 +56,7 @@ Two fast replicas of four can end lives early. They are half of the regions and 
 |---|---|---|
 | A read 3 ms later finds it | Never | Never |
 | That read takes | 0 to 2 ms | 150 to 176 ms |
-| A write in a pipeline across shards finds it for another | Under 40 ms | 160 to 200 ms |
+| A pop in a pipeline across shards finds it for another | Under 40 ms | 160 to 200 ms |
 
 Grants are new in the log, the heartbeats and the checkpoints. An idle shard with lives syncs five envelopes a second in each lane. An outage that no sound clocks can vouch for does not count.
 
