@@ -710,6 +710,23 @@ fn nor_do_neighbours_that_answer_late() -> Verdict {
     expect(world.width(2).is_some(), "no proof")
 }
 
+/// Every clock is right, but the bounds are so wide for so long that the nodes take it for a stall.
+#[test]
+fn late_answers_step_no_calendar_however_long_they_last() -> Verdict {
+    let mut world = running(3, 2)?;
+    set_walls(&mut world, 0);
+    world.run(60 * SECOND)?;
+    world.nodes.iter_mut().for_each(|node| node.slowness = 300 * MILLISECOND);
+    // After a pause they forget what the prompt answers had shown.
+    world.nodes.iter_mut().for_each(|node| node.paused_until = world.now + SECOND);
+    for _ in 0..400 {
+        world.run(100 * MILLISECOND)?;
+        let is_sound = |node| world.date_ahead(node).is_none_or(|it| it > -40 * MILLISECOND);
+        expect((0..6).all(is_sound), "the date has gone back")?;
+    }
+    Ok(())
+}
+
 /// Seed 1863, with the cut healed. One wrong wall clock makes the two start from their disks, behind node 2.
 #[test]
 fn a_node_that_was_cut_off_while_the_others_restarted_does_not_serve_ahead_of_them() {
