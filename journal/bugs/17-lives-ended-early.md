@@ -45,7 +45,7 @@ These cases are open too.
   It takes one or two commits longer, and a write that comes while its connection has one in flight at another shard may wait a commit. Each op takes one more bit of the log.
 
 **A second independent check** closed that loss for pipelines across shards, whose writes cannot be sent again. An attempt to reject those had failed, since the client got `TRYAGAIN` with no fault. The gateway now holds them back
-while their shard has a due key. See `so_does_a_push_in_a_pipeline_across_shards`. Where keys expire all the time, such a pipeline takes about a commit longer, and replicas send their status with each commit.
+while their shard has a due key. See `so_does_a_push_in_a_pipeline_across_shards`. Where keys expire all the time, such a pipeline takes 0.1 to 0.35 s longer, and replicas send their status with each commit.
 It also found [another way for dates to move](new-starved-nodes-lengthen-lives.md).
 
 Two fast replicas of four can end lives early. They are half of the regions and no minority, so that breaks no promise.

@@ -22,7 +22,7 @@ A shard still writes off nothing under 0.25 s, since one wrong clock can lower t
 
 **An independent check** starved every node of a new cluster in the simulator, and found a third cause in 10 starts of 389. A node that joined a voter which had stalled compared it with the wall clocks,
 and those of late neighbours seemed to be behind. So it took the stall for a jump, and started up to 0.2 s early. Others followed it, and the calendar then stepped by 50 to 60 ms in every shard.
-That comparison now allows for late answers too. See `nor_do_neighbours_that_answer_late` in `crates/clock/src/simulation/scenes.rs`. With real processes, 6 of 67 starved starts had stepped the calendar.
+That comparison now allows for late answers too. See `nor_do_neighbours_that_answer_late` in `crates/clock/src/simulation/scenes.rs`. With real processes, 6 of 67 starved starts had stepped the calendar, and then none of 82 did.
 
 It found a fourth cause too. Nodes that were starved for 10 s took that for [a stall of their clocks](../../docs/clocks.md#when-clocks-do-not-meet), and set the calendar to the earliest date that late answers allowed, 0.45 s back.
 They now do that only if a wall clock is behind by more than the lateness can explain. See `late_answers_step_no_calendar_however_long_they_last`. Pauses of up to 3 s of all nodes at once, with or without their disks, moved no date.
