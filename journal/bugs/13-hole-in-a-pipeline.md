@@ -68,3 +68,6 @@ A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer re
 `redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and `cuts::go_redis_is_kept_from_repeating_a_pipeline_of_which_only_reads_have_come` show the repeat.
 The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.
+
+**An open case that a sweep found.** The refusals behind a `MOVED` are brief, so they can lapse while a cluster client is still sending. In default seed 16002302 at `46de2afb` or just before it, a slot's first refusal came at 3.8 s.
+A write that was sent at 6.07 s was refused, and one that was sent at 6.33 s, before that error had left, was applied. The judge objects because another slot's error was under a second old. No time was left for a fix, or for a scripted test.
