@@ -24,6 +24,10 @@ An independent check found two new bugs in this, and both are fixed.
   Such refusals now end with their burst of input, as they used to, unless the node that the `MOVED` named has failed without notice. A redirect itself holds later commands back for only half a second.
 - The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. A burst that begins in the first 10 s now has 21 s of its own.
 
+The short refusals behind a `MOVED` left a hole of their own, which the simulator found at seed 3067. They ended after a second even if some were still queued behind a slow command,
+so a write that arrived before the refusal of an earlier one had left was applied. They now end early only once every refusal has left, and one more refusal takes that end back.
+Otherwise they have the same limit as those behind a fault. They can still end between two writes of a client that sends on for over a second, or pauses for 20 ms, without reading the refusals that it has been sent.
+
 We did not end the connection. On a plain close, redis-py and go-redis send the applied writes again. After a line that is not RESP, redis-py throws away the replies
 that it has, which lost 593 popped jobs, and Lettuce and node-redis hang.
 
@@ -63,9 +67,11 @@ which needs a stall exactly at the end of the first command, and the re-sends th
 **Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
 A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer retries it by itself, even if it only reads. A connection that has always waited for its replies pays nothing.
+Behind a `MOVED` with no fault, a connection so busy that some refusal is always queued behind a slower command is refused for as long, where it was 1 s.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
 `redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and `cuts::go_redis_is_kept_from_repeating_a_pipeline_of_which_only_reads_have_come` show the repeat.
+`redirects::refusals_behind_a_redirect_last_while_one_waits_behind_a_write` and `…_a_read` show the hole behind a `MOVED`.
 The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.
 

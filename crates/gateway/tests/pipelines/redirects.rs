@@ -87,3 +87,36 @@ fn known_bug_a_home_that_stops_just_behind_a_redirect_fails_no_write() {
     let replies = rig.wait(client, 100);
     assert!(replies.is_empty(), "known bug: the write got {replies:?}");
 }
+
+/// A write is refused behind a redirect, and the refusal of the next one to its slot waits behind `slow`
+/// for over a second. A third write, which is sent meanwhile, must be refused too.
+fn assert_no_hole_behind(slow: &str) {
+    let mut rig = Rig::in_cluster();
+    let client = rig.client_at(Entrance::Cluster);
+    rig.open(FAR, Duration::from_millis(60));
+    let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
+    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
+    rig.send(client, &format!("{once}{slow}\r\n{once}"));
+    assert_eq!(rig.wait(client, 1300).len(), 1);
+
+    rig.send(client, &once);
+    let replies = rig.wait(client, 4000);
+    assert!(rig.submits.iter().all(|(replica, _)| *replica == NEAR[1]), "it left a hole");
+    assert_eq!(replies[1..], ["-TRYAGAIN"; 2]);
+
+    // Its pipeline is over, and it met no fault in this slot.
+    rig.send(client, &once);
+    rig.wait(client, 100);
+    assert!(rig.submits.iter().any(|(replica, _)| *replica != NEAR[1]));
+}
+
+#[test]
+fn refusals_behind_a_redirect_last_while_one_waits_behind_a_write() {
+    assert_no_hole_behind(&format!("INCR {SECOND}"));
+}
+
+#[test]
+fn refusals_behind_a_redirect_last_while_one_waits_behind_a_read() {
+    assert_no_hole_behind(&format!("GET {SECOND}"));
+}
