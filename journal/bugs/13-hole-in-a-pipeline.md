@@ -24,7 +24,7 @@ An independent check found two new bugs in this, and both are fixed.
   Such refusals now end with their burst of input, as they used to, unless the node that the `MOVED` named has failed without notice. A redirect itself holds later commands back for only half a second.
 - The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. A burst that begins in the first 10 s now has 21 s of its own.
 
-The short refusals behind a `MOVED` left a hole of their own, which the simulator found at seed 3067. They ended after a second even if some were still queued behind a slow command,
+The short refusals behind a `MOVED` left a hole of their own, which the simulator found at seed 3067, and again at default seed 16002302 of `46de2afb`. Both pass with the fix. The refusals ended after a second even if some were still queued behind a slow command,
 so a write that arrived before the refusal of an earlier one had left was applied. They now end early only once every refusal has left, and one more refusal takes that end back.
 Otherwise they have the same limit as those behind a fault. They can still end between two writes of a client that sends on for over a second, or pauses for 20 ms, without reading the refusals that it has been sent.
 
@@ -74,6 +74,3 @@ Behind a `MOVED` with no fault, a connection so busy that some refusal is always
 `redirects::refusals_behind_a_redirect_last_while_one_waits_behind_a_write` and `…_a_read` show the hole behind a `MOVED`.
 The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.
-
-**An open case that a sweep found.** The refusals behind a `MOVED` are brief, so they can lapse while a cluster client is still sending. In default seed 16002302 at `46de2afb` or just before it, a slot's first refusal came at 3.8 s.
-A write that was sent at 6.07 s was refused, and one that was sent at 6.33 s, before that error had left, was applied. The judge objects because another slot's error was under a second old. No time was left for a fix, or for a scripted test.
