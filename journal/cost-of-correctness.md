@@ -19,6 +19,18 @@ The two ran in turn on a 32-core machine with nothing else on it, three times ea
 Nearly all of that cost is that of [witnesses](bugs/21-one-machines-clock.md) where a region has one node. The run with a p99 of 765 ms failed no pop, and we have not traced it.
 The machine's processors waited for their host for 16 s in that run, but for 31 s in one that was normal.
 
+The fixes that followed, of links, holds, receipts and keys that are due, cost nothing that these runs show. They were timed in the same way against `23a43cc5`: the first four rows at `273abaf9`, and the last at `f41756cb`.
+
+| | `23a43cc5` | After |
+|---|---|---|
+| One node in each region: pops a second | 28,600 to 28,700 | 28,700 |
+| Their p99, ms | 186 to 187 | 185 to 186 |
+| Three nodes in each region: pops a second | 36,700 | 36,700 to 36,800 |
+| Their p99, ms | 159 to 160 | 159 to 160 |
+| 25,000 pops a second at 1% loss: p99, ms | 163, 166 and 684 | 159, 159 and 166 |
+
+At 7 to 10% loss [they do cost pops](bugs/54-late-pops-on-narrow-links.md).
+
 Consumers that take batches by `MULTI`, `LRANGE` and `LTRIM` pay for [their `unseen` entries](bugs/02-silence-cleared-a-receipt.md). Eight of them each pushed and took 2,000 jobs at a time, on a list of its own,
 over links of 2 ms and with no witnesses. They took 148,000 to 169,000 jobs a second before, and **65,000 to 76,000** at `a7ad5af6`.
 

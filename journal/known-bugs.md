@@ -14,7 +14,7 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 | A large write is refused with no fault | 13006200, 13011519 |
 
 Of 600 seeds from 15000000, three failed at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md), and two are [fixed](bugs/19-late-reply-after-a-freeze.md).
-Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
+Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a redirect](bugs/13-hole-in-a-pipeline.md), which is fixed.
 
 ## A job can be lost without a ledger entry
 
@@ -33,9 +33,10 @@ Seed 15000156 has an entry in doubt for no reason at `8ba0b2d9`.
 - **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
+- **A message from before a shard's founding can mislead it**, if `form` has since been run on a replaced disk. A shard of two can then [fail to start](bugs/45-two-foundings.md), and a larger one could lose a write if it lost a second disk too.
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
-  go-redis can also apply a pipeline's tail twice, if only its first command had arrived when that got `TRYAGAIN`.
+  Behind a `MOVED` with no fault, those times are 20 ms and 1 s. go-redis can also apply a pipeline's tail twice, if only its first command had arrived when that got `TRYAGAIN`.
 - **A cluster client's `SCAN` or `KEYS` can leave out a shard** if it [keeps an old list of masters](bugs/15-short-scans-and-early-nil.md) after `CLUSTERDOWN`, or another client at its address got that error in its place.
 
 ## Errors with no fault, and stalls
@@ -55,6 +56,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
   A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
 - A write that its links cannot carry in the time of one try is [refused once or more](bugs/51-large-writes-refused.md), and each retry goes on from the last.
+- Where TCP and UDP both lose 7 to 10% of their packets, [fewer pops succeed and more get `UNKNOWN`](bugs/54-late-pops-on-narrow-links.md) than before the fixes of bugs 46 and 54.
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,

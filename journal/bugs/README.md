@@ -18,7 +18,7 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | 8 | [A data folder of an older build was replayed with a new meaning](08-old-folder-replayed.md) | Fixed |
 | 9 | [A mirror kept finished jobs, and an import left out wide streams](09-import-kept-finished-jobs.md) | Fixed |
 | 10 | [`adopt` brought back popped jobs](10-adopt-brings-back-jobs.md) | Fixed |
-| 11 | [After a repeated restore, `undo-restore` put back the backup](11-undo-of-a-repeated-restore.md) | **Fixed in part** |
+| 11 | [After a repeated restore, `undo-restore` put back the backup](11-undo-of-a-repeated-restore.md) | Fixed |
 | 12 | [`status --can-stop` said "Safe" from a stale cluster file](12-can-stop-from-a-stale-file.md) | Fixed |
 | 13 | [A pipeline in one slot got a hole](13-hole-in-a-pipeline.md) | **Fixed in part** |
 | 14 | [A checkpoint could mix two states](14-checkpoint-of-two-states.md) | Fixed |
@@ -46,28 +46,30 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | 35 | [A removed user kept its access, and `status` said HEALTHY](35-refused-reload-looked-healthy.md) | Fixed |
 | 36 | [Password guesses ran at 3,000 a second, uncounted](36-password-guesses-were-free.md) | Fixed |
 | 37 | [Strangers kept every slot or held gigabytes, and anyone could read the hashes](37-strangers-and-readable-hashes.md) | Fixed |
-| 38 | [A replica that cannot apply fills its disk and memory](38-replica-that-cannot-apply.md) | **Open** |
+| 38 | [A replica that cannot apply fills its disk and memory](38-replica-that-cannot-apply.md) | Fixed |
 | 39 | [A second reload panicked after the first had failed](39-second-reload-panicked.md) | Fixed |
 | 40 | [A restore into fewer shards panicked on a `WB.ONCE` id that was used again](40-restore-panicked-on-a-once-id.md) | Fixed |
 | 41 | [A path with a small MTU stranded a replica for good](41-small-mtu-stranded-a-replica.md) | Fixed |
-| 42 | [Lost TCP flows stop every region for 10 to 18 s](42-lost-tcp-flows.md) | **Open** |
+| 42 | [Lost TCP flows stopped every region for 10 to 18 s](42-lost-tcp-flows.md) | Fixed |
 | 43 | [A reload took a certificate that no peer would accept](43-reload-took-an-untrusted-certificate.md) | Fixed |
-| 44 | [The documented cures for an absent shard fail](44-cures-for-an-absent-shard.md) | **Open** |
-| 45 | [Two replicas end in different foundings, and never commit](45-two-foundings.md) | **Open** |
-| 46 | [Lossy UDP never falls back to TCP, and narrow links serve nothing for a while](46-lossy-udp-and-narrow-links.md) | **Open** |
-| 47 | [Outages raise no critical alert](47-no-critical-alert.md) | **Open** |
-| 48 | [While a majority's disks hang, the queue drains into the ledger](48-hung-disks-drain-the-queue.md) | **Open** |
+| 44 | [The documented cures for an absent shard failed](44-cures-for-an-absent-shard.md) | Fixed |
+| 45 | [Two replicas end in different foundings, and never commit](45-two-foundings.md) | **Fixed in part** |
+| 46 | [Lossy UDP never fell back to TCP, and narrow links served nothing for a while](46-lossy-udp-and-narrow-links.md) | Fixed |
+| 47 | [Outages raised no critical alert](47-no-critical-alert.md) | Fixed |
+| 48 | [While a majority's disks hang, the queue drains into the ledger](48-hung-disks-drain-the-queue.md) | Fixed |
 | 49 | [`EVAL` was refused while another shard was out](49-eval-waits-for-another-shard.md) | Fixed |
 | 50 | [A pop behind a blocking pop was refused with no fault](50-pop-behind-blocking-pop.md) | Fixed |
-| 51 | [Writes of 4 to 16 MB are refused for ever on lossy links](51-large-writes-refused.md) | **Open** |
+| 51 | [Writes of 4 to 16 MB were refused for ever on lossy links](51-large-writes-refused.md) | Fixed |
 | 52 | [One shard of shared nodes could not be restored, and a killed backup blocked the next](52-restores-and-backups.md) | Fixed |
-| 52 | [The Helm chart lets a drain stop a shard, and cannot grow or restore a cluster](52-the-chart.md) | **Open** |
+| 52 | [The Helm chart let a drain stop a shard, and could not grow or restore a cluster](52-the-chart.md) | Fixed |
 | 53 | [After a suspension a lane was closed again for no reason](53-lane-closed-after-a-suspension.md) | Fixed |
 | 54 | [On narrow links, pipelined pops were late and their jobs were listed](54-late-pops-on-narrow-links.md) | **Fixed in part** |
-| 55 | [A move lets later blocked pops go first](55-move-reorders-blocked-pops.md) | **Open** |
-| 56 | [The judges allow more than the promises do](56-gaps-in-the-judges.md) | **Open** |
+| 55 | [A move lets later blocked pops go first](55-move-reorders-blocked-pops.md) | Fixed |
+| 56 | [The judges allow more than the promises do](56-gaps-in-the-judges.md) | **Fixed in part** |
 | 57 | [Other errors with no fault, and stalls](57-errors-and-stalls.md) | **Open** |
+| New | [A node that starts on a lopsided link draws the cluster's clock 20 ms ahead](new-clock-starts-ahead.md) | Fixed |
 | New | [Reads on a detour delayed a region's own after a crash](new-detours-behind-a-stall.md) | Fixed |
 | New | [The disk passed its bound by a few segments](new-disk-passed-its-bound.md) | Fixed |
-| New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | **Open** |
-| New | [A wrong clock, or nodes that were short of CPU, made lives longer](new-starved-nodes-lengthen-lives.md) | **Fixed in part** |
+| New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | **Fixed in part** |
+| New | [Slow or starved nodes moved the date of every expiry](new-starved-nodes-lengthen-lives.md) | Fixed |
+| New | [Clients that read no replies stalled their node](new-unread-replies-stall-a-node.md) | Fixed |

@@ -120,3 +120,21 @@ fn refusals_behind_a_redirect_last_while_one_waits_behind_a_write() {
 fn refusals_behind_a_redirect_last_while_one_waits_behind_a_read() {
     assert_no_hole_behind(&format!("GET {SECOND}"));
 }
+
+/// To the node, this client has read its refusal and sends the write again.
+#[test]
+#[should_panic(expected = "bug 13")]
+fn known_bug_13_a_pipeline_that_pauses_behind_a_redirect_has_no_hole() {
+    let mut rig = Rig::in_cluster();
+    let client = rig.client_at(Entrance::Cluster);
+    rig.open(FAR, Duration::from_millis(60));
+    let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
+    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
+    rig.send(client, &once);
+    assert_eq!(rig.wait(client, 1300), ["-TRYAGAIN"]);
+
+    rig.send(client, &once);
+    rig.wait(client, 100);
+    assert!(rig.submits.is_empty(), "bug 13: the tail passed the refused write");
+}
