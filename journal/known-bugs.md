@@ -30,7 +30,8 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 - **A write in a pipeline across shards can find a key whose time is just up**, if its life was shorter than a commit, and [what it adds goes with that key](bugs/17-lives-ended-early.md).
 - **A life that begins just as both clocks of a node jump ahead** [is longer by that jump](bugs/17-lives-ended-early.md), up to 2 s.
 - **The last lives that a node began before it died** [can be longer](bugs/17-lives-ended-early.md) by an outage that follows.
-- **In a cluster of one region, a node whose two clocks run fast while it hears no majority** [ends its shard's lives early](bugs/17-lives-ended-early.md).
+- **In a cluster of one region, a node whose two clocks run fast while it hears no other** [ends its shard's lives early](bugs/17-lives-ended-early.md). If it hears under half of the region, it puts dates ahead.
+- **A lone node that starts with its wall clock ahead** [ends lives by it](bugs/17-lives-ended-early.md), even if other nodes join it at once.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **A message from before a shard's founding can mislead it**, if `form` has since been run on a replaced disk. A shard of two can then [fail to start](bugs/45-two-foundings.md), and a larger one could lose a write if it lost a second disk too.

@@ -27,7 +27,11 @@ These cases are open too.
 - **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
 - **A life that begins just as both clocks of one node jump ahead is longer by that jump**, up to 2 s, so a read finds its key after its time. Older lives are not. No time was left to try a fix.
   See `known_bug_17_no_life_is_longer_for_a_jump_of_both_clocks_of_one_node`, in `crates/sim/tests/cluster/dates.rs`.
-- **In a cluster of one region, a node that hears no majority of it goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before. No time was left for that.
+- **In a cluster of one region, a node that hears no other goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before. It cannot tell that from the death of its neighbours,
+  and two attempts failed on that. When it counted no such time, a cut of a minute with right clocks made every life a minute longer. When it made no grants, the survivor of two nodes took no write once its shard had a gap.
+- **In under half of a region, a fast node's time wins the stall, and the calendar is not set back**, since too few wall clocks are heard. Dates are then ahead, and `EXPIREAT` goes by those. No time was left for that.
+- **A lone node that starts with its wall clock ahead ends lives by it, even if other nodes join it before its first envelope.** Its shard begins to measure at the order time that the start gave it. Measuring from the last envelope instead
+  could revive a key, since a lone node finds keys gone without logging anything. That was not tried. At `259575bf`, this fails `waybill-sim cluster --replay 2107 --weather stormy --only --resizing --sets --streams --clocks --overload --streamed-reads --backlogs`.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
 
@@ -47,6 +51,9 @@ These cases are open too.
 **A second independent check** closed that loss for pipelines across shards, whose writes cannot be sent again. An attempt to reject those had failed, since the client got `TRYAGAIN` with no fault. The gateway now holds them back
 while their shard has a due key. See `so_does_a_push_in_a_pipeline_across_shards`. Where keys expire all the time, such a pipeline takes 0.1 to 0.35 s longer, and replicas send their status with each commit.
 It also found [another way for dates to move](new-starved-nodes-lengthen-lives.md).
+
+**An only replica that counted no majority of its region** ignored the clocks that it did hear. With two nodes of four cut off, one that gained a minute took that minute off every life. Time now does not count while any
+clock that it hears is over 0.5 s behind its own. Lives are then longer by the stall, 9 s in `nor_does_a_shards_only_replica_that_hears_only_half_of_its_region`. A slow neighbour can cost as much.
 
 Two fast replicas of four can end lives early. They are half of the regions and no minority, so that breaks no promise.
 
