@@ -15,7 +15,7 @@ These fail at `4f6026b4`, and are not traced. Either the system or its judge is 
 
 Of 600 seeds from 15000000, three failed at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md), and two are [fixed](bugs/19-late-reply-after-a-freeze.md).
 Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a redirect](bugs/13-hole-in-a-pipeline.md), which is fixed.
-`--weather calm --replay 6 --only --moves --redirects` has a blocked pop that lost its place with no fault at `46de2afb`. That is not traced.
+`--weather calm --replay 6 --only --moves --redirects` has a blocked pop that [lost its place](bugs/new-timed-out-pop-loses-its-place.md) with no fault at `46de2afb`. That is open.
 
 ## A job can be lost without a ledger entry
 
@@ -51,7 +51,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
 - A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload --replay 13`). Seeds 5 and 92 no longer do.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
-  To serve that command could change its pipeline's order.
+  To serve that command could change its pipeline's order. If it is a write, and many callers share the connection, its slot is then [refused there for up to 31 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots just afterwards with no warning heard, and its answer is slower than the news of that.

@@ -68,6 +68,8 @@ which needs a stall exactly at the end of the first command, and the re-sends th
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
 A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer retries it by itself, even if it only reads. A connection that has always waited for its replies pays nothing.
 Behind a `MOVED` with no fault, a connection so busy that some refusal is always queued behind a slower command is refused for as long, where it was 1 s.
+An independent check sent a `WB.ONCE` and an `INCR` every 10 ms on one connection while the first one's slot moved. It was still refused when the run ended 29 s later, where it had been refused for 1.1 s,
+and replies for the other slot took up to 0.8 s. `redirects::known_bug_a_redirect_with_no_fault_keeps_no_slot_of_a_shared_connection_refused_for_long` is expected to fail. No time was left for a fix.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
 `redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and `cuts::go_redis_is_kept_from_repeating_a_pipeline_of_which_only_reads_have_come` show the repeat.

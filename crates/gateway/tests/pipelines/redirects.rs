@@ -138,3 +138,27 @@ fn known_bug_13_a_pipeline_that_pauses_behind_a_redirect_has_no_hole() {
     rig.wait(client, 100);
     assert!(rig.submits.is_empty(), "bug 13: the tail passed the refused write");
 }
+
+/// Its other callers write to a sound slot, so one of its refusals is always queued behind a commit.
+#[test]
+#[should_panic(expected = "known bug")]
+fn known_bug_a_redirect_with_no_fault_keeps_no_slot_of_a_shared_connection_refused_for_long() {
+    let mut rig = Rig::in_cluster();
+    let client = rig.client_at(Entrance::Cluster);
+    rig.open(FAR, Duration::from_millis(60));
+    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
+    let mut replies = Vec::new();
+    for round in 1..=500_u64 {
+        rig.send(client, &format!("WB.ONCE {FIRST} INCR {FIRST}\r\nINCR {SECOND}\r\n"));
+        replies.extend(rig.wait(client, 10));
+        if rig.submits.iter().any(|(replica, _)| *replica != NEAR[1]) {
+            return;
+        }
+        if round > 10 {
+            rig.count(NEAR[1], round - 10);
+        }
+    }
+    assert!(replies.iter().filter(|it| *it == ":1").count() > 480, "the sound slot has failed");
+    panic!("known bug: it is still refused after 5 s");
+}

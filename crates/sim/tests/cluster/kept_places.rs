@@ -89,3 +89,22 @@ fn a_pop_that_times_out_behind_a_kept_place_gets_no_error() {
     }
     assert!(served_late > 0, "no timeout fell in the time for which the place was kept");
 }
+
+/// It is withdrawn and sent again until the kept place lapses, and is out of the line at that moment.
+#[test]
+#[should_panic(expected = "known bug")]
+fn known_bug_a_pop_that_times_out_behind_a_kept_place_is_not_passed() {
+    for tenths in 14..36 {
+        let mut script = Script::new(hand_overs::plan());
+        let (tag, timeouts) = (script.tag(0), [60.0, f64::from(tenths) / 10.0]);
+        let pop = |it: usize| format!("BLPOP {tag}jobs {}", timeouts[it]);
+        let [_, second] = give_with_two_in_line(&mut script, pop);
+        script.crash(3, Crash::Kill);
+        let [worker, producer] = [(); 2].map(|()| script.client(4));
+        script.send(worker, vec![write(format!("BLPOP {tag}jobs 61"))]);
+        script.send(producer, vec![write(format!("RPUSH {tag}jobs b"))]);
+        script.finish(second..second + 1);
+        let answer = script.answer(second).unwrap().to_string();
+        assert!(!answer.ends_with(" b]"), "known bug: a later pop has taken the first job");
+    }
+}
