@@ -72,4 +72,5 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | New | [The disk passed its bound by a few segments](new-disk-passed-its-bound.md) | Fixed |
 | New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | **Fixed in part** |
 | New | [Slow or starved nodes moved the date of every expiry](new-starved-nodes-lengthen-lives.md) | Fixed |
+| New | [A blocked pop that times out just after its slot has moved can be passed by a later one](new-timed-out-pop-loses-its-place.md) | **Open** |
 | New | [Clients that read no replies stalled their node](new-unread-replies-stall-a-node.md) | Fixed |
