@@ -59,6 +59,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
   A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
 - A write that its links cannot carry in the time of one try is [refused once or more](bugs/51-large-writes-refused.md), and each retry goes on from the last.
 - Where TCP and UDP both lose 7 to 10% of their packets, [fewer pops succeed and more get `UNKNOWN`](bugs/54-late-pops-on-narrow-links.md) than before the fixes of bugs 46 and 54.
+- On links that are narrower than the load, clients that pipeline can [see no pop for 5 to 11 s](bugs/46-lossy-udp-and-narrow-links.md).
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
 - A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,

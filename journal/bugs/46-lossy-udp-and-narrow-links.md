@@ -1,6 +1,6 @@
 # 46. Lossy UDP never fell back to TCP, and narrow links served nothing for a while
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** Under load, with 10 to 30% of UDP lost and TCP sound, most writes failed for as long as that lasted. On links of 600 kB/s under 2,000 pops a second, no pop succeeded for 8 to 27 s, in 10 runs of 17.
 
@@ -16,5 +16,8 @@ An attempt to cure that kept QUIC wherever the kernel said that TCP lost half as
 **Cost.** Writes are slow for the first second or two of such a loss, and can fail. That lasts longer on a path with jitter, where the verdict takes 6 s. QUIC comes back up to about a minute after the loss ends.
 A replica whose link is broken, and whose other links are full, must fetch the envelopes that it lacks. An overloaded link still refuses writes, and leaves some unknown.
 A connection that pipelines is then [refused for 10 s](13-hole-in-a-pipeline.md), so a load whose connections all pipeline, as `waybill bench`'s do, can still see no pop for that long while others are served.
+
+**Still open.** On those narrow links, the load still sees no pop for 5 to 11 s in about one run of six. It was 5.2 s in the last run, at `10c3d409`. We infer that those refusals are the cause, and no time was left to confirm it.
+Their test is `known_bug_13_a_client_that_has_read_its_errors_is_served_once_the_fault_is_over`. The gap has none of its own.
 
 **Test.** `packets::lossy_udp_falls_back_to_a_sound_tcp` and `lossy_udp_is_left_for_tcp_until_the_loss_ends` in the simulator, and `no_envelope_is_relayed_unasked_over_a_link_that_has_a_queue` in `crates/order`.

@@ -54,7 +54,7 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | 43 | [A reload took a certificate that no peer would accept](43-reload-took-an-untrusted-certificate.md) | Fixed |
 | 44 | [The documented cures for an absent shard failed](44-cures-for-an-absent-shard.md) | Fixed |
 | 45 | [Two replicas end in different foundings, and never commit](45-two-foundings.md) | **Fixed in part** |
-| 46 | [Lossy UDP never fell back to TCP, and narrow links served nothing for a while](46-lossy-udp-and-narrow-links.md) | Fixed |
+| 46 | [Lossy UDP never fell back to TCP, and narrow links served nothing for a while](46-lossy-udp-and-narrow-links.md) | **Fixed in part** |
 | 47 | [Outages raised no critical alert](47-no-critical-alert.md) | Fixed |
 | 48 | [While a majority's disks hang, the queue drains into the ledger](48-hung-disks-drain-the-queue.md) | Fixed |
 | 49 | [`EVAL` was refused while another shard was out](49-eval-waits-for-another-shard.md) | Fixed |
