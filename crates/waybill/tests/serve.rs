@@ -3,6 +3,8 @@
 mod common;
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
 use common::{WAYBILL, call, eventually};
@@ -27,7 +29,10 @@ fn waybill(folder: &TempDir, words: &str) -> Command {
 }
 
 fn serve(folder: &TempDir, port: u16, options: &str) -> (Server, Client) {
-    let mut command = waybill(folder, &format!("serve --port {port}{options}"));
+    start(&mut waybill(folder, &format!("serve --port {port}{options}")), port)
+}
+
+fn start(command: &mut Command, port: u16) -> (Server, Client) {
     let server = Server(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     (server, eventually("a connection", || Client::connect(([127, 0, 0, 1], port).into()).ok()))
 }
@@ -92,4 +97,29 @@ fn it_neither_opens_up_by_accident_nor_replaces_a_real_cluster_file() {
     fs::write(folder.path().join("cluster.toml"), "mine").unwrap();
     assert!(refusal(&folder, "serve --dir .").contains("another cluster's file"));
     assert_eq!(fs::read_to_string(folder.path().join("cluster.toml")).unwrap(), "mine");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn unfinished_commands_leave_no_freed_pages_resident() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+    let mut command = waybill(&folder, &format!("serve --port {port}"));
+    // The allocator must give nothing back by itself, or the test would depend on timing.
+    let (server, _client) = start(command.env("_RJEM_MALLOC_CONF", "dirty_decay_ms:-1"), port);
+    let begin = |_| {
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        socket.write_all(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$16000000\r\n").unwrap();
+        socket
+    };
+    let mut hoarders = Vec::from_iter((0..200).map(begin));
+    let piece = vec![b'x'; 100_000];
+    for _ in 0..150 {
+        hoarders.retain_mut(|socket| socket.write_all(&piece).is_ok());
+    }
+    eventually("resident memory to be within twice the limit of 256 MiB", || {
+        let status = fs::read_to_string(format!("/proc/{}/status", server.0.id())).unwrap();
+        let resident = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        let kib: usize = resident.trim_end_matches("kB").trim().parse().unwrap();
+        (kib < 512 << 10).then_some(())
+    });
 }
