@@ -17,7 +17,7 @@ func checkErrors(h *History, r *Report) {
 		}
 		isUsual := op.Failed("TRYAGAIN", "UNKNOWN", "BROKEN", "UNSENT") || h.Profile == "full" && op.Failed("OOM", "EXECABORT")
 		isCaused := op.Failed("ERR", "BUSY") && slices.Contains(words("runaway", "move", "queue.requeue"), op.Role) || op.Failed("MOVED") && op.Mode == "cluster"
-		isCaused = isCaused || op.WasProvoked() || h.MayRefuseSum(op) || op.Failed("NOAUTH") && op.Mode == "stranger" || op.WasDenied()
+		isCaused = isCaused || op.WasProvoked() || h.MayRefuseSum(op) || op.Failed("NOAUTH") && op.Mode == "stranger" || op.WasDenied() || op.WasRedisError()
 		r.Expect("errors", isUsual || isCaused || op.Failed("NOSCRIPT"), op.Got, "%v", op)
 		if op.Failed("OOM") {
 			r.Expect("full", op.IsWrite() && !slices.Contains(words("LPOP", "BLPOP", "LMOVE", "BLMOVE", "SPOP", "ZPOPMIN", "BZPOPMIN", "DEL"), op.Cmd[0]), op.Got, "%v", op)

@@ -112,6 +112,14 @@ const (
 		stamp 2 20..30 MSET a 222 b 222 => OK
 		size.state 0 40..50 (size) => 16
 		size.stamps 3 40..50 INFO memory => causal_metadata_bytes:8`
+	anHour = `age.set 1 0..100 SET k 1 PX 3600000 => OK
+		age.left 9 9000..9001 PTTL k => 3591000`
+	overdue = `due.begin 1 0..100 MULTI ; RPUSH k old ; PEXPIRE k 20 ; EXEC => [1 1]
+		due.alone 1 125..200 LPOP k => nil
+		due.piped 1 225..300 RPUSH k new => 1`
+	refusedFirst = `pipe.short 1 0..100 RPUSH log1 a => -UNKNOWN
+		pipe.short 1 1..100 RPUSH log2 b => 1
+		final.log 9 9000..9001 LRANGE log2 => [b]`
 	labelled = `final.sched 9 9000..9001 WB.UNCLAIMED k => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 unseen]]
 		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 1]]`
 )
@@ -265,6 +273,20 @@ var cases = []testCase{
 	{check: "disk", record: rewritten, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
 	{check: "metadata", record: restamped, sound: "=> 16", planted: "=> 17"},
 	{check: "metadata", record: restamped, sound: "bytes:8", planted: "bytes:9"},
+
+	{check: "time-left", record: anHour, sound: "3591000", planted: "3590900"},
+	{check: "time-left", record: strings.Replace(anHour, "OK", "-UNKNOWN", 1), sound: "3591000", planted: "3590900"},
+	{check: "time-added", record: anHour, sound: "3591000", planted: "3591200"},
+	{check: "ended", record: overdue, sound: "=> nil", planted: "=> old"},
+	{check: "ended-piped", record: overdue, sound: "new => 1", planted: "new => 2"},
+	{check: "slow-pipeline", record: strings.ReplaceAll(twoAppends, "short", "paused"), sound: "[a b c]", planted: "[a c]"},
+	{check: "repeatable", record: refusedFirst, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
+	{check: "slow-repeatable", record: strings.ReplaceAll(refusedFirst, "short", "dripped"), sound: "-UNKNOWN", planted: "-TRYAGAIN"},
+	{check: "redirect", sound: "1000..1001", planted: "3000..3001", record: `redirect 1@eu-0:cluster 0..1 SET k 1 => -MOVED
+		redirect 1@eu-0:cluster 1000..1001 WB.ONCE id SET k 2 => -` + behind},
+	{check: "as-redis", record: "twin 1 0..10 LRANGE k 0 1 => [a b] \ntwin 1@redis 20..30 LRANGE k 0 1 => [a b]", sound: "[a b] ", planted: "[a]"},
+	{check: "as-redis", record: "twin 1 0..10 INCR k => -ERR overflow\ntwin 1@redis 20..30 INCR k => -ERR overflow", sound: "overflow", planted: "other"},
+	{check: "peer-link", record: "intruder 1 0..10 (handshake) 0 => -BROKEN", sound: "-BROKEN", planted: "nil"},
 
 	// An unseen entry accounts only for a scheduler's job whose reply arrived.
 	{check: "scheduler", record: strings.Replace(pushFails, "in-doubt", "unseen", 1), sound: "[a]\n\t\tsched.push 2 31..40 RPUSH ready a => -UNKNOWN", planted: "-BROKEN"},

@@ -172,6 +172,7 @@ func (c *Client) Close() {
 	for _, link := range c.conns {
 		link.Close()
 	}
+	clear(c.conns)
 }
 
 func (c *Client) connect() (*conn, error) {

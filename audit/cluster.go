@@ -31,6 +31,7 @@ type Cluster struct {
 	env       []string
 	addrs     map[string]listed
 	tls       *tls.Config // If it is set, clients also log in
+	helpers   []*exec.Cmd // Other programs, which end with the cluster
 	sparePort int         // The first of three that the cluster does not use
 	lock      sync.Mutex  // Over `waybill local`, which takes one order at a time, and over the clocks' files
 }
@@ -44,7 +45,8 @@ func program() string {
 
 func StartCluster(dir string, port int, profile Profile) *Cluster {
 	c := &Cluster{dir: dir, sparePort: port + 120}
-	c.addrs = map[string]listed{restoredNode: {Addr: fmt.Sprint("127.0.0.1:", c.sparePort)}}
+	spare := listed{Addr: fmt.Sprint("127.0.0.1:", c.sparePort)}
+	c.addrs = map[string]listed{restoredNode: spare, redisNode: spare}
 	must(0, os.MkdirAll(dir+"/clocks", 0o755))
 	if profile.shim {
 		build := exec.Command("cc", "-shared", "-fPIC", "-O2", "-o", dir+"/shim.so", "-xc", "-", "-ldl")
@@ -82,6 +84,7 @@ func passwordHash() string {
 }
 
 func (c *Cluster) Stop() {
+	each(c.helpers, func(helper *exec.Cmd) { helper.Process.Kill(); helper.Wait() })
 	c.waybill("local", "fault", "--dir", c.dir+"/cluster", "kill", "all")
 	c.waybill("local", "down", "--dir", c.dir+"/cluster")
 }

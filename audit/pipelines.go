@@ -99,13 +99,15 @@ func checkPipelines(h *History, r *Report) {
 			} else if i > 0 {
 				past.note(ops[i-1])
 			}
-			if !op.IsWrite() {
+			if appended(op) == nil {
 				continue
 			}
 			e := appended(op)[0]
 			check, scope, place := "no-hole", lane{op.Batch, e.key}, found[e]
 			if op.Role == "pipe.strict" {
 				check, scope = "strict", lane{op.Batch, ""}
+			} else if op.Role == "pipe.dripped" || op.Role == "pipe.paused" || op.Role == "pipe.redirected" {
+				check = "slow-pipeline"
 			} else if op.Role == "pipe.long" {
 				check = "long-pipeline"
 				// A write leaves between its own stamp and the next one's, so this bounds the pause ahead of it.

@@ -31,8 +31,10 @@ var (
 	smallDisks = []string{`storage.log_size = "64 MiB"`, `tuning.retain_for_peers = "1 MiB"`}
 )
 
+func calm(Nemesis) { time.Sleep(sec) }
+
 var profiles = []Profile{
-	{name: "hot", seconds: 10, workloads: []workload{queue(5000)}, faults: []fault{func(Nemesis) { time.Sleep(sec) }}},
+	{name: "hot", seconds: 10, workloads: []workload{queue(5000)}, faults: []fault{calm}},
 	{name: "crashes", workloads: everything,
 		faults: []fault{down("kill", "node"), down("kill", "region"), down("kill", "all"), down("stop", "node"), pause("node"), pause("region"), pause("all")}},
 	{name: "links", workloads: everything, faults: []fault{cutRegion, slow, mute, twoAgainstTwo, cutLink, slow, deafen}},
@@ -53,12 +55,19 @@ var profiles = []Profile{
 		faults: []fault{freeze("node"), anyJump, together(freeze("region"), anyLink)}},
 	{name: "steps", workloads: []workload{refusedSteps}, faults: []fault{anyProcess, anyLink, down("kill", "all")}},
 	{name: "ledger", seconds: 25, workloads: []workload{abandoners}, settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{down("kill", "node"), cutLink}},
-	{name: "tls", workloads: plus(resetters, strangers, trespassers), isSecured: true, faults: []fault{down("kill", "node"), down("stop", "node"), pause("region"), anyLink}},
+	{name: "tls", workloads: plus(resetters, strangers, trespassers, intruders), isSecured: true, faults: []fault{down("kill", "node"), down("stop", "node"), pause("region"), anyLink}},
 	{name: "masters", workloads: []workload{scans, clusterScans}, faults: []fault{outageAndAftermath, anyProcess, anyLink, shardOut}},
 	{name: "backups", workloads: []workload{backups, mover}, shim: true,
 		faults: []fault{backUpAtWaking, anyProcess, anyLink, backUpAtWaking, anyDisk, anyJump, backUpAtWaking}},
 	{name: "subscribers", workloads: []workload{neighbours, pubsub}, settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{deafSubscribers, greedySubscribers}},
 	{name: "hoarders", workloads: []workload{queue(24)}, faults: []fault{unfinishedCommands, unreadReplies}},
-	{name: "churn", workloads: []workload{churn}, settings: smallDisks, faults: []fault{longAbsence, anyLink, down("kill", "all")}},
+	{name: "churn", workloads: []workload{churn}, settings: smallDisks, faults: []fault{longAbsence, anyLink, down("kill", "all"), starve}},
 	{name: "metadata", seconds: 30, workloads: []workload{passersBy}, faults: []fault{anyProcess, anyLink, down("kill", "all"), wipe}},
+	{name: "lives", workloads: []workload{lives, expiry}, faults: []fault{starve, anyProcess, slowStart, anyLink, shardOut, together(slow, down("kill", "region"))}},
+	{name: "ageing", workloads: []workload{lives, expiry}, shim: true, faults: []fault{jump("both", "node"), freeze("node"), wakeWithoutMajority, anyJump, coldStart}},
+	{name: "drips", workloads: []workload{drips, pipelines}, faults: []fault{cutRegion, shardOut, twoAgainstTwo, shardOut}},
+	{name: "redirects", seconds: 20, workloads: []workload{redirected}, faults: []fault{calm}},
+	{name: "holds", workloads: []workload{held, heldOnce}, shim: true, faults: []fault{jumpInCut(3 * sec), jumpInCut(10 * time.Minute), jumpInCut(2 * time.Hour)}},
+	{name: "line", seconds: 60, workloads: []workload{waitingLine, lineMover}, faults: []fault{calm}},
+	{name: "twins", workloads: []workload{twins, mover}, faults: []fault{anyProcess, anyLink, down("kill", "all"), anyDisk}},
 }
