@@ -56,7 +56,7 @@ It also found [another way for dates to move](new-starved-nodes-lengthen-lives.m
 clock that it hears is over 0.5 s behind its own. Lives are then longer by the stall, 9 s in `nor_does_a_shards_only_replica_that_hears_only_half_of_its_region`. A slow neighbour can cost as much.
 An independent check slowed, froze, paused and restarted that neighbour in regions of four to six. No life stopped for good, and none was over 0.4 s longer. In a region of two, a freeze of a minute cost 15 s.
 
-Two fast replicas of four can end lives early. They are half of the regions and no minority, so that breaks no promise.
+Two fast replicas of four can end lives early. They are half of the regions, but can be a minority of the nodes, so that [is open too](new-more-ends-of-lives.md).
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 
