@@ -1,13 +1,18 @@
-# A blocked pop that times out just after its slot has moved can be passed by a later one
+# A blocked pop that timed out just after its slot had moved could be passed by a later one
 
-**Open.** Nothing is lost, and no job is given twice. No time was left to land a fix, which changes what a log means.
+**Fixed.**
 
-**How it showed.** At `46de2afb`, `waybill-sim cluster --weather calm --replay 6 --only --moves --redirects` had a `BLPOP` that parked at 3.83 s get the second job of its list. One that parked at 4.42 s got the first.
-The judge was right to object. That seed passes now. At `10c3d409`, seeds 177, 218, 221 and 228 of the first 270 have the same verdict.
+**How it showed.** At `10c3d409`, `waybill-sim cluster --weather calm --only --moves --redirects` failed seeds 177, 218, 221 and 228 of the first 270. A `BLPOP` got the second job of its list,
+and one that had parked 0.6 s later got the first. Nothing was lost, and no job was given twice.
 
-**Cause.** For 0.7 s after a hand-over, jobs are kept for the pops that have yet to come back. A pop whose timeout passes behind such a place can neither take a job nor be told nil.
-So `cancel_waiter` withdraws it, and its gateway sends it again. It is out of the line for a commit each time, and if the kept place lapses then, the pop behind it is served first.
+**Cause.** For 0.7 s after a hand-over, jobs are [kept](55-move-reorders-blocked-pops.md) for the pops that have yet to come back. A pop whose timeout passes behind such a place can neither take a job nor be told nil.
+So the shard withdrew it, and its gateway sent it again. It was out of the line for a commit each time, and if the kept place lapsed then, the pop behind it was served first.
 
-**What was tried.** With such a pop left parked until a renewal repeats its cancel, the test and those four seeds pass. That change has had no faults drawn against it, and no independent check.
+**Fix.** Such a pop stays parked. It takes a job if its turn comes, and the shard's chores tell it nil once its lists are empty, with no further word from its gateway.
+The cancel says how long it may stay, which is within its client's deadline, and no renewal extends that. So it still does nothing after its client has been told `UNKNOWN`.
+The same holds for a pop that times out while a push wakes more pops than one envelope can.
 
-**Test.** `kept_places::known_bug_a_pop_that_times_out_behind_a_kept_place_is_not_passed`, in the simulator, is expected to fail.
+**Cost.** It changes what a log means. A timeout takes 12 more bytes of the log, and a parked pop has a new tagged field.
+
+**Test.** `a_pop_that_times_out_behind_a_kept_place_is_not_passed` and `such_a_pop_gets_its_nil_once_the_job_is_gone` in `crates/sim/tests/cluster/kept_places.rs`, and
+`a_pop_that_times_out_behind_others_stays_only_as_long_as_its_first_cancel_allows` in `crates/machine/src/state/tests.rs`.

@@ -1,7 +1,8 @@
 //! A session's parked pops: whose they are, which are to be cancelled, and their lease.
 //!
 //! A renewal covers only pops that are known to be parked, and repeats every cancel. So once a pop is
-//! cancelled, no later renewal lets it be served, whichever batches are lost.
+//! cancelled, no later renewal lets it be served, whichever batches are lost. One that has timed out may
+//! still be served until the end that its first cancel has set.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,9 +19,9 @@ const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(7).unwrap();
 
 pub struct Waiters {
     parked: BTreeMap<OpId, Ticket>,
-    /// The cancelled ops, each with whether it timed out. One is kept until its last outcome comes.
-    cancels: BTreeMap<OpId, bool>,
-    unsent_cancels: Vec<Cancel>,
+    /// The cancelled ops, each with the end of its stay if it timed out. One is kept until its last outcome comes.
+    cancels: BTreeMap<OpId, Option<Duration>>,
+    unsent_cancels: Vec<(OpId, Option<Duration>)>,
     /// Those of `cancels` whose clients want no reply, and that no numbered batch has carried yet.
     withdrawn: BTreeSet<OpId>,
     /// Pops whose last outcome may never come. The shard may still have them, so every batch
@@ -66,18 +67,18 @@ impl Waiters {
         self.parked.remove(&op)
     }
 
-    /// The op need not be known to be parked yet.
-    pub fn cancel(&mut self, op: OpId, timed_out: bool) {
-        self.cancels.insert(op, timed_out);
-        self.unsent_cancels.push(Cancel { op, timed_out });
-        self.withdrawn.extend((!timed_out).then_some(op));
+    /// The op need not be known to be parked yet. It is withdrawn, unless it has timed out and may stay.
+    pub fn cancel(&mut self, op: OpId, stays_until: Option<Duration>) {
+        self.cancels.insert(op, stays_until);
+        self.unsent_cancels.push((op, stays_until));
+        self.withdrawn.extend(stays_until.is_none().then_some(op));
     }
 
     /// The cancels that the numbered batch `seq` must carry. A batch without ops may be lost or
     /// overtaken, and a later push would then wake a pop whose client has left.
     pub fn take_withdrawn_before(&mut self, seq: u64) -> Vec<Cancel> {
         let earlier = self.withdrawn.extract_if(.., |op| op.seq < seq);
-        earlier.map(|op| Cancel { op, timed_out: false }).collect()
+        earlier.map(Cancel::withdrawal).collect()
     }
 
     /// The batch may never have outcomes. If they do come, what it parked is cancelled then.
@@ -95,7 +96,7 @@ impl Waiters {
 
     /// What every batch must cancel.
     pub fn forgotten(&self) -> Vec<Cancel> {
-        self.forgotten.iter().map(|&op| Cancel { op, timed_out: false }).collect()
+        self.forgotten.iter().map(|&op| Cancel::withdrawal(op)).collect()
     }
 
     /// An op of this batch has had an outcome.
@@ -119,14 +120,20 @@ impl Waiters {
     pub fn fill(&mut self, now: Duration, clock: Time, batch: &mut Batch) {
         let mut cancels = std::mem::take(&mut self.unsent_cancels);
         if self.must_renew(now) {
-            let all = self.cancels.iter().map(|(&op, &timed_out)| Cancel { op, timed_out });
+            let all = self.cancels.iter().map(|(&op, &stays_until)| (op, stays_until));
             let until = clock + WAITER_LEASE;
             cancels = all.collect();
             batch.renewal = Some(until);
             self.leases.add(now, WAITER_LEASE, until);
             self.next_renewal = now + RENEW_EVERY;
         }
-        batch.cancels.append(&mut cancels);
+        for (op, stays_until) in cancels {
+            batch.cancels.push(stays_until.map_or(Cancel::withdrawal(op), |end| {
+                let stay = end.checked_sub(now);
+                stay.inspect(|&stay| self.leases.add(now, stay, clock + stay));
+                Cancel::timeout(op, stay.map(|stay| clock + stay))
+            }));
+        }
     }
 
     fn must_renew(&self, now: Duration) -> bool {

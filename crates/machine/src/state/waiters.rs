@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use keyspace::Kind;
 use level::fixed::size;
 use prost::Message;
@@ -47,6 +47,9 @@ pub struct Waiter {
     /// The number of the [`Kind`] that it waits for one of its keys to become.
     #[prost(uint32, tag = "11")]
     pub awaits: u32,
+    /// It gets nil as soon as its keys have no item. Its lease ends at `deadline`, whatever is renewed.
+    #[prost(bool, tag = "12")]
+    pub has_timed_out: bool,
 }
 
 impl Waiter {
@@ -69,6 +72,7 @@ pub struct Waiters {
     by_op: OrdMap<(u64, OpId), Arc<Waiter>>,
     lines: OrdMap<PlaceInLine, Arc<Waiter>>,
     by_once: OrdMap<Bytes, Arc<Waiter>>,
+    timed_out: OrdSet<(u64, OpId)>,
     pub last_ticket: u64,
     /// How many parked moves will push to each list.
     destinations: OrdMap<Bytes, usize>,
@@ -99,6 +103,9 @@ impl Waiters {
         if let Some(key) = &waiter.destination {
             *self.destinations.entry(key.clone()).or_default() += 1;
         }
+        if waiter.has_timed_out {
+            self.timed_out.insert((waiter.session, waiter.id));
+        }
         self.by_op.insert((waiter.session, waiter.id), waiter);
     }
 
@@ -108,6 +115,7 @@ impl Waiters {
             self.lines.remove(&waiter.place_in_line(key));
         }
         self.by_once.remove(&waiter.once);
+        self.timed_out.remove(&(session, id));
         if let Some(key) = &waiter.destination
             && let Some(count @ 2..) = self.destinations.remove(key)
         {
@@ -134,6 +142,11 @@ impl Waiters {
     pub fn first_of(&self, session: u64) -> Option<OpId> {
         let (&(found, id), _) = self.by_op.get_next(&(session, OpId::default()))?;
         (found == session).then_some(id)
+    }
+
+    /// The sessions and ids of those that have timed out.
+    pub fn timed_out(&self) -> &OrdSet<(u64, OpId)> {
+        &self.timed_out
     }
 
     pub fn with_once(&self, id: &Bytes) -> Option<Arc<Waiter>> {
@@ -170,6 +183,7 @@ impl Waiters {
             assert!(waiter.keys.iter().all(|key| self.lines.contains_key(&place(key))));
         }
         assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
+        assert_eq!(self.timed_out.len(), self.iter().filter(|it| it.has_timed_out).count());
         let moves = self.iter().filter(|it| it.destination.is_some()).count();
         assert_eq!(self.destinations.values().sum::<usize>(), moves);
         assert_eq!(self.bytes, self.iter().map(|it| bytes(it.keys.len(), it.op.len())).sum());
@@ -236,14 +250,14 @@ mod tests {
 
     #[test]
     fn a_cancel_comes_before_the_ops_of_its_batch() {
-        let cancels = vec![Cancel { op: POP, timed_out: false }];
+        let cancels = vec![Cancel::withdrawal(POP)];
         let push = Batch { session: 1, seq: 2, cancels, ..push() };
         assert_eq!(fate([(2, push)]), Outcome::Void);
     }
 
     #[test]
     fn a_timeout_needs_the_lease_too_and_gets_none_from_its_own_batch() {
-        let cancels = vec![Cancel { op: POP, timed_out: true }];
+        let cancels = vec![Cancel::timeout(POP, None)];
         let timeout = Batch { cancels, ..renewal(1, 5000) };
         assert_eq!(fate([(DEADLINE, timeout.clone())]), Outcome::Replied);
         assert_eq!(fate([(DEADLINE + 1, timeout)]), Outcome::Void);

@@ -90,21 +90,41 @@ fn a_pop_that_times_out_behind_a_kept_place_gets_no_error() {
     assert!(served_late > 0, "no timeout fell in the time for which the place was kept");
 }
 
-/// It is withdrawn and sent again until the kept place lapses, and is out of the line at that moment.
+/// The first in line never comes back. The second times out at about the time of the move, and a third waits behind it.
+/// Returns the calls of those two.
+fn time_out_behind_a_kept_place(script: &mut Script, tenths: u32) -> [usize; 2] {
+    let (tag, timeouts) = (script.tag(0), [60.0, f64::from(tenths) / 10.0]);
+    let [_, second] =
+        give_with_two_in_line(script, |it| format!("BLPOP {tag}jobs {}", timeouts[it]));
+    script.crash(3, Crash::Kill);
+    let worker = script.client(4);
+    [second, script.send(worker, vec![write(format!("BLPOP {tag}jobs 61"))]).start]
+}
+
 #[test]
-#[should_panic(expected = "known bug")]
-fn known_bug_a_pop_that_times_out_behind_a_kept_place_is_not_passed() {
+fn a_pop_that_times_out_behind_a_kept_place_is_not_passed() {
     for tenths in 14..36 {
         let mut script = Script::new(hand_overs::plan());
-        let (tag, timeouts) = (script.tag(0), [60.0, f64::from(tenths) / 10.0]);
-        let pop = |it: usize| format!("BLPOP {tag}jobs {}", timeouts[it]);
-        let [_, second] = give_with_two_in_line(&mut script, pop);
-        script.crash(3, Crash::Kill);
-        let [worker, producer] = [(); 2].map(|()| script.client(4));
-        script.send(worker, vec![write(format!("BLPOP {tag}jobs 61"))]);
+        let [second, _] = time_out_behind_a_kept_place(&mut script, tenths);
+        let (tag, producer) = (script.tag(0), script.client(4));
         script.send(producer, vec![write(format!("RPUSH {tag}jobs b"))]);
         script.finish(second..second + 1);
         let answer = script.answer(second).unwrap().to_string();
-        assert!(!answer.ends_with(" b]"), "known bug: a later pop has taken the first job");
+        assert!(!answer.ends_with(" b]"), "{tenths}: a later pop has taken the first job");
+        assert!(script.all_succeeded(second..second + 1), "{tenths}: {answer}");
+    }
+}
+
+#[test]
+fn such_a_pop_gets_its_nil_once_the_job_is_gone() {
+    for tenths in 14..30 {
+        let mut script = Script::new(hand_overs::plan());
+        let [second, third] = time_out_behind_a_kept_place(&mut script, tenths);
+        let (tag, thief) = (script.tag(0), script.client(4));
+        script.wait(450);
+        assert_eq!(script.ask(thief, write(format!("LPOP {tag}jobs"))), "a");
+        script.finish(second..second + 1);
+        assert_eq!(script.answer(second), Some(&Answer::Nil), "{tenths}");
+        assert_eq!(script.answer(third), None, "{tenths}");
     }
 }
