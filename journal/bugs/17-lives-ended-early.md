@@ -22,8 +22,6 @@ Such a life could be put off whenever its author has restarted. But that would a
 
 These cases are open too.
 
-- **A write in a pipeline across shards can find a key that is due**, if the life was so short that its gateway has not heard of it, or if the write adds nothing, as a pop does. No read has found the key gone by then,
-  so the order is still serial. A script that makes up the name of a due key finds it too, and so does a write that has waited for 0.6 s. No time was left for these.
 - **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
 - **A life that begins just as both clocks of one node jump ahead is longer by that jump**, up to 2 s, so a read finds its key after its time. Older lives are not. No time was left to try a fix.
   See `known_bug_17_no_life_is_longer_for_a_jump_of_both_clocks_of_one_node`, in `crates/sim/tests/cluster/dates.rs`.
@@ -52,6 +50,19 @@ These cases are open too.
 while their shard has a due key. See `so_does_a_push_in_a_pipeline_across_shards`. Where keys expire all the time, such a pipeline takes 0.1 to 0.35 s longer, and replicas send their status with each commit.
 It also found [another way for dates to move](new-starved-nodes-lengthen-lives.md).
 
+**A command could still find a key that was due, with no fault.** A pop or a read in a pipeline across shards did, and a push there if the life was shorter than its replica's lag. So did a script that made up the key's name,
+a write that had waited for 0.6 s, a `WATCH`, a parked `BLMOVE` with its destination, a read of that destination, and a read-only script. A job that was pushed so went with its list.
+
+Now [one rule](../../docs/lives.md#keys-that-are-due) covers all writes: either the shard checks each key as the write comes to it, or the gateway has its replica's word that all keys have ended whose time was up when the write came.
+That replaced the time limit of 0.6 s, and the status in which replicas announced their next expiry. See `crates/sim/tests/cluster/due_keys.rs`.
+
+- Every command in a pipeline across shards, other than a plain `SET`, waits for that word. It takes an RTT inside the region, and as long as the replica is behind. Where keys expire all the time, it takes about 0.2 s.
+- While a shard is stalled, such a command is not sent, and neither is what follows it in its pipeline. It is refused if that lasts for a second.
+- A push that is sent while a very short life may still be running can go with its list, as in Redis. An earlier test held that against it.
+
+Ending the key by the write's own stamp was considered and not built. A leap of order time would then end lives early, unless every replica held the envelope back until a majority had measured the time, and that stalls the whole shard.
+A first attempt let a parked move wait until its destination had ended. The simulator's judge objected, since a pop then waits beside an item. The push that would wake it is void instead.
+
 **An only replica that counted no majority of its region** ignored the clocks that it did hear. With two nodes of four cut off, one that gained a minute took that minute off every life. Time now does not count while any
 clock that it hears is over 0.5 s behind its own. Lives are then longer by the stall, 9 s in `nor_does_a_shards_only_replica_that_hears_only_half_of_its_region`. A slow neighbour can cost as much.
 An independent check slowed, froze, paused and restarted that neighbour in regions of four to six. No life stopped for good, and none was over 0.4 s longer. In a region of two, a freeze of a minute cost 15 s.
@@ -64,7 +75,6 @@ Two fast replicas of four can end lives early. They are half of the regions, but
 |---|---|---|
 | A read 3 ms later finds it | Never | Never |
 | That read takes | 0 to 2 ms | 150 to 176 ms |
-| A pop in a pipeline across shards finds it for another | Under 40 ms | 160 to 200 ms |
 
 Grants are new in the log, the heartbeats and the checkpoints. An idle shard with lives syncs five envelopes a second in each lane. An outage that no sound clocks can vouch for does not count.
 

@@ -1,6 +1,6 @@
 # Two fast nodes, or a short freeze, end a life early, and a pipelined read finds one that is over
 
-**Open.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). No fix has been tried.
+**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). Only the third is fixed.
 
 **How it showed.**
 
@@ -12,7 +12,7 @@
 
 1. The reach of half of the lanes counts, and only a shard's only replica is checked by its region.
 2. A leap of order time under 0.25 s is never written off. Replicas count 0.1% fast, and so make it up within 250 s. The simulator's judge of lives allows that share.
-3. The read is ordered with the writes around it, and in a pipeline across shards only a write that adds data is held back for a due key.
+3. The read is ordered with the writes around it, and in a pipeline across shards only a write that adds data was held back for a due key. That is [fixed](17-lives-ended-early.md).
 
-**Test.** `known_bug_17_two_fast_nodes_of_twelve_end_no_life_early`, `known_bug_17_a_short_freeze_of_one_node_ends_no_life_early_over_short_links` and
-`known_bug_17_a_read_in_a_pipeline_across_shards_finds_no_key_whose_time_is_up`, in `crates/sim/tests/cluster/lives.rs`, are expected to fail. The audit's `lives` profile shows the third.
+**Test.** `known_bug_17_two_fast_nodes_of_twelve_end_no_life_early` and `known_bug_17_a_short_freeze_of_one_node_ends_no_life_early_over_short_links`, in `crates/sim/tests/cluster/lives.rs`, are expected to fail.
+The third has `a_read_in_a_pipeline_across_shards_finds_no_key_whose_time_is_up` there, and the audit's `lives` profile.

@@ -133,6 +133,18 @@ impl Waiters {
         (found.0 == key && found.1 == kind as u32).then(|| waiter.clone())
     }
 
+    /// Those that wait for this key to become of this kind, first to last.
+    pub fn line(&self, key: Bytes, kind: Kind) -> impl Iterator<Item = &Waiter> {
+        let (first, last) =
+            ((key.clone(), kind as u32, Time::ZERO, 0), (key, kind as u32, Time::MAX, u64::MAX));
+        self.lines.range(first..=last).map(|(_, waiter)| waiter.as_ref())
+    }
+
+    #[inline]
+    pub fn has_moves(&self) -> bool {
+        !self.destinations.is_empty()
+    }
+
     pub fn is_awaited(&self, key: &Bytes) -> bool {
         self.lines
             .get_next(&(key.clone(), 0, Time::ZERO, 0))

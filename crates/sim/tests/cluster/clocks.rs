@@ -59,8 +59,11 @@ fn a_new_connection_does_not_miss_the_half_of_a_pipeline_that_stalled_disks_hold
         script.wait(800);
         // If the first write were read alone, the second would wait for its reply.
         script.stall_thread(0, Side::Gateway, millis(5));
-        script
-            .send(writer, [&stalled, &sound].map(|tag| write(format!("APPEND {tag}a 1,"))).into());
+        // A write that looks at its key would wait for the stalled shard before it left, and so would the second.
+        script.send(
+            writer,
+            [&stalled, &sound].map(|tag| write(format!("SET {tag}a 1, PX 60000"))).into(),
+        );
         script.wait(300);
         assert_eq!(script.ask(before, read(format!("GET {sound}a"))), "1,");
         let after = script.client(0);

@@ -225,10 +225,11 @@ pub fn write_behind_one_that_is_turned_away(plan: Plan) -> Verdict {
     approach_give(&mut world, SECOND * 21 / 100)?;
     world.stall_thread(3, Side::Replicas, SECOND * 11 / 100);
     let client = world.connect(7, Reads::Linearizable, Duration::ZERO);
-    let append = |(number, tag)| Ask::Write(format!("APPEND {tag}a {number},"));
+    // Any other write would wait for the stalled replica's word on its keys that are due, and not be held up there.
+    let set = |(number, tag)| Ask::Write(format!("SET {tag}e{number} {number} PX 60000"));
     // If the first write were read alone, the others would wait for its reply anyway.
     world.stall_thread(7, Side::Gateway, Duration::from_millis(5));
-    world.send(client, (1..).zip([&tag, &other, &tag]).map(append).collect());
+    world.send(client, (1..).zip([&tag, &other, &tag]).map(set).collect());
     world.run_for(SECOND * 13 / 100)?;
     (0..4).for_each(|node| world.cut(node, 7));
     world.run_for(SECOND / 2)?;

@@ -33,7 +33,13 @@ const FLAWS: &[(&str, Flaw)] = &[
         let received = &mut busiest(it).received;
         received[0].1 = usize::MAX;
     }),
-    ("no errors", |it| busiest(it).ended = None),
+    // A subscriber that has been flooded may be dropped, so this takes one that never was.
+    ("no errors", |it| {
+        let dropped = it.subscriptions.iter().filter(|it| it.ended.is_none());
+        let dropped = Vec::from_iter(dropped.map(|it| it.connection));
+        let sound = it.subscriptions.iter_mut().find(|it| !dropped.contains(&it.connection));
+        sound.unwrap().ended = None;
+    }),
     ("message counts", |it| it.messages[0].answer.as_mut().unwrap().1 = Answer::Number(99)),
 ];
 

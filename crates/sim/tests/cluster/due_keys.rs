@@ -1,0 +1,219 @@
+//! Nothing that is sent after a key's time is up finds that key, though the key ends only a commit later.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cluster::ReadProof;
+use waybill_sim::system::history::{Ask, Reads};
+use waybill_sim::system::{Plan, Side};
+
+use crate::lives::Scene;
+use crate::script::millis;
+
+/// Two shards in four regions. In its commands, `@` is a tag of the first shard and `%` one of the second.
+struct Stage {
+    scene: Scene,
+    tags: [String; 2],
+}
+
+impl Stage {
+    /// It has a list, `@list`, with the item `old`. No witness delays a command until the list is gone.
+    fn new() -> Stage {
+        let scene = Scene::new(Plan { reads: ReadProof::Local, ..Plan::new(2, 4) });
+        let tags = [0, 1].map(|it| scene.0.plan().tags(it).next().unwrap().to_string());
+        let mut stage = Stage { scene, tags };
+        stage.ask("RPUSH @list old");
+        stage
+    }
+
+    fn fill_in(&self, command: &str) -> String {
+        command.replace('@', &self.tags[0]).replace('%', &self.tags[1])
+    }
+
+    fn ask(&mut self, command: &str) -> String {
+        self.scene.ask(0, &self.fill_in(command))
+    }
+
+    fn send(&mut self, node: usize, commands: &[&str]) -> Range<usize> {
+        let client = self.scene.0.connect(node, Reads::Linearizable, Duration::ZERO);
+        let asks = commands.iter().map(|it| Ask::Setting(self.fill_in(it))).collect();
+        self.scene.0.send(client, asks)
+    }
+
+    fn await_answer(&mut self, call: usize) {
+        let world = &mut self.scene.0;
+        assert!(
+            world.run_until(millis(3000), |it| it.history.calls[call].answer.is_some()).unwrap()
+        );
+    }
+
+    /// None may fail.
+    fn answers(&mut self, calls: Range<usize>) -> Vec<String> {
+        self.await_answer(calls.end - 1);
+        let calls = self.scene.0.history.calls[calls].iter();
+        calls.map(|it| it.success().expect("nothing is refused").1.to_string()).collect()
+    }
+
+    fn let_time_run_out(&mut self) {
+        self.ask("PEXPIRE @list 500");
+        self.scene.wait(502);
+    }
+
+    fn has_only_the_new_item(&mut self) -> bool {
+        self.scene.wait(1000);
+        self.ask("LRANGE @list 0 -1") == "[new]"
+    }
+}
+
+#[test]
+fn a_pipeline_across_shards_neither_pops_nor_reads_such_a_list() {
+    for (command, nothing) in [("LPOP @list", "nil"), ("LLEN @list", "0"), ("DEL @list", "0")] {
+        for behind in [1, 20] {
+            let mut stage = Stage::new();
+            stage.let_time_run_out();
+            let others = ["SET %key 1", "SET @key 1"].into_iter().cycle().take(behind);
+            let commands = Vec::from_iter(["SET %key 0", command].into_iter().chain(others));
+            let calls = stage.send(0, &commands);
+            assert_eq!(stage.answers(calls)[1], nothing, "{command}, and {behind} behind it");
+        }
+    }
+}
+
+/// The life is over before the pushing client's replica has heard that it has begun.
+#[test]
+fn a_push_in_such_a_pipeline_outlives_a_list_with_a_very_short_life() {
+    for (node, lag) in [(4, 0), (7, 0), (5, 15), (6, 15), (7, 15), (5, 25), (7, 25)] {
+        let mut stage = Stage::new();
+        stage.scene.wait(1000);
+        let expiry = stage.send(0, &["PEXPIRE @list 1"]).start;
+        stage.scene.wait(110);
+        stage.scene.0.stall_thread(node - 4, Side::Replicas, millis(lag));
+        stage.await_answer(expiry);
+        stage.scene.wait(2);
+        let calls = stage.send(node, &["RPUSH @list new", "SET %key 1"]);
+        assert_eq!(stage.answers(calls)[0], "1", "at node {node}, with a lag of {lag} ms");
+        assert!(stage.has_only_the_new_item());
+    }
+}
+
+/// One that is sent before the life can be known to be over may take effect within it, as in Redis. Its reply says so.
+#[test]
+fn one_that_overlaps_that_life_goes_with_the_list_only_if_it_has_found_it() {
+    for after in (20..200).step_by(10) {
+        let mut stage = Stage::new();
+        let expiry = stage.send(0, &["PEXPIRE @list 10"]).start;
+        stage.scene.wait(after - 11);
+        let is_over = stage.scene.0.history.calls[expiry].answer.is_some();
+        stage.scene.wait(11);
+        let calls = stage.send(0, &["RPUSH @list new", "SET %key 1"]);
+        let has_found_it = stage.answers(calls)[0] == "2";
+        assert!(!is_over || !has_found_it, "{after} ms later");
+        assert_ne!(has_found_it, stage.has_only_the_new_item(), "{after} ms later");
+    }
+}
+
+#[test]
+fn a_push_by_a_script_that_makes_up_the_name_begins_a_new_list() {
+    let script =
+        "EVAL redis.call('incr',KEYS[1])return(redis.pcall('rpush',KEYS[1]..'list','new')) 1 @";
+    let once = format!("WB.ONCE id {script}");
+    for commands in [&[script][..], &[&once], &[script, "SET %key 1"], &["MULTI", script, "EXEC"]] {
+        let mut stage = Stage::new();
+        // Its first run would wait for the other shard to take it.
+        stage.ask(&script.replace('@', "@other"));
+        stage.let_time_run_out();
+        let calls = stage.send(0, commands);
+        stage.answers(calls);
+        assert!(stage.has_only_the_new_item(), "{commands:?}");
+        assert_eq!(stage.ask("GET @"), "1", "the script has run once");
+    }
+}
+
+/// Each write of a strict pipeline waits for the commit of the one before.
+#[test]
+fn so_does_a_push_that_has_waited_long_for_its_turn() {
+    let mut late = 0;
+    for life in (600..1000).step_by(50) {
+        let mut stage = Stage::new();
+        stage.ask(&format!("PEXPIRE @list {life}"));
+        let end = stage.scene.0.now() + millis(life + 2);
+        let others = ["INCR %count", "INCR @count"].into_iter().cycle().take(7);
+        let commands = ["WB.WRITES STRICT"].into_iter().chain(others).chain(["RPUSH @list new"]);
+        let calls = stage.send(0, &Vec::from_iter(commands));
+        stage.await_answer(calls.end - 2);
+        if stage.scene.0.now() > end {
+            late += 1;
+            stage.answers(calls);
+            assert!(stage.has_only_the_new_item(), "with a life of {life} ms");
+        }
+    }
+    assert!(late > 2);
+}
+
+/// The job for that list is the second of its push, and passes through another list on its way.
+#[test]
+fn so_does_a_job_that_a_blocked_move_brings() {
+    for push in [
+        &["RPUSH @jobs first new"][..],
+        &["RPUSH @jobs first new", "SET %key 1"],
+        &["RENAME @made @jobs"],
+    ] {
+        let mut stage = Stage::new();
+        stage.ask("RPUSH @made first new");
+        let mut last = 0..0;
+        for keys in ["@jobs @busy", "@jobs @between", "@between @list"] {
+            last = stage.send(1, &[&format!("BLMOVE {keys} LEFT RIGHT 0")]);
+            stage.scene.wait(10);
+        }
+        stage.let_time_run_out();
+        let calls = stage.send(0, push);
+        stage.answers(calls);
+        assert_eq!(stage.answers(last), ["new"]);
+        assert!(stage.has_only_the_new_item(), "{push:?}");
+        assert_eq!(stage.ask("LRANGE @busy 0 -1"), "[first]");
+    }
+}
+
+/// Both wait for all of their shard's writes, as if they named no key.
+#[test]
+fn neither_a_read_only_script_finds_it_nor_a_read_of_a_blocked_moves_destination() {
+    for read in ["LLEN @list", "EVAL_RO return(redis.call('llen',KEYS[1])) 1 @list"] {
+        let mut stage = Stage::new();
+        stage.send(1, &["BLMOVE @jobs @list LEFT RIGHT 0"]);
+        stage.let_time_run_out();
+        assert_eq!(stage.ask(read), "0", "{read}");
+    }
+}
+
+#[test]
+fn a_transaction_does_not_run_once_the_time_of_a_watched_key_is_up() {
+    let mut stage = Stage::new();
+    stage.ask("PEXPIRE @list 500");
+    let client = stage.scene.0.connect(0, Reads::Linearizable, Duration::ZERO);
+    for commands in [&["WATCH @list"][..], &["MULTI", "SET @key 1", "EXEC"]] {
+        let asks = commands.iter().map(|it| Ask::Setting(stage.fill_in(it))).collect();
+        stage.scene.0.send(client, asks);
+        stage.scene.wait(502);
+    }
+    assert_eq!(stage.ask("EXISTS @key"), "0");
+}
+
+/// Each attempt finds some key due, so the writes must not wait for those that became due after they came.
+#[test]
+fn nothing_is_refused_where_keys_expire_all_the_time() {
+    let mut stage = Stage::new();
+    let lives = Vec::from_iter((0..300).map(|it| format!("SET @{it} 1 PX {}", 500 + 10 * it)));
+    let calls = stage.send(0, &Vec::from_iter(lives.iter().map(String::as_str)));
+    stage.answers(calls);
+    stage.scene.wait(600);
+    let touch = (0..300).fold("EXISTS".to_string(), |all, it| format!("{all} @{it}"));
+    for node in 0..3 {
+        for commands in
+            [&["MULTI", &touch, "INCR @count", "EXEC"][..], &["INCR @count", "INCR %count"]]
+        {
+            let calls = stage.send(node, commands);
+            stage.answers(calls);
+        }
+    }
+    assert_eq!(stage.ask("GET @count"), "6");
+}
