@@ -33,6 +33,7 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 - **In a cluster of one region, a node whose two clocks run fast while it hears no other** [ends its shard's lives early](bugs/17-lives-ended-early.md). If it hears under half of the region, it puts dates ahead.
 - **A lone node that starts with its wall clock ahead** [ends lives by it](bugs/17-lives-ended-early.md), even if other nodes join it at once.
 - **Two fast replicas of four, or a leap of under 0.25 s, [end lives early](bugs/new-more-ends-of-lives.md).**
+- **arq drops a job** if [its `WATCH` aborts needlessly](bugs/new-needless-abort-drops-a-job.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **A message from before a shard's founding can mislead it**, if `form` has since been run on a replaced disk. A shard of two can then [fail to start](bugs/45-two-foundings.md), and a larger one could lose a write if it lost a second disk too.
