@@ -57,6 +57,7 @@ Now [one rule](../../docs/lives.md#keys-that-are-due) covers all writes: either 
 That replaced the time limit of 0.6 s, and the status in which replicas announced their next expiry. See `crates/sim/tests/cluster/due_keys.rs`.
 
 - Every command in a pipeline across shards, other than a plain `SET`, waits for that word. It takes an RTT inside the region, and as long as the replica is behind. Where keys expire all the time, it takes about 0.2 s.
+  In one run of `waybill local` on a busy machine, the median of a pipeline of two `INCR`s went from 128 to 137 ms, and among expiring keys from 442 to 313 ms. In one region it went from 2.4 to 3.0 ms.
 - While a shard is stalled, such a command is not sent, and neither is what follows it in its pipeline. It is refused if that lasts for a second.
 - A push that is sent while a very short life may still be running can go with its list, as in Redis. An earlier test held that against it.
 
