@@ -1,6 +1,6 @@
 # A rebuild gives way to its shard's commits
 
-**Decision.** A replica that sends stripes lowers their rate whenever its shard's commits are 100 ms late, to no less than 4 MiB a second. A rebuild of a full shard
+**Decision.** A replica that sends stripes lowers their rate whenever its shard's commits are 100 ms late, to no less than 4 MiB a second [unless writes would fail](#when-giving-way-gave-up). A rebuild of a full shard
 then takes longer, and no longer stops most of its pops.
 
 ## The problem
@@ -23,15 +23,34 @@ Each row is one run of `waybill measure fleet run`, on the direct route unless i
 
 A fixed low rate does as well here, but would make every rebuild take minutes, on any hardware. With the loop, an idle shard of the same VMs sent its 5 GB in 25 s.
 
-The signal is the age of the oldest unapplied envelope. A link's RTT would miss a sender that is short of CPU, which is what these were. A shard that has no majority, or has applied nothing of
-what came 3 s ago, sends at full speed, since the rebuild may be what it waits for. Only stripes give way. The copy after them must outrun the writes, or it would never end.
+The signal is the age of the oldest unapplied envelope. A link's RTT would miss a sender that is short of CPU, which is what these were. A shard that applies nothing at all in 3 s of
+giving way sends at full speed, since the rebuild may be what it waits for. Only stripes give way. The copy after them must outrun the writes, or it would never end.
 
 The drills ran this change on top of `312751c0`, before it was rebased.
 
+## When giving way gave up
+
+We later put all of a local cluster's traffic through one token bucket, and rebuilt 230 MB beside 3,000 pops a second. Every pop failed until the rebuild was over. There were three causes.
+
+1. **The least rate was more than the room.** It now begins at 1 MiB a second and grows to 4, slowly while commits are late. It falls, as low as 0.5, while they are *overdue*, which is 300 ms late.
+2. **The worst trouble passed for no majority.** A sender that was 3 s behind, or whose heartbeats were queued, went to full speed. Now it gives way first, and goes to full speed only if nothing at all is applied in 3 s.
+3. **A shard that refused its writes passed for idle.** Gateways hold pops back from a late shard, so nothing was under way, and the stripes went at full speed and kept it late. With only the first two cured, the run
+   failed as before. Now no shard counts as idle within a minute of being overdue.
+
+Each row is one run, on a machine with a load of over 100 on 32 cores. The bucket is `tc qdisc add dev lo root tbf rate 200mbit burst 2mb limit 60mb`, and every byte passes it twice, because of the delay proxy.
+
+| Bucket | Before: pops failed; rebuild | After |
+|---|---|---|
+| 200 Mbit/s | 55,076; 29 s | 0; 50 s |
+| 270 Mbit/s | 0; 25 s | 0; 29 s |
+
+We cannot tell how much of the VMs' 3 to 6% had these causes. We also suspected the load of the wiped replica's region, which goes to its neighbour. In the simulator that filled the neighbour's thread, and failed no pop.
+
 ## What is still wrong
 
-- The targets are a slowest pop of 600 ms, 0.1% refused and a rebuild in 90 s. **All three are missed** on these VMs. With three replicas left, every commit waits for the fullest of them.
-- The shard goes without a spare copy for longer: up to 7 minutes for 5 GB, if its commits stay late.
+- The targets are a slowest pop of 600 ms, 0.1% refused and a rebuild in 90 s. **All three were missed** on these VMs, which have not been tried since the change above. With three replicas left, every commit waits for the fullest of them.
+- The shard goes without a spare copy for longer: about 7 minutes for 5 GB if its commits stay late, and an hour if they stay overdue.
+- A sender that applies nothing for 3 s for reasons of its own still goes to full speed.
 - A load that begins while stripes run at full speed fails for some seconds: 38% of pops in the first 7 s, in the one run where that happened.
 - The hot shard wrote a whole checkpoint of 5 GB every 77 s, which took 31 to 38 s, because Zipf writes change nearly every slot. We have not measured what that costs its pops.
 - No default seed draws this. Its rule has unit tests, and the real-process tests of rebuilds run through it.
