@@ -102,6 +102,22 @@ fn an_upload_goes_on_after_a_cut_and_a_restart_of_every_other_replica() {
     script.end();
 }
 
+/// Seed 10014049. Its fragments went to two replicas, and the window took that for a sign of congestion.
+#[test]
+fn an_upload_goes_on_in_time_through_another_region_when_its_replica_stops_politely() {
+    for region in 0..4 {
+        let (upload_sizes, jitter) = (Default::default(), millis(10));
+        let mut script =
+            Script::new(Plan { upload_sizes, distance: 1.4, jitter, ..Plan::new(2, 4) });
+        let (client, tag) = (script.client(4 + region), script.tag(0));
+        let calls = script.send(client, vec![write(format!("RPUSH {tag}q i1*4500000*"))]);
+        script.wait(1);
+        script.leave(region);
+        script.finish(calls.clone());
+        assert!(script.all_succeeded(calls), "region {region}");
+    }
+}
+
 /// The gateway gives up the fragments that it sent before the cut, and once went on counting them.
 #[test]
 fn a_cut_that_outlasts_the_session_leaves_room_for_the_next_upload() {
@@ -149,6 +165,22 @@ fn a_long_upload_and_a_stream_of_short_ones_share_the_link() {
     assert!(keep_busy(&mut script) >= shorts.len() + 2, "the short ones starve");
     assert!(script.all_succeeded(call..call + 1));
     script.end();
+}
+
+/// Seed 12016657 was refused so.
+#[test]
+fn a_large_write_that_shares_a_new_window_with_larger_ones_is_in_time_on_links_that_jitter() {
+    let (upload_sizes, retained_bytes, jitter) = (Default::default(), 64 << 20, millis(30));
+    let mut script = Script::new(Plan { upload_sizes, retained_bytes, jitter, ..Plan::new(1, 4) });
+    for item in 2..5 {
+        let held = script.connect(3, Reads::Linearizable, HOLD);
+        script.send(held, vec![write(format!("RPUSH {{0}}q i{item}*9000000*"))]);
+    }
+    script.wait(100);
+    let client = script.client(3);
+    let calls = script.send(client, vec![write("RPUSH {0}q i1*4500000*")]);
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
 }
 
 /// Seed 7 of calm weather. Every fragment was paced as if it had the full size.
