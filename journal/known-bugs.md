@@ -6,12 +6,8 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## Default seeds that fail
 
-These fail at `4f6026b4`, and are not traced. Either the system or its judge is wrong in each.
-
-| Verdict | Seeds |
-|---|---|
-| A clock is slow | 13009653, 13013841 |
-| A large write is refused with no fault | 13006200, 13011519 |
+At `3a93944a`, seeds 13009653 and 13013841 fail because a clock is slow, by 158 ms after a jump under lag, and by 10.3 ms after a cold start on starved nodes.
+No promise bounds that, but the judge does, and its bound has not changed, so [it may object again](bugs/57-errors-and-stalls.md#the-old-seeds).
 
 Of 600 seeds from 15000000, three failed at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md), and two are [fixed](bugs/19-late-reply-after-a-freeze.md).
 Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a redirect](bugs/13-hole-in-a-pipeline.md), which is fixed.
@@ -47,10 +43,9 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 What only costs time is on [the page on performance](../docs/performance.md#other-things-that-are-slow).
 
 - A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent.
-- On full four-core VMs, a [rebuild of the hot shard's replica](giving-way.md#what-is-still-wrong) fails 3 to 6% of the pops elsewhere, and [a bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) gets refusals and seals.
-- In a region of two nodes, an overloaded one delays the other, whose only near witness it is. In one scene the p99 of its reads went from 2.5 to 47 ms, and that of its writes from 156 to 200 ms. None failed.
-- A large write that shares a new upload window with larger ones can be refused (12016657 at `6b06d6e5`). We guess that the window takes jitter for a queue.
-- A node that can send only a third of its load can [fail its region's writes for a moment](one-slow-replica.md#what-remains), where RTTs are twice the usual (`waybill-sim overload --replay 13`). Seeds 5 and 92 no longer do.
+- [A bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
+- A rebuild failed 3 to 6% of the pops elsewhere on full four-core VMs. [Three causes of such failures are fixed](giving-way.md#when-giving-way-gave-up), but those VMs have not been tried again.
+- A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 12`).
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order. If it is a write, and many callers share the connection, its slot is then [refused there for up to 31 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
@@ -62,9 +57,6 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - Where TCP and UDP both lose 7 to 10% of their packets, [fewer pops succeed and more get `UNKNOWN`](bugs/54-late-pops-on-narrow-links.md) than before the fixes of bugs 46 and 54.
 - On links that are narrower than the load, clients that pipeline can [see no pop for 5 to 11 s](bugs/46-lossy-udp-and-narrow-links.md).
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
-- A polite restart can get a large write refused, if its upload has to go on through another region and runs out of time (4.5 MB in default seed 10014049 at `b6b00b0b`).
-- A gateway that changes replica sends all its unconfirmed batches again in one turn, and answers no client meanwhile. In default seed 11018429 at `da6deb88`, two such turns in a row each sent some 23,000 batches,
-  98% of them fragments of 16 bytes, and took 60 ms or more. An `UNKNOWN` then came 1.51 s after the reply ahead of it, where 1.5 s is promised. Real fragments are 132 KiB, so they are far fewer.
 - On links of about 250 kB/s or less, the first pipelines of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md): pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
 

@@ -35,4 +35,3 @@ At a load of 380, short runs failed as `UNTESTED` because no scan had ended. A s
 - Both judges count the 1.5 s from the last reply on a connection, and `waybill check` does so even if that was an error.
 - No simulated fault lasts as long as a `WB.ONCE` id or the longest hold, and `waybill check` has no subscribers.
 - `waybill check` lets a key that is set during a `clock-nudge` go up to 0.5 s late, which is [bug 17](17-lives-ended-early.md), and sets no limit on a late key under `clock-all`.
-- One scene of overload passes only with `reads = "local"`. With witnesses it shows [bug 57](57-errors-and-stalls.md).

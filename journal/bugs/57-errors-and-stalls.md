@@ -1,14 +1,47 @@
 # 57. Other errors with no fault, and stalls
 
-**Open.** The list has been sorted, and no time was left for a fix.
+**Fixed in part.** [known-bugs.md](../known-bugs.md#errors-with-no-fault-and-stalls) lists what is left. None of it loses data.
 
-**How it showed.** [known-bugs.md](../known-bugs.md#errors-with-no-fault-and-stalls) lists them. The worst is a rebuild that fails 3 to 6% of pops on full machines. None loses data.
+**How it showed.** A rebuild failed 3 to 6% of pops on full VMs, and all of them on one machine whose network had little room. A node that could send a third of its load failed its region's writes (overload drill 13).
+A gateway that changed replica answered after 1.51 s (seed 11018429 at `da6deb88`). A polite restart got a write of 4.5 MB refused (10014049 at `b6b00b0b`).
 
-**Cause.** They differ, and some are not traced.
+**Cause.** A rebuild [went to full speed](../giving-way.md#when-giving-way-gave-up) once it had made writes fail, and its least rate could be more than the room.
+A gateway dialled its detour only when it already needed it, and then refused every write with under 700 ms left, since a new copy always lived that long.
+It made all its copies in one turn. And the upload window took any copy for a sign of congestion, and halved.
 
-**Fix.** What is only slow has moved to [the page on performance](../../docs/performance.md#other-things-that-are-slow). Three items went with other fixes: the clocks that never met, the lane that closed again, and the simulator's throttled fetch.
-The items with a seed were run again. A slow node still fails its region's writes in one drill. The seeds of the large writes pass, which proves little, since any change deals a seed another schedule.
-The items that need separate or quiet machines, the rebuild among them, were not run again.
+**Fix.** Stripes give way to any trouble, and go to full speed only once that has proved useless. A detour is dialled when a ping is 50 ms late, whatever else is heard.
+A new copy runs out when its writes are due, as a first copy does. So a write is sent again if it has the 400 ms that a new one needs, and a pop if it has 650.
+A turn sends at most 4 MiB or 1,024 batches again, and nothing else goes to that shard until all are sent. A polite restart leaves the upload window as it is.
 
-**Test.** `known_bug_57_a_link_that_suddenly_narrows_strands_no_job`, in `crates/sim/tests/cluster/known_bugs.rs`, which shows one of them, is expected to fail.
-So is `known_bug_57_an_overloaded_witness_delays_nothing_in_a_region_of_two_nodes`, in `overload.rs` beside it.
+**Cost.** A rebuild takes longer where writes would fail: 50 s for 29 in that run, and up to eight times as long if commits stay overdue for another reason. A shard without a majority waits 3 s for full speed.
+Gateways dial detours that they do not come to need. A write that is sent again late can end as `UNKNOWN` where it would have been refused.
+With doubled RTTs, 16 polite restarts during a write of 4.5 MB gave 3 refusals and 3 `UNKNOWN`, where they had given 8 and 1.
+
+**Test.** For the rebuild, the tests in `stripe_rate.rs` and `overload::a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room`. For the gateway, `a_detour_is_dialled_while_replies_queue_up_before_writes_have_to_take_it`,
+`a_late_failover_takes_a_write_along_in_a_copy_that_runs_out_in_time_but_no_pop`, `a_backlog_goes_to_another_replica_in_order_over_several_turns` and
+`uploads::an_upload_goes_on_in_time_through_another_region_when_its_replica_stops_politely`.
+
+## What was no bug, or was gone
+
+- **An overloaded witness in a region of two nodes** delays its neighbour, and fails nothing. Only another region could stand in for it, and the delay is less than that trip. So it is [only slow](../../docs/performance.md#other-things-that-are-slow).
+  The test that asked for no delay at all now allows the shortest such trip, and asks the same of failures and goodput.
+- **A large write that shares a new window with larger ones** is in time on links with 30 ms of jitter, and a test in `uploads.rs` keeps that. We take it that [bug 51](51-large-writes-refused.md) cured it.
+
+## The old seeds
+
+All four still fail at `3a93944a`, and no later build deals them the same schedule. The causes of 13006200 and 13011519 went with bug 51, and each has its test in `upload_window.rs`.
+
+In 13009653 and 13013841 a clock was slow, which breaks no promise. The judge's bound is as it was. We could not make it object again, in 36 scenes of a jump under lag and 80 of a cold start on starved nodes.
+
+## What is open
+
+Each has a test whose name begins with `known_bug_57_`, and which is expected to fail.
+
+| | Why | Test |
+|---|---|---|
+| A node that is slow only under load fails writes when its gateways go back to it | The fixes above did not cure it, and no time was left for another | `overload.rs` |
+| A bulk load across shards is refused when a full machine's lane is sealed | No time was left. A write cannot be sent again once a later one has gone to another shard | `overload.rs` |
+| A pipeline across shards is refused for its own costly commands | No time was left. The [known cures](../cutting-one-pipeline.md#costly-commands) cost every such pipeline a commit, or leave an envelope's work unbounded | `pipelines.rs` |
+| A move's brake refuses large values on slow links | [An attempt failed](../short-hand-overs.md#what-is-still-weak) | `late_takes.rs` |
+| A late `FLUSHALL` gets a needless `UNKNOWN` | No time was left. The gateway would have to learn when a shard's slots changed | The gateway's `runs.rs` |
+| A link that suddenly narrows strands jobs | No time was left | `known_bugs.rs` |

@@ -148,6 +148,26 @@ pub fn writer_outruns_the_copy(plan: Plan) -> Verdict {
     Ok(())
 }
 
+/// One such value alone makes a pass long, so the brake falls to zero.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_move_on_slow_links_refuses_no_writer_of_large_values() {
+    let (mut world, tag) = found(narrow(plan(), 2)).unwrap();
+    let mut writers = [0, 2].map(|node| {
+        let key = format!("{tag}{node}");
+        Writer::new(&mut world, node, 120, move |step| {
+            let letters = (0..200_000).map(|it| char::from(b'a' + ((it * it + step) % 23) as u8));
+            format!("SET {key} {}", String::from_iter(letters))
+        })
+    });
+    start(&mut world, &tag);
+    write_during_the_move(&mut world, 40 * SECOND, &mut writers).unwrap();
+    world.run_for(10 * SECOND).unwrap();
+    check_hand_overs(&world).unwrap();
+    let mut replies = writers.iter().flat_map(|it| world.take_raw(it.connection));
+    assert_eq!(replies.find(|it| it.1.is_error()), None, "bug 57: nothing failed");
+}
+
 /// Seed 4001044. Writes were stamped at the clock's upper bound, far above the order's own clock, by
 /// which the driver timed *give*. So each was ordered after its warning had lapsed.
 #[test]

@@ -1,14 +1,17 @@
 //! Finite nodes under more load than they can carry.
 
+use std::time::Duration;
+
 use cluster::ReadProof;
+use host::storage::{Commits, StripeRate};
 use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::drill::{Cause, Drill, Shortage};
 use waybill_sim::system::judge::overload::{
-    check_goes_on, check_goodput, check_lanes_stay_open, check_one_lane_closes, check_recovery,
-    check_unnoticed,
+    check_goes_on, check_goodput, check_lanes_stay_open, check_one_lane_closes, check_only_delayed,
+    check_recovery, check_unnoticed,
 };
 use waybill_sim::system::load::{Command, Traffic};
-use waybill_sim::system::{Capacity, Crash, Plan, Verdict};
+use waybill_sim::system::{Capacity, Crash, Plan};
 
 use crate::scene::Scene;
 use crate::script::millis;
@@ -16,24 +19,27 @@ use crate::script::millis;
 /// In a region of two nodes, each is the other's only witness. So they are isolated only without witnesses.
 #[test]
 fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
-    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) }).unwrap();
+    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) }, Duration::ZERO);
 }
 
+/// Its neighbour must then wait for it or for another region, so it may be slower by that trip, but by no more.
 #[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_an_overloaded_witness_delays_nothing_in_a_region_of_two_nodes() {
-    let verdict = overload_first_shard(Plan::finite(2, 4));
-    assert_eq!(verdict, Ok(()), "bug 57: its neighbour's commands wait for it");
+fn an_overloaded_witness_neither_fails_nor_stalls_its_only_neighbour() {
+    let plan = Plan::finite(2, 4);
+    let to_next_region =
+        |from| (0..4).filter(|&to| to != from).map(|to| plan.delay(from, to)).min();
+    let trip = (0..4).flat_map(to_next_region).min().unwrap() * 2;
+    overload_first_shard(plan, trip);
 }
 
 /// The last shard's nodes ask the first's to vouch for them, and need a third in their region to turn to.
 #[test]
 fn nor_does_it_trouble_the_nodes_for_which_it_is_a_witness() {
-    overload_first_shard(Plan::finite(3, 4)).unwrap();
+    overload_first_shard(Plan::finite(3, 4), Duration::ZERO);
 }
 
-/// Returns whether the other shard's traffic went on as before. All else is asserted.
-fn overload_first_shard(plan: Plan) -> Verdict {
+/// The other shard's traffic must go on as before, or at most `delay` later.
+fn overload_first_shard(plan: Plan, delay: Duration) {
     let other = plan.shards - 1;
     let mut scene = Scene::new(plan);
     (0..4).for_each(|node| scene.set_capacity(node, Capacity::VM.with_cores(0.2)));
@@ -57,16 +63,11 @@ fn overload_first_shard(plan: Plan) -> Verdict {
     let (before, during) = (&spans[0], spans[1].start..after.start);
     assert!(load.measure(&during, is_hot).failed() > 0, "it was not overloaded");
     check_goodput(load, is_hot, &spans).unwrap();
-    let isolation = check_unnoticed(load, is_other_read, before, &during).and(check_unnoticed(
-        load,
-        is_other_write,
-        before,
-        &during,
-    ));
+    check_only_delayed(load, is_other_read, before, &during, delay).unwrap();
+    check_only_delayed(load, is_other_write, before, &during, delay).unwrap();
     check_recovery(load, history, is_hot, before, &after).unwrap();
     check_lanes_stay_open(history, &(before.start..after.end)).unwrap();
     scene.end();
-    isolation
 }
 
 fn assert_passes(cause: Cause, has_loaders: bool) {
@@ -91,9 +92,63 @@ fn nor_does_one_with_a_slow_way_out() {
     assert_passes(Cause::SlowNode { region: 3, shortage: Shortage::Packets, severity: 10 }, false);
 }
 
+/// A sender that was seconds behind, or whose heartbeats were, took its shard for stopped and sent at full speed.
+#[test]
+fn a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room() {
+    let vm = Capacity::VM;
+    let inbound = Bandwidth { bytes_per_second: 400_000, ..vm.inbound };
+    for short in [Capacity { network_bytes_per_second: 100e3, ..vm }, Capacity { inbound, ..vm }] {
+        let mut scene = Scene::new(Plan::finite(1, 4));
+        scene.add_queue(0, 100.0);
+        scene.run(1000);
+        scene.set_capacity(2, short);
+        let (mut control, mut rates) = (StripeRate::default(), Vec::new());
+        for _ in 0..40 {
+            scene.run(250);
+            let now = order::Now { mono: scene.now(), cluster_time: scene.true_time() };
+            let commits = Commits::of(scene.replicas().nth(2).unwrap().1.order(), now);
+            control.note_sent(now.mono, control.bytes_per_second() / 4);
+            control.review(now.mono, commits);
+            rates.push(control.bytes_per_second() >> 10);
+        }
+        assert!(rates[8..].iter().all(|&it| it < 4 << 10), "{short:?}: {rates:?}");
+    }
+}
+
+/// The node seems well while its lane is closed, so its gateways go back to it. Each of these drills shows that.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_node_that_is_slow_only_under_load_fails_no_write_when_its_lane_opens_again() {
+    for seed in [12, 4, 52] {
+        let verdicts = Drill::draw(seed).run(false).unwrap().verdicts();
+        let refusal = verdicts.iter().find(|it| it.promise == "no refusal");
+        assert_eq!(refusal, None, "bug 57: drill {seed}");
+    }
+}
+
 #[test]
 fn nodes_that_all_wait_for_their_cores_close_no_lane() {
     assert_passes(Cause::BusyNodes { longest_waits: [60, 60, 60, 60] }, false);
+}
+
+/// A lane that is sealed loses writes which cannot be sent again, since later ones have gone to another shard.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_bulk_load_across_shards_is_not_refused_on_full_machines() {
+    let mut scene = Scene::new(Plan::finite(2, 4));
+    let full = Capacity { longest_wait_for_core: millis(200), ..Capacity::VM };
+    for node in 0..4 {
+        scene.add(Traffic {
+            command: Command::SetAnywhere(200),
+            ..Traffic::bulk_loader(node, 0, 32)
+        });
+    }
+    let calm = scene.run(1000);
+    (0..8).for_each(|node| scene.set_capacity(node, full));
+    let busy = scene.run(5000);
+    scene.finish_load();
+    assert!(scene.load.measure(&calm, |_| true).done() > 0);
+    assert_eq!(scene.load.measure(&busy, |_| true).failed(), 0, "bug 57: no node failed");
 }
 
 #[test]

@@ -187,6 +187,21 @@ fn costly_commands_crowd_out_no_write_of_another_client() {
     }
 }
 
+/// The shard puts off what exceeds an envelope's work, and by then the last write has taken effect elsewhere.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_pipeline_across_shards_is_not_refused_for_its_own_costly_commands() {
+    let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(2, 3) });
+    let (client, [busy, idle]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+    script.ask(client, write(format!("SADD {busy}s m1*4500000*")));
+    let mut asks = vec![write(format!("APPEND {idle}a 1,")), write(format!("APPEND {busy}b 2,"))];
+    asks.extend((0..4).map(|_| read(format!("SORT_RO {busy}s ALPHA"))));
+    asks.extend([write(format!("APPEND {busy}b 3,")), write(format!("APPEND {idle}a 4,"))]);
+    let calls = script.send(client, asks);
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls), "bug 57: nothing failed");
+}
+
 /// Seed 228 with `--only --clocks`. The jump used up most of the time for which a cut lasts.
 #[test]
 fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {

@@ -29,8 +29,23 @@ pub fn check_unnoticed(
     before: &Span,
     during: &Span,
 ) -> Verdict {
+    check_only_delayed(load, which, before, during, Duration::ZERO)
+}
+
+/// The same, except that it may take `delay` longer.
+pub fn check_only_delayed(
+    load: &Load,
+    which: impl Fn(&Traffic) -> bool,
+    before: &Span,
+    during: &Span,
+    delay: Duration,
+) -> Verdict {
     let (before, during) = (load.measure(before, &which), load.measure(during, &which));
-    promise!("isolation", is_as_good(&during, &before), "it had {before}\nand then {during}");
+    promise!(
+        "isolation",
+        is_as_good(&during, &before, delay),
+        "it had {before}\nand then {during}"
+    );
     Ok(())
 }
 
@@ -57,7 +72,11 @@ pub fn check_recovery(
 ) -> Verdict {
     let settled = after.start + RECOVERY..after.end;
     let (before, then) = (load.measure(before, &which), load.measure(&settled, &which));
-    promise!("recovery", is_as_good(&then, &before), "it had {before}\nand in the end {then}");
+    promise!(
+        "recovery",
+        is_as_good(&then, &before, Duration::ZERO),
+        "it had {before}\nand in the end {then}"
+    );
     let closed = closures(history, &settled);
     promise!("recovery", closed.is_empty(), "lanes are still closed: {closed:.3?}");
     Ok(())
@@ -112,9 +131,9 @@ pub struct Closure {
 
 /// A call that is never answered is in no percentile, so the goodput must keep up too. Arrivals are
 /// random, and the bound on it is loose.
-fn is_as_good(now: &Measure, before: &Measure) -> bool {
+fn is_as_good(now: &Measure, before: &Measure, delay: Duration) -> bool {
     now.failed() == 0
         && now.done() > 0
         && now.goodput >= before.goodput * 0.7
-        && now.percentile(99) <= before.percentile(99).mul_f64(1.1) + SLACK
+        && now.percentile(99) <= before.percentile(99).mul_f64(1.1) + SLACK + delay
 }
