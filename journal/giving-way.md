@@ -37,6 +37,8 @@ We later put all of a local cluster's traffic through one token bucket, and rebu
 3. **A shard that refused its writes passed for idle.** Gateways hold pops back from a late shard, so nothing was under way, and the stripes went at full speed and kept it late. With only the first two cured, the run
    failed as before. Now no shard counts as idle within a minute of being overdue.
 
+At the lower rates, a sender slept for seconds after one large value, and its peer gave the link up. So it now pays for a value in slices, and sends heartbeats throughout.
+
 Each row is one run, on a machine with a load of over 100 on 32 cores. The bucket is `tc qdisc add dev lo root tbf rate 200mbit burst 2mb limit 60mb`, and every byte passes it twice, because of the delay proxy.
 
 | Bucket | Before: pops failed; rebuild | After |

@@ -8,6 +8,9 @@ use host::storage::{Commits, StripeRate};
 
 use crate::storage::{Pacer, Remote};
 
+/// A large value is paid for in slices, so that the rate is reviewed meanwhile and other links get their turns.
+const SLICE_BYTES: usize = 64 << 10;
+
 /// All links that carry one replica's stripes share this.
 pub struct GivingWay {
     created: Instant,
@@ -23,6 +26,12 @@ impl GivingWay {
 
     /// Sleeps for as long as these bytes, which have been sent, call for.
     pub fn after(&self, bytes: usize, replica: &Remote) {
+        for paid in (0..bytes).step_by(SLICE_BYTES) {
+            self.after_slice(SLICE_BYTES.min(bytes - paid), replica);
+        }
+    }
+
+    fn after_slice(&self, bytes: usize, replica: &Remote) {
         let mut limit = self.limit.lock().expect("no panic under the lock");
         let ((rate, pacer), now) = (&mut *limit, self.created.elapsed());
         if rate.note_sent(now, bytes)
