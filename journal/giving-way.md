@@ -43,7 +43,7 @@ Each row is one run, on a machine with a load of over 100 on 32 cores. The bucke
 
 | Bucket | Before: pops failed; rebuild | After |
 |---|---|---|
-| 200 Mbit/s | 55,076; 29 s | 0; 50 s |
+| 200 Mbit/s | 55,076; 29 s | 0; 55 s |
 | 270 Mbit/s | 0; 25 s | 0; 29 s |
 
 We cannot tell how much of the VMs' 3 to 6% had these causes. We also suspected the load of the wiped replica's region, which goes to its neighbour. In the simulator that filled the neighbour's thread, and failed no pop.

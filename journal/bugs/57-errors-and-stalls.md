@@ -13,9 +13,10 @@ It made all its copies in one turn. And the upload window took any copy for a si
 A new copy runs out when its writes are due, as a first copy does. So a write is sent again if it has the 400 ms that a new one needs, and a pop if it has 650.
 A turn sends at most 4 MiB or 1,024 batches again, and nothing else goes to that shard until all are sent. A polite restart leaves the upload window as it is.
 
-**Cost.** A rebuild takes longer where writes would fail: 50 s for 29 in that run, and up to eight times as long if commits stay overdue for another reason. A shard without a majority waits 3 s for full speed.
+**Cost.** A rebuild takes longer where writes would fail: 55 s for 29 in that run, and up to eight times as long if commits stay overdue for another reason. A shard without a majority waits 3 s for full speed.
 Gateways dial detours that they do not come to need. A write that is sent again late can end as `UNKNOWN` where it would have been refused.
 With doubled RTTs, 16 polite restarts during a write of 4.5 MB gave 3 refusals and 3 `UNKNOWN`, where they had given 8 and 1.
+Drill 13 now fails no write, where it failed 10,775, but the 96 drills together are no better: six have refusals, where five did. Two of those six are new, and the two that we traced fail when a lane opens again.
 
 **Test.** For the rebuild, the tests in `stripe_rate.rs` and `overload::a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room`. For the gateway, `a_detour_is_dialled_while_replies_queue_up_before_writes_have_to_take_it`,
 `a_late_failover_takes_a_write_along_in_a_copy_that_runs_out_in_time_but_no_pop`, `a_backlog_goes_to_another_replica_in_order_over_several_turns` and
