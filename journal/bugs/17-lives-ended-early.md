@@ -51,7 +51,7 @@ while their shard has a due key. See `so_does_a_push_in_a_pipeline_across_shards
 It also found [another way for dates to move](new-starved-nodes-lengthen-lives.md).
 
 **A command could still find a key that was due, with no fault.** A pop or a read in a pipeline across shards did, and a push there if the life was shorter than its replica's lag. So did a script that made up the key's name,
-a write that had waited for 0.6 s, a `WATCH`, a parked `BLMOVE` with its destination, a read of that destination, and a read-only script. A job that was pushed so went with its list.
+a write that had waited for 0.6 s, a `WATCH` and its `EXEC`, a parked `BLMOVE` with its destination, a read of that destination, and a read-only script. A job that was pushed so went with its list.
 
 Now [one rule](../../docs/lives.md#keys-that-are-due) covers all writes: either the shard checks each key as the write comes to it, or the gateway has its replica's word that all keys have ended whose time was up when the write came.
 That replaced the time limit of 0.6 s, and the status in which replicas announced their next expiry. See `crates/sim/tests/cluster/due_keys.rs`.

@@ -217,3 +217,13 @@ fn nothing_is_refused_where_keys_expire_all_the_time() {
     }
     assert_eq!(stage.ask("GET @count"), "6");
 }
+
+/// As in Redis, a key that was over before the `WATCH` has not changed since.
+#[test]
+fn a_watch_of_a_key_whose_time_is_up_aborts_nothing() {
+    let mut stage = Stage::new();
+    stage.let_time_run_out();
+    let calls = stage.send(0, &["WATCH @list", "MULTI", "SET @key 1", "EXEC"]);
+    stage.answers(calls);
+    assert_eq!(stage.ask("EXISTS @key"), "1");
+}
