@@ -36,11 +36,12 @@ The two times are order times of shards that were not in touch, so wall clocks t
 The same goes for shards that come back from snapshots. One that was wrongly started on an excuse still loses to a shard that it knew of, as `trust-disk` warns.
 
 An independent check broke the first form of this rule twice. A stopped added shard gave up *all* its slots to restored shards that had merely started, so its live jobs were set aside for a backup's, though nothing had been
-written to them. And after a snapshot, a database other than 0 was parted between two shards. Now only changed slots are given up, and such a database goes whole. A slot does not record why it changed, so one in which a key
-has only expired counts too, if the shard has run any write.
+written to them. And after a snapshot, a database other than 0 was parted between two shards. Now only changed slots are given up, and such a database goes whole. At first a slot in which a key had only
+expired counted as changed too, so one lock that ended could cost the added shard a live queue. Each slot now records when a command or a move last changed it, in 8 more bytes of memory and of each checkpoint.
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_restore_of_some_shards_changes_no_owner_that_the_map_names`, `a_restore_of_both_sides_of_a_later_move_can_be_undone` and
 `a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too, and so are
 `an_added_shard_that_is_started_late_takes_no_slot_from_a_restored_cluster` and `an_added_shard_that_has_served_since_the_restore_keeps_its_slots_through_a_restart`. `disks/regrouping.rs` has the refusal on real processes.
 The later check added `an_added_shard_that_is_started_late_keeps_what_the_others_have_not_written_to` and `an_added_shard_that_is_started_late_yields_a_database_whole`.
+The expiry's test is `an_added_shard_that_is_started_late_keeps_a_slot_in_which_a_key_has_only_expired`.
 Default seeds now name a running shard in `--shard`.

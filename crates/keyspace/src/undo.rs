@@ -30,6 +30,7 @@ struct SavedKey {
     position: u64,
     entry: Result<Entry, AbsentKey>,
     slot_changed: u64,
+    slot_last_write: u64,
     slot_removed: u64,
     keyspace_changed: u64,
 }
@@ -51,6 +52,7 @@ impl SavedKey {
                 Err(_) => {}
             }
             slot.changed = self.slot_changed;
+            slot.last_write = self.slot_last_write;
             slot.removed = self.slot_removed;
         });
         keyspace.restore_changed(self.keyspace_changed);
@@ -82,6 +84,7 @@ impl UndoLog {
             position: place.position,
             entry: entry.ok_or_else(|| AbsentKey(place.key.into())),
             slot_changed: slot.changed,
+            slot_last_write: slot.last_write,
             slot_removed: slot.removed,
             keyspace_changed: keyspace.changed(),
         }));

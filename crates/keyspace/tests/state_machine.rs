@@ -49,7 +49,12 @@ fn copy_slot(from: &Keyspace, to: &mut Keyspace, slot: u16, since: u64) -> Resul
 
 fn summary(keyspace: &Keyspace, slot: u16) -> impl PartialEq + std::fmt::Debug + use<> {
     let totals = (keyspace.key_count(), keyspace.expiring_count(), keyspace.used_bytes());
-    (keyspace.slot_digest(slot), keyspace.slot_changed(slot), keyspace.next_expiry(), totals)
+    (
+        keyspace.slot_digest(slot),
+        [keyspace.slot_changed(slot), keyspace.slot_written(slot)],
+        keyspace.next_expiry(),
+        totals,
+    )
 }
 
 #[test]
