@@ -12,8 +12,13 @@ since its peers may still have those. Files that have not changed pass, so an ex
 That left two siblings: a reload could drop an authority while peers still showed certificates of it, or use one that a peer had not loaded. Open links keep their first certificates, so they cannot tell. A reload that changes the node's
 certificate or authorities now dials every other node with the new ones. It is refused if TLS fails where it did not with the old ones, or if it drops an authority and a node does not answer.
 
+A restart could still do both, and the node then ran on, cut off. So the data folder records which certificates the node last ran with, and a start with others dials every node too. It fails if so many refuse
+that one of its replicas could not start. If fewer do, it logs their names and goes on, since that is how a node whose key has leaked is shut out.
+
 **Cost.** A node with peers does not start if its certificate is not valid by its own date. An authority cannot be added and used in one reload. While a node is down, only a restart drops an authority. A reload of certificates waits up to 12 s for a node that hangs, and a SIGTERM waits behind it.
+A start with changed certificates waits as long. If all nodes get a new authority by restarts alone, the first ones fail until enough of the others have stopped.
 
-**Test.** `a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start` and `a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old`, in `crates/waybill/tests/deploying.rs`.
+**Test.** `a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start`, `a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old`
+and `a_start_is_refused_if_its_changed_certificates_would_cut_it_off`, in `crates/waybill/tests/deploying.rs`.
 
-An independent check read the reload's code and ran the second test ten times, and found nothing new. A start checks only the node's own files, so a restart can still drop an authority that a peer needs.
+An independent check read the reload's code and ran the second test ten times, and found nothing new.

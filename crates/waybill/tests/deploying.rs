@@ -590,6 +590,41 @@ fn a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old() {
     site.reload("a-0", "reloaded addresses");
 }
 
+/// The old authority is dropped too early, in a rolling restart.
+#[test]
+fn a_start_is_refused_if_its_changed_certificates_would_cut_it_off() {
+    let mut site = Site::found(4);
+    (2..=5).for_each(|host| set(&mut site.connect(host, Some("app")), "k"));
+    site.run("init --dir spare --region a=127.0.0.2").unwrap();
+    let authorities = site.path("certs/ca.pem");
+    let [old, new] = [&authorities, &site.path("spare/certs/ca.pem")]
+        .map(|file| fs::read_to_string(file).unwrap());
+    fs::write(&authorities, old + &new).unwrap();
+    ["a-0", "b-0", "c-0", "d-0"].iter().for_each(|it| site.reload(it, "reloaded addresses"));
+    fs::copy(site.path("spare/certs/ca.key"), site.path("certs/ca.key")).unwrap();
+    for name in ["a-0", "b-0", "c-0"] {
+        site.run(&format!("certify --config cluster.toml --name {name}")).unwrap();
+    }
+    site.reload("b-0", "reloaded addresses");
+
+    let both = fs::read_to_string(&authorities).unwrap();
+    fs::write(&authorities, &new).unwrap();
+    site.kill("a-0");
+    for _ in 0..2 {
+        site.start("a-0", "cluster.toml", "a-0");
+        assert_eq!(site.exit_code("a-0"), Some(1));
+        assert!(site.log("a-0").contains("this node and c-0, d-0 refuse each other"));
+    }
+
+    // One node that keeps the old authority, as if its key had leaked, is shut out.
+    fs::write(&authorities, both).unwrap();
+    site.reload("c-0", "reloaded addresses");
+    fs::write(&authorities, &new).unwrap();
+    site.start("a-0", "cluster.toml", "a-0");
+    set(&mut site.connect(2, Some("app")), "k");
+    assert!(site.log("a-0").contains("this node and d-0 refuse each other"));
+}
+
 #[test]
 fn only_its_owner_can_read_a_file_with_password_hashes() {
     let site = Site::init(1);
