@@ -323,17 +323,19 @@ fn a_script_that_goes_on_past_a_refusal_is_found() {
 fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'static str> {
     let plan = Plan { max_memory: 1 << 30, ..Plan::new(1, 3) };
     let mut script = Script::new(plan.clone());
-    let client = script.client(0);
+    let (client, mut failed) = (script.client(0), Vec::new());
     for (id, &(_, pause, _)) in failures.iter().enumerate() {
         script.wait(pause);
         let applied = (id + 1 == failures.len()).then(|| write("APPEND {0}a 1,"));
         let calls = script.send(client, [barrier()].into_iter().chain(applied).collect());
+        failed.push(calls.start);
         script.finish(calls);
     }
     script.wind_down().unwrap();
     let mut history = script.history.clone();
     (history.has_faults, history.connections[client].hold) = (true, millis(hold));
-    for (call, &(key, _, error)) in history.calls.iter_mut().zip(failures) {
+    for (id, &(key, _, error)) in failed.into_iter().zip(failures) {
+        let call = &mut history.calls[id];
         call.ask = write(format!("APPEND {key} never,"));
         call.answer.as_mut().unwrap().1 = Answer::Error(error.into());
     }
