@@ -1,6 +1,6 @@
 # 11. After a repeated restore, `undo-restore` put back the backup
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** A loop of `restore --replace` failed at its fourth node and was run again. `undo-restore` then reported success on every node, but three of them served the backup.
 Likewise a repeated loop of `undo-restore`, or one on a node that had had no data, went back to whatever an earlier restore had left there.
@@ -16,9 +16,14 @@ But its shard can know. If the restore had run, the disk that is put back is mar
 
 A second fix demanded the id whenever the shard had run. Another check found that this broke the command as it is used, with one line for all nodes.
 
-Each shard answers for itself. If the command is run for a whole shard that the mistaken restore never touched, and that was rightly restored within the day, it undoes that restore and says so. `--to` takes that back.
+The command could also be run for a whole shard that the mistaken restore never touched, and that was rightly restored within the day. It then undid that restore.
+So a restored shard now says so in the map of owners, before it answers another shard or serves. A shard that has heard that of another since its own first write is undone only with `--shard` or `--id`.
+
+**What is open.** If the mistaken restore was never started, the other shard has heard nothing. Its disks and the command are then those of a rightful undo, so it undoes its restore and says so. `--to` takes that back.
+Only demanding `--shard` of every undo would end this, and that breaks the documented command as demanding the id did.
 
 **Cost.** The first start after an undo without ids needs every replica of the shard. If one is gone, the undo must be repeated with each node's id. It also needs the id if the earlier log cannot be read.
+In a cluster of several shards, an undo with neither option loads the shard's data, and a restored shard starts a commit or two later.
 
-**Test.** In `crates/waybill/tests/disks/foundings.rs`: `an_undo_goes_back_to_before_a_repeated_restore_and_guesses_nothing`, `a_majority_that_undoes_the_wrong_restore_serves_nothing_and_can_take_that_back`, and the three
-tests beside them whose names begin with `an_undo_`. The simulator has no folders.
+**Test.** In `crates/waybill/tests/disks/foundings.rs`: `an_undo_goes_back_to_before_a_repeated_restore_and_guesses_nothing`, `a_majority_that_undoes_the_wrong_restore_serves_nothing_and_can_take_that_back`, and the
+tests beside them whose names begin with `an_undo_`. The `known_bug_11_` test there is expected to fail. The simulator has no folders.
