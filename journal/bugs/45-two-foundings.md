@@ -1,6 +1,6 @@
 # 45. Two replicas end in different foundings, and never commit
 
-**Fixed.**
+**Fixed in part.** No write is at risk any more.
 
 **How it showed.** In `waybill-sim order --replay 13131564` at `3a93944a`, both disks of a shard of two are lost before any commit, and one comes back with only its mark.
 
@@ -12,7 +12,10 @@ made a founder of a new, formed disk. That then bore witness to the start of a s
 **Fix.** A disk takes a founding only on answers to its own challenge, whether its peers are empty, marked or founded. A marked disk may found the shard on this disk's answer. So once a lane that has shown a mark shows another disk,
 this disk asks that lane anew, and a late answer from the lane's earlier disk cannot draw it into the earlier founding.
 
+**What is open.** If `form` is run again on one disk of four in the very round trip of the founding, and links fail just so, two disks can end in each of two foundings. Neither ever starts, so nothing has been written: empty the folders and form them again.
+A disk could refuse a founding that lists a mark which it knows to be gone. But it forgets that at a restart, and a shard of three would then stay stuck where it now recovers. The cure is for disks to log what they have answered, and no time was left for that.
+
 **Cost.** A founding takes up to one more round trip, and a disk that learns of it from a peer takes one more again. Empty and marked disks send a message that they did not send before.
 The golden scripts begin 10 ms later for that, and tell the same stories.
 
-**Test.** `an_old_message_from_an_empty_disk_founds_nothing` and the tests after it, in `crates/sim/tests/foundings.rs`.
+**Test.** `an_old_message_from_an_empty_disk_founds_nothing` and the tests after it, in `crates/sim/tests/foundings.rs`. The `known_bug_45_` test there is expected to fail.
