@@ -16,6 +16,6 @@ this disk asks that lane anew, and a late answer from the lane's earlier disk ca
 A disk could refuse a founding that lists a mark which it knows to be gone. But it forgets that at a restart, and a shard of three would then stay stuck where it now recovers. The cure is for disks to log what they have answered, and no time was left for that.
 
 **Cost.** A founding takes up to one more round trip, and a disk that learns of it from a peer takes one more again. Empty and marked disks send a message that they did not send before.
-The golden scripts begin 10 ms later for that, and tell the same stories.
+The golden scripts begin 10 ms later for that, and tell the same stories. Four scenes of the simulator rested on the moment of the founding or on the dice that it used up, and were changed to allow for that.
 
 **Test.** `an_old_message_from_an_empty_disk_founds_nothing` and the tests after it, in `crates/sim/tests/foundings.rs`. The `known_bug_45_` test there is expected to fail.

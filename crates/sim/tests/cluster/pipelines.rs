@@ -5,9 +5,9 @@ use std::time::Duration;
 use cluster::ReadProof;
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge;
-use waybill_sim::system::{Feature, Features, Plan, World};
+use waybill_sim::system::{Feature, Features, Plan, Side, World};
 
-use crate::script::{Script, millis, read, write};
+use crate::script::{Script, millis, raw, read, write};
 
 /// Appends to each tag in turn.
 fn appends(tags: &[String], count: usize) -> Vec<Ask> {
@@ -284,12 +284,20 @@ fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
         let (mut script, _, _, failed) = begin(reads);
         script.finish(failed.clone());
         let error_arrives = script.history.calls[failed.start].answered();
-        // Some of these fall within the turn that writes the error.
-        (0..12).try_for_each(|step| {
+        // Some of these may fall within the turn that writes the error. That can take no time at all,
+        // so in the last a new client's command waits for the same turn.
+        (0..12).map(Some).chain([None]).try_for_each(|step| {
             let (mut script, client, tag, _) = begin(reads);
             take_rules_out();
-            let wait = error_arrives - Duration::from_micros(200 + 5 * step) - script.now();
+            let lead = step.map_or(millis(2), |it| Duration::from_micros(200 + 5 * it));
+            let wait = error_arrives - lead - script.now();
             script.run_for(wait)?;
+            if step.is_none() {
+                script.stall_thread(0, Side::Gateway, millis(3));
+                raw(&mut script, 0, "PING".into());
+                // By then the turn has read that command and advanced, and has yet to write.
+                script.run_for(Duration::from_micros(3320))?;
+            }
             script.suspend(0, millis(500));
             script.heal();
             script.wait(100);
