@@ -142,6 +142,19 @@ fn a_large_read_between_two_writes_stays_out_of_the_log() {
     assert!(sent.any(|(_, request)| matches!(request, Request::Read(_))));
 }
 
+/// Cluster seed 17000281.
+#[test]
+fn a_read_between_two_writes_is_not_called_an_unknown_write_when_its_batch_is_given_up() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "INCR bar\r\nGET bar\r\nINCR bar\r\n");
+    assert!(rig.wait(client, 5).is_empty());
+    let first = wire::OpId { seq: 2, index: 0 };
+    let restart = wire::Outcomes { number: 1 << 32, first, is_restart: true, ..Default::default() };
+    rig.respond(NEAR[0], wire::Response::Outcomes(restart));
+    assert_eq!(rig.wait(client, 100), ["-UNKNOWN", "-TRYAGAIN", "-UNKNOWN"]);
+}
+
 #[test]
 fn a_pop_is_not_refused_for_load_that_ended_while_a_blocking_pop_held_it_up() {
     let mut rig = Rig::new();
