@@ -51,9 +51,11 @@ impl WallWatch {
     /// Notes both clocks, and says what they show since the last note.
     pub fn read(&mut self, mono: Nanos, wall: Nanos) -> Option<Slip> {
         let gain = Readings { mono, wall }.gain_since(self.last);
+        // A wall clock that has been set back can hide a standstill of any length.
+        let is_set_back = wall < self.last.wall && gain > JUMP_BEYOND;
         let slip = match self.shows_jump(mono, wall) {
             true => Some(Slip::Jumped(gain.min(mono - self.last.mono))),
-            false => (gain < -JUMP_BEYOND).then_some(Slip::MayHaveStood),
+            false => (gain < -JUMP_BEYOND || is_set_back).then_some(Slip::MayHaveStood),
         };
         self.note(mono, wall);
         slip

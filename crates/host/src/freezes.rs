@@ -2,14 +2,14 @@
 //!
 //! Its monotonic clock then stood still, so its `latest` bound is too early: a read would be stale, and a write or
 //! a subscription placed in the past. If its wall clock shows the gap, nothing is ordered until its peers have
-//! answered again. A step of the wall clock looks the same, and costs that round trip too. Either thread may be the
-//! first to run after a freeze, so each compares the two clocks for itself.
+//! answered again. A step ahead of the wall clock looks the same, and a step back can hide any gap, so both cost
+//! that round trip too. Either thread may be the first to run after a freeze, so each compares the two clocks for itself.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use clock::Proof;
-use wire::Request;
+use wire::{Request, Time};
 
 use crate::{Link, MachineTime};
 
@@ -34,8 +34,8 @@ switch::rules!(Rule);
 /// The gateway's own watch.
 #[derive(Default)]
 pub struct LeapWatch {
-    /// The wall clock less the monotonic one, at the last turn.
-    lead: Option<i128>,
+    /// The wall clock at the last turn, and its lead on the monotonic one.
+    last: Option<(Time, i128)>,
     unanswered_leap: Option<Duration>,
 }
 
@@ -43,7 +43,11 @@ impl LeapWatch {
     /// Whether the replica side has compared the two clocks since their last leap, and still gives a proof.
     pub fn trusts(&mut self, proof: &Proof, MachineTime { mono, wall }: MachineTime) -> bool {
         let lead = i128::from(wall.nanos()) - mono.as_nanos() as i128;
-        if self.lead.replace(lead).is_some_and(|former| lead - former > LEAP_BEYOND) {
+        let has_leapt = |(former_wall, former_lead): (Time, i128)| {
+            let gain = lead - former_lead;
+            gain > LEAP_BEYOND || wall < former_wall && gain < -LEAP_BEYOND
+        };
+        if self.last.replace((wall, lead)).is_some_and(has_leapt) {
             self.unanswered_leap = Some(mono);
         }
         self.unanswered_leap.take_if(|leap| proof.is_renewed_since(*leap));

@@ -846,13 +846,22 @@ fn a_node_that_has_lost_the_time_keeps_no_bound() {
 /// Cluster seed 2247. The jump is shorter than the RTTs, so the new measurements overlap the old.
 #[test]
 fn a_short_jump_leaves_no_narrow_and_wrong_offset() {
-    assert_needs(Rule::NarrowOverlapsAreDropped, "ahead of the right time", || {
+    let after = |jump: fn(&mut World) -> Verdict| {
         let mut world = running(3, 1)?;
         world.is_judged = |_| false;
-        jump_unseen(&mut world, &[0], 60 * MILLISECOND)?;
+        jump(&mut world)?;
         world.run(10 * SECOND)?;
         let lead = world.ahead(0).unwrap() - world.ahead(1).unwrap();
         expect(lead.abs() < 2 * MILLISECOND, "node 0 stays ahead of the right time")
+    };
+    // A wall clock that goes back makes its node measure afresh. One that jumps too shows nothing.
+    assert_needs(Rule::NarrowOverlapsAreDropped, "ahead of the right time", || {
+        after(|world| jump_unseen(world, &[0], 60 * MILLISECOND))?;
+        after(|world| {
+            world.jump_monotonic(0, 60 * MILLISECOND);
+            world.nodes[0].wall_error += 60 * MILLISECOND;
+            Ok(())
+        })
     });
 }
 
