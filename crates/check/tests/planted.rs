@@ -173,6 +173,7 @@ fn a_redirect_that_breaks_its_rules() {
     plant(&[Errors], "1<*|> 0-1 INCR {a}counter = MOVED");
     plant(&[Errors], "1<*|+> 0-1 INCR {a}counter = MOVED");
     plant(&[Errors], "1* 0-1 <|WB.ONCE id >INCR {a}counter = MOVED");
+    plant(&[Errors], "1* 0-1 <GET {a}counter = MOVED; |>WB.ONCE id INCR {a}counter = MOVED");
     plant(&[Pipelines], "1* 0-1 INCR {a}counter = MOVED; INCR <{b}|{a}>counter = 1");
     plant(&[Pipelines], "1* 0-1 INCR <{b}|{a}>counter = -TRYAGAIN; INCR {a}counter = MOVED");
 }

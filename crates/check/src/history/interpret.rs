@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Access, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Answer, Ask, Batch, Call, Tie, Via};
+use crate::record::{Answer, Ask, Batch, Call, Micros, Tie, Via};
 
 /// What carries over from one batch to a later one.
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub(super) struct Memory {
     fuses: FxHashMap<u32, FxHashSet<KeyId>>,
     /// By id: the operation, its command, and its first answer.
     once: FxHashMap<String, (OpId, String, Option<Answer>)>,
+    /// The connections that have got a `MOVED`.
+    pub(super) redirected: FxHashSet<(u32, u32, Micros)>,
 }
 
 fn parse(text: &str) -> Result<Command<'_>> {

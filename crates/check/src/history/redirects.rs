@@ -29,12 +29,15 @@ impl History {
                 }
                 continue;
             }
+            let is_first = self.memory.redirected.insert((batch.client, batch.node, batch.opened));
             match (batch.via, ask) {
                 (Via::Gateway, _) => report(Oddity::Reply, "on the plain address"),
                 (Via::Redirect, _) if !may_have_moved => {
                     report(Oddity::Reply, "from the node that it was sent to")
                 }
-                (_, Ask::Once(..)) => report(Oddity::Reply, "under WB.ONCE"),
+                (_, Ask::Once(..)) if is_first => {
+                    report(Oddity::Reply, "under WB.ONCE, with no redirect ahead of it")
+                }
                 (_, Ask::Transaction { .. }) if is_watching => report(Oddity::Reply, "after WATCH"),
                 _ if is_write && failed_slots.contains(&slot) => {
                     report(Oddity::Pipeline, "behind a failed write to its slot");

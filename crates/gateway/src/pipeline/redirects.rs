@@ -2,15 +2,19 @@
 //!
 //! A client repeats a command that got `MOVED` at the other node. If this node served a later command
 //! of the same pipeline itself, that one would take effect first. So once a shard's command is
-//! redirected, those behind it are redirected too, or refused if they cannot be. A first redirect is
-//! only advice, so it is not given if it is known to cause such a refusal.
+//! redirected, those behind it are redirected too, or refused if they cannot be.
+//!
+//! A refused write cuts its pipeline like any failure, which is dear for a connection that pipelines. But a
+//! first redirect is only advice. So such a connection is never sent away if it has already had a write served
+//! that would rather stay. If it was sent away first, its `WB.ONCE`s are sent after it.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use cluster::{ShardId, SlotMap};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::command::Command;
 use super::queue::Queue;
 use super::report::{Report, Traffic};
 
@@ -44,6 +48,12 @@ pub struct Redirects {
     /// For each shard, the number of its last command that must be served here, of those below `seen`.
     staying: FxHashMap<ShardId, u64>,
     seen: u64,
+    /// The shards from which it has ever been sent away.
+    left: FxHashSet<ShardId>,
+    /// It has sent a write that no first redirect would be given to, and that was not sent away.
+    has_stayed: bool,
+    /// A command has been refused behind the redirects that still count. More of them would prolong that.
+    has_refused: bool,
 }
 
 /// The numbers of a scope's first and last redirected command, while the last one's reply has not left.
@@ -59,12 +69,40 @@ impl Redirects {
     pub fn note(&mut self, shard: ShardId, slot: u16, number: u64, waiting_since: Duration) {
         if waiting_since >= self.last_told + PIPELINE_LASTS && self.untold.is_empty() {
             self.told.clear();
+            self.has_refused = false;
         }
+        self.left.insert(shard);
         for scope in [Scope::Shard(shard), Scope::Slot(slot), Scope::All] {
             let known = self.untold.get(&scope);
             let first = known.map_or(number, |known| known.first.min(number));
             let last = known.map_or(number, |known| known.last.max(number));
             self.untold.insert(scope, Untold { first, last, report: Report::Queued });
+        }
+    }
+
+    /// The command has not been redirected.
+    #[inline]
+    pub fn note_kept(&mut self, command: &Command, is_refused: bool) {
+        self.has_stayed |= command.plan().is_write() && !command.plan().may_be_redirected();
+        self.has_refused |= is_refused;
+    }
+
+    /// Whether the command may be sent to its shard's home. `is_behind` says that a redirect is ahead of it.
+    pub fn may_send(
+        &self,
+        command: &Command,
+        shard: ShardId,
+        is_behind: bool,
+        has_pipelined: bool,
+    ) -> bool {
+        if command.has_waited() {
+            // A pop that has parked would lose its place in line.
+            false
+        } else if command.plan().may_be_redirected() {
+            !(has_pipelined && self.has_stayed && self.left.is_empty())
+        } else {
+            let has_lead = is_behind || !self.has_stayed && self.left.contains(&shard);
+            command.plan().may_follow_redirect() && has_pipelined && has_lead && !self.has_refused
         }
     }
 

@@ -1,11 +1,9 @@
 //! What follows a `MOVED`, where a golden script would be too large.
 
-use std::time::Duration;
-
-use waybill_gateway::Entrance;
+use waybill_gateway::{ClientId, Entrance};
 use wire::{Response, Status};
 
-use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND, open};
+use crate::rig::{FIRST, NEAR, Rig, SECOND, open};
 
 #[test]
 fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {
@@ -18,97 +16,137 @@ fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {
     assert!(!rig.gateway.wants_input(client));
     assert_eq!(rig.wait(client, 600).len(), 12_001);
 
-    rig.send(client, &format!("UNWATCH\r\nWB.ONCE {FIRST} INCR {FIRST}\r\n"));
+    rig.send(client, &format!("UNWATCH\r\nPUBLISH {FIRST} news\r\n"));
     assert_eq!(rig.wait(client, 100), ["+OK", "-TRYAGAIN"]);
     assert!(rig.submits.iter().all(|(replica, _)| *replica != NEAR[0]));
 }
 
-/// The refusal of the last write reopens a cut that had ended before the redirected one came.
+/// The redirect is decided before the write behind it is refused, and leaves after that.
 #[test]
 fn a_redirect_is_not_taken_back_for_a_failure_behind_it() {
-    let mut rig = Rig::in_cluster();
-    let client = rig.client_at(Entrance::Cluster);
-    let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
-    rig.send(client, &format!("INCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["-MOVED"]);
-    rig.send(client, &format!("PING\r\n{once}INCR {SECOND}\r\n"));
-    assert_eq!(rig.wait(client, 100), ["+PONG", "-TRYAGAIN"]);
-    rig.send(client, &format!("INCR {FIRST}\r\n{once}"));
-    rig.wait(client, 1);
+    let (mut rig, client) = sent_away();
+    rig.send(client, &format!("INCR {SECOND}\r\nINCR {FIRST}\r\nPUBLISH {FIRST} news\r\n"));
+    assert!(rig.wait(client, 1).is_empty());
     rig.count(NEAR[1], 1);
     assert_eq!(rig.wait(client, 100), [":1", "-MOVED", "-TRYAGAIN"]);
 }
 
-/// Whether a connection that pipelines is served again within `millis` of a refusal behind a redirect.
-fn is_served_again(millis: u64, after_redirect: fn(&mut Rig)) -> bool {
+const ONCE: &str = "WB.ONCE bar INCR bar\r\n";
+
+fn start() -> (Rig, ClientId) {
     let mut rig = Rig::in_cluster();
     let client = rig.client_at(Entrance::Cluster);
-    rig.open(FAR, Duration::from_millis(60));
+    (rig, client)
+}
+
+/// Returns a connection that pipelines, and has just been sent to the first shard's home.
+fn sent_away() -> (Rig, ClientId) {
+    let (mut rig, client) = start();
     rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
     assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
-    after_redirect(&mut rig);
-    // It has many callers, and is never silent.
-    let mut refusals = 0;
-    let is_served = (0..millis / 5).any(|_| {
-        rig.send(client, &format!("WB.ONCE {FIRST} INCR {FIRST}\r\n"));
-        refusals += rig.wait(client, 5).len();
-        !rig.submits.is_empty()
-    });
-    assert!(refusals >= 90);
-    is_served
+    (rig, client)
 }
 
-#[test]
-fn a_redirect_with_no_fault_keeps_no_slot_refused_for_long() {
-    assert!(is_served_again(1200, |_| {}));
-    assert!(is_served_again(1200, |rig| {
-        rig.respond(NEAR[0], Response::Status(Status { node_is_stopping: true, ..open() }));
-        rig.advance();
-        rig.gateway.handle_link_down(rig.now, NEAR[0]);
-    }));
+fn has_written_to_first_shard(rig: &Rig) -> bool {
+    rig.submits.iter().any(|(replica, _)| *replica != NEAR[1])
 }
 
-#[test]
-fn a_home_that_fails_behind_a_redirect_cuts_the_pipeline_like_any_fault() {
-    assert!(!is_served_again(19_000, |rig| rig.gateway.handle_link_down(rig.now, NEAR[0])));
-}
-
-/// The node cannot tell that the second write comes from a client which has repeated the first.
-#[test]
-#[should_panic(expected = "known bug")]
-fn known_bug_a_home_that_stops_just_behind_a_redirect_fails_no_write() {
-    let mut rig = Rig::in_cluster();
-    let client = rig.client_at(Entrance::Cluster);
-    rig.open(FAR, Duration::from_millis(60));
-    rig.increment(client, FIRST);
-    assert_eq!(rig.wait(client, 100), ["-MOVED"]);
+fn stop_home(rig: &mut Rig) {
     rig.respond(NEAR[0], Response::Status(Status { node_is_stopping: true, ..open() }));
+    rig.advance();
+    rig.fail_over();
+}
+
+#[test]
+fn a_once_follows_a_redirect_however_long_its_pipeline_pauses() {
+    let (mut rig, client) = sent_away();
+    for pause in [30, 1300, 40_000, 1] {
+        rig.send(client, ONCE);
+        assert_eq!(rig.wait(client, pause), ["-MOVED"]);
+    }
+    assert!(!has_written_to_first_shard(&rig));
+}
+
+/// Its other callers write to a sound slot, so one of its replies is always queued behind a commit.
+#[test]
+fn a_shared_connection_is_refused_nothing_behind_a_redirect() {
+    let (mut rig, client) = sent_away();
+    let mut replies = Vec::new();
+    for round in 1..=500_u64 {
+        rig.send(client, &format!("{ONCE}INCR {SECOND}\r\n"));
+        replies.extend(rig.wait(client, 10));
+        if round > 10 {
+            rig.count(NEAR[1], round - 10);
+        }
+    }
+    assert_eq!(replies[..960], ["-MOVED", ":1"].repeat(480));
+    assert!(!has_written_to_first_shard(&rig));
+}
+
+/// Its client may not know where such a write belongs, and so would go on sending it here.
+#[test]
+fn a_connection_that_pipelines_writes_which_stay_is_never_sent_away() {
+    for staying in ["WB.ONCE foo INCR foo", "PUBLISH foo news"] {
+        let (mut rig, client) = start();
+        rig.send(client, &format!("{staying}\r\n{staying}\r\n"));
+        rig.wait(client, 2000);
+        rig.increment(client, FIRST);
+        assert_eq!(rig.wait(client, 100), [""; 0], "{staying}");
+        assert!(has_written_to_first_shard(&rig));
+    }
+}
+
+/// To serve it would let it pass the first writes, if they are of its pipeline.
+#[test]
+fn a_connection_that_was_sent_away_first_goes_on_being_sent_away() {
+    let (mut rig, client) = sent_away();
+    rig.send(client, "WB.ONCE foo INCR foo\r\n");
+    rig.wait(client, 1);
+    rig.count(NEAR[1], 1);
+    assert_eq!(rig.wait(client, 2000), [":1"]);
     rig.increment(client, FIRST);
-    let replies = rig.wait(client, 100);
-    assert!(replies.is_empty(), "known bug: the write got {replies:?}");
+    assert_eq!(rig.wait(client, 1), ["-MOVED"]);
+}
+
+/// Each `MOVED` for a `WB.ONCE` would keep the read refused for another half second.
+#[test]
+fn a_once_stops_following_once_something_else_is_refused() {
+    let (mut rig, client) = sent_away();
+    let mut send = |millis| {
+        rig.send(client, &format!("MGET {FIRST} {SECOND}\r\n{ONCE}"));
+        rig.wait(client, millis)
+    };
+    assert_eq!(send(400), ["-TRYAGAIN"; 2]);
+    assert_eq!(send(200), ["-TRYAGAIN"; 2]);
+    assert_eq!(send(200), [""; 0], "the read should have been sent to the shards");
+}
+
+#[test]
+fn a_write_that_is_refused_behind_a_redirect_cuts_its_pipeline_like_any_failure() {
+    for lose_home in [stop_home, Rig::fail_over] {
+        for (late_by, passes) in [(50, false), (1300, false), (9900, false), (10_400, true)] {
+            let (mut rig, client) = sent_away();
+            lose_home(&mut rig);
+            rig.send(client, ONCE);
+            assert_eq!(rig.wait(client, late_by), ["-TRYAGAIN"]);
+            rig.send(client, ONCE);
+            rig.wait(client, 100);
+            assert_eq!(has_written_to_first_shard(&rig), passes, "{late_by} ms");
+        }
+    }
 }
 
 /// A write is refused behind a redirect, and the refusal of the next one to its slot waits behind `slow`
 /// for over a second. A third write, which is sent meanwhile, must be refused too.
 fn assert_no_hole_behind(slow: &str) {
-    let mut rig = Rig::in_cluster();
-    let client = rig.client_at(Entrance::Cluster);
-    rig.open(FAR, Duration::from_millis(60));
-    let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
-    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
-    rig.send(client, &format!("{once}{slow}\r\n{once}"));
+    let (mut rig, client) = sent_away();
+    stop_home(&mut rig);
+    rig.send(client, &format!("{ONCE}{slow}\r\n{ONCE}"));
     assert_eq!(rig.wait(client, 1300).len(), 1);
-
-    rig.send(client, &once);
+    rig.send(client, ONCE);
     let replies = rig.wait(client, 4000);
-    assert!(rig.submits.iter().all(|(replica, _)| *replica == NEAR[1]), "it left a hole");
+    assert!(!has_written_to_first_shard(&rig), "it left a hole");
     assert_eq!(replies[1..], ["-TRYAGAIN"; 2]);
-
-    // Its pipeline is over, and it met no fault in this slot.
-    rig.send(client, &once);
-    rig.wait(client, 100);
-    assert!(rig.submits.iter().any(|(replica, _)| *replica != NEAR[1]));
 }
 
 #[test]
@@ -121,44 +159,27 @@ fn refusals_behind_a_redirect_last_while_one_waits_behind_a_read() {
     assert_no_hole_behind(&format!("GET {SECOND}"));
 }
 
-/// To the node, this client has read its refusal and sends the write again.
-#[test]
-#[should_panic(expected = "bug 13")]
-fn known_bug_13_a_pipeline_that_pauses_behind_a_redirect_has_no_hole() {
-    let mut rig = Rig::in_cluster();
-    let client = rig.client_at(Entrance::Cluster);
-    rig.open(FAR, Duration::from_millis(60));
-    let once = format!("WB.ONCE {FIRST} INCR {FIRST}\r\n");
-    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
-    rig.send(client, &once);
-    assert_eq!(rig.wait(client, 1300), ["-TRYAGAIN"]);
-
-    rig.send(client, &once);
+/// Sends a write this long after one that got `MOVED`, when its home has stopped. Returns whether it is served.
+fn is_served_behind_a_stop(millis: u64) -> bool {
+    let (mut rig, client) = start();
+    rig.increment(client, FIRST);
+    assert_eq!(rig.wait(client, millis), ["-MOVED"]);
+    stop_home(&mut rig);
+    rig.increment(client, FIRST);
     rig.wait(client, 100);
-    assert!(rig.submits.is_empty(), "bug 13: the tail passed the refused write");
+    has_written_to_first_shard(&rig)
 }
 
-/// Its other callers write to a sound slot, so one of its refusals is always queued behind a commit.
+/// The node cannot tell that the second write comes from a client which has repeated the first.
 #[test]
 #[should_panic(expected = "known bug")]
-fn known_bug_a_redirect_with_no_fault_keeps_no_slot_of_a_shared_connection_refused_for_long() {
-    let mut rig = Rig::in_cluster();
-    let client = rig.client_at(Entrance::Cluster);
-    rig.open(FAR, Duration::from_millis(60));
-    rig.send(client, &format!("INCR {FIRST}\r\nINCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["-MOVED"; 2]);
-    let mut replies = Vec::new();
-    for round in 1..=500_u64 {
-        rig.send(client, &format!("WB.ONCE {FIRST} INCR {FIRST}\r\nINCR {SECOND}\r\n"));
-        replies.extend(rig.wait(client, 10));
-        if rig.submits.iter().any(|(replica, _)| *replica != NEAR[1]) {
-            return;
-        }
-        if round > 10 {
-            rig.count(NEAR[1], round - 10);
-        }
-    }
-    assert!(replies.iter().filter(|it| *it == ":1").count() > 480, "the sound slot has failed");
-    panic!("known bug: it is still refused after 5 s");
+fn known_bug_a_home_that_stops_just_behind_a_redirect_fails_no_write() {
+    assert!(is_served_behind_a_stop(100), "known bug: the write is refused");
+}
+
+/// Nor can it tell that this one is the tail of a pipeline.
+#[test]
+#[should_panic(expected = "bug 13")]
+fn known_bug_13_a_pipeline_that_pauses_behind_a_redirect_keeps_its_order_if_the_home_stops() {
+    assert!(!is_served_behind_a_stop(600), "bug 13: the tail passed the redirected write");
 }

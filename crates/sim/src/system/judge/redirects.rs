@@ -26,8 +26,8 @@ const REDIRECT_LASTS: Duration = Duration::from_millis(750);
 /// A node leaves a socket unread once this much of its input is waiting.
 const BACKLOG_BYTES: usize = 64 << 10;
 
-/// A write that is refused behind a redirect cuts its pipeline for a second.
-const CUT_LASTS: Duration = Duration::from_millis(1250);
+/// A write that is refused behind a redirect cuts its pipeline like any other failure, for up to 31 s.
+const CUT_LASTS: Duration = Duration::from_millis(31_250);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut strict_connections = BTreeSet::new();
@@ -147,7 +147,14 @@ fn kinship(history: &History, model: &Model, redirected: &Call, later: &Call) ->
 fn check_target(history: &History, model: &Model, plan: &Plan, id: CallId, key: &str) -> Verdict {
     let (call, described) = (&history.calls[id], || history.describe(id));
     let connection = history.connections[call.connection];
-    let must_stay = matches!(call.ask, Ask::Once(..) | Ask::Transaction { guard: Some(_), .. });
+    let mut ahead = history.calls[..id].iter().filter(|it| it.connection == call.connection);
+    let must_stay = match call.ask {
+        Ask::Once(..) => {
+            !ahead.any(|it| it.is_redirected() && kinship(history, model, it, call) > Kinship::None)
+        }
+        Ask::Transaction { guard: Some(_), .. } => true,
+        _ => false,
+    };
     promise!("redirects", connection.is_cluster && !must_stay, "it must stay: {}", described());
     let (slot, region) = (slot_of(key.as_bytes()), plan.region(connection.node));
     let owners = believed_owners(history, model, call, key, call.answered());
