@@ -1,6 +1,6 @@
 # A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more
 
-**Fixed in part.** A jump of many minutes still fails a held `WB.ONCE` that has yet to be sent. Nothing is lost.
+**Fixed.**
 
 **How it showed.** In an independent check, one region's monotonic clocks jumped by two hours. The 26 held writes in flight there got `UNKNOWN`. Their three connections were then refused 289 later writes, although those were held too.
 
@@ -8,16 +8,16 @@
 
 **Fix.** A skip of the node's clock does not count towards a hold. The wall clock is not asked, since both clocks can jump together.
 
-The node cannot at first tell a jump from a pause, in which a shard forgets ids and sessions. So after a jump of 5 minutes it still refuses a `WB.ONCE` that it has yet to send.
-That answer is true. To wait for a replica's time before giving it has not been tried.
+The node cannot at first tell a jump from a pause, in which a shard forgets ids. So a jump of 5 minutes still failed a `WB.ONCE` that had yet to be sent. But after a skip no write leaves until a replica
+has told the time again, and ids age by that order time. So the node now counts only as much of a skip as order time has moved on. If what it is told is stale, so is the deadline of its copy, which the shard then rejects.
 
 A skip does not count towards the 45 minutes of silence after which a node gives up its blocked pops either. A shard that has really forgotten them says so at their next renewal.
 
 An independent check paused a node for 30 s, 400 s, 50 minutes and over two hours in the simulator. Held writes were in flight or unsent, and a `WB.ONCE` was repeated elsewhere. Nothing was applied twice, and no job was lost:
-a shard refuses a batch that is older than its memory, and the age of an id still includes the pause.
+a shard refuses a batch that is older than its memory, and the age of an id still includes the pause. That was before the change for `WB.ONCE`.
 
 **Cost.** A real pause of the node lengthens the holds that are running by as much. A jump of under half a second still counts.
 
 **Test.** `holds::a_jump_of_the_monotonic_clock_takes_nothing_from_a_hold` in the gateway's tests, and `pipelines::held_writes_outlast_a_jump_of_their_nodes_clocks` in the simulator.
-The simulator, `waybill check` and the audit no longer excuse other held writes for a jump. `holds::a_pop_that_is_blocked_outlasts_a_jump_of_hours` shows the blocked pop.
-`known_bug_a_held_once_that_is_unsent_outlasts_a_jump_of_minutes` is expected to fail.
+The simulator, `waybill check` and the audit no longer excuse a held write for a jump. `holds::a_pop_that_is_blocked_outlasts_a_jump_of_hours` shows the blocked pop.
+`holds::a_held_once_that_is_unsent_outlasts_a_jump_of_minutes` and `…_does_not_outlast_a_pause_of_minutes` show the `WB.ONCE`.

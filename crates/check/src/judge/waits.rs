@@ -80,11 +80,9 @@ impl Judge<'_> {
     }
 
     fn gave_up_early(&self, op: &Op) -> bool {
-        // After a long jump, a node cannot tell whether the shard remembers an id.
-        let jump = op.is_once.then_some(&Kind::ClockMonotonic);
         let is_excuse = |fault: &Window| {
             fault.nodes.contains(self.history.node(op))
-                && ENDS_HOLDS.iter().chain(jump).any(|kind| kind.name() == fault.kind)
+                && ENDS_HOLDS.iter().any(|kind| kind.name() == fault.kind)
         };
         let spared = if op.outcome == Outcome::Refused { LAST_COMMIT } else { 0 };
         !op.got_no_reply

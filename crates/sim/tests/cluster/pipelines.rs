@@ -396,7 +396,8 @@ fn held_writes_outlast_a_jump_of_their_nodes_clocks() {
             script.wait(2000);
         }
         let writes = [format!("APPEND {tag}a 1,"), format!("RPUSH {tag}q i1")].map(write);
-        let writes = script.send(client, writes.into());
+        let once = Ask::Once(format!("{tag}1"), format!("APPEND {tag}a 2,"));
+        let writes = script.send(client, [&writes[..], &[once]].concat());
         script.wait(10);
         jump(&mut script, 0, Duration::from_secs(7200));
         script.wait(3000);

@@ -1,0 +1,71 @@
+//! Tells by order time how much of a skip of the monotonic clock has really passed.
+//!
+//! A skip may be a pause, in which shards forget `WB.ONCE` ids, or a jump, in which they forget nothing. After one,
+//! no copy of a write leaves until a replica has told the time again, and its deadline follows from that time or from
+//! the floor. So a command is no older than those say, for any copy that a shard can still apply.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use wire::Time;
+
+/// A command that is older than this many skips is charged with the earlier ones in full.
+const SKIPS_MAX: usize = 64;
+
+/// An order time, and the instant at which it held.
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Duration,
+    time: Time,
+}
+
+impl Reading {
+    fn run_to(self, now: Duration) -> Time {
+        self.time + now.saturating_sub(self.at)
+    }
+}
+
+struct Skip {
+    began: Reading,
+    ended: Duration,
+}
+
+#[derive(Default)]
+pub struct Jumps {
+    /// The time that was last told, and the furthest since the last skip. Neither runs on through a skip.
+    last: Option<Reading>,
+    furthest: Option<Reading>,
+    /// Oldest first.
+    skips: VecDeque<Skip>,
+}
+
+impl Jumps {
+    /// A replica that takes writes has told the time.
+    pub fn note_time(&mut self, now: Duration, time: Time) {
+        let furthest = self.furthest.map_or(time, |it| time.max(it.run_to(now)));
+        self.last = Some(Reading { at: now, time });
+        self.furthest = Some(Reading { at: now, time: furthest });
+    }
+
+    pub fn note_skip(&mut self, now: Duration, length: Duration) {
+        let Some(last) = self.last else { return };
+        // If that was told after the skip, this may be too early, which only makes commands older.
+        let time = last.run_to(now) - length;
+        if self.skips.len() == SKIPS_MAX {
+            self.skips.pop_front();
+        }
+        let began = Reading { at: now.saturating_sub(length), time };
+        self.skips.push_back(Skip { began, ended: now });
+        self.last = Some(Reading { at: now, time });
+        self.furthest = self.last;
+    }
+
+    /// How much of the time since that instant has not passed by order time, which has reached `floor`.
+    pub fn since(&self, since: Duration, now: Duration, floor: Time) -> Duration {
+        let next = self.skips.iter().find(|skip| since <= skip.ended);
+        next.zip(self.furthest).map_or(Duration::ZERO, |(Skip { began, .. }, furthest)| {
+            let passed = furthest.run_to(now).max(floor).since(began.time);
+            now.saturating_sub(since.max(began.at)).saturating_sub(passed)
+        })
+    }
+}
