@@ -40,7 +40,7 @@ Such a command is redirected if it can be and the home is well. Otherwise it get
 But each `MOVED` must start the 500 ms again, or a pipeline could straddle their end, and a busy client would then never be served. A refusal
 does not start them again, and a refused write already cuts its own pipeline short.
 
-Three kinds of command are never redirected. The other node would know nothing of a `WATCH`, so a redirected `EXEC` would run
+Three kinds of command get no first redirect, though a `WB.ONCE` now [follows one](bugs/13-hole-in-a-pipeline.md#behind-a-redirect). The other node would know nothing of a `WATCH`, so a redirected `EXEC` would run
 unguarded. Not every client knows where `WB.ONCE` has its key. And a strict pipeline's order holds only on one connection.
 
 ## What the simulator found

@@ -65,7 +65,7 @@ and shards lost their majority. None of the 20,119 commands, pipelines and trans
 
 ## Coming back to the direct route
 
-`WB.ONCE` is never redirected, because go-redis, ioredis and Jedis would send it to any node and pay for a `MOVED`
+`WB.ONCE` gets [no first redirect](bugs/13-hole-in-a-pipeline.md#behind-a-redirect), because go-redis, ioredis and Jedis would send it to any node and pay for a `MOVED`
 most times. The price is that a worker which sends nothing else stays with a stand-in. We tried the examples without
 their periodic refresh, and commands were still being forwarded 30 s after the last node had returned. With it, the
 counters stand still within a few seconds.

@@ -83,7 +83,7 @@ The replicas now say so when the node is asked to stop. On real processes, at a 
 It used to get 60 `MOVED`, 96 `TRYAGAIN` and 24 answers. It now gets 48 answers and no error.
 
 The home's return had a twin: the stand-in redirected a command, and so had to refuse a `WB.ONCE` behind it. A first redirect is only advice, so the node now
-serves the pipeline up to the last such command that it has.
+serves the pipeline up to the last such command that it has, and [often all that follows](bugs/13-hole-in-a-pipeline.md#behind-a-redirect).
 
 What remains needs a `MOVED` that has been decided before the node can know better: the client was astray in the half second before the stop, or goes on
 sending what cannot be redirected. None of these was built.

@@ -18,15 +18,7 @@ Such a connection is refused in the failed slots for 10 s, by a count to which a
 pipeline. So the node holds each refusal back for up to 0.75 s. A client that waits for its replies falls silent exactly where its pipeline ends, and after half a second
 of silence it is served again. One that never waits is served after 20 to 21 s. Each second's failures have their own time, so a shard that stays down keeps no other shard's slots refused.
 
-An independent check found two new bugs in this, and both are fixed.
-
-- The `TRYAGAIN` that a cluster client can get behind a `MOVED` began those long refusals too, with no fault. In four moves, six ioredis clients that sent `WB.ONCE` gave their callers 1,043 errors, where they had given one.
-  Such refusals now end with their burst of input, as they used to, unless the node that the `MOVED` named has failed without notice. A redirect itself holds later commands back for only half a second.
-- The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. A burst that begins in the first 10 s now has 21 s of its own.
-
-The short refusals behind a `MOVED` left a hole of their own, which the simulator found at seed 3067, and again at default seed 16002302 of `46de2afb`. Both pass with the fix. The refusals ended after a second even if some were still queued behind a slow command,
-so a write that arrived before the refusal of an earlier one had left was applied. They now end early only once every refusal has left, and one more refusal takes that end back.
-Otherwise they have the same limit as those behind a fault. They can still end between two writes of a client that sends on for over a second, or pauses for 20 ms, without reading the refusals that it has been sent.
+The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. A burst that begins in the first 10 s now has 21 s of its own.
 
 We did not end the connection. On a plain close, redis-py and go-redis send the applied writes again. After a line that is not RESP, redis-py throws away the replies
 that it has, which lost 593 popped jobs, and Lettuce and node-redis hang.
@@ -48,31 +40,53 @@ The independent check holds this argument to be right. Even proof that a program
 For the same reason nothing proves that a client *has* read its error, so the refusals cannot safely be shorter. An acknowledgement is the host's. A repeat of the failed command is what a pipeline of
 `INCR`s or pops sends anyway. Only `WB.WRITES` is proof. It ends the refusals at once, and with `STRICT` there is no hole whatever the timing.
 
-We also weighed a challenge: hold refusals back for random times, and see whether the client falls silent and resumes just as they leave. That would show that it has read the first error.
-But the refusals would then end early in a *later* pipeline that pauses for half a second, which is safe today. So the refusals are as long as they were.
+We also weighed a challenge: hold refusals back for random times, and see whether the client falls silent and resumes just as they leave. A client that keeps a fixed number of commands in flight passes it
+every time, in the middle of one pipeline, while its caller has seen no reply. So the refusals are as long as they were.
 The audit [charges them to the fault](../../audit/README.md#what-a-polite-stop-is-not-charged-with) behind their first error.
 
-**A tail that is repeated.** go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`. With one shard down, and a stall of the uplink between the second and the third of three pushes, it
+STALL
+
+## Behind a redirect
+
+A command that cannot be redirected gets `TRYAGAIN` for half a second behind a `MOVED`, with no fault. In four moves, the long refusals behind that gave six ioredis clients 1,043 errors.
+We first made those refusals short. That left a hole after a pause of 20 ms, and a busy connection, which always has a refusal queued behind a slower command, was still refused for 31 s.
+
+Now the first refusal is avoided. A first redirect is only advice, so a connection that pipelines, and has sent a write that would rather stay, gets none. All its commands are served in order, whatever the timing.
+A connection that was redirected first must go on being redirected, and its `WB.ONCE`s now follow. They stop following if something else is refused, since each `MOVED` would prolong that.
+The short refusals are gone, so what is still refused cuts its pipeline like any failure.
+
+In four moves and two polite restarts, default clients of ioredis, go-redis and redis-py sent plain writes, `WB.ONCE` and `PUBLISH`. Their callers got no error, where those of ioredis had got 82.
+
+What is left is a home that stops within the half second, a slot that comes to the node itself, or a `PUBLISH`, `WATCH` or command for several slots on a connection that has been redirected.
+There the node again sees the same from a client that has repeated the redirected command and from one that is still sending. It refuses both for half a second, and then serves both.
+Only a node that never redirects would be exact. ioredis and redis-py reload their slots on `MOVED`, so by default they would then keep an old list of masters for good, which makes [bug 15](15-short-scans-and-early-nil.md) common.
+
+## A tail that is repeated
+
+go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`. With one shard down, and a stall of the uplink between the second and the third of three pushes, it
 pushed the third to a healthy shard four times, as a plain and as a cluster client. A first command with anything behind it now gets `UNKNOWN` on a connection that has pipelined, and the push is applied once.
 Other cluster clients repeat refused commands one by one, so they would leave out the first and make a hole. On the cluster address the rule therefore holds only for a client that names its library as go-redis, as that does by default.
 
 An independent check stalled go-redis behind two reads, and it still pushed four times. For a client that names itself so, any second command is now enough. The check also found that
 [a refused sum](15-short-scans-and-early-nil.md) made it repeat a pipeline.
 
-The repeat remains if only the first command had arrived, or only reads from a client that hides its library and has never pipelined a write. The node then sees a lone command, and must answer both alike.
-The only exact rule is never to give go-redis a first `TRYAGAIN`. No lone write of any Go program would then be known to be unapplied, and none would be retried through a short fault. We judged that worse than the bug,
-which needs a stall exactly at the end of the first command, and the re-sends that the guide says to turn off.
+If only the first command has arrived, the node sees a lone command. To answer `UNKNOWN` would leave no lone write of any Go program known to be unapplied, and to hold the error only helps against a shorter stall.
+But go-redis retries only if a space follows the code, in 9.14 and 9.24 alike. So it now gets a tab there, and its caller still learns that nothing was applied. Stalled behind a first write or read, go-redis 9.24 pushed once,
+as a plain and as a cluster client, where it had pushed four times. The repeat remains for a go-redis that hides its name, and would return if a later one matched the code alone.
+
 `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
 
+## Cost and tests
+
 **Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
-It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass.
-A pipeline that is refused whole begins with `UNKNOWN`, so go-redis no longer retries it by itself, even if it only reads. A connection that has always waited for its replies pays nothing.
-Behind a `MOVED` with no fault, a connection so busy that some refusal is always queued behind a slower command is refused for as long, where it was 1 s.
-An independent check sent a `WB.ONCE` and an `INCR` every 10 ms on one connection while the first one's slot moved. It was still refused when the run ended 29 s later, where it had been refused for 1.1 s,
-and replies for the other slot took up to 0.8 s. `redirects::known_bug_a_redirect_with_no_fault_keeps_no_slot_of_a_shared_connection_refused_for_long` is expected to fail. No time was left for a fix.
+It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass. A connection that has always waited for its replies pays nothing.
+
+go-redis retries no `TRYAGAIN` by itself, and `redis.IsTryAgainError` does not know a lone one. With a shard's majority paused for 1.5 s, its callers got 25 errors in place of 24.
+
+A cluster client that pipelines `WB.ONCE`, `PUBLISH` or watched transactions returns to the direct route only when it refreshes its slots.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
-`redirects::a_redirect_with_no_fault_keeps_no_slot_refused_for_long` and `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` show the two later bugs. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and `cuts::go_redis_is_kept_from_repeating_a_pipeline_of_which_only_reads_have_come` show the repeat.
-`redirects::refusals_behind_a_redirect_last_while_one_waits_behind_a_write` and `…_a_read` show the hole behind a `MOVED`.
-The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
+`cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` shows the later pipeline. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and the tests named `go_redis_is_kept_from_…` show the repeat.
+`redirects.rs` has the rules behind a `MOVED`.
+The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat and behind a redirect. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.
