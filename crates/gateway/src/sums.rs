@@ -6,6 +6,9 @@
 //!
 //! A list that lacks a master names stand-ins for it, and its client asks those. So a node that may have stood in
 //! warns each host once, whoever gave the list. After a restart it cannot know, and does the same.
+//!
+//! ioredis needs no such list: it drops a master whose connection closes, and reloads nothing on an error. So a stand-in
+//! goes on refusing a connection that is older than such an outage, until its host has asked it for the list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -32,8 +35,9 @@ struct Host {
     left_behind: Option<Masters>,
     /// It has been refused for those lists, so its next request for a list replaces them.
     is_told: bool,
-    /// When it was last told to start again.
+    /// When it was last told to start again, and last given a list.
     warned: Duration,
+    listed: Duration,
 }
 
 #[derive(Default)]
@@ -45,8 +49,9 @@ struct Connection {
 
 impl Sums {
     /// The connection is being given this list.
-    pub fn note_list(&mut self, client: &Profile, list: Masters) {
+    pub fn note_list(&mut self, now: Duration, client: &Profile, list: Masters) {
         let host = self.host(client);
+        host.listed = now;
         host.connections.entry(client.id).or_default().list = Some(list);
         if std::mem::take(&mut host.is_told) {
             host.left_behind = None;
@@ -72,6 +77,12 @@ impl Sums {
         let has_left_one = host.left_behind.as_ref().is_some_and(is_short);
         host.is_told |= has_left_one;
         has_left_one || host.connections.values().flat_map(|it| &it.list).any(is_short)
+    }
+
+    /// A master that has gone since this time may have been dropped from the client's list, and not come back.
+    pub fn listed_at(&self, client: &Profile) -> Duration {
+        let host = self.hosts.get(&client.peer.ip());
+        host.map_or(client.opened, |host| host.listed.max(client.opened))
     }
 
     /// The client has been warned of whatever changed before this time. Each host needs a warning, and so

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use cluster::{SlotMap, SlotSet};
 use waybill_gateway::{ClientId, Entrance};
-use wire::{Holdings, Response, Time};
+use wire::{Holdings, Response, Status, Time};
 
-use crate::rig::{NEAR, Rig};
+use crate::rig::{NEAR, Rig, open};
 
 /// Longer than any refusal that only waits for time to pass.
 const LONG_AFTER: u64 = 40_000;
@@ -143,6 +143,38 @@ fn a_former_stand_in_refuses_a_sum_whoever_gave_the_list() {
         assert_eq!(refusal_on_new_connection(&mut rig, command).unwrap(), "-CLUSTERDOWN");
         assert_eq!(refusal_on_new_connection(&mut rig, "SCAN 0"), None);
     }
+}
+
+/// ioredis drops a master whose connection closes, with no new list, and does not reload on `CLUSTERDOWN`.
+#[test]
+fn a_connection_that_is_older_than_a_restart_is_refused_until_its_host_asks_for_the_list() {
+    let mut rig = Rig::in_cluster();
+    let client = connect(&mut rig);
+    ask_for_list(&mut rig, client);
+    rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    rig.wait(client, 1);
+    rig.open(NEAR[0], Duration::ZERO);
+    rig.wait(client, LONG_AFTER);
+    for _ in 0..3 {
+        assert_eq!(refusal(&mut rig, client, "SCAN 0").unwrap(), "-CLUSTERDOWN");
+    }
+    let other = connect(&mut rig);
+    ask_for_list(&mut rig, other);
+    assert_eq!(refusal(&mut rig, client, "SCAN 0"), None);
+}
+
+/// It has closed no connection, so a client whose list is whole has no reason to ask for another.
+#[test]
+fn a_home_that_only_took_no_writes_for_a_while_gets_a_connection_refused_once() {
+    let mut rig = Rig::in_cluster();
+    let client = connect(&mut rig);
+    rig.wait(client, 1);
+    rig.respond(NEAR[0], Response::Status(Status { term: None, ..open() }));
+    rig.wait(client, 1);
+    rig.respond(NEAR[0], Response::Status(open()));
+    rig.wait(client, LONG_AFTER);
+    assert_eq!(refusal(&mut rig, client, "SCAN 0").unwrap(), "-CLUSTERDOWN");
+    assert_eq!(refusal(&mut rig, client, "SCAN 0"), None);
 }
 
 /// go-redis sends a whole pipeline again if its first reply is `CLUSTERDOWN`.
