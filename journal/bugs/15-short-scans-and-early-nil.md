@@ -21,6 +21,9 @@ A client sent `RPUSH` and `BLPOP key 30` in one pipeline. When its node was aske
 An independent check found that `CLUSTERDOWN` made go-redis send a whole pipeline again. After a restart, `KEYS` and `RPUSH` in one pipeline pushed the job twice, with no error. That refusal now follows
 [the rule for a first `TRYAGAIN`](../pipeline-retries.md), and so takes 20 ms. On a new cluster, redis-py, go-redis and node-redis were never refused. After a rolling restart of five nodes, redis-py recovered by itself, and the other two gave their callers one error.
 
+A stock ioredis needs no old list. It drops a master whose connection closes, and reloads nothing on `CLUSTERDOWN`. After a polite restart, an idle one got one error and then counted 22 of 30 keys, every time.
+So a stand-in now goes on refusing a connection that is older than an outage in which it lost its link to that home, until the connection's host has asked it for the list.
+
 A blocking pop or read behind a write now gets `TRYAGAIN` from a stopping node. With no write before it, the connection closes as for a lone one. To close it behind a write would make stock clients send that write again.
 
 **Why no rule is exact and harmless.** The client adds up the sum, and a node sees neither its list nor its other requests. Suppose that some list which a node has ever given lacks the master M.
@@ -42,14 +45,17 @@ So a fix is possible, but only by taking these commands away from cluster client
 - **Name the absent master in every list, with an empty range of slots.** We tried that through a proxy, and the attempt failed. While that master was down, node-redis 4.7 could not connect at all, and redis-py could load no script.
 - **Name stand-ins at a port of their own, which refuses sums.** That is exact for outages, though not for moves. We did not build it: every firewall, NAT and chart would need a third client port, and one that lacked it would find out only when a node failed.
 
+We also tried refusing every connection until its host had asked that very node for the list. redis-py recovered by itself, and ioredis never did. But every node that has ever restarted would refuse so,
+and a new ioredis asks only one of them. Its sums would fail for good on a healthy cluster, so we kept the rule only for connections that are older than the outage.
+
 The plain address is exact. A sum can still be short in these cases:
 
-- The client goes on, or starts again, with its old list after an error. Only the node that gave the list can tell, until it restarts.
+- The client goes on, or starts again, with its old list after an error. Only the node that gave the list can tell, until it restarts, or a stand-in to which it has stayed connected.
 - Two clients share an address, and one of them takes the refusal that was due to the other, which has no open connection to that node.
 - No node that is asked knows of the outage: each missed it, came later, or has lost its disk since.
 
 **Cost.** Those four commands fail on the cluster address for as long as any node of the region is away, where it was for 5 s. A client that replaces its old list through another node is refused
-until it asks this one, or closes the connection and then asks. After a move, a client's sum fails once at each node whose slots have changed. After an outage it fails once at each of up to four stand-ins, and once at each node that has restarted, though its list may be whole. A polite stop can give `TRYAGAIN` to a pipelined blocking command,
+until it asks this one, or closes the connection and then asks. So is one that stayed connected to a stand-in through an outage, until it asks that or connects anew. ioredis does neither without `slotsRefreshInterval`. After a move, a client's sum fails once at each node whose slots have changed. After an outage it fails once at each of up to four stand-ins, and once at each node that has restarted, though its list may be whole. A polite stop can give `TRYAGAIN` to a pipelined blocking command,
 and to the writes to its slot behind it.
 
 **Test.** `sums.rs` and `leaving::a_blocking_pop_behind_a_write_is_refused_and_a_lone_one_is_dropped` in the gateway's tests. `known_bug_15_a_client_that_keeps_its_old_list_is_refused_again` shows what is left.
