@@ -333,20 +333,18 @@ fn a_pop_may_be_doubted_if_one_large_write_after_another_has_kept_its_socket_unr
     assert_eq!(script.end().unclaimed, 1);
 }
 
-/// Default seed 5008923: the judge excused only the calls that were sent before the jump.
+/// Default seed 5008923. To its node, the command may have come before the jump.
 #[test]
-fn a_once_that_a_node_first_sees_after_its_clock_has_jumped_by_a_day_may_be_refused() {
+fn a_once_that_a_node_first_sees_after_its_clock_has_jumped_by_a_day_is_served() {
     let mut script = Script::new(Plan::new(1, 1));
-    let mut refused = 0;
     for number in 0..5 {
         let client = script.connect(0, Reads::Linearizable, millis(60_000));
         script.wait(3007);
         script.jump_monotonic(0, millis(86_400_000));
         script.run_for(Duration::from_micros(10)).unwrap();
         let once = Ask::Once(format!("{{0}}{number}"), format!("APPEND {{0}}a {number},"));
-        refused += usize::from(script.ask(client, once) == "TRYAGAIN");
+        assert_eq!(script.ask(client, once), (2 * number + 2).to_string());
     }
-    assert!(refused > 0);
     script.end();
 }
 
