@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use wire::Time;
 
+use crate::SKIP;
+
 /// A command that is older than this many skips is charged with the earlier ones in full.
 const SKIPS_MAX: usize = 64;
 
@@ -35,6 +37,8 @@ pub struct Jumps {
     /// The time that was last told, and the furthest since the last skip. Neither runs on through a skip.
     last: Option<Reading>,
     furthest: Option<Reading>,
+    /// The last before the latest long silence. A turn reads its responses before it notices a skip.
+    before_silence: Option<Reading>,
     /// Oldest first.
     skips: VecDeque<Skip>,
 }
@@ -42,20 +46,25 @@ pub struct Jumps {
 impl Jumps {
     /// A replica that takes writes has told the time.
     pub fn note_time(&mut self, now: Duration, time: Time) {
+        if self.last.is_some_and(|last| now > last.at + SKIP) {
+            self.before_silence = self.last;
+        }
         let furthest = self.furthest.map_or(time, |it| time.max(it.run_to(now)));
         self.last = Some(Reading { at: now, time });
         self.furthest = Some(Reading { at: now, time: furthest });
     }
 
     pub fn note_skip(&mut self, now: Duration, length: Duration) {
-        let Some(last) = self.last else { return };
-        // If that was told after the skip, this may be too early, which only makes commands older.
+        let at = now.saturating_sub(length);
+        let Some(mut last) = self.last else { return };
+        if last.at > at {
+            last = self.before_silence.unwrap_or(last);
+        }
         let time = last.run_to(now) - length;
         if self.skips.len() == SKIPS_MAX {
             self.skips.pop_front();
         }
-        let began = Reading { at: now.saturating_sub(length), time };
-        self.skips.push_back(Skip { began, ended: now });
+        self.skips.push_back(Skip { began: Reading { at, time }, ended: now });
         self.last = Some(Reading { at: now, time });
         self.furthest = self.last;
     }
