@@ -46,7 +46,8 @@ The audit [charges them to the fault](../../audit/README.md#what-a-polite-stop-i
 
 So we looked for errors that need not be given. In the simulator, a node was paused for 0.2 s at 40 different moments, under pipelines of 20 writes. No pipeline in one shard failed. One across two shards failed once:
 a write was left out of the paused node's shard, and a later one had taken effect in the other. To send it again would break their order, and to prevent that costs a commit at each change of shard, as `WB.WRITES STRICT` pays.
-In five more runs of the audit's `crashes`, at load averages near 150, the polite stop failed no write in four. The fifth had three breaches, of which two were a `WB.ONCE` that ran out of time.
+In six more runs of the audit's `crashes`, at load averages near 150, the polite stop failed no write in four. One had three breaches, of which two were a `WB.ONCE` that ran out of time.
+The other had eight. There one node's write and read failed after a second during the stop, and the breach that we read was a refusal on that node at the same moment.
 
 ## Behind a redirect
 
