@@ -42,7 +42,6 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 
 What only costs time is on [the page on performance](../docs/performance.md#other-things-that-are-slow).
 
-- A jump of a node's monotonic clock by many minutes [still fails](bugs/new-jump-ends-a-hold.md) a held `WB.ONCE` that has yet to be sent.
 - [A bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
 - A rebuild failed 3 to 6% of the pops elsewhere on full four-core VMs. [Three causes of such failures are fixed](giving-way.md#when-giving-way-gave-up), but those VMs have not been tried again.
 - A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 12`).
