@@ -20,6 +20,48 @@ struct Life {
     expiry: u64,
 }
 
+/// Batches of one lane that all came late to a replica.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct LateRun {
+    #[prost(uint32, tag = "1")]
+    pub author: u32,
+    /// Their stamps are above this one, and up to the next.
+    #[prost(message, required, tag = "2")]
+    pub after: Time,
+    #[prost(message, required, tag = "3")]
+    pub through: Time,
+    /// The most nanoseconds by which one came after its stamp.
+    #[prost(uint64, tag = "4")]
+    pub tardiness: u64,
+    /// When the last of them came.
+    #[prost(message, required, tag = "5")]
+    pub came: Time,
+}
+
+impl LateRun {
+    /// A batch that comes no later than this after its stamp is in no run, and its life is never put off.
+    pub const BEYOND: Duration = Duration::from_millis(100);
+
+    /// The most by which those of its batches were late that are stamped above `after` and up to `through`.
+    pub fn tardiness_within(&self, after: Time, through: Time) -> Option<Duration> {
+        (self.after.max(after) < self.through.min(through))
+            .then(|| Duration::from_nanos(self.tardiness).min(self.came.since(after)))
+    }
+}
+
+/// What one replica says of another lane's batches, all of which it holds up to its horizon.
+pub struct Report {
+    pub horizon: Time,
+    pub runs: Vec<LateRun>,
+}
+
+impl Report {
+    /// See [`LateRun::tardiness_within`]. Absent if none of those batches is in a run.
+    pub fn tardiness_within(&self, after: Time, through: Time) -> Option<Duration> {
+        self.runs.iter().filter_map(|it| it.tardiness_within(after, through)).max()
+    }
+}
+
 #[derive(Clone, PartialEq, Message)]
 pub struct Unvouched {
     /// The lane's batches up to this stamp are vouched for.
@@ -31,14 +73,21 @@ pub struct Unvouched {
     /// The last envelope that has begun lives which are not listed.
     #[prost(message, required, tag = "3")]
     unlisted: Time,
+    /// Up to this stamp, the lives of late batches have been put off.
+    #[prost(message, required, tag = "4")]
+    made_good: Time,
+    /// The lane's last envelope with batches.
+    #[prost(message, required, tag = "5")]
+    pub last: Time,
 }
 
 /// Some lives end later than they would have.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Delay {
-    /// They were begun by this lane's envelopes after this stamp.
+    /// They were begun by this lane's envelopes after the one stamp, and up to the other.
     pub author: usize,
     pub after: Time,
+    pub through: Time,
     /// Those of the keys, in ascending order.
     pub expiries: Vec<u64>,
     pub millis: u64,
@@ -47,6 +96,7 @@ pub struct Delay {
 impl Unvouched {
     /// `expiries` is absent if the envelope may have begun other lives than those that commands gave a length.
     pub fn note(&mut self, stamp: Time, expiries: Option<&[u64]>) {
+        self.last = stamp;
         match expiries.filter(|it| self.lives.len() + it.len() <= LISTED_MAX) {
             Some(expiries) => {
                 self.lives.extend(expiries.iter().map(|&expiry| Life { stamp, expiry }))
@@ -60,17 +110,43 @@ impl Unvouched {
         self.lives.drain(..self.lives.partition_point(|it| it.stamp <= self.after));
     }
 
-    /// Gives up all its lives, to be put off by at least `length`, unless some are not listed.
-    pub fn put_off(&mut self, author: usize, length: Duration, stamp: Time) -> Option<Delay> {
-        if self.unlisted > self.after {
-            return None;
-        }
-        let mut expiries = Vec::from_iter(self.lives.iter().map(|it| it.expiry));
-        expiries.sort_unstable();
-        expiries.dedup();
-        let (after, millis) = (self.after, length.as_millis() as u64 + 1);
-        // The envelope that has this stamp has yet to begin its lives.
-        self.vouch_through(stamp.previous());
-        Some(Delay { author, after, expiries, millis })
+    /// No run matters up to this stamp.
+    pub fn settled(&self) -> Time {
+        self.after.max(self.made_good)
+    }
+
+    pub fn are_all_listed(&self) -> bool {
+        self.unlisted <= self.settled()
+    }
+
+    /// Settles the runs up to `end`. A batch that came late to all the replicas that held it has its lives put off,
+    /// by the least that it was late, and by at most `most`.
+    pub fn put_off(
+        &mut self,
+        author: usize,
+        reports: &[Report],
+        end: Time,
+        most: Duration,
+    ) -> Vec<Delay> {
+        let start = self.settled();
+        let horizons = reports.iter().map(|it| it.horizon);
+        let end = horizons.clone().fold(start, Time::max).min(end).max(start);
+        let runs = reports.iter().flat_map(|it| &it.runs);
+        let edges = runs.flat_map(|it| [it.after, it.through]).chain(horizons);
+        let mut edges = Vec::from_iter(edges.map(|it| it.clamp(start, end)));
+        edges.sort_unstable();
+        edges.dedup();
+        self.made_good = end;
+        let delay = |&[after, through]: &[Time; 2]| {
+            let holders = reports.iter().filter(|it| it.horizon >= through);
+            let least = holders.map(|it| it.tardiness_within(after, through)).min()??;
+            let lives = self.lives.iter().filter(|it| after < it.stamp && it.stamp <= through);
+            let mut expiries = Vec::from_iter(lives.map(|it| it.expiry));
+            expiries.sort_unstable();
+            expiries.dedup();
+            let millis = least.min(most).as_millis() as u64 + 1;
+            Some(Delay { author, after, through, expiries, millis })
+        };
+        edges.array_windows().filter_map(delay).collect()
     }
 }

@@ -122,6 +122,7 @@ impl Core {
             records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
             records.extend(lane.after(covered).map(|envelope| envelope.record.clone()));
         }
+        records.extend(self.memo.clone().map(|memo| Record::Memo(memo).to_bytes()));
         records.extend(self.lineage.records().map(|record| record.to_bytes()));
         records.extend(self.member.map(|member| Record::Member(member).to_bytes()));
         records

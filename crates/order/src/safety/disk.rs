@@ -101,6 +101,8 @@ pub(crate) struct Disk {
     pub durable: Durable,
     records: Vec<Bytes>,
     record_bytes: usize,
+    /// Whether the first of `records` is a memo.
+    has_memo: bool,
     deferred: Vec<Deferred>,
     in_flight: Option<InFlight>,
     last_id: u64,
@@ -190,6 +192,7 @@ impl Core {
         disk.last_began = self.now.mono;
         disk.gap = gap;
         disk.last_id += 1;
+        disk.has_memo = false;
         disk.in_flight = Some(InFlight {
             id: disk.last_id,
             durable,
@@ -224,6 +227,22 @@ impl Core {
 
     pub(super) fn log(&mut self, record: Record) {
         self.disk.log(record.to_bytes());
+    }
+
+    /// The last bytes that [`crate::Order::set_memo`] was given, in this process or an earlier one.
+    pub fn memo(&self) -> Option<Bytes> {
+        self.memo.clone()
+    }
+
+    pub(crate) fn set_memo(&mut self, memo: Bytes) {
+        let (record, disk) = (Record::Memo(memo.clone()).to_bytes(), &mut self.disk);
+        if std::mem::replace(&mut disk.has_memo, true) {
+            disk.record_bytes -= disk.records.remove(0).len();
+        }
+        disk.record_bytes += record.len();
+        // A crash may keep any prefix of a write.
+        disk.records.insert(0, record);
+        self.memo = Some(memo);
     }
 
     pub(super) fn after_sync(&mut self, deferred: Deferred) {

@@ -59,6 +59,7 @@ pub struct Core {
     boots: Vec<Boot>,
     member: Option<Member>,
     clock: Clock,
+    memo: Option<Bytes>,
 
     // This state is lost in a crash.
     life: Life,
@@ -161,6 +162,7 @@ impl Core {
             boots: vec![Boot::default(); replicas],
             member: None,
             clock: Clock::default(),
+            memo: None,
             life: Life::Flushing,
             peers: (0..replicas).map(|_| Peer::default()).collect(),
             progress: Progress::default(),
@@ -201,6 +203,7 @@ impl Core {
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
             }
             Record::Member(member) => self.member = Some(member),
+            Record::Memo(memo) => self.memo = Some(memo),
             Record::Mark(mark) => self.lineage.replay_mark(mark, &self.config)?,
             Record::Founding(founding) => self.lineage.replay_founding(founding, &self.config)?,
         }
