@@ -14,7 +14,7 @@ use crate::record::{
 /// without one the first such flush would excuse every later loss.
 const DOUBT_LIMIT: Micros = 20 * SECOND;
 
-/// A life that begins as a clock is nudged can be longer by the nudge. That is an open case of bug 17.
+/// A life whose slot moves after a clock is nudged can be longer by the hand-over. That is an open case of bug 17.
 const LONGEST_NUDGE: Micros = 500 * MILLISECOND;
 
 /// One command of a story.
