@@ -23,12 +23,11 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 ## Wrong answers
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
-- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine or a replica that got the write restarts](bugs/17-lives-ended-early.md) before the shard has settled the outage.
-- **A life that begins just as both clocks of a node jump ahead** [is longer by that jump](bugs/17-lives-ended-early.md), up to 2 s.
-- **The last lives that a node began before it died** [can be longer](bugs/17-lives-ended-early.md) by an outage that follows.
-- **In a cluster of one region, a node whose two clocks run fast while it hears no other** [ends its shard's lives early](bugs/17-lives-ended-early.md). If it hears under half of the region, it puts dates ahead.
-- **A lone node that starts with its wall clock ahead** [ends lives by it](bugs/17-lives-ended-early.md), even if other nodes join it at once.
-- **Two fast replicas of four, or a leap of under 0.25 s, [end lives early](bugs/new-more-ends-of-lives.md).**
+- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts while the shard is moving slots](bugs/17-lives-ended-early.md).
+- **After a jump of both clocks of a node, lives on busy machines** [can be about 0.5 s longer](bugs/17-lives-ended-early.md), if their slot moves or more nodes jump.
+- **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).
+- **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
+- **A leap of under 0.25 s [ends lives early](bugs/new-more-ends-of-lives.md).**
 - **arq drops a job** if [its `WATCH` aborts needlessly](bugs/new-needless-abort-drops-a-job.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.

@@ -15,21 +15,18 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 - It charged a whole freeze to a life that the frozen node began as it woke, while the shard had no majority. Replicas now say how late each lane's batches came.
 - It added a second to every life that moved, which `waybill check` caught. Both shards now measure through a hand-over, and a life keeps its end.
 
-**Still open.** A machine wakes from a freeze of both its clocks while its shard has no majority, and stamps a write in the past. The write commits later, and its client is told `UNKNOWN`. Its life is short by the freeze if,
-before the shard has settled the outage, either that machine restarts with its wall clock put right, or a replica forgets that the write came late, because it restarts or takes a peer's checkpoint. In the first case the log is that of a sound node which wrote, crashed
-and stayed down, and that outage must count.
-Such a life could be put off whenever its author has restarted. But that would also put off the locks that were acknowledged just before any power loss, with right clocks. No time was left to try it.
+**Still open.**
 
-These cases are open too.
-
-- **When a write came late to every replica that is up, and its author is gone, that author's last lives are put off.** Those of the commit before may have been acknowledged.
-- **A life that begins just as both clocks of one node jump ahead is longer by that jump**, up to 2 s, so a read finds its key after its time. Older lives are not. No time was left to try a fix.
-  See `known_bug_17_no_life_is_longer_for_a_jump_of_both_clocks_of_one_node`, in `crates/sim/tests/cluster/dates.rs`.
-- **In a cluster of one region, a node that hears no other goes by its own clocks.** If both run fast meanwhile, its shard's lives end early, as they did before. It cannot tell that from the death of its neighbours,
-  and two attempts failed on that. When it counted no such time, a cut of a minute with right clocks made every life a minute longer. When it made no grants, the survivor of two nodes took no write once its shard had a gap.
-- **In under half of a region, a fast node's time wins the stall, and the calendar is not set back**, since too few wall clocks are heard. Dates are then ahead, and `EXPIREAT` goes by those. No time was left for that.
-- **A lone node that starts with its wall clock ahead ends lives by it, even if other nodes join it before its first envelope.** Its shard begins to measure at the order time that the start gave it. Measuring from the last envelope instead
-  could revive a key, since a lone node finds keys gone without logging anything. That was not tried. At `259575bf`, this fails `waybill-sim cluster --replay 2107 --weather stormy --only --resizing --sets --streams --clocks --overload --streamed-reads --backlogs`.
+- **A frozen author that restarts is still believed if its lives cannot be put off one by one.** That is while slots move, beyond 16,384 different ends, and in a shard's only replica. Doubting it there would move every date
+  after a power loss with right clocks. It is also believed if a peer dies just after that start, so that too few can say whether the write was acknowledged. A replica that restarts forgets a lateness of under 0.1 s.
+  See `known_bug_17_a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list`, in `crates/machine/src/state/tests/lives.rs`.
+- **In a cluster of one region, a minority that hears itself goes by its own clocks.** If two nodes of five are cut off and run fast alike, their shards' lives end early. All that they see is as if the other three had died,
+  and [shards that kept running must then go on](../../docs/owners.md#what-this-costs). The like holds for one fast node whose neighbours all restart, since they take its time.
+- **An excused start goes by its own wall clocks, even if they are all ahead.** No fix is possible. A stop of two minutes with right clocks leaves the nodes the same disks and the same readings as a stop of one minute with clocks
+  that are a minute ahead, and nobody else answers. So one of the two runs must be wrong, and not counting the stop would revive expired keys with right clocks. The test plays both runs.
+- **On busy machines, a jump of both clocks of one node makes lives longer if their slot then moves**, by the hand-over's 0.5 s. That node's fall back is taken off the other lanes' reach, so the giver has time unmeasured.
+  Three such jumps in turn had 0.3 s written off. Two ways to waive that charge were weighed and not built, since each could hide a real fall of order time, and so end a life early.
+  `waybill check` with no allowance for it found late keys in both of two runs with moves, and none in 22 nudges without. A life that begins during the jump is not longer: its write takes effect, and is answered, later.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
 
@@ -68,7 +65,20 @@ A first attempt let a parked move wait until its destination had ended. The simu
 clock that it hears is over 0.5 s behind its own. Lives are then longer by the stall, 9 s in `nor_does_a_shards_only_replica_that_hears_only_half_of_its_region`. A slow neighbour can cost as much.
 An independent check slowed, froze, paused and restarted that neighbour in regions of four to six. No life stopped for good, and none was over 0.4 s longer. In a region of two, a freeze of a minute cost 15 s.
 
-Two fast replicas of four can end lives early. They are half of the regions, but can be a minority of the nodes, so that [is open too](new-more-ends-of-lives.md).
+Two fast replicas of four ended lives early too, which [is fixed](new-more-ends-of-lives.md) if they have sound neighbours.
+
+**Five narrower cases** were closed last. Their tests are in `crates/sim/tests/cluster/lives.rs`.
+
+- A machine woke from a freeze while its shard had no majority, stamped a write in the past, and restarted with a right wall clock. The freeze then looked like time that it was down. Now its word does not count for a batch that came
+  late to so many replicas that no majority had it before. No client was told of such a write, so its life can be put off. After a power loss, that can keep the gap open for up to a second, until enough replicas have spoken.
+  A replica also keeps on disk which batches came late, and counts those in a peer's checkpoint as coming with it. See `nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits` and the two tests after it.
+- A dead author's last acknowledged locks were put off together with its late write. Grants now say which batches were late. See `an_outage_counts_for_the_last_lock_that_a_dead_author_has_given`.
+- A shard's only replica that heard no other node went by its own fast clocks. Two attempts had failed, one by not counting the cut and one by stopping the survivor of two nodes. In a region of three or more it now gives up its proof,
+  and counts the whole cut once a neighbour bears it out. By default it already refused commands then, for want of a witness. With `reads = "local"` that refusal is new. See `nor_does_a_shards_only_replica_that_is_cut_off_from_its_region`.
+- In under half of a region, a fast node's time won the stall and took the date along. The calendar now goes back by the wall clocks that are heard, however few. A replica whose own time is far ahead proposes no step forward, since that
+  took effect just after the next leap. See `one_fast_node_puts_no_date_ahead_in_under_half_of_a_region`.
+- A lone node that started with its wall clock ahead, and was joined at once, began to measure from there. It now begins at its last envelope, unless it has answered a read, which may have found a key gone. A write-off also no longer leaves
+  dates up to 0.1 s early. See `nor_does_a_lone_node_that_starts_with_a_wrong_clock_just_before_it_is_joined`.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 

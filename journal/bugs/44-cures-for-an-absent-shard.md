@@ -10,7 +10,7 @@
 The excuse ends once it has the time. `trust-disk` skips the folders of excused shards. A restarted shard still waits for every shard that is not excused.
 
 **Cost.** Such a start goes by fewer wall clocks, and misses a step of the calendar that only the excused shards have logged. One wall clock that is behind holds it up, until that is set right or its node is stopped.
-If every clock that it hears is ahead alike, it cannot tell that from a long stop, and lives end early. For that start they are all the clocks that the cluster has, and `trust-disk` says to check them.
+If every clock that it hears is ahead alike, it cannot tell that from a long stop, and lives end early. For that start they are all the clocks that the cluster has, and `trust-disk` says to check them. [Bug 17](17-lives-ended-early.md) has the test for that.
 
 An independent check found that the first fix went by most of the clocks that it heard. So two that were ahead, of nine nodes, put the shard's time two hours ahead.
 

@@ -1,6 +1,6 @@
 # Two fast nodes, or a short freeze, end a life early, and a pipelined read finds one that is over
 
-**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). Only the third is fixed.
+**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). The first and the third are fixed, and no time was left for the second.
 
 **How it showed.**
 
@@ -10,9 +10,13 @@
 
 **Cause.**
 
-1. The reach of half of the lanes counts, and only a shard's only replica is checked by its region.
+1. The reach of half of the lanes counts, and only a shard's only replica was checked by its region.
 2. A leap of order time under 0.25 s is never written off. Replicas count 0.1% fast, and so make it up within 250 s. The simulator's judge of lives allows that share.
 3. The read is ordered with the writes around it, and in a pipeline across shards only a write that adds data was held back for a due key. That is [fixed](17-lives-ended-early.md).
 
-**Test.** `known_bug_17_two_fast_nodes_of_twelve_end_no_life_early` and `known_bug_17_a_short_freeze_of_one_node_ends_no_life_early_over_short_links`, in `crates/sim/tests/cluster/lives.rs`, are expected to fail.
+**Fix.** For the first, no replica counts the time in which its clock is over 0.5 s ahead of its region's. Its grant says how much it has left out, so that a fall of order time still shows.
+
+**Cost.** Lives are longer by the stall that the fast nodes cause. In a region of two nodes, a frozen neighbour can keep one lane from counting an outage.
+
+**Test.** `two_fast_nodes_of_twelve_end_no_life_early` shows that fix. `known_bug_17_a_short_freeze_of_one_node_ends_no_life_early_over_short_links`, in `crates/sim/tests/cluster/lives.rs`, is expected to fail.
 The third has `a_read_in_a_pipeline_across_shards_finds_no_key_whose_time_is_up` there, and the audit's `lives` profile.
