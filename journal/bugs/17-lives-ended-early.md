@@ -73,12 +73,13 @@ Two fast replicas of four ended lives early too, which [is fixed](new-more-ends-
   late to so many replicas that no majority had it before. No client was told of such a write, so its life can be put off. After a power loss, that can keep the gap open for up to a second, until enough replicas have spoken.
   A replica also keeps on disk which batches came late, and counts those in a peer's checkpoint as coming with it. See `nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits` and the two tests after it.
 - A dead author's last acknowledged locks were put off together with its late write. Grants now say which batches were late. See `an_outage_counts_for_the_last_lock_that_a_dead_author_has_given`.
-- A shard's only replica that heard no other node went by its own fast clocks. Two attempts had failed, one by not counting the cut and one by stopping the survivor of two nodes. In a region of three or more it now gives up its proof,
+- A shard's only replica that heard no other node went by its own fast clocks. Two attempts had failed, one by not counting the cut and one by stopping the survivor of two nodes. In a region of three or more it now stops serving,
   and counts the whole cut once a neighbour bears it out. By default it already refused commands then, for want of a witness. With `reads = "local"` that refusal is new. See `nor_does_a_shards_only_replica_that_is_cut_off_from_its_region`.
 - In under half of a region, a fast node's time won the stall and took the date along. The calendar now goes back by the wall clocks that are heard, however few. A replica whose own time is far ahead proposes no step forward, since that
   took effect just after the next leap. See `one_fast_node_puts_no_date_ahead_in_under_half_of_a_region`.
 - A lone node that started with its wall clock ahead, and was joined at once, began to measure from there. It now begins at its last envelope, unless it has answered a read, which may have found a key gone. A write-off also no longer leaves
   dates up to 0.1 s early. See `nor_does_a_lone_node_that_starts_with_a_wrong_clock_just_before_it_is_joined`.
+  `waybill-sim cluster --replay 2107 --weather stormy --only --resizing --sets --streams --clocks --overload --streamed-reads --backlogs` still fails. There every wall clock is 2 s ahead across the restart, which is no minority.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 
