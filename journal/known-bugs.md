@@ -28,7 +28,6 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 - **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
 - **A leap of under 0.25 s [ends lives early](bugs/new-more-ends-of-lives.md).**
-- **arq drops a job** if [its `WATCH` aborts needlessly](bugs/new-needless-abort-drops-a-job.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that a later mistake never touched, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).

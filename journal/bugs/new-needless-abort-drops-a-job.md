@@ -1,11 +1,26 @@
-# A needless abort of `WATCH` makes arq drop a job
+# A needless abort of `WATCH` made arq drop a job
 
-**Open.** An independent check found it, and no fix has been tried. The abort is as frequent at `3a93944a`.
+**Fixed.** An independent check found it. The abort is as frequent at `3a93944a`.
 
 **How it showed.** In each of three runs of `scripts/queues faults` with arq, one to three of its 854 plain jobs never ran. In the two runs that were traced, nothing of them was in the store.
 With no fault, and other clients deleting keys of the same database, 28 of 1,286 calls of `enqueue_job` returned `None` and queued nothing.
 
-**Cause.** arq watches the absent key of a new job, and takes an abort to mean that the job is already queued. An absent key has no stamp of its own, so its `WATCH` also fails when another key of its slot is deleted or expires.
+**Cause.** arq watches the absent key of a new job, and takes an abort to mean that the job is already queued. An absent key had no stamp of its own, so its `WATCH` also failed when another key of its slot was deleted or expired.
 arq's workers delete keys for every job. The example does not look at what `enqueue_job` returns, and on Redis it would not need to.
 
-**Test.** `watches::known_bug_a_watch_of_an_absent_key_outlasts_the_deletion_of_another`, in the simulator, is expected to fail.
+`EXEC` also gave a false nil after a flush of other keys, and after a `WATCH` that had itself failed.
+
+**Fix.** A key that goes leaves a tombstone in its slot: the hash of its name, and the stamp of its last write. Tombstones travel with the slot, in checkpoints, transfers and moves, and are part of its digest.
+A watch says whether its key was absent, and if so carries the shard's stamp. A shard that has over 131,072 tombstones forgets the older half, and each slot notes the newest stamp that it has forgotten. A flush notes the slot's last change in the same way.
+An absent key that was watched before that stamp may or may not have come and gone, so `EXEC` gives an error. So it does after a failed `WATCH`.
+
+The error is `EXECABORT`, like that of any other transaction that is discarded. `TRYAGAIN` would promise that the writes pipelined behind it are refused, and would have some clients repeat the transaction without its `WATCH`.
+Forgetting is not counted as a write to the slot, since a shard that has gone back in time claims the slots that it has written.
+
+A life that is put off after a fault still aborts a `WATCH` of its key. That is a true change, which `PEXPIRETIME` shows.
+
+**Cost.** Each deletion adds to a tree. The tombstones take up to 2 MiB in a checkpoint and somewhat more in memory, which `max_memory` does not count. A slot that forgets some is saved again.
+Slot data has a new version, and the old one is still read from backups.
+
+**Test.** `watches::a_watch_of_an_absent_key_outlasts_the_deletion_of_another` in the simulator, `crates/machine/src/state/tests/watching.rs`, `a_watch_of_an_absent_key_is_exact_across_a_move`,
+and `tombstones_and_their_thinning_reach_checkpoints_and_takers`. The simulator's judge used to believe every abort, and now demands a change for it.

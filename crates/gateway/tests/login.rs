@@ -190,7 +190,7 @@ fn permissions_hold_however_the_command_is_wrapped() {
         assert!(confined(&[0]).send(command).contains("-NOPERM"), "{command}");
     }
     let replies = confined(&[0]).send("WATCH other\r\nMULTI\r\nSET my 1\r\nEXEC");
-    assert!(replies.ends_with("*-1\r\n"), "it ran unguarded: {replies}");
+    assert!(replies.ends_with("its WATCH has failed\r\n"), "it ran unguarded: {replies}");
 }
 
 #[test]

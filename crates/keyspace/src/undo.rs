@@ -29,6 +29,7 @@ struct SavedKey {
     slot: u16,
     position: u64,
     entry: Result<Entry, AbsentKey>,
+    tombstone: Option<u64>,
     slot_changed: u64,
     slot_last_write: u64,
     slot_removed: u64,
@@ -47,10 +48,11 @@ impl SavedKey {
             match &self.entry {
                 Ok(entry) => slot.put(self.position, self.key(), entry.clone()),
                 Err(AbsentKey(key)) if slot.entries.get(self.position, key).is_some() => {
-                    slot.remove(self.position, key, 0, 0);
+                    slot.take_out(self.position, key);
                 }
                 Err(_) => {}
             }
+            slot.tombstones.restore(self.position, self.tombstone);
             slot.changed = self.slot_changed;
             slot.last_write = self.slot_last_write;
             slot.removed = self.slot_removed;
@@ -83,6 +85,7 @@ impl UndoLog {
             slot: place.slot,
             position: place.position,
             entry: entry.ok_or_else(|| AbsentKey(place.key.into())),
+            tombstone: slot.tombstones.get(place.position),
             slot_changed: slot.changed,
             slot_last_write: slot.last_write,
             slot_removed: slot.removed,

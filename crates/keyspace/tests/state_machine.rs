@@ -550,6 +550,34 @@ fn a_command_that_the_guard_allows_neither_shows_nor_changes_another_key() {
     assert!((10_000..35_000).contains(&allowed), "{allowed}");
 }
 
+#[test]
+fn tombstones_and_their_thinning_reach_checkpoints_and_takers() {
+    let slot = cluster::slot_of(b"t");
+    let (mut giver, mut loaded, mut taker) = (whole(), whole(), Keyspace::new(0..0));
+    let mut time = START;
+    // The last round has more than fit in a chunk.
+    for (round, count) in [100, 100, 70_000].into_iter().enumerate() {
+        for is_thinning in [false, true] {
+            let (earlier, since) = (giver.clone(), time);
+            for key in (0..count).filter(|_| !is_thinning) {
+                time += 1;
+                run(&mut giver, &format!("set {{t}}{round}-{key} 1"), time);
+                run(&mut giver, &format!("del {{t}}{round}-{key}"), time);
+            }
+            time += 1;
+            if is_thinning {
+                giver.thin_tombstones(80, Time::from_nanos(time));
+                assert!(giver.slot_chunks(slot, Time::ZERO).flatten().count() < 1000);
+                assert_eq!(giver.slot_written(slot), earlier.slot_written(slot));
+            }
+            assert!(giver.slot_changed(slot) > Time::from_nanos(since));
+            copy_slot(&giver, &mut loaded, slot, since).unwrap();
+            assert_eq!(summary(&loaded, slot), summary(&giver, slot));
+            send_patch(&giver, &earlier, &mut taker, slot);
+        }
+    }
+}
+
 /// Brings a taker's copy from `earlier` up to `giver`, as one pass of a move does. Returns the bytes sent.
 fn send_patch(giver: &Keyspace, earlier: &Keyspace, taker: &mut Keyspace, slot: u16) -> usize {
     let base = earlier.clone_slot(slot);

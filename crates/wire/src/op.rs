@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use cluster::Database;
 use level::fixed::format::TRANSACTION_ARGUMENTS_MAX;
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
-use resp::{Args, Protocol};
+use resp::{Args, Protocol, Reply};
 
 use crate::{Malformed, MoveCommand, Time};
 
@@ -24,7 +24,7 @@ pub enum Op {
     Once(Once, Args),
     /// Binds a `WB.ONCE` id to its command in the id's own shard, when the keys are in another.
     Bind(Once),
-    /// `WATCH`: a read that answers with the key's stamp alone.
+    /// `WATCH`: a read that answers with the key's stamp, and a [`Watch::reply`].
     Stamp(Bytes),
     Census(crate::Census),
     /// Gives a shard a script that a client has sent to another. `SCRIPT LOAD` pins it.
@@ -45,7 +45,26 @@ pub enum Op {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Watch {
     pub key: Bytes,
+    pub was_absent: bool,
+    /// The key's own, or the shard's if the key was absent.
     pub stamp: Time,
+}
+
+impl Watch {
+    /// The reply to an [`Op::Stamp`]. For an absent key, it holds the stamp of the shard's last envelope.
+    pub fn reply(absent_at: Option<Time>) -> Reply {
+        absent_at.map_or(Reply::OK, |stamp| Reply::Integer(stamp.nanos().cast_signed()))
+    }
+
+    /// From that reply, encoded, and the stamp of its answer.
+    pub fn from_answer(key: Bytes, reply: &[u8], stamp: Time) -> Option<Watch> {
+        let (was_absent, stamp) = match Reply::decode(reply).ok()??.0 {
+            Reply::Integer(nanos) => (true, Time::from_nanos(nanos.cast_unsigned())),
+            reply if reply == Reply::OK => (false, stamp),
+            _ => return None,
+        };
+        Some(Watch { key, was_absent, stamp })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -94,6 +113,7 @@ impl Op {
                 encode_varint(watches.len() as u64, &mut out);
                 for watch in watches {
                     put_string(&watch.key, &mut out);
+                    encode_varint(watch.was_absent.into(), &mut out);
                     encode_varint(watch.stamp.nanos(), &mut out);
                 }
                 encode_varint(commands.len() as u64, &mut out);
@@ -205,6 +225,7 @@ impl Op {
                 let watches = get_list(input, |input| {
                     Ok(Watch {
                         key: get_string(input)?,
+                        was_absent: decode_varint(input)? != 0,
                         stamp: Time::from_nanos(decode_varint(input)?),
                     })
                 })?;
@@ -371,7 +392,7 @@ mod tests {
     fn samples() -> Vec<Op> {
         let args: Args = ["rpush", "jobs", ""].into_iter().map(Bytes::from).collect();
         let once = Once { id: "id".into(), digest: "digest".into() };
-        let watches = vec![Watch { key: "key".into(), stamp: Time::MAX }];
+        let watches = vec![Watch { key: "key".into(), was_absent: true, stamp: Time::MAX }];
         vec![
             Op::Command(args.clone()),
             Op::Transaction { watches, commands: vec![args.clone(), args.clone()] },

@@ -13,13 +13,15 @@ const MAX_WATCHES: usize = 1 << 16;
 const WATCHED_ELSEWHERE: &str = "EXECABORT Transaction discarded because it watches keys of \
     another database";
 
+const LOST_WATCH: &str = "EXECABORT Transaction not applied, because its WATCH has failed";
+
 #[derive(Default)]
 pub struct Transaction {
     watches: Vec<Watch>,
     watched_bytes: usize,
     /// A bit for each database in which keys are watched.
     watched_databases: u16,
-    /// A `WATCH` failed, so `EXEC` must act as if a watched key had changed.
+    /// A `WATCH` failed, so `EXEC` cannot tell whether a watched key has changed.
     has_lost_watch: bool,
     /// Present between `MULTI` and `EXEC`.
     queued: Option<Queued>,
@@ -114,7 +116,7 @@ impl Transaction {
         } else if watched_databases & !(1 << database.number()) != 0 {
             Exec::Reply(Reply::error(WATCHED_ELSEWHERE))
         } else if has_lost_watch {
-            Exec::Reply(Reply::NilArray)
+            Exec::Reply(Reply::error(LOST_WATCH))
         } else if commands.is_empty() && watches.is_empty() {
             Exec::Reply(splice.into_reply())
         } else {

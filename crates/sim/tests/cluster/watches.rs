@@ -7,10 +7,9 @@ use waybill_sim::system::history::{Ask, Reads};
 
 use crate::lives::Scene;
 
-/// arq takes such an abort to mean that its job is already queued, and so never queues it.
+/// arq takes an abort to mean that its job is already queued, and so never queues it.
 #[test]
-#[should_panic(expected = "known bug")]
-fn known_bug_a_watch_of_an_absent_key_outlasts_the_deletion_of_another() {
+fn a_watch_of_an_absent_key_outlasts_the_deletion_of_another() {
     let mut scene = Scene::new(Plan::new(1, 4));
     scene.ask(0, "SET {jobs}finished 1");
     let client = scene.0.connect(0, Reads::Linearizable, Duration::ZERO);
@@ -21,5 +20,5 @@ fn known_bug_a_watch_of_an_absent_key_outlasts_the_deletion_of_another() {
     let exec = scene.0.send(client, commands.into()).end - 1;
     scene.wait(1000);
     let (_, answer) = scene.0.history.calls[exec].success().unwrap();
-    assert!(answer.to_string().contains("OK"), "known bug: EXEC has answered {answer}");
+    assert!(answer.to_string().contains("OK"), "EXEC has answered {answer}");
 }

@@ -1,0 +1,101 @@
+//! `EXEC` answers nil only if a watched key has changed, and runs only if none has.
+
+use wire::Watch;
+
+use super::*;
+
+impl Rig {
+    pub(super) fn watch(&self, key: &'static str) -> Watch {
+        let reading = self.state.read(Database::ZERO, &Op::Stamp(key.into()), self.time, 0);
+        let mut reply = Vec::new();
+        reading.reply.encode(Protocol::Resp2, &mut reply);
+        Watch::from_answer(key.into(), &reply, reading.stamp).unwrap()
+    }
+
+    pub(super) fn come_and_go(&mut self, key: &str) {
+        self.run(&format!("set {key} 1"));
+        self.run(&format!("del {key}"));
+    }
+
+    /// What becomes of a transaction under this watch.
+    pub(super) fn exec(&mut self, watch: &Watch) -> &'static str {
+        let count = self.read("get {b}runs");
+        let commands = vec![words("incr {b}runs")];
+        let outcome = match self.run_op(Op::Transaction { watches: vec![watch.clone()], commands })
+        {
+            Reply::Array(_) => "ran",
+            Reply::NilArray => "nil",
+            Reply::Error(text) if text.starts_with("EXECABORT Transaction not applied") => "error",
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(self.read("get {b}runs") != count, outcome == "ran");
+        outcome
+    }
+}
+
+#[test]
+fn only_a_change_to_the_watched_key_aborts() {
+    // Each step takes a second, and the watch begins between the two lists.
+    let cases: [(&[&str], &[&str], _); 14] = [
+        (&["set {b}other 1"], &["del {b}other"], "ran"),
+        (&[], &["rpush {b}other 1", "lpop {b}other"], "ran"),
+        (&[], &["set {b}other 1 px 5", "ping"], "ran"),
+        (&["set {b}key 1", "del {b}key"], &["set {b}other 1", "del {b}other"], "ran"),
+        // The key has expired before the watch, and is swept after it.
+        (&["set {b}other 1 px 6000", "set {b}key 1 px 5"], &["del {b}other"], "ran"),
+        (&["set {b}other 1"], &["flushall"], "ran"),
+        (&[], &["set far 1", "flushall"], "ran"),
+        (&[], &["set {b}key 1"], "nil"),
+        (&[], &["set {b}key 1", "del {b}key"], "nil"),
+        (&[], &["rpush {b}key 1", "rename {b}key {b}other"], "nil"),
+        (&[], &["set {b}key 1 px 5", "ping"], "nil"),
+        (&["set {b}key 1 px 1500"], &["ping", "ping"], "nil"),
+        (&["set {b}key 1"], &["flushall"], "nil"),
+        (&[], &["set {b}key 1", "flushall", "set far 1", "flushall"], "error"),
+    ];
+    for (before, after, expected) in cases {
+        let mut rig = Rig::new();
+        let run = |rig: &mut Rig, lines: &[&str]| {
+            for line in lines {
+                rig.run(line);
+                rig.time += SECOND;
+            }
+        };
+        run(&mut rig, before);
+        let watch = rig.watch("{b}key");
+        run(&mut rig, after);
+        assert_eq!(rig.exec(&watch), expected, "{before:?}, {after:?}");
+    }
+}
+
+#[test]
+fn a_transaction_that_is_rolled_back_aborts_no_watch() {
+    let mut rig = Rig::new();
+    let watch = rig.watch("{b}key");
+    let lines = ["set {b}key 1", "del {b}key", "script nosuch"];
+    assert_error(rig.run_op(multi(lines)), "EXECABORT");
+    assert_eq!(rig.exec(&watch), "ran");
+}
+
+#[test]
+fn a_shard_that_has_forgotten_the_deletions_since_a_watch_answers_with_an_error() {
+    let mut rig = Rig::new();
+    rig.run("set {b}present 1");
+    let [gone, untouched, present] =
+        ["{b}gone", "{b}untouched", "{b}present"].map(|it| rig.watch(it));
+    rig.come_and_go("{b}gone");
+    rig.run("del {b}present");
+    let most = Level::FIRST.limits().tombstones();
+    let mut recent = None;
+    for round in 0..most / 1024 {
+        if round == most / 2048 + 1 {
+            assert_eq!([&gone, &untouched].map(|it| rig.exec(it)), ["nil", "ran"]);
+            recent = Some(rig.watch("{b}untouched"));
+        }
+        let keys = numbered(&format!("{{b}}{round}-"), 1024);
+        rig.run(&format!("mset{}", keys.replace(" {", " 1 {").split_off(2) + " 1"));
+        assert_eq!(rig.run(&format!("del{keys}")), Reply::Integer(1024));
+    }
+    let watches = [gone, untouched, present, recent.unwrap()];
+    assert_eq!(watches.map(|it| rig.exec(&it)), ["error", "error", "nil", "ran"]);
+}
