@@ -11,6 +11,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import ExitStack, suppress
+from itertools import pairwise
 
 from fleet import Failure
 
@@ -77,8 +78,25 @@ def keep_busy(fleets, seconds, regions):
             fleet.submit(MIX[number % len(MIX)])
         time.sleep(INTERVAL)
     for fleet in fleets:
-        if idle := regions - fleet.regions_at_work(since=began + seconds / 2):
+        if idle := regions - {run.region for run in fleet.attempts(since=began + seconds / 2)}:
             raise Failure(f"{fleet.name}: no job ran in {sorted(idle)}")
+
+
+def as_they_settle(fleets):
+    """Yields each fleet after SETTLE_SECONDS. One that is slower than its producers, as RQ is, gets
+    longer only while its workers have not paused since the last job was submitted."""
+    began = time.time()
+
+    def has_paused(fleet):
+        times = [began, *sorted(run.time for run in fleet.attempts(since=began)), time.time()]
+        return any(later - earlier > CALM_SECONDS for earlier, later in pairwise(times))
+
+    time.sleep(SETTLE_SECONDS)
+    while fleets:
+        settled = [fleet for fleet in fleets if has_paused(fleet)]
+        yield from settled
+        fleets = [fleet for fleet in fleets if fleet not in settled]
+        time.sleep(INTERVAL)
 
 
 def account(fleet, tap):
@@ -130,15 +148,14 @@ def drill(fleets, waybill, cluster):
         keep_busy(fleets, OUTAGE_SECONDS, everywhere - {CUT_OFF})
         fault("heal")
         keep_busy(fleets, 4 * CALM_SECONDS, everywhere)
-        time.sleep(SETTLE_SECONDS)
 
         missing = {}
-        for fleet, tap in zip(fleets, taps):
+        for fleet in as_they_settle(fleets):
             fleet.check_alive()
-            fates, missing[fleet.name] = account(fleet, tap)
+            fates, missing[fleet.name] = account(fleet, taps[fleets.index(fleet)])
             unanswered = fleet.submitted.keys() - fleet.events("queued").keys()
             anyway = len(unanswered & fleet.events("ran").keys())
             print(f"{fleet.name:9} {fates.total()} acknowledged: {dict(fates)}; ", end="")
-            print(f"{len(unanswered)} not acknowledged, of which {anyway} ran")
+            print(f"{len(unanswered)} not acknowledged, of which {anyway} ran", flush=True)
         if any(missing.values()):
             raise Failure(f"acknowledged jobs are missing: {missing}")

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -22,12 +22,14 @@ class Library:
     work: str
     produce: str
     features: str
+    variables: dict = field(default_factory=dict)
 
 
-def python_library(name, work, environment="python"):
+def python_library(name, work, environment="python", **variables):
     programs = f"{{tools}}/{environment}/bin"
     python = f"{programs}/python"
-    return Library("python", f"{programs}/{work}", f"{python} with_{name}.py", f"{python} features_{name}.py")
+    commands = [f"{programs}/{work}", f"{python} with_{name}.py", f"{python} features_{name}.py"]
+    return Library("python", *commands, variables)
 
 
 # Each has the database of its position, from 1.
@@ -36,7 +38,10 @@ LIBRARIES = {
     "bullmq": Library("bullmq", "node jobs.mjs work", "node jobs.mjs produce", "node features.mjs"),
     "celery": python_library("celery", "celery --app with_celery worker --concurrency 2 --hostname {region}"),
     "rq": python_library("rq", "rq worker --with-scheduler --url {url}"),
-    "dramatiq": python_library("dramatiq", "dramatiq with_dramatiq --processes 1 --threads 10"),
+    # By default an idle worker polls only about once a second, and so a busy one can take every job.
+    "dramatiq": python_library(
+        "dramatiq", "dramatiq with_dramatiq --processes 1 --threads 10", dramatiq_worker_timeout="50"
+    ),
     "asynq": Library("asynq", "{tools}/asynq work", "{tools}/asynq produce", "{tools}/asynq features"),
     "huey": python_library("huey", "huey_consumer with_huey.huey --workers 10"),
     "arq": python_library("arq", "arq with_arq.Worker", environment="arq"),
@@ -84,7 +89,7 @@ class Fleet:
             self.processes[role, region] = subprocess.Popen(
                 words,
                 cwd=HERE / library.folder,
-                env=os.environ | settings | {"PYTHONDONTWRITEBYTECODE": "1"},
+                env=os.environ | library.variables | settings | {"PYTHONDONTWRITEBYTECODE": "1"},
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,
@@ -135,8 +140,13 @@ class Fleet:
         self._log.seek(position)
         return dict(self._events[kind])
 
-    def regions_at_work(self, since=0):
-        return {run.region for runs in self.events("ran").values() for run in runs if run.time > since}
+    def attempts(self, since=0):
+        """The runs of all jobs, with those that failed because they were meant to."""
+        jobs = [*self.events("ran").values(), *self.events("failed").values()]
+        return [run for runs in jobs for run in runs if run.time > since]
+
+    def regions_at_work(self):
+        return {run.region for runs in self.events("ran").values() for run in runs}
 
     def check_alive(self):
         for (role, region), process in self.processes.items():

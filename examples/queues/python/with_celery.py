@@ -1,10 +1,16 @@
 """Celery. Work with `celery --app with_celery worker`, and produce by running this file."""
 
+import os
+
 from celery import Celery
 
 import job
 
 app = Celery("example", broker=job.URL, backend=job.URL)
+# A worker that reconnects puts its tasks back under a WATCH of this record, so no other may write to it.
+app.conf.broker_transport_options = {
+    f"{key}_key": f"{key}-{os.environ['REGION']}" for key in ["unacked", "unacked_index", "unacked_mutex"]
+}
 
 
 @app.task(name="perform", autoretry_for=[job.FirstAttempt], default_retry_delay=1)
