@@ -57,11 +57,12 @@ const CASES: [(&str, &str); 17] = [
 struct Scale {
     keyspace: Keyspace,
     empty: usize,
+    time: u64,
 }
 
 impl Scale {
     fn new() -> Scale {
-        let mut scale = Scale { keyspace: Keyspace::new(0..16384), empty: 0 };
+        let mut scale = Scale { keyspace: Keyspace::new(0..16384), empty: 0, time: 1 };
         // All keys are in one slot, whose row this makes.
         scale.run("set {t} x");
         Scale { empty: TAKEN.load(Relaxed), ..scale }
@@ -70,7 +71,7 @@ impl Scale {
     fn run(&mut self, line: &str) {
         let args = Vec::from_iter(line.split(' ').map(|word| Bytes::from(word.to_owned())));
         let (command, effects) = (lookup(&args[0]).unwrap(), &mut Effects::default());
-        let reply = self.keyspace.execute(command, &args, Time::from_nanos(1), effects);
+        let reply = self.keyspace.execute(command, &args, Time::from_nanos(self.time), effects);
         assert!(!reply.is_error(), "{line:.80}: {reply:?}");
     }
 
@@ -83,7 +84,9 @@ impl Scale {
     }
 
     /// The operator is asked for twice the data. Another thread frees large values, so this waits for it.
-    fn complaint(&self, stage: &str) -> Option<String> {
+    /// Tombstones are not data, and have a fixed bound of their own.
+    fn complaint(&mut self, stage: &str) -> Option<String> {
+        self.keyspace.thin_tombstones(0, Time::from_nanos(1));
         let (counted, real) =
             (self.keyspace.used_bytes(), || TAKEN.load(Relaxed).saturating_sub(self.empty));
         for _ in 0..300 {
@@ -123,4 +126,14 @@ fn every_type_takes_at_most_twice_what_is_counted_after_growing_and_after_draini
     each(&mut scale, "zrem {t}z");
     report.extend(scale.complaint("removing long members"));
     assert!(report.is_empty(), "{report}");
+
+    // However many keys have gone, their tombstones take at most 4 MiB.
+    let (mut scale, most) = (Scale::new(), level::Level::FIRST.limits().tombstones());
+    for key in 0..3 * most {
+        scale.time += 1;
+        scale.run(&format!("set {{t}}{key} x"));
+        scale.run(&format!("del {{t}}{key}"));
+        scale.keyspace.thin_tombstones(most, Time::from_nanos(scale.time));
+        assert!(TAKEN.load(Relaxed).saturating_sub(scale.empty) <= 4 << 20);
+    }
 }
