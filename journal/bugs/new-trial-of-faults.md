@@ -16,4 +16,5 @@ The load, the faults and the windows are as they were. Celery's example has its 
 
 **Cost.** The trial takes a quarter of an hour with RQ.
 
-**Test.** `scripts/queues faults`, whose [counts](../../docs/libraries/README.md#once-twice-or-never) have no job missing.
+**Test.** `scripts/queues faults`, whose [counts](../../docs/libraries/README.md#once-twice-or-never) have no job missing. In a second run, one of arq's 854 jobs had not run at the count, and no time was left to trace it.
+The killed worker may have claimed it without yet having read it. The trial would not see that, and arq waits 310 s for such a claim to end.
