@@ -174,6 +174,59 @@ fn so_does_a_job_that_a_blocked_move_brings() {
     }
 }
 
+/// The pop ahead of the move leaves it the job, since it fails or takes another.
+#[test]
+fn so_does_one_whose_move_is_not_the_first_in_line() {
+    for (first, push) in [
+        ("BLMOVE @jobs @string LEFT RIGHT 0", &["RPUSH @jobs new"][..]),
+        ("BLPOP @urgent @jobs 0", &["MULTI", "RPUSH @urgent other", "RPUSH @jobs new", "EXEC"]),
+    ] {
+        let mut stage = Stage::new();
+        stage.ask("SET @string 1");
+        stage.send(1, &[first]);
+        stage.scene.wait(10);
+        let last = stage.send(1, &["BLMOVE @jobs @list LEFT RIGHT 0"]);
+        stage.let_time_run_out();
+        let calls = stage.send(0, push);
+        stage.answers(calls);
+        assert_eq!(stage.answers(last), ["new"]);
+        assert!(stage.has_only_the_new_item(), "behind {first}");
+    }
+}
+
+/// A gateway reckons the time from its replica's last status, and a new script makes the replica send one.
+#[test]
+fn so_does_a_push_at_a_gateway_that_was_slow_to_hear_its_replica() {
+    for before in [0, 100, 400] {
+        let mut stage = Stage::new();
+        stage.ask("PEXPIRE @list 1000");
+        stage.scene.wait(502 - before);
+        stage.scene.0.stall_thread(0, Side::Gateway, millis(495));
+        stage.send(1, &["SCRIPT LOAD return(1)"]);
+        stage.scene.wait(500 + before);
+        let calls = stage.send(0, &["RPUSH @list new"]);
+        assert_eq!(stage.answers(calls), ["1"], "{before} ms after the stall");
+        assert!(stage.has_only_the_new_item());
+    }
+}
+
+#[test]
+fn so_does_a_job_that_is_requeued() {
+    for behind in [None, Some("SET %key 1")] {
+        let mut stage = Stage::new();
+        stage.ask("LPUSH @list new");
+        let worker = stage.scene.0.connect(0, Reads::Linearizable, Duration::ZERO);
+        stage.scene.0.reset_in_next_write(worker);
+        stage.scene.0.send(worker, vec![Ask::Setting(stage.fill_in("LPOP @list"))]);
+        stage.scene.wait(1000);
+        stage.let_time_run_out();
+        let calls =
+            stage.send(0, &Vec::from_iter(["WB.REQUEUE @list 1"].into_iter().chain(behind)));
+        stage.answers(calls);
+        assert!(stage.has_only_the_new_item(), "with {behind:?} behind it");
+    }
+}
+
 /// Both wait for all of their shard's writes, as if they named no key.
 #[test]
 fn neither_a_read_only_script_finds_it_nor_a_read_of_a_blocked_moves_destination() {
