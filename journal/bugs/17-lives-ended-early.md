@@ -58,6 +58,15 @@ That replaced the time limit of 0.6 s, and the status in which replicas announce
 - While a shard is stalled, such a command is not sent, and neither is what follows it in its pipeline. It is refused if that lasts for a second.
 - A push that is sent while a very short life may still be running can go with its list, as in Redis. An earlier test held that against it.
 
+An independent check tried this rule across moves, failovers, narrow links, overload and a stalled shard. Nothing was refused with no fault. It found two more ways to lose a job with its list, and both are fixed.
+
+- The shard went by the time at which the gateway thought it had sent the write. That is behind by as long as the replica's last status took to be heard, until the next one comes. The shard now goes by the write's stamp.
+  See `so_does_a_push_at_a_gateway_that_was_slow_to_hear_its_replica`.
+- Each blocked pop was counted as taking a job, though it might fail or be served from another list. The move behind it was then woken unchecked. See `so_does_one_whose_move_is_not_the_first_in_line`.
+
+It also measured the wait behind a stalled shard. Of pipelines that began with a write to that shard, one that was sent 0.3 s into the stall had its writes to sound shards refused too, after 1 s.
+Before the rule, that one's were applied, and those of one at 0.6 s were refused. Once the shard was known to be out, they succeeded at once, as before.
+
 Ending the key by the write's own stamp was considered and not built. A leap of order time would then end lives early, unless every replica held the envelope back until a majority had measured the time, and that stalls the whole shard.
 A first attempt let a parked move wait until its destination had ended. The simulator's judge objected, since a pop then waits beside an item. The push that would wake it is void instead.
 

@@ -16,3 +16,4 @@ The same holds for a pop that times out while a push wakes more pops than one en
 
 **Test.** `a_pop_that_times_out_behind_a_kept_place_is_not_passed` and `such_a_pop_gets_its_nil_once_the_job_is_gone` in `crates/sim/tests/cluster/kept_places.rs`, and
 `a_pop_that_times_out_behind_others_stays_only_as_long_as_its_first_cancel_allows` in `crates/machine/src/state/tests.rs`.
+An independent check saw the first of these fail without the fix. The second passes either way, and guards only against a pop that stays for ever. The audit's `line` profile found no pop passed in 3,434.

@@ -72,6 +72,27 @@ fn a_new_connection_does_not_miss_the_half_of_a_pipeline_that_stalled_disks_hold
     }
 }
 
+/// These wait for the stalled shard's word on its keys that are due.
+#[test]
+fn nor_the_half_of_one_whose_writes_look_at_their_keys() {
+    for regions in [1, 3] {
+        let mut script = Script::new(Plan::new(2, regions));
+        let [writer, before] = [(); 2].map(|()| script.client(0));
+        let [sound, stalled] = [0, 1].map(|shard| script.tag(shard));
+        (regions..2 * regions).for_each(|node| script.stall_disk(node, millis(1600)));
+        script.wait(800);
+        script.stall_thread(0, Side::Gateway, millis(5));
+        let appends = [&stalled, &sound].map(|tag| write(format!("APPEND {tag}a 1,")));
+        let calls = script.send(writer, appends.into());
+        script.wait(300);
+        script.ask(before, read(format!("GET {sound}a")));
+        let after = script.client(0);
+        script.ask(after, read(format!("GET {stalled}a")));
+        assert!(script.finish(calls) <= millis(1500), "{regions} regions");
+        script.end();
+    }
+}
+
 #[test]
 fn a_restart_waits_out_a_ceiling_that_a_slow_fsync_has_put_seconds_ahead() {
     let mut script = Script::new(Plan::new(1, 3));

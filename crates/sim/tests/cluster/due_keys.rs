@@ -230,11 +230,23 @@ fn so_does_a_job_that_is_requeued() {
 /// Both wait for all of their shard's writes, as if they named no key.
 #[test]
 fn neither_a_read_only_script_finds_it_nor_a_read_of_a_blocked_moves_destination() {
-    for read in ["LLEN @list", "EVAL_RO return(redis.call('llen',KEYS[1])) 1 @list"] {
+    let length = |read, take_rules_out: fn()| {
         let mut stage = Stage::new();
+        take_rules_out();
+        // A script's first run would wait for the other shard to take it, and the list would end meanwhile.
+        stage.ask(read);
         stage.send(1, &["BLMOVE @jobs @list LEFT RIGHT 0"]);
         stage.let_time_run_out();
-        assert_eq!(stage.ask(read), "0", "{read}");
+        stage.ask(read)
+    };
+    for read in ["LLEN @list", "EVAL_RO return(redis.call('llen',KEYS[1])) 1 @list"] {
+        assert_eq!(length(read, || {}), "0", "{read}");
+        #[cfg(feature = "mutations")]
+        assert_eq!(
+            length(read, || switch::take_out([replica::Rule::ReadsAwaitGrants])),
+            "1",
+            "{read}"
+        );
     }
 }
 
