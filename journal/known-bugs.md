@@ -52,8 +52,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
   A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
 - A write that its links cannot carry in the time of one try is [refused once or more](bugs/51-large-writes-refused.md), and each retry goes on from the last.
-- Where TCP and UDP both lose 7 to 10% of their packets, [fewer pops succeed and more get `UNKNOWN`](bugs/54-late-pops-on-narrow-links.md) than before the fixes of bugs 46 and 54.
-- On links that are narrower than the load, clients that pipeline can [see no pop for 5 to 11 s](bugs/46-lossy-udp-and-narrow-links.md).
+- On links that are narrower than the load, clients that pipeline can [see no pop for 5 to 11 s](bugs/46-lossy-udp-and-narrow-links.md). Links that lose a tenth of all packets still fail some writes. A sudden bottleneck can also send a link to TCP, which is no wider.
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - On links of about 250 kB/s or less, the first pipelines of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md): pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.

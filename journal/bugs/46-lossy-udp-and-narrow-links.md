@@ -11,13 +11,20 @@ relayed that author's envelopes, over links that were nearly full already, and s
 Sending on both carriers for as long as QUIC is late also cures the first case, but doubles the load on a narrow link. For the second case, no envelope is relayed unasked over a link whose echoes show a queue.
 
 An independent check ran the narrow links six times, and the load's longest time without a pop was 1.6 s. It also made TCP and UDP both lose 10%, where links then leave QUIC for a TCP that is no better.
-An attempt to cure that kept QUIC wherever the kernel said that TCP lost half as much. It ended nearly all of those fallbacks, but served no more pops, so we dropped it. Most of what such loss now costs comes from [the smaller heartbeats](54-late-pops-on-narrow-links.md).
+An attempt to cure that kept QUIC wherever the kernel said that TCP lost half as much. It ended nearly all of those fallbacks, but served no more pops, so we dropped it. Most of what such loss cost came from [the smaller heartbeats](54-late-pops-on-narrow-links.md), which is mended.
 
-**Cost.** Writes are slow for the first second or two of such a loss, and can fail. That lasts longer on a path with jitter, where the verdict takes 6 s. QUIC comes back up to about a minute after the loss ends.
-A replica whose link is broken, and whose other links are full, must fetch the envelopes that it lacks. An overloaded link still refuses writes, and leaves some unknown.
-A connection that pipelines is then [refused for 10 s](13-hole-in-a-pipeline.md), so a load whose connections all pipeline, as `waybill bench`'s do, can still see no pop for that long while others are served.
+**The gaps that were left.** On those narrow links, the load still saw no pop for 5 to 11 s in about one run of six. In such a run, clients that did not pipeline were served all through the gap.
+The links had stalled for a second or two, a write had failed on each of the load's connections, and those were then [refused for 10 s](13-hole-in-a-pipeline.md). No lane had to be sealed for that.
+The jobs filled only a third of each link. The rest was traffic that no window holds back: some 700 heartbeats a second, as much again in parity, copies of late envelopes, and 768 KiB of padding for TCP.
 
-**Still open.** On those narrow links, the load still sees no pop for 5 to 11 s in about one run of six. It was 5.2 s in the last run, at `10c3d409`. We infer that those refusals are the cause, and no time was left to confirm it.
-Their test is `known_bug_13_a_client_that_has_read_its_errors_is_served_once_the_fault_is_over`. The gap has none of its own.
+**Cost.** Writes are slow for the first second or two of heavy loss, and can fail. That lasts longer on a path with jitter, where the verdict takes 6 s. QUIC comes back up to about a minute after the loss ends.
+A replica whose link is broken, and whose other links are full, must fetch the envelopes that it lacks.
+
+**Still open.** An attempt to end those gaps failed. For up to 10 s after two of its links had shown a queue, a replica sent a heartbeat only every 20 ms, relayed no envelopes, and waited a round trip before it fetched one.
+Parity ended as soon as a queue showed, and the padding followed the load. On real packets and a starved machine, the links then served 1,800 to 2,000 of those pops a second where they had served 700 to 1,400.
+But the gap was about as frequent, in 3 of 12 trials: when a link overflows, what was already sent is late on every connection at once. It also cost a write up to 40 ms, and put one more feedback loop into the order's failure detector, so we dropped it.
+
+A link of 2 MB/s that suddenly narrows to 1.5 can also lose its QUIC connection, and rest on TCP. That was not traced, and `known_bug_57_a_sudden_bottleneck_is_no_reason_to_fall_back` shows it.
 
 **Test.** `packets::lossy_udp_falls_back_to_a_sound_tcp` and `lossy_udp_is_left_for_tcp_until_the_loss_ends` in the simulator, and `no_envelope_is_relayed_unasked_over_a_link_that_has_a_queue` in `crates/order`.
+`packets::known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown` shows what is open.

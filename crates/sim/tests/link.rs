@@ -131,6 +131,20 @@ fn at_a_bottleneck_the_sender_slows_down_and_sends_no_parity() {
 }
 
 #[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_sudden_bottleneck_is_no_reason_to_fall_back() {
+    for seed in 1..=20 {
+        let mut link = Link::new(ms(150), seed);
+        link.impair(losing(0.001));
+        link.offer(2.0 * MB);
+        link.run_for(seconds(8));
+        link.limit(1.5 * MB, ms(50));
+        link.run_for(seconds(8));
+        assert_eq!(link.stats(0).fallbacks, 0, "bug 57: seed {seed} gave up its QUIC connection");
+    }
+}
+
+#[test]
 fn a_bottleneck_is_shared_with_tcp() {
     for (algorithm, queue) in [
         (Algorithm::Cubic, 50),

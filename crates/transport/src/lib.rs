@@ -72,6 +72,8 @@ pub enum Event {
     Frame(LinkId, Bytes),
     /// The messages that this end sends have changed their carrier.
     Switched(LinkId, Carrier),
+    /// Whether the path loses many packets where it has no queue. It is said once as the link opens, and at each change.
+    Lossy(LinkId, bool),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

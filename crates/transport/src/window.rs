@@ -34,6 +34,9 @@ const UNUSUAL_CHANCE: f64 = 1e-3;
 const HEAVY_LOSS: f64 = 0.1;
 const HEAVY_FLIGHTS: usize = 3;
 
+/// A path is *lossy* if it steadily loses this share where there is no queue.
+const LOSSY_FROM: f64 = 0.02;
+
 /// The floor while the link keeps up, as a multiple of the load.
 const KEEPING_UP_GAIN: f64 = 2.0;
 /// The floor while it yields, as a share of the path's highest rate.
@@ -61,6 +64,8 @@ pub struct Window {
     strain: Duration,
     /// While it yields, the rate that the floor allows, in bytes a second.
     yielded_rate: Option<f64>,
+    /// As of the last flight.
+    is_lossy: bool,
 }
 
 impl Default for Window {
@@ -72,6 +77,7 @@ impl Default for Window {
             last_congested: None,
             strain: Duration::ZERO,
             yielded_rate: None,
+            is_lossy: false,
         }
     }
 }
@@ -87,6 +93,10 @@ impl Window {
         self.last_congested.is_some()
     }
 
+    pub fn is_lossy(&self) -> bool {
+        self.is_lossy
+    }
+
     pub fn has_heavy_loss_without_queue(&self) -> bool {
         self.flights.have_heavy_loss() && !self.flights.have_queue()
     }
@@ -96,16 +106,13 @@ impl Window {
         self.flights.steady_loss(|_| true)
     }
 
-    /// The same, if only the flights that met no queue count as having lost any.
-    pub fn steady_loss_without_queue(&self) -> f64 {
-        let shortest = self.flights.shortest_round_trip();
-        self.flights.steady_loss(|flight| flight.round_trip <= shortest + QUEUE_MIN)
-    }
-
     /// Returns whether the flight's losses were due to congestion. `usual_loss` is the share that
     /// the path loses without any.
     pub fn handle_flight(&mut self, now: Duration, flight: Flight, usual_loss: f64) -> bool {
         self.flights.add(now, flight);
+        let shortest = self.flights.shortest_round_trip();
+        self.is_lossy =
+            self.flights.steady_loss(|it| it.round_trip <= shortest + QUEUE_MIN) >= LOSSY_FROM;
         let has_queue = self.flights.have_queue();
         self.cut.iter_mut().for_each(|cut| cut.handle_flight(now, flight.length, has_queue));
         let load = self.flights.load_bytes();

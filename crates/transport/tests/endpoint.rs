@@ -63,7 +63,7 @@ impl Pair {
                 (Event::Message(_, message), _) => self.messages[end].push(message),
                 (Event::Frame(_, frame), Some(held)) => held.push((1 - end, frame)),
                 (Event::Frame(_, frame), None) => self.give_frame(1 - end, frame),
-                (Event::Switched(..), _) => {}
+                (Event::Switched(..) | Event::Lossy(..), _) => {}
             }
         }
         while let Some(transmit) = self.ends[end].poll_transmit() {

@@ -6,6 +6,7 @@
 //!
 //! Chunks travel on TCP, which may be too slow to show that if it loses packets. So there is also room
 //! for what the lane has lately written in 50 ms, since gateways send no more than commits.
+//! Where links lose much though they are not full, a burst would wait for TCP every time, so the room is whole.
 
 use std::time::Duration;
 
@@ -58,6 +59,10 @@ impl HeartbeatRoom {
         };
         let load = (self.written[0] + self.written[1]) / PARTS;
         self.written[0] += bytes;
+        // As with a probe, one peer does not count.
+        if view.config.others().filter(|&peer| view.links[peer].is_lossy).count() > 1 {
+            return view.config.heartbeat_bytes;
+        }
         load.max(self.proved).max(LEAST_BYTES).min(view.config.heartbeat_bytes)
     }
 

@@ -239,7 +239,7 @@ impl Link {
                     }
                     self.post(self.now, 1 - end, Arrival::Frame(bytes));
                 }
-                Event::Switched(..) => {}
+                Event::Switched(..) | Event::Lossy(..) => {}
             }
         }
         while let Some(transmit) = self.ends[end].endpoint.poll_transmit() {

@@ -11,17 +11,22 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::{Lane, ShardId};
+use gateway::ReplicaId;
 use order::Outgoing;
 use transport::{Carrier, Credentials, Endpoint, LinkId, Peer, Role};
 
 use super::World;
-use super::finite::Flow;
+use super::finite::{Flow, PACKET_BYTES};
 use super::network::{Event, Network, ProcessId};
 use super::node::Input;
 use crate::route::{Conditions, Route};
 
 /// Packets that would wait longer than this at a link of limited bandwidth are dropped.
 const QUEUE_MAX: Duration = Duration::from_millis(100);
+
+/// TCP waits this long, beyond a round trip, for a loss that no later segment reveals.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What goes from one process's transport to another's.
 pub enum Carried {
@@ -53,6 +58,10 @@ struct Path {
     /// When its packets will have passed its limit on bandwidth.
     free_at: Duration,
     last_arrival: Duration,
+    /// The share of its TCP segments that is lost.
+    tcp_loss: f64,
+    /// By shard and by whether it is the bulk one, until when a connection waits for a lost segment.
+    tcp_stalls: BTreeMap<(usize, bool), Duration>,
 }
 
 struct Connection {
@@ -165,6 +174,12 @@ impl Links {
                     messages.push(Input::Peer { shard, lane: net.plan.region(from.node), bytes });
                 }
                 transport::Event::Frame(link, bytes) => net.send_frame(self.me, link, bytes),
+                transport::Event::Lossy(link, is_lossy) => {
+                    let (shard, to) = self.open[&link];
+                    let lane = Lane(net.plan.region(to.node));
+                    let peer = ReplicaId { shard: ShardId(shard), lane };
+                    messages.push(Input::PeerLossy(peer, is_lossy));
+                }
                 transport::Event::Switched(link, carrier) => {
                     let (me, (shard, to)) = (self.me.node, self.open[&link]);
                     net.trace(|| format!("  n{me} > n{} in s{shard} goes by {carrier:?}", to.node));
@@ -212,8 +227,38 @@ impl Network {
         connection.sent[end] += 1;
         let message = Outgoing { to: self.plan.region(to.node), bulk: false, bytes };
         let left = self.enqueue(from.node, to.node, shard, &message).map_or(self.now, |it| it.0);
+        let left = self.after_tcp_losses(left, (from.node, to.node), shard, &message);
         let frame = Carried::Frame { link, number, bytes: message.bytes };
         self.schedule(left, Event::Left(from, to, frame));
+    }
+
+    /// When a message that `left` on TCP has been sent whole, and all before it. A live connection is busy,
+    /// so it soon learns of a first loss. A bulk one has nothing behind its last segments.
+    pub(super) fn after_tcp_losses(
+        &mut self,
+        left: Duration,
+        (from, to): (usize, usize),
+        shard: usize,
+        message: &Outgoing,
+    ) -> Duration {
+        let Some(path) = self.paths.paths.get_mut(&(from, to)).filter(|it| it.tcp_loss > 0.0)
+        else {
+            return left;
+        };
+        let round_trip = 2 * self.plan.delay(from, to);
+        let stalled_until = path.tcp_stalls.entry((shard, message.bulk)).or_default();
+        for following in (0..message.bytes.len().div_ceil(PACKET_BYTES)).rev() {
+            let (mut sent, mut timeout) = (left, RETRANSMISSION_TIMEOUT + round_trip);
+            if self.dice.chance(path.tcp_loss) {
+                sent += if message.bulk && following == 0 { 2 * round_trip } else { round_trip };
+                while self.dice.chance(path.tcp_loss) {
+                    sent += if message.bulk { timeout } else { round_trip };
+                    timeout *= 2;
+                }
+            }
+            *stalled_until = sent.max(*stalled_until);
+        }
+        *stalled_until
     }
 
     fn send_packet(&mut self, from: ProcessId, to: ProcessId, shard: usize, packet: &[u8]) {
@@ -279,6 +324,12 @@ impl World {
                 self.fault(|| format!("packets n{from} > n{to}: {after:?}"));
             }
         }
+    }
+
+    /// Makes every path lose this share of its packets, also those of the replicas' TCP connections.
+    pub fn lose_all_packets(&mut self, loss: f64) {
+        self.impair_packets(|_, _| true, |it| it.loss = loss);
+        self.net.paths.paths.values_mut().for_each(|path| path.tcp_loss = loss);
     }
 
     pub(super) fn mend_packets(&mut self) {

@@ -188,6 +188,15 @@ fn known_bug_54_small_jobs_at_every_gateway_are_not_stranded_whenever_they_begin
     }
 }
 
+/// A first window that had been sent again once showed nothing of the link, so a second followed it.
+#[test]
+fn a_pop_behind_a_first_window_that_was_sent_again_is_refused() {
+    for kilobytes in [130, 135, 140] {
+        let (done, stranded) = run_pipelines(kilobytes * 1000, 400, 10_000, 4);
+        assert!(done > 0 && stranded == 0, "{kilobytes} kB/s: {done}, {stranded}");
+    }
+}
+
 /// These links need all the time of a write for the first windows, which nothing can refuse.
 #[test]
 #[should_panic(expected = "bug 54")]

@@ -1,8 +1,9 @@
 //! A hot queue in four regions, over the transport, while its packets are lost or blocked.
 
+use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::route::Conditions;
 use waybill_sim::system::load::{Command, Measure, Traffic};
-use waybill_sim::system::{Feature, Plan};
+use waybill_sim::system::{Capacity, Feature, Plan};
 
 use crate::scene::Scene;
 use crate::script::millis;
@@ -58,4 +59,42 @@ fn lossy_udp_falls_back_to_a_sound_tcp() {
     scene.run(2000);
     let calls = scene.load.measure(&span, |_| true);
     assert!(calls.failed() == 0, "{calls}");
+}
+
+/// Each command stands for itself alone, so that heartbeats have their real share of the bytes.
+fn unscaled() -> Plan {
+    let capacity = Some(Capacity { scale: 1, ..Capacity::VM });
+    Plan { features: [Feature::Packets].into(), capacity, ..Plan::finite(1, 4) }
+}
+
+/// The jobs fill a third of each link. Heartbeats and parity overfill it, so that a write fails on every
+/// connection at once. Those have pipelined by then, and so go on being refused.
+#[test]
+#[should_panic(expected = "bug 46")]
+fn known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown() {
+    let link = Bandwidth { bytes_per_second: 500_000, ..Bandwidth::UNLIMITED };
+    let mut scene = Scene::new(Plan { bandwidths: vec![Some(link); 4], ..unscaled() });
+    scene.add_queue(0, 500.0);
+    let span = scene.run(4000);
+    scene.finish_load();
+    let calls = scene.load.measure(&span, |_| true);
+    assert!(calls.unknown == 0, "bug 46: {calls}");
+}
+
+/// Bursts once stayed on TCP, because its losses kept any from being prompt enough to earn room in a heartbeat.
+#[test]
+fn a_burst_does_not_wait_for_a_lossy_tcp() {
+    let mut scene = Scene::new(unscaled());
+    scene.lose_all_packets(0.07);
+    scene.add_queue(0, 100.0);
+    scene.run(3000);
+    for node in 0..4 {
+        let bursts = Traffic::new(node, 0, Command::Set(1), 1.0);
+        scene.add(Traffic { value_bytes: Some(100_000), ..bursts });
+    }
+    let span = scene.run(8000);
+    scene.finish_load();
+    let calls = scene.load.measure(&span, |_| true);
+    assert!(calls.failed() == 0 && calls.percentile(99) < millis(500), "{calls}");
+    scene.end();
 }

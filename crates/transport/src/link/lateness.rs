@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use crate::window::Window;
 
-/// It is given up after being late for this long, if it loses this share where there is no queue.
+/// It is given up after being late for this long, if its path is [lossy](Window::is_lossy).
 const LATE_MAX: Duration = Duration::from_secs(1);
-const LOSS_MAX: f64 = 0.02;
 /// Jitter looks like a queue. So any heavy loss counts, once the window has had time to yield.
 const LATE_MAX_WITH_QUEUE: Duration = Duration::from_secs(6);
 const LOSS_MAX_WITH_QUEUE: f64 = 0.05;
@@ -33,7 +32,7 @@ impl Lateness {
     }
 
     pub fn is_due_to_loss(&self, window: &Window) -> bool {
-        self.sum >= LATE_MAX && window.steady_loss_without_queue() >= LOSS_MAX
+        self.sum >= LATE_MAX && window.is_lossy()
             || self.sum >= LATE_MAX_WITH_QUEUE && window.steady_loss() >= LOSS_MAX_WITH_QUEUE
     }
 }

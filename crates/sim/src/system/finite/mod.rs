@@ -20,7 +20,7 @@ use super::Side;
 use crate::bandwidth::Bandwidth;
 
 /// The payload of a full packet.
-const PACKET_BYTES: usize = 1448;
+pub(super) const PACKET_BYTES: usize = 1448;
 
 /// What one machine can do.
 #[derive(Clone, Copy, Debug)]
