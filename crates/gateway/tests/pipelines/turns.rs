@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use waybill_gateway::ClientId;
-use wire::{Outcome, Request};
+use waybill_gateway::{ClientId, ReplicaId};
+use wire::{Batch, Outcome, Request};
 
-use crate::rig::{FIRST, NEAR, Rig};
+use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
 /// The first letters of the values that the gateway sends now.
 fn sent(rig: &mut Rig) -> String {
@@ -63,31 +63,92 @@ fn small_scripts_fill_batches_and_the_window_by_their_number() {
     assert!((1000..=2048).contains(&counts.iter().sum::<u32>()), "{counts:?}");
 }
 
-/// Seed 11018429. Two turns that each sent 23,000 batches again made an `UNKNOWN` late.
-#[test]
-fn a_backlog_goes_to_another_replica_in_order_over_several_turns() {
-    const BATCHES: u64 = 5000;
+const BATCHES: u64 = 5000;
+
+/// A client has one write in each batch from seq 2 on, and after so many ms the gateway has lost their replica.
+fn backlog(waited: u64) -> (Rig, ClientId) {
     let mut rig = Rig::without_uploads();
-    let [client, newcomer] = [(); 2].map(|()| rig.client());
+    let client = rig.client();
     open_window(&mut rig, client);
     for _ in 0..BATCHES {
         rig.increment(client, FIRST);
         assert_eq!(rig.requests(), [(NEAR[0], "write")]);
     }
+    rig.wait(client, waited);
     rig.fail_over();
-    rig.increment(newcomer, FIRST);
-    let mut seqs = Vec::new();
-    while seqs.len() as u64 <= BATCHES {
-        assert!(seqs.is_empty() || rig.gateway.next_wake() <= rig.now, "it rests too soon");
-        rig.advance();
-        let requests = std::iter::from_fn(|| rig.gateway.poll_request());
-        let turn = Vec::from_iter(requests.filter_map(|(_, request)| match request {
-            Request::Submit(submit) => Some(submit.batch.seq),
-            _ => None,
-        }));
-        assert!((1..=1024).contains(&turn.len()), "{} in one turn", turn.len());
-        seqs.extend(turn);
+    (rig, client)
+}
+
+/// The batches of one turn, which must all go to this replica.
+fn turn(rig: &mut Rig, to: ReplicaId) -> Vec<Batch> {
+    rig.advance();
+    let requests = std::iter::from_fn(|| rig.gateway.poll_request());
+    let batches = Vec::from_iter(requests.filter_map(|(replica, request)| match request {
+        Request::Submit(submit) => Some((replica, submit.batch)),
+        _ => None,
+    }));
+    assert!((1..=1024).contains(&batches.len()), "{} in one turn", batches.len());
+    assert!(batches.iter().all(|(replica, _)| *replica == to));
+    batches.into_iter().map(|(_, batch)| batch).collect()
+}
+
+/// The batches of all turns until the gateway rests.
+fn turns(rig: &mut Rig, to: ReplicaId) -> Vec<Batch> {
+    let mut batches = turn(rig, to);
+    while rig.gateway.next_wake() <= rig.now {
+        batches.extend(turn(rig, to));
     }
-    assert!(seqs.into_iter().eq(2..=BATCHES + 2));
-    assert!(rig.gateway.next_wake() > rig.now);
+    batches
+}
+
+fn has_increment(batch: &Batch) -> bool {
+    batch.ops.ends_with(FIRST.as_bytes())
+}
+
+/// Seed 11018429. Two turns that each sent 23,000 batches again made an `UNKNOWN` late.
+#[test]
+fn a_backlog_goes_to_another_replica_in_order_over_several_turns() {
+    let (mut rig, _) = backlog(0);
+    let newcomer = rig.client();
+    rig.increment(newcomer, FIRST);
+    assert!(turns(&mut rig, FAR).iter().map(|it| it.seq).eq(2..=BATCHES + 2));
+}
+
+#[test]
+fn a_second_failover_between_two_turns_sends_the_whole_backlog_again() {
+    let (mut rig, client) = backlog(0);
+    let attempt = turn(&mut rig, FAR)[0].attempt;
+    // It may not overtake writes that are yet to get their times.
+    rig.increment(client, SECOND);
+    rig.gateway.handle_link_down(rig.now, FAR);
+    assert_eq!(rig.requests(), []);
+    assert!(rig.gateway.next_wake() > rig.now, "it spins without a link");
+    rig.open(NEAR[0], Duration::ZERO);
+    let copies = turns(&mut rig, NEAR[0]);
+    assert!(copies.iter().map(|it| it.seq).eq(2..=BATCHES + 1));
+    assert!(copies.iter().all(|it| it.attempt > attempt && has_increment(it)));
+}
+
+#[test]
+fn batches_that_are_answered_between_two_turns_are_not_sent_again() {
+    let (mut rig, _) = backlog(0);
+    turn(&mut rig, FAR);
+    (2..3000).for_each(|seq| rig.count(FAR, seq));
+    let copies = turns(&mut rig, FAR);
+    assert!(copies.iter().map(|it| it.seq).eq(3000..=BATCHES + 1));
+    assert!(copies.iter().all(|it| it.base == 3000 && has_increment(it)));
+}
+
+/// The replies to its first writes give the others new time, but they would follow a hole.
+#[test]
+fn a_blank_in_one_turn_keeps_its_connections_writes_out_of_later_turns() {
+    let (mut rig, client) = backlog(930);
+    assert!(turn(&mut rig, FAR).iter().all(has_increment));
+    rig.now += Duration::from_millis(20);
+    assert!(!turn(&mut rig, FAR).iter().any(has_increment));
+    rig.count(FAR, 2);
+    rig.submits.clear();
+    assert!(rig.listen(client, 10).ends_with(":1\r\n"));
+    assert_eq!(rig.submits.last().unwrap().1.batch.seq, BATCHES + 1);
+    assert!(!rig.submits.iter().any(|(_, it)| has_increment(&it.batch)));
 }
