@@ -23,11 +23,12 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 ## Wrong answers
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
-- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts while the shard is moving slots](bugs/17-lives-ended-early.md).
+- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts during a hand-over](bugs/17-lives-ended-early.md).
 - **After a jump of both clocks of a node, lives on busy machines** [can be about 0.5 s longer](bugs/17-lives-ended-early.md), if their slot moves or more nodes jump.
 - **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
-- **A leap of under 0.25 s [ends lives early](bugs/new-more-ends-of-lives.md).**
+- **A leap of under 0.3 s that fewer than half of a shard's replicas have seen** [ends lives early](bugs/new-more-ends-of-lives.md).
+- **A late write whose author dies during a hand-over** [makes all of its shard's lives longer](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that a later mistake never touched, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).

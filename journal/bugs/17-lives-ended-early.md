@@ -17,9 +17,11 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 
 **Still open.**
 
-- **A frozen author that restarts is still believed if its lives cannot be put off one by one.** That is while slots move, beyond 16,384 different ends, and in a shard's only replica. Doubting it there would move every date
+- **A frozen author that restarts is still believed if its lives cannot be put off one by one.** That is during a hand-over, in a move's parcels that begin lives anew, beyond 16,384 different ends, and in a shard's only replica. Doubting it there would move every date
   after a power loss with right clocks. It is also believed if a peer dies just after that start, so that too few can say whether the write was acknowledged. A replica that restarts forgets a lateness of under 0.1 s.
   See `known_bug_17_a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list`, in `crates/machine/src/state/tests/lives.rs`.
+- **In those same cases, a late write whose author is gone has its lateness written off for all lives**, with right clocks. Slots that have been given are frozen, and may have been taken, so their keys cannot be put off.
+  No time was left to try a fix. See `known_bug_17_an_outage_counts_though_a_write_came_late_during_a_hand_over`.
 - **In a cluster of one region, a minority that hears itself goes by its own clocks.** If two nodes of five are cut off and run fast alike, their shards' lives end early. All that they see is as if the other three had died,
   and [shards that kept running must then go on](../../docs/owners.md#what-this-costs). The like holds for one fast node whose neighbours all restart, since they take its time.
 - **An excused start goes by its own wall clocks, even if they are all ahead.** No fix is possible. A stop of two minutes with right clocks leaves the nodes the same disks and the same readings as a stop of one minute with clocks
@@ -69,6 +71,10 @@ Before the rule, that one's were applied, and those of one at 0.6 s were refused
 
 Ending the key by the write's own stamp was considered and not built. A leap of order time would then end lives early, unless every replica held the envelope back until a majority had measured the time, and that stalls the whole shard.
 A first attempt let a parked move wait until its destination had ended. The simulator's judge objected, since a pop then waits beside an item. The push that would wake it is void instead.
+
+**Dates moved with right clocks while slots were being copied**, by 355 and 538 ms in the simulator's seeds 17000716 and 17100060 at `92f2a458`. A replica died or paused with late writes, and no life was put off by itself during a move,
+so the time was written off for all. Now only the hand-over prevents that. A key that is put off has a new stamp, so the move copies it again, and a taker leaves its copy alone. That also keeps a frozen author that restarts from cutting a life short then.
+See `an_outage_counts_though_a_write_came_late_during_a_copy` and the test after it.
 
 **An only replica that counted no majority of its region** ignored the clocks that it did hear. With two nodes of four cut off, one that gained a minute took that minute off every life. Time now does not count while any
 clock that it hears is over 0.5 s behind its own. Lives are then longer by the stall, 9 s in `nor_does_a_shards_only_replica_that_hears_only_half_of_its_region`. A slow neighbour can cost as much.

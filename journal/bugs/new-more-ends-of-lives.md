@@ -1,6 +1,6 @@
 # Two fast nodes, or a short freeze, end a life early, and a pipelined read finds one that is over
 
-**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). The first and the third are fixed, and no time was left for the second.
+**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). The first and the third are fixed, and the second in part.
 
 **How it showed.**
 
@@ -11,12 +11,19 @@
 **Cause.**
 
 1. The reach of half of the lanes counts, and only a shard's only replica was checked by its region.
-2. A leap of order time under 0.25 s is never written off. Replicas count 0.1% fast, and so make it up within 250 s. The simulator's judge of lives allows that share.
+2. A leap of order time under 0.25 s is never written off. Replicas count 0.1% fast, and so made it up within 250 s. The simulator's judge of lives allowed that share.
 3. The read is ordered with the writes around it, and in a pipeline across shards only a write that adds data was held back for a due key. That is [fixed](17-lives-ended-early.md).
 
 **Fix.** For the first, no replica counts the time in which its clock is over 0.5 s ahead of its region's. Its grant says how much it has left out, so that a fall of order time still shows.
 
-**Cost.** Lives are longer by the stall that the fast nodes cause. In a region of two nodes, a frozen neighbour can keep one lane from counting an outage.
+For the second, the measured age stays behind by any leap that half of the lanes have seen together. Nothing is written off for it, so no date moves. A lane also counts no more than its wall clock shows, since a thousandth of
+a long outage hid a longer leap. The judge now allows only for the rate of the cluster's clock itself, 0.03%. An attempt to write a short leap off when the calendar steps back failed, since a brief fall steps no calendar.
 
-**Test.** `two_fast_nodes_of_twelve_end_no_life_early` shows that fix. `known_bug_17_a_short_freeze_of_one_node_ends_no_life_early_over_short_links`, in `crates/sim/tests/cluster/lives.rs`, is expected to fail.
-The third has `a_read_in_a_pipeline_across_shards_finds_no_key_whose_time_is_up` there, and the audit's `lives` profile.
+**Still open.** A leap that fewer than half of the lanes have seen is made up as before. One lane's word cannot be told from a freeze of its own clock, and believing it would delay every expiry after any such freeze.
+
+**Cost.** Lives are longer by the stall that the fast nodes cause. In a region of two nodes, a frozen neighbour can keep one lane from counting an outage.
+After a short leap, a command on a key whose time is just up waits that much longer for as long as the shard has lives, and no longer just for minutes. If the leap was over 0.1 s, a move then adds its hand-over to the lives that it takes.
+
+**Test.** `two_fast_nodes_of_twelve_end_no_life_early` and `a_short_freeze_of_one_node_ends_no_life_early_over_short_links` are in `crates/sim/tests/cluster/lives.rs`.
+`a_long_outage_hides_no_leap` is in `crates/machine/src/state/ageing.rs`, with `known_bug_17_no_short_leap_is_made_up_that_only_one_lane_has_seen`, which is expected to fail.
+The third has `a_read_in_a_pipeline_across_shards_finds_no_key_whose_time_is_up`, and the audit's `lives` profile.

@@ -112,6 +112,12 @@ impl Moves {
             || !map.slots_where(|owner| owner == me).is_empty()
     }
 
+    /// The slots of which it has a copy, and which it has not taken.
+    pub(super) fn staged(&self) -> SlotSet {
+        let staging = self.arrivals.iter().filter(|it| it.is_staging());
+        staging.flat_map(|it| it.slots().ranges()).collect()
+    }
+
     /// The slots of the moves to this shard that have not ended.
     fn arriving(&self) -> SlotSet {
         let unfinished = self.arrivals.iter().filter(|it| !it.has_ended());
