@@ -11,9 +11,12 @@ made a founder of a new, formed disk. That then bore witness to the start of a s
 
 **Fix.** A disk takes a founding only on answers to its own challenge, whether its peers are empty, marked or founded. A marked disk may found the shard on this disk's answer. So once a lane that has shown a mark shows another disk,
 this disk asks that lane anew, and a late answer from the lane's earlier disk cannot draw it into the earlier founding.
+A second check drew random links, restarts and disks amid foundings. It found that this rule lapsed once the new disk had been heard in its founding, and split a shard of two. A lane's mark is now remembered past that.
+Disks that were emptied or put back to their mark split nothing in 24,000 runs.
 
-**What is open.** If `form` is run again on one disk of four in the very round trip of the founding, and links fail just so, two disks can end in each of two foundings. Neither ever starts, so nothing has been written: empty the folders and form them again.
-A disk could refuse a founding that lists a mark which it knows to be gone. But it forgets that at a restart, and a shard of three would then stay stuck where it now recovers. The cure is for disks to log what they have answered, and no time was left for that.
+**What is open.** If `form` is run again on one disk amid the founding, and links fail just so, the other disks can end in two foundings, one with each of its marks. That needs three replicas or more.
+If neither can start, nothing has been written: empty the folders and form them again. In random scenes of that kind, 1% of the shards of four stayed stuck, and 2% before the fix.
+An attempt failed, in which a disk refused a founding that listed a mark which it knew to be gone. More shards of four stayed stuck with it. The cure is for disks to log what they have answered, and no time was left for that.
 
 **Cost.** A founding takes up to one more round trip, and a disk that learns of it from a peer takes one more again. Empty and marked disks send a message that they did not send before.
 The golden scripts begin 10 ms later for that, and tell the same stories. Four scenes of the simulator rested on the moment of the founding or on the dice that it used up, and were changed to allow for that.
