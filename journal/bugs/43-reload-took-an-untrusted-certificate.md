@@ -21,4 +21,6 @@ A start with changed certificates waits as long. If all nodes get a new authorit
 **Test.** `a_certificate_that_peers_would_refuse_is_refused_at_a_reload_and_at_a_start`, `a_reload_is_refused_while_a_peer_lacks_the_new_authority_or_needs_the_old`
 and `a_start_is_refused_if_its_changed_certificates_would_cut_it_off`, in `crates/waybill/tests/deploying.rs`.
 
-An independent check read the reload's code and ran the second test ten times, and found nothing new.
+An independent check read the reload's code and ran the second test ten times, and found nothing new. Another tried the start on real processes: a cold start with renewed certificates, the documented change of authority, and a peer that hangs all went well.
+But once all certificates had expired, the first two nodes that were restarted with new ones exited, since their peers still showed the old. A peer whose certificate has expired no longer counts as refusing.
+Its test is `a_peer_whose_certificate_has_expired_keeps_no_renewed_node_from_starting`, in `crates/node/src/trial.rs`.

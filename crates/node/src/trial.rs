@@ -44,12 +44,15 @@ pub fn before_reload(old: &Identity, new: &Identity) -> Result<()> {
 /// Fails if the certificates have changed since the node last ran, and so many running nodes refuse them
 /// that one of its replicas could not start.
 ///
-/// Fewer cannot stop it, since a restart is how a node whose key has leaked is shut out.
+/// Fewer cannot stop it, since a restart is how a node whose key has leaked is shut out. Nor can a node
+/// whose own certificate has expired: no files would suit it, and it may be the next to get new ones.
 pub fn before_start(folder: &DataFolder, identity: &Identity) -> Result<()> {
     let Identity { config, me, tls: Some(tls), .. } = identity else { return Ok(()) };
     if fs::read(path(folder)).is_ok_and(|recorded| recorded != tls.digest()) {
         let peers = config.node_ids().filter(|&it| it != *me && !config.nodes[it].is_removed());
-        let refusing = all_at_once(peers, |node| is_refused(identity, node).then_some(node));
+        let is_against = |it: &io::Error| tls::is_refusal(it) && !tls::is_expired_certificate(it);
+        let refusing =
+            all_at_once(peers, |node| greet(identity, node).err().filter(is_against).map(|_| node));
         let refusing = Vec::from_iter(refusing.into_iter().flatten());
         let names =
             Vec::from_iter(refusing.iter().map(|&it| &config.nodes[it].name[..])).join(", ");
@@ -108,4 +111,51 @@ fn all_at_once<T: Send>(
         let asking = Vec::from_iter(nodes.map(|node| scope.spawn(move || ask(node))));
         asking.into_iter().map(|it| it.join().expect("a trial does not panic")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use cluster::Config;
+
+    use super::*;
+    use crate::certificates;
+
+    /// All certificates have expired while their nodes ran, and the first node is restarted with a new one.
+    #[test]
+    fn a_peer_whose_certificate_has_expired_keeps_no_renewed_node_from_starting() {
+        let (site, peer) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (root, address) = (site.path().display(), peer.local_addr().unwrap());
+        let node = |name, number, peer: &str| {
+            format!(
+                "[[node]]\nname = '{name}'\nregion = '{name}'\ndata = '{root}/{name}'\nshards = [0]\n\
+                 client = '127.0.0.{number}:1'\nhttp = '127.0.0.{number}:3'\npeer = '{peer}'\n"
+            )
+        };
+        let nodes = node("a", 2, "127.0.0.2:2") + &node("b", 3, &address.to_string());
+        let file = site.path().join("cluster.toml");
+        fs::write(&file, format!("cluster = 'c'\nsecurity.certificates = '{root}'\n{nodes}"))
+            .unwrap();
+        let config = Config::load(&file).unwrap();
+        let identity = |node| Identity::new(config.clone(), NodeId(node)).unwrap();
+        certificates::create(&config).unwrap();
+        let folder = DataFolder::open(&config, "a").unwrap();
+        record(&folder, &identity(0));
+
+        certificates::issue(&config, NodeId(0), 1).unwrap();
+        certificates::issue(&config, NodeId(1), 0).unwrap();
+        let expired = identity(1).tls.unwrap();
+        while expired.check_acceptable(None, config.certified_name(NodeId(1))).is_ok() {
+            thread::sleep(Duration::from_millis(100));
+        }
+        let answering = thread::spawn(move || {
+            let (mut socket, _) = peer.accept().unwrap();
+            expired.accept().unwrap().complete_io(&mut socket).unwrap_err();
+        });
+        before_start(&folder, &identity(0)).unwrap();
+        answering.join().unwrap();
+    }
 }
