@@ -31,7 +31,7 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 - **A late write whose author dies during a hand-over** [makes all of its shard's lives longer](bugs/17-lives-ended-early.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
-- **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that a later mistake never touched, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).
+- **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that was stopped during a later mistake which never touched it, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
   After a pause of half a second, a command that cannot be redirected can pass one that got `MOVED`. A go-redis that hides its name can apply a pipeline's tail twice.

@@ -19,11 +19,14 @@ A second fix demanded the id whenever the shard had run. Another check found tha
 The command could also be run for a whole shard that the mistaken restore never touched, and that was rightly restored within the day. It then undid that restore.
 So a restored shard now says so in the map of owners, before it answers another shard or serves. A shard that has heard that of another since its own first write is undone only with `--shard` or `--id`.
 
-**What is open.** If the mistaken restore was never started, the other shard has heard nothing. Its disks and the command are then those of a rightful undo, so it undoes its restore and says so. `--to` takes that back.
-Only demanding `--shard` of every undo would end this, and that breaks the documented command as demanding the id did.
+An independent check found that the undo replayed the log to learn that, scripts and all, and went ahead if it could not. It now reads only the tables and the log's maps, and refuses if it cannot.
+And a shard can know of a restore that is never started, since `restore` asks every other shard's replicas for their clocks. Each that serves now leaves a file beside its note, and is then undone only by name.
+
+**What is open.** If the other shard was stopped too, and the mistaken restore was never started, it has heard nothing. Its disks and the command are then those of a rightful undo, so it undoes its restore and says so. `--to` takes that back.
+Demanding `--shard` of every undo would end this, but breaks the documented command as demanding the id did. The shard could instead wait at its start if one that was restored with it has not gone back too. No time was left for that.
 
 **Cost.** The first start after an undo without ids needs every replica of the shard. If one is gone, the undo must be repeated with each node's id. It also needs the id if the earlier log cannot be read.
-In a cluster of several shards, an undo with neither option loads the shard's data, and a restored shard starts a commit or two later.
+In a cluster of several shards, a restored shard starts a commit or two later. A shard that served while `restore` was run for another needs `--shard`, even if that failed or only completed their common restore.
 
 **Test.** In `crates/waybill/tests/disks/foundings.rs`: `an_undo_goes_back_to_before_a_repeated_restore_and_guesses_nothing`, `a_majority_that_undoes_the_wrong_restore_serves_nothing_and_can_take_that_back`, and the
 tests beside them whose names begin with `an_undo_`. The `known_bug_11_` test there is expected to fail. The simulator has no folders.

@@ -18,6 +18,7 @@ mod remote;
 pub(crate) mod restart;
 
 use std::io::{self, Read, Write};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
@@ -56,6 +57,7 @@ pub struct Hooks {
 pub(crate) struct Host {
     pub shard: ShardId,
     pub lane: Lane,
+    pub folder: Arc<Path>,
     /// The node of each lane.
     pub names: Arc<[String]>,
     pub settings: cluster::Storage,
@@ -94,6 +96,7 @@ impl Storage {
         let host = Host {
             shard,
             lane: Lane(lane),
+            folder: folder.files.shard_path(shard.0).into(),
             names: cluster
                 .hosts(shard)
                 .iter()
