@@ -38,7 +38,7 @@ The same goes for shards that come back from snapshots. One that was wrongly sta
 An independent check broke the first form of this rule twice. A stopped added shard gave up *all* its slots to restored shards that had merely started, so its live jobs were set aside for a backup's, though nothing had been
 written to them. And after a snapshot, a database other than 0 was parted between two shards. Now only changed slots are given up, and such a database goes whole. At first a slot in which a key had only
 expired counted as changed too, so one lock that ended could cost the added shard a live queue. Each slot now records when a command or a move last changed it, in 8 more bytes of memory and of each checkpoint.
-Another check read every path that changes a slot, and found none that this misses. It carried clusters of `3a93944a` and `6c34389e` over by the changelog's steps, and each build refused the other's folders untouched.
+Another check sent sixteen commands that change nothing to restored shards on real processes. Only an `LTRIM` cost the added shard its slot, since that counts as a write even then, as it does for `WATCH`. It carried clusters of `3a93944a` and `6c34389e` over by the changelog's steps, and each build refused the other's folders untouched.
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_restore_of_some_shards_changes_no_owner_that_the_map_names`, `a_restore_of_both_sides_of_a_later_move_can_be_undone` and
 `a_restored_shard_takes_no_slot_from_one_that_it_did_not_ask`, whose scenes `mutations.rs` plays without each rule. `restored_shards_do_not_win_an_added_shards_slot_by_moving_it` is there too, and so are
