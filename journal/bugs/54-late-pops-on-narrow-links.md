@@ -1,7 +1,7 @@
 # 54. On narrow links, pipelined pops were late and their jobs were listed
 
 **Fixed in part.** It can still show at about 250 kB/s or less, where an attempt failed. An independent check tried every 10 kB/s from 130 to 250, with witnesses and without.
-One pipeline stranded no job. One at each of four gateways stranded up to 44 at 130 to 150 kB/s, and 3 at 230. Since then a cause has been mended, and 130 to 140 kB/s strand none. At 120 kB/s, jobs of 1,000 bytes at four gateways are still stranded, by the moment at which they begin.
+One pipeline stranded no job. One at each of four gateways stranded up to 44 at 130 to 150 kB/s, and 3 at 230. Since then a cause has been mended, and 130 to 140 kB/s strand none. At 120 kB/s, jobs of 1,000 bytes at four gateways are still stranded, by the moment at which they begin. One such case passed until foundings took one more round trip, and is now expected to fail.
 
 **How it showed.** On links of 100 kB/s to 1 MB/s, pops in a pipeline of large pushes were answered late or not at all. Their jobs went to the ledger, where the pops should have been refused. Nothing was lost.
 
