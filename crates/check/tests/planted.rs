@@ -1,6 +1,7 @@
 //! Each verdict can fail: small histories with one planted fault, beside their sound twins.
 //!
 //! A line is one pipeline: `CLIENT[FLAG]@NODE SENT-ANSWERED COMMAND = REPLY; ...`, with times in ms.
+//! A reply that came later than the others ends in ` @TIME`.
 //! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. `*` marks the
 //! cluster address, and `+` the same after a redirect. Other lines give a
 //! key's `final` state, an `incident`, a `holdup`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
@@ -102,7 +103,13 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
         "$" | ":" => (Tie::Same, Mode::Strict),
         _ => (Tie::Same, Mode::Plain),
     };
-    let call = |call: &str| {
+    let mut silences = vec![Silence { call: 0, flushed: sent, from: sent, until: answered }];
+    let call = |(place, call): (usize, &str)| {
+        let later =
+            call.split_once(" @").map(|(call, at)| (call, 1000 * at.parse::<u64>().unwrap()));
+        let silence = |(_, until)| Silence { call: place, flushed: sent, from: answered, until };
+        silences.extend(later.map(silence));
+        let (call, answered) = later.unwrap_or((call, answered));
         let (command, got) = call.split_once(" = ").unwrap_or((call, "OK"));
         let ask = match command.strip_prefix("MULTI ") {
             Some(body) => Ask::Transaction {
@@ -129,8 +136,8 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
         is_dripped: [".", ":"].contains(&&client[1..]),
         opened: if tie == Tie::Same { 0 } else { sent },
         sent,
-        calls: calls.split("; ").map(call).collect(),
-        silences: vec![Silence { call: 0, flushed: sent, from: sent, until: answered }],
+        calls: calls.split("; ").enumerate().map(call).collect(),
+        silences,
     }
 }
 
@@ -591,6 +598,7 @@ fn a_key_that_expires_at_the_wrong_time() {
     plant("1 300-400 GET k = nil \n <chaos|skew> 0-200 west");
     plant("1 300-400 GET k = nil \n <chaos|clock-all> 0-200 west");
     plant("1 700-800 GET k = x \n <clock-all|freeze> 0-200 west");
+    plant("1 <2600|2700>-2800 GET k = x \n clock-all 0-3000 west");
     plant("1 700-800 GET k = x \n <clock-nudge|suspend> 0-200 west");
     plant("1 700-800 GET k = x \n clock-nudge <0|150>-200 west");
     plant("1 <700|1200>-1300 GET k = x \n clock-nudge 0-200 west");
@@ -664,6 +672,17 @@ fn a_write_that_is_answered_late() {
     plant(&format!("1% 0-<40100|40101> {refused}"));
     plant(&format!("1 0-2000 GET {{a}}counter = nil<|; {refused}>"));
     plant("story small - \n 1 0-<1500|1501> SET k x");
+}
+
+#[test]
+fn a_failure_gives_the_writes_behind_it_no_more_time() {
+    let second = "INCR {a}counter = -TRYAGAIN @";
+    let plant = |first, answered| {
+        plant(&[AnswerTime], &format!("1 0-1400 {first}; {second}{answered}"));
+    };
+    plant("INCR {a}counter = -TRYAGAIN", "<1500|1501>");
+    plant("INCR {a}counter = <1|-TRYAGAIN>", "2800");
+    plant("<BLPOP {a}queue 1|LPOP {a}queue> = -UNKNOWN", "2800");
 }
 
 #[test]

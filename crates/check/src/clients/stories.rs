@@ -88,9 +88,10 @@ impl Session<'_> {
         let lives = if self.one_in(3) { 8000..16_000 } else { 500..3500 };
         let (key, life) = (self.story_key(), self.random.random_range(lives));
         if self.call(format!("SET {key} held PX {life}")).is_success() {
-            let end = Instant::now() + Duration::from_millis(life + 500);
-            while Instant::now() < end && !self.stage.is_over() {
-                self.call(format!("GET {key}"));
+            let (end, mut is_there) = (Instant::now() + Duration::from_millis(life + 500), true);
+            // It is watched for as long as it lasts, so that the record shows how late it went.
+            while (Instant::now() < end || is_there) && !self.stage.is_over() {
+                is_there &= self.call(format!("GET {key}")) != Answer::Nil;
                 self.rest(60);
             }
         }

@@ -249,11 +249,19 @@ impl History {
 
     /// Notes its waits, and widens the run's time and its count of clients.
     fn include(&mut self, batch: &record::Batch, line: u32) {
-        for &record::Silence { call, from, until, .. } in &batch.silences {
+        for &record::Silence { call, flushed, from, until } in &batch.silences {
             // A read holds up the replies of the writes behind it. After anything else they have not been taken up.
             let rest = batch.calls.get(call..).unwrap_or_default();
             let next = rest.iter().find(|it| !matches!(it.0, Ask::Read(_)));
             if next.is_some_and(|it| !it.0.writes().is_empty()) {
+                // A failure ahead gives it no more time, unless that call held it up.
+                let gives_time = |it: &&record::Call| {
+                    !matches!(it.1.code(), Some("TRYAGAIN" | "UNKNOWN"))
+                        || it.0.timeout().is_some()
+                        || it.0.writes().is_empty() && !matches!(it.0, Ask::Read(_))
+                };
+                let last_reply = batch.calls[..call].iter().rfind(gives_time);
+                let from = from.min(last_reply.map_or(flushed, |it| it.2.max(flushed)));
                 let (node, mode, call) = (batch.node, batch.mode, rest[0].clone());
                 self.waits.push(Wait { node, mode, call, line, from, until });
             }

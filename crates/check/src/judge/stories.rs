@@ -17,6 +17,9 @@ const DOUBT_LIMIT: Micros = 20 * SECOND;
 /// A life whose slot moves after a clock is nudged can be longer by the hand-over. That is an open case of bug 17.
 const LONGEST_NUDGE: Micros = 500 * MILLISECOND;
 
+/// A life can be this much longer for a leap of order time, by docs/lives.md.
+const LONGEST_LEAP: Micros = 2 * SECOND;
+
 /// One command of a story.
 pub(super) struct Step<'a> {
     /// Its words, without `WB.ONCE` and its id.
@@ -159,10 +162,11 @@ impl Judge<'_> {
                 Some(WrongClocks::Minority(_)) => is_there && !is_nudge(it),
                 None => false,
             };
-            // A shard counts no time of which it is unsure, as it is while all clocks disagree.
+            // Order time may leap while all clocks disagree.
             let slows = |it: &Window| it.kind == Kind::ClockAll.name();
             let since = set.sent.saturating_sub(AFTERMATH);
-            let may_be_late = self.overlaps(since, read.answered, slows)
+            let may_be_late = error <= LONGEST_LEAP + slack
+                && self.overlaps(since, read.answered, slows)
                 || error <= LONGEST_NUDGE + slack && self.overlaps(since, set.answered, is_nudge);
             let is_excused =
                 self.overlaps(set.sent, read.answered, is_excuse) || is_there && may_be_late;
