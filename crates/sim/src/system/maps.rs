@@ -21,7 +21,7 @@ pub struct Maps {
     /// Since when each gateway has had which owners for the watched slots.
     beliefs: BTreeMap<Process, Vec<(Duration, Vec<usize>)>>,
     /// Each change of a shard's slots, with the time at which a replica first applied it.
-    changes: Vec<(Duration, usize, SlotSet)>,
+    pub changes: Vec<(Duration, usize, SlotSet)>,
 }
 
 impl Maps {
@@ -39,6 +39,11 @@ impl Maps {
 
     pub fn note_change(&mut self, now: Duration, shard: usize, owned: &SlotSet) {
         self.changes.push((now, shard, owned.clone()));
+    }
+
+    /// When a replica first applied each change of the shard's slots.
+    pub fn changes_of(&self, shard: usize) -> impl Iterator<Item = Duration> {
+        self.changes.iter().filter(move |it| it.1 == shard).map(|it| it.0)
     }
 
     /// Every shard that the gateway took to own the slot at some time in `during`, if it is watched.

@@ -39,6 +39,7 @@ pub mod scale;
 mod sockets;
 mod storage;
 mod timekeeping;
+pub mod troubles;
 mod wind_down;
 pub mod workload;
 mod world;

@@ -98,6 +98,12 @@ impl Paths {
         self.connections.retain(|_, it| it.ends.iter().all(|end| end.node != node));
     }
 
+    /// The paths on which packets come to harm.
+    pub fn impaired(&self) -> impl Iterator<Item = (usize, usize)> {
+        let is_impaired = |path: &Path| path.route.conditions != Conditions::default();
+        self.paths.iter().filter(move |(_, path)| is_impaired(path)).map(|(&ends, _)| ends)
+    }
+
     fn path(&mut self, from: usize, to: usize) -> &mut Path {
         self.paths.entry((from, to)).or_default()
     }

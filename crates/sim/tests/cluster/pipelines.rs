@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::ReadProof;
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge;
+use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{Feature, Features, Plan, Side, World};
 
 use crate::script::{Script, millis, raw, read, write};
@@ -136,8 +137,10 @@ fn only_a_failure_renews_the_cut_of_a_connection_that_never_pauses() {
     judge(&script).unwrap();
 
     // The same place in the stream, and the slot that is cut.
-    let (_, answer) = script.history.calls[repeat + 2].answer.as_mut().unwrap();
+    let (at, answer) = script.history.calls[repeat + 2].answer.as_mut().unwrap();
     *answer = Answer::Error("UNKNOWN".into());
+    let fault = *at..*at;
+    script.history.troubles.note(Trouble::Everywhere, fault);
     assert_eq!(judge(&script).unwrap_err().promise, "no holes");
 }
 

@@ -1,8 +1,11 @@
 //! Each verdict can fail: a real history is given one flaw, and the judge must name it.
 
+use std::time::Duration;
+
 use replica::{Step, StepKind};
 use waybill_sim::system::history::{Answer, Ask, Clocks, Reads};
 use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{History, Plan};
 
 use crate::script::{Script, barrier, millis, read, write};
@@ -80,6 +83,12 @@ fn allow_stale_reads(history: &mut History, command: &str) {
     history.connections[history.calls[call].connection].reads = Reads::ReadOnly;
 }
 
+/// As if faults had struck everywhere, throughout the run.
+fn excuse_errors(history: &mut History) {
+    history.has_faults = true;
+    history.troubles.note(Trouble::Everywhere, Duration::ZERO..Duration::MAX);
+}
+
 type Flaw = fn(&mut History);
 
 const FLAWS: &[(&str, Flaw)] = &[
@@ -128,21 +137,21 @@ const FLAWS: &[(&str, Flaw)] = &[
     }),
     ("linearizable writes", |it| swap(it, 0, ["{2}4", "{2}5"])),
     ("order times", |it| {
-        steps(it, 0).into_iter().for_each(|step| step.stamp += std::time::Duration::from_millis(1))
+        steps(it, 0).into_iter().for_each(|step| step.stamp += Duration::from_millis(1))
     }),
     ("no errors", |it| answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()))),
     // The faults came only afterwards.
     ("no errors", |it| {
-        it.has_faults = true;
+        excuse_errors(it);
         it.calm_until = it.calls[find(it, "APPEND {0}a")].answered() + millis(1);
         answer(it, "APPEND {0}a", Answer::Error("UNKNOWN".into()));
     }),
     ("refusals", |it| {
-        it.has_faults = true;
+        excuse_errors(it);
         answer(it, "APPEND {0}a", Answer::Error("TRYAGAIN".into()));
     }),
     ("no holes", |it| {
-        it.has_faults = true;
+        excuse_errors(it);
         let (skipped, later) = (find(it, "APPEND {2}a"), find(it, "APPEND {0}a"));
         it.calls[skipped].ask = Ask::Write("APPEND {0}a never,".into());
         it.calls[skipped].answer.as_mut().unwrap().1 = Answer::Error("TRYAGAIN".into());
@@ -171,7 +180,7 @@ const FLAWS: &[(&str, Flaw)] = &[
         forget(it, 1, "{0}b");
         it.calls[strict].ask = Ask::begin_strict_pipeline();
         forget(it, 0, "1,");
-        it.has_faults = true;
+        excuse_errors(it);
         answer(it, "APPEND {2}a", Answer::Error("TRYAGAIN".into()));
     }),
     // A strict write is refused late, though no change of shard stood in its way.
@@ -187,7 +196,8 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.calls[strict].ask = Ask::begin_strict_pipeline();
         it.calls[held].ask = Ask::Write("APPEND {0}a never,".into());
         it.calls[held].answer.as_mut().unwrap().1 = Answer::Error("TRYAGAIN".into());
-        (it.has_faults, it.connections[it.calls[held].connection].hold) = (true, millis(60_000));
+        it.connections[it.calls[held].connection].hold = millis(60_000);
+        excuse_errors(it);
     }),
     // A write is stamped below another client's earlier one, in another shard.
     ("order times", |it| {
@@ -197,12 +207,12 @@ const FLAWS: &[(&str, Flaw)] = &[
     }),
     ("expiry", |it| answer(it, "GET {0}e1", Answer::Nil)),
     ("accounting", |it| {
-        it.has_faults = true;
+        excuse_errors(it);
         answer(it, "BLPOP {0}q {0}1", Answer::Error("UNKNOWN".into()));
     }),
     ("ledger", |it| list_as_unclaimed(it, "i1", "in-doubt")),
     ("ledger", |it| {
-        it.has_faults = true;
+        excuse_errors(it);
         list_as_unclaimed(it, "i1", "undelivered");
     }),
 ];
@@ -247,7 +257,7 @@ const FLAWS_IN_DELETIONS: &[(&str, Flaw)] = &[
     // One shard skips the flush, and a flush that was refused runs.
     ("durability", |it| forget(it, 1, "FLUSHALL")),
     ("refusals", |it| {
-        it.has_faults = true;
+        excuse_errors(it);
         answer(it, "FLUSHALL", Answer::Error("TRYAGAIN".into()));
     }),
     // A key expires though it was made to last, and one outlives a time that its client has reached.
@@ -281,7 +291,7 @@ fn a_stale_read_is_excused_only_by_readonly_in_a_fault_or_by_mostly_wrong_clocks
     let (mut stale, plan) = sound_history();
     miss_an_old_write(&mut stale);
     judge_history(&History { clocks: Clocks::MostlyWrong, ..stale.clone() }, &plan).unwrap();
-    stale.has_faults = true;
+    excuse_errors(&mut stale);
     judge_history(&stale, &plan).unwrap_err();
     allow_stale_reads(&mut stale, "MGET {0}b");
     judge_history(&stale, &plan).unwrap();
@@ -333,7 +343,8 @@ fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'sta
     }
     script.wind_down().unwrap();
     let mut history = script.history.clone();
-    (history.has_faults, history.connections[client].hold) = (true, millis(hold));
+    history.connections[client].hold = millis(hold);
+    excuse_errors(&mut history);
     for (id, &(key, _, error)) in failed.into_iter().zip(failures) {
         let call = &mut history.calls[id];
         call.ask = write(format!("APPEND {key} never,"));
@@ -377,7 +388,7 @@ fn judge_race(command: &str, later: &str) -> Result<(), &'static str> {
     script.finish(behind.clone());
     script.wind_down().unwrap();
     let mut history = script.history.clone();
-    (history.has_faults, history.calm_until) = (true, std::time::Duration::MAX);
+    (history.has_faults, history.calm_until) = (true, Duration::MAX);
     history.calls[behind.start].ask = write("APPEND {0}a never,");
     for (call, error) in [(taken_over, "UNKNOWN"), (behind.start, later)] {
         history.calls[call].answer.as_mut().unwrap().1 = Answer::Error(error.into());
@@ -390,11 +401,4 @@ fn a_race_of_one_id_excuses_only_a_blocked_attempt_and_the_writes_that_it_cuts_o
     assert_eq!(judge_race("BLPOP {0}q {0}1 2", BEHIND), Ok(()));
     assert_eq!(judge_race("BLPOP {0}q {0}1 2", "UNKNOWN"), Err("no errors"));
     assert_eq!(judge_race("APPEND {0}b 1,", BEHIND), Err("no errors"));
-}
-
-#[test]
-#[should_panic(expected = "bug 56")]
-fn known_bug_56_a_refusal_long_after_the_last_fault_is_named() {
-    let verdict = judge_failures(0, &[("{2}a", 60_000, "UNKNOWN")]);
-    assert!(verdict.is_err(), "bug 56: any fault excuses every later error");
 }

@@ -1,0 +1,205 @@
+//! When each fault was in force, and so for which nodes and at which times it excuses an error or a wait.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use cluster::ShardId;
+
+use super::World;
+
+/// For how long after its end a fault may still be felt, by docs/edge-cases.md.
+pub const AFTERMATH: Duration = Duration::from_secs(3);
+
+pub type Span = Range<Duration>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trouble {
+    /// The node is down, is leaving or has been replaced by a machine that runs beside it.
+    Away(usize),
+    /// It stands still, or is short of something: CPU, disk, room in its log, or clients that read.
+    Slow(usize),
+    /// Its links to replicas stall or break.
+    Links(usize),
+    /// All that it hears from its peers is late.
+    Lag(usize),
+    /// One of its clocks steps, drifts or stands still.
+    Clock(usize),
+    /// What the first node sends to the second is lost or damaged.
+    Path(usize, usize),
+    /// It strikes all nodes alike.
+    Everywhere,
+}
+
+impl Trouble {
+    fn strikes(self, node: usize) -> bool {
+        match self {
+            Trouble::Away(it)
+            | Trouble::Slow(it)
+            | Trouble::Links(it)
+            | Trouble::Lag(it)
+            | Trouble::Clock(it) => it == node,
+            Trouble::Path(..) => false,
+            Trouble::Everywhere => true,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Troubles {
+    pub spans: BTreeMap<Trouble, Vec<Span>>,
+    /// The nodes of each shard that has been in the cluster file.
+    shards: BTreeSet<Vec<usize>>,
+}
+
+/// The spans of time in which something is excused, in order and apart.
+pub struct Spells(Vec<Span>);
+
+impl Troubles {
+    /// No span of a trouble may begin before its last one did.
+    pub fn note(&mut self, trouble: Trouble, span: Span) {
+        add(self.spans.entry(trouble).or_default(), span);
+    }
+
+    pub fn note_shard(&mut self, hosts: Vec<usize>) {
+        self.shards.insert(hosts);
+    }
+
+    /// When any fault was in force or just over.
+    pub fn anywhere(&self) -> Spells {
+        self.spells(|felt| !felt.is_empty())
+    }
+
+    /// When a fault struck the node itself, or left it without a sound majority of some shard.
+    pub fn at(&self, node: usize) -> Spells {
+        self.spells(|felt| !self.is_served(node, felt))
+    }
+
+    /// When no node had a sound majority of every shard.
+    pub fn of_majorities(&self) -> Spells {
+        self.spells(|felt| !self.shards.iter().flatten().any(|&node| self.is_served(node, felt)))
+    }
+
+    pub fn last_end(&self) -> Duration {
+        self.spans.values().flat_map(|it| it.last()).map(|it| it.end).max().unwrap_or_default()
+    }
+
+    pub fn was_away(&self, node: usize, during: Span) -> bool {
+        Spells(self.spans.get(&Trouble::Away(node)).cloned().unwrap_or_default()).touch(during)
+    }
+
+    fn is_served(&self, node: usize, felt: &BTreeSet<Trouble>) -> bool {
+        let is_sound = |node| !felt.iter().any(|it| it.strikes(node));
+        let are_linked =
+            |a, b| !felt.contains(&Trouble::Path(a, b)) && !felt.contains(&Trouble::Path(b, a));
+        let has_majority = |hosts: &Vec<usize>| {
+            let near = hosts.iter().copied().filter(|&it| is_sound(it) && are_linked(node, it));
+            let near = Vec::from_iter(near);
+            (0u32..1 << near.len()).filter(|it| 2 * it.count_ones() as usize > hosts.len()).any(
+                |chosen| {
+                    let nodes = || (0..near.len()).filter(|it| chosen >> it & 1 == 1);
+                    nodes().all(|a| nodes().all(|b| are_linked(near[a], near[b])))
+                },
+            )
+        };
+        is_sound(node) && self.shards.iter().all(has_majority)
+    }
+
+    fn spells(&self, is_excused: impl Fn(&BTreeSet<Trouble>) -> bool) -> Spells {
+        let mut changes: BTreeMap<Duration, Vec<Trouble>> = BTreeMap::new();
+        for (&trouble, spans) in &self.spans {
+            let mut felt = Vec::new();
+            for span in spans {
+                add(&mut felt, span.start..span.end.saturating_add(AFTERMATH));
+            }
+            for time in felt.into_iter().flat_map(|it| [it.start, it.end]) {
+                changes.entry(time).or_default().push(trouble);
+            }
+        }
+        let (mut felt, mut spells) = (BTreeSet::new(), Vec::new());
+        for ((&from, changed), &to) in changes.iter().zip(changes.keys().skip(1)) {
+            for trouble in changed {
+                if !felt.remove(trouble) {
+                    felt.insert(*trouble);
+                }
+            }
+            if is_excused(&felt) {
+                add(&mut spells, from..to);
+            }
+        }
+        Spells(spells)
+    }
+}
+
+fn add(spans: &mut Vec<Span>, span: Span) {
+    match spans.last_mut().filter(|last| span.start <= last.end) {
+        Some(last) => last.end = last.end.max(span.end),
+        None => spans.push(span),
+    }
+}
+
+impl Spells {
+    pub fn touch(&self, during: Span) -> bool {
+        self.0.iter().any(|it| it.start <= during.end && during.start <= it.end)
+    }
+
+    /// How much of this time they take up.
+    pub fn within(&self, span: Span) -> Duration {
+        self.0.iter().map(|it| it.end.min(span.end).saturating_sub(it.start.max(span.start))).sum()
+    }
+
+    /// The longest part of a wait that nothing excuses.
+    pub fn longest_calm(&self, wait: Span) -> Duration {
+        let starts = [Duration::ZERO].into_iter().chain(self.0.iter().map(|it| it.end));
+        let ends = self.0.iter().map(|it| it.start).chain([Duration::MAX]);
+        let calms = starts.zip(ends);
+        let lengths = calms.map(|(from, to)| to.min(wait.end).saturating_sub(from.max(wait.start)));
+        lengths.max().unwrap_or_default()
+    }
+}
+
+impl World {
+    /// Notes the faults that last until they are undone. None is undone before `until`.
+    pub(super) fn note_lasting_troubles(&mut self, until: Duration) {
+        let mut found = Vec::from_iter(self.net.paths.impaired().map(|(a, b)| Trouble::Path(a, b)));
+        for node in 0..self.plan().nodes() {
+            let process = self.nodes[node].process.as_ref();
+            let mut hosted = process.iter().flat_map(|it| it.replica_side.hosted());
+            let is_capped = hosted.any(|it| it.log_cap != order::LogRoom::default());
+            let is_away = !self.is_serving(node) && (self.is_member(node) || self.is_up(node));
+            found.extend(is_away.then_some(Trouble::Away(node)));
+            found.extend(is_capped.then_some(Trouble::Slow(node)));
+            found.extend((!self.net.lags[node].is_zero()).then_some(Trouble::Lag(node)));
+            let cuts = self.net.cuts[node].iter().enumerate().filter(|(_, cuts)| **cuts > 0);
+            found.extend(cuts.map(|(to, _)| Trouble::Path(node, to)));
+        }
+        let replaced = self.nodes[self.plan().nodes()..].iter().flat_map(|it| &it.process);
+        found.extend(replaced.map(|it| Trouble::Away(it.id.node)));
+        let drifting = self.drifts.iter().filter(|(_, (ppm, _))| *ppm != 0);
+        found.extend(drifting.map(|(&node, _)| Trouble::Clock(node)));
+        // A replica with so small an outbox turns batches away at any load.
+        let is_tight = self.plan().max_outbox_bytes < usize::MAX;
+        // Once half of the clocks have been wrong, nodes may wait for long to agree on the time.
+        let lacks_time =
+            self.have_most_clocks_been_wrong() && self.replicas().any(|(_, it)| !it.is_serving());
+        if is_tight || lacks_time || !self.net.clock_lag.is_zero() || self.awaits_unstarted_shard()
+        {
+            found.push(Trouble::Everywhere);
+        }
+        for trouble in found {
+            self.history.troubles.note(trouble, self.net.now..until);
+        }
+    }
+
+    /// Whether a shard that is starting waits for one that was added, and whose nodes have not all been started.
+    fn awaits_unstarted_shard(&self) -> bool {
+        let is_unstarted = |shard: ShardId| {
+            let hosts =
+                shard.0.checked_sub(self.plan().shards).and_then(|it| self.plan().added.get(it));
+            hosts.is_some_and(|it| self.replicas().filter(|it| it.0 == shard.0).count() < it.len())
+        };
+        let starting = self.replicas().filter(|(_, it)| !it.is_serving());
+        !self.plan().added.is_empty()
+            && starting.flat_map(|(_, it)| it.slots_report().awaited).any(is_unstarted)
+    }
+}

@@ -1,0 +1,201 @@
+//! A fault excuses only what it can have caused. Each test gives a sound history a flaw, and then faults that
+//! do or do not explain it.
+
+use std::time::Duration;
+
+use replica::{Delay, StepKind};
+use waybill_sim::system::adversary::{self, Weather};
+use waybill_sim::system::history::{Answer, Ask, CallId};
+use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::troubles::Trouble::{self, *};
+use waybill_sim::system::{History, Plan};
+
+use crate::script::{Script, barrier, millis, read, write};
+
+/// A history with a flaw, and the promise that this breaks.
+struct Flawed {
+    history: History,
+    plan: Plan,
+    promise: &'static str,
+}
+
+impl Flawed {
+    /// Each fault ends at that time. It has lasted for a second.
+    fn is_excused_by(&self, faults: &[Trouble], end: Duration) -> bool {
+        let mut history = History { has_faults: true, ..self.history.clone() };
+        faults.iter().for_each(|&it| history.troubles.note(it, end - millis(1000)..end));
+        let broken = judge_history(&history, &self.plan).err();
+        broken.inspect(|it| assert_eq!(it.promise, self.promise, "{it}")).is_none()
+    }
+}
+
+/// One shard in four regions, which has been calm for long enough.
+fn calm_script() -> Script {
+    let mut script = Script::new(Plan::new(1, 4));
+    script.wait(10_000);
+    script
+}
+
+fn ended(mut script: Script, promise: &'static str) -> Flawed {
+    script.wind_down().unwrap();
+    judge_history(&script.history, script.plan()).unwrap();
+    Flawed { history: script.history.clone(), plan: script.plan().clone(), promise }
+}
+
+/// Writes at the first node fail. Each has its key, the milliseconds for which its client waited before it, and its error.
+/// Also returns when the first was sent.
+fn failures(failures: &[(&str, u64, &str)]) -> (Flawed, Duration) {
+    let mut script = calm_script();
+    let client = script.client(0);
+    let send = |&(_, pause, _): &(&str, u64, &str)| {
+        script.wait(pause);
+        script.send(client, vec![barrier()]).start
+    };
+    let calls: Vec<CallId> = failures.iter().map(send).collect();
+    let mut flawed = ended(script, "no errors");
+    for (&call, &(key, _, error)) in calls.iter().zip(failures) {
+        let call = &mut flawed.history.calls[call];
+        call.ask = write(format!("APPEND {key} never,"));
+        call.answer.as_mut().unwrap().1 = Answer::Error(error.into());
+    }
+    let sent = flawed.history.calls[calls[0]].sent;
+    (flawed, sent)
+}
+
+#[test]
+fn a_refusal_long_after_the_last_fault_is_named() {
+    for error in ["TRYAGAIN", "UNKNOWN"] {
+        let (flawed, sent) = failures(&[("{0}a", 0, error)]);
+        assert!(flawed.is_excused_by(&[Everywhere], sent - millis(2900)));
+        assert!(!flawed.is_excused_by(&[Everywhere], sent - millis(3100)));
+        assert!(!flawed.is_excused_by(&[Everywhere], sent + millis(1100)));
+    }
+}
+
+#[test]
+fn a_refusal_is_named_at_a_sound_node_that_has_a_sound_majority() {
+    let (flawed, sent) = failures(&[("{0}a", 0, "TRYAGAIN")]);
+    let is_excused = |faults: &[Trouble]| flawed.is_excused_by(faults, sent);
+    assert!(is_excused(&[Slow(0)]) && is_excused(&[Away(1), Lag(2)]));
+    assert!(is_excused(&[Path(0, 1), Path(2, 0)]) && is_excused(&[Away(1), Path(2, 3)]));
+    assert!(!is_excused(&[Away(1)]) && !is_excused(&[Path(1, 0), Path(1, 2), Path(3, 1)]));
+}
+
+#[test]
+fn a_refusal_behind_a_failed_write_is_named_in_another_slot_or_long_after_it() {
+    let is_excused = |key, pause| {
+        let behind = (key, pause, "TRYAGAIN an earlier write failed");
+        let (flawed, sent) = failures(&[("{0}a", 0, "UNKNOWN"), behind]);
+        flawed.is_excused_by(&[Everywhere], sent)
+    };
+    assert!(is_excused("{0}b", 30_000));
+    assert!(!is_excused("{0}b", 32_000) && !is_excused("{2}a", 10_000));
+}
+
+/// The call's answer comes 4 s late. Checks that only a fault in that time explains it.
+fn assert_wait_needs_a_fault(script: Script, call: CallId, promise: &'static str) {
+    let mut flawed = ended(script, promise);
+    let answered = &mut flawed.history.calls[call].answer.as_mut().unwrap().0;
+    let due = std::mem::replace(answered, *answered + millis(4000));
+    assert!(flawed.is_excused_by(&[Slow(0)], due + millis(1000)));
+    assert!(!flawed.is_excused_by(&[Slow(0)], due - millis(1000)));
+    assert!(!flawed.is_excused_by(&[Slow(1)], due + millis(1000)));
+}
+
+#[test]
+fn a_read_or_a_held_write_that_hangs_after_a_fault_is_named() {
+    for ask in [read("GET {0}a"), read("XREAD BLOCK 500 STREAMS {0}x $"), write("APPEND {0}a 1,")] {
+        let mut script = calm_script();
+        let client = script.client(0);
+        script.history.connections[client].hold = millis(60_000);
+        let calls = script.send(client, vec![ask]);
+        script.finish(calls.clone());
+        script.wait(5000);
+        assert_wait_needs_a_fault(script, calls.start, "answer time");
+    }
+}
+
+#[test]
+fn a_reader_that_is_woken_late_after_a_fault_is_named() {
+    let mut script = calm_script();
+    let [reader, writer] = [0, 1].map(|node| script.client(node));
+    let blocked = script.send(reader, vec![read("XREAD BLOCK 9000 STREAMS {0}x 0-0")]).start;
+    script.wait(1000);
+    script.ask(writer, write("XADD {0}x * f v1"));
+    script.wait(5000);
+    assert_wait_needs_a_fault(script, blocked, "followers");
+}
+
+#[test]
+fn a_long_hand_over_is_named_unless_a_fault_has_filled_it() {
+    let mut script = Script::new(Plan { is_packed: true, ..Plan::new(2, 4) });
+    script.wait(10_000);
+    let operator = script.client(0);
+    script.ask(operator, Ask::Setting("WB.MOVE START 0 1 1".into()));
+    script.wait(9000);
+    let mut flawed = ended(script, "short hand-overs");
+    let taken = flawed.history.maps.changes_of(1).last().unwrap();
+    let steps = flawed.history.trails[1].values_mut().flatten();
+    let take = steps.filter(|it| matches!(it.kind, StepKind::Owns(_))).last().unwrap();
+    take.stamp += millis(2000);
+    flawed.history.maps.changes.last_mut().unwrap().0 += millis(2000);
+    assert!(flawed.is_excused_by(&[Away(0), Away(1)], taken));
+    assert!(!flawed.is_excused_by(&[Away(0), Away(1)], taken - millis(3000)));
+    assert!(!flawed.is_excused_by(&[Away(0)], taken));
+}
+
+#[test]
+fn a_subscriber_is_dropped_only_by_a_node_that_stops_or_has_had_no_news_for_long() {
+    let alter = |plan: &mut Plan| *plan = Plan { subscribers: 3, ..Plan::new(1, 3) };
+    let world = adversary::play_altered(1, Some(Weather::Calm), false, alter).unwrap();
+    let (mut history, dropped) = (world.history.clone(), millis(60_000));
+    let subscription = history.broadcasts.subscriptions.last_mut().unwrap();
+    subscription.ended = None;
+    let connection = &mut history.connections[subscription.connection];
+    (connection.ended, connection.is_dropped) = (Some(dropped), true);
+    let node = connection.node;
+    let flawed = Flawed { history, plan: world.plan().clone(), promise: "no errors" };
+    assert!(flawed.is_excused_by(&[Away(node)], dropped));
+    assert!(flawed.is_excused_by(&[Links(node)], dropped - millis(9000)));
+    assert!(!flawed.is_excused_by(&[Links(node)], dropped));
+    assert!(!flawed.is_excused_by(&[Links(node)], dropped - millis(20_000)));
+    assert!(!flawed.is_excused_by(&[Away((node + 1) % 3)], dropped - millis(9000)));
+}
+
+/// A key's life begins 10 s before the end of its shard's ages. Also returns when it began.
+fn long_life() -> (Flawed, Duration) {
+    let mut script = calm_script();
+    let client = script.client(0);
+    script.ask(client, write("SET {0}e1 x PX 60000"));
+    let began = script.now();
+    script.wait(10_000);
+    script.ask(client, write("APPEND {0}a 1,"));
+    let mut flawed = ended(script, "expiry");
+    flawed.history.ages[0].retain(|_, it| it.applied < began + millis(11_000));
+    (flawed, began)
+}
+
+#[test]
+fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
+    let (mut flawed, began) = long_life();
+    let ages = &mut flawed.history.ages[0];
+    let after = *ages.keys().next().unwrap();
+    let delay = Delay { author: 0, after, expiries: Vec::new(), millis: 3500 };
+    ages.values_mut().last().unwrap().delays.push(delay);
+    assert!(flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
+    assert!(!flawed.is_excused_by(&[Clock(0)], began) && !flawed.is_excused_by(&[], began));
+}
+
+#[test]
+fn a_wrong_clock_excuses_a_late_end_only_by_the_time_that_faults_have_lasted() {
+    let is_excused = |late| {
+        let (mut flawed, began) = long_life();
+        let ages = flawed.history.ages[0].values_mut();
+        for aged in ages.filter(|it| it.applied > began + millis(9000)) {
+            (aged.measured, aged.understated) = (aged.measured - millis(late), Duration::MAX);
+        }
+        flawed.is_excused_by(&[Clock(0)], began + millis(2000))
+    };
+    assert!(is_excused(5000));
+    assert!(!is_excused(60_000));
+}
