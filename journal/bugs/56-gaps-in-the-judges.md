@@ -27,11 +27,20 @@ Wrong wall clocks and one suspension no longer end the judging of real time: tha
 It found no way for `answer-time` or `hold` to fail a sound cluster. At a load of 150 to 300 on 32 cores, no node that was not stopped was silent for 1.5 s in the records that it read.
 At a load of 380, short runs failed as `UNTESTED` because no scan had ended. A scan that has begun now goes on after the run, and is judged.
 
+**Later,** each fault came to excuse only what it can have caused. Until then, a storm's first fault excused every later error, wait and dropped subscriber.
+
+- The simulator records when each fault was in force and whom it struck, and [holds errors, waits, hand-overs and dropped subscribers against that](../../docs/testing.md#the-judge). A sound node with a sound majority may refuse nothing.
+- A life may be put off, or end late under wrong clocks, only by the time that faults have lasted. A calendar may be only as far ahead as half of the wall clocks have been in the last minute.
+- In `waybill check`, a failed reply gives the writes behind it no more time. Its clients stopped watching a key 0.5 s after its time, so no later end could be seen. They now watch until it goes, and `clock-all` excuses 2 s.
+
+`crates/sim/tests/cluster/excuses.rs` plants a flaw for each rule of the simulator, with faults that do and do not explain it. The calendar's is in `timekeeping.rs`.
+The stricter judge found two things that the documents did not say, and no wrong answer. A jump of a node's monotonic clock drops its subscribers at once. For some seconds after a fault, a hand-over can take 0.6 s.
+
 ## What is open
 
-- After a storm's first fault, the simulator accepts any `TRYAGAIN` or `UNKNOWN`. It sets no time limit on a blocked read or a hand-over in such a run, and any subscriber may be dropped.
-  `known_bug_56_a_refusal_long_after_the_last_fault_is_named`, beside the simulator's planted flaws, is expected to fail.
-- Once most wall clocks have been wrong, it judges the calendar only at the end of the run.
-- Both judges count the 1.5 s from the last reply on a connection, and `waybill check` does so even if that was an error.
-- No simulated fault lasts as long as a `WB.ONCE` id or the longest hold, and `waybill check` has no subscribers.
-- `waybill check` lets a key that is set during a `clock-nudge` go up to 0.5 s late, which is [bug 17](17-lives-ended-early.md), and sets no limit on a late key under `clock-all`.
+- In a run with any fault, a `READONLY` read may be stale at any time.
+  `known_bug_56_a_stale_read_long_after_the_last_fault_is_named`, beside the simulator's planted flaws, is expected to fail.
+- A run with tiny outboxes excuses any refusal or wait. So does the time in which a replica does not serve, once half of the clocks have been wrong. Only the 25 s in which a healed cluster must recover limit that.
+- Once order time may have leapt, which takes half of the wall clocks, the calendar is judged only at the end of the run.
+- No simulated fault lasts as long as a `WB.ONCE` id or the longest hold. `waybill check` has no subscribers, and does not ask which fault explains an error.
+- `waybill check` lets a key that is set during a `clock-nudge` go up to 0.5 s late, which is [bug 17](17-lives-ended-early.md).

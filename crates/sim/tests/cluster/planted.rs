@@ -402,3 +402,21 @@ fn a_race_of_one_id_excuses_only_a_blocked_attempt_and_the_writes_that_it_cuts_o
     assert_eq!(judge_race("BLPOP {0}q {0}1 2", "UNKNOWN"), Err("no errors"));
     assert_eq!(judge_race("APPEND {0}b 1,", BEHIND), Err("no errors"));
 }
+
+#[test]
+#[should_panic(expected = "bug 56")]
+fn known_bug_56_a_stale_read_long_after_the_last_fault_is_named() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let [writer, reader] = [0, 1].map(|node| script.client(node));
+    script.reset_links(2, 0);
+    script.wait(30_000);
+    script.ask(writer, write("APPEND {0}b 0,"));
+    script.wait(1000);
+    script.ask(reader, read("MGET {0}b"));
+    script.wind_down().unwrap();
+    let mut history = script.history.clone();
+    allow_stale_reads(&mut history, "MGET {0}b");
+    miss_an_old_write(&mut history);
+    let verdict = judge_history(&history, script.plan());
+    assert!(verdict.is_err(), "bug 56: any fault excuses every later stale read");
+}
