@@ -40,7 +40,7 @@ The stricter judge found two things that the documents did not say, and no wrong
 
 - In a run with any fault, a `READONLY` read may be stale at any time.
   `known_bug_56_a_stale_read_long_after_the_last_fault_is_named`, beside the simulator's planted flaws, is expected to fail.
-- A run with tiny outboxes excuses any refusal or wait. So does the time in which a replica does not serve, once half of the clocks have been wrong. Only the 25 s in which a healed cluster must recover limit that.
+- A run with tiny outboxes excuses any refusal or wait. So does the time in which a node or a lane is out, once half of the clocks have been wrong. Only the 25 s in which a healed cluster must recover limit that.
 - Once order time may have leapt, which takes half of the wall clocks, the calendar is judged only at the end of the run.
 - No simulated fault lasts as long as a `WB.ONCE` id or the longest hold. `waybill check` has no subscribers, and does not ask which fault explains an error.
 - `waybill check` lets a key that is set during a `clock-nudge` go up to 0.5 s late, which is [bug 17](17-lives-ended-early.md).

@@ -180,8 +180,7 @@ impl World {
         // A replica with so small an outbox turns batches away at any load.
         let is_tight = self.plan().max_outbox_bytes < usize::MAX;
         // Once half of the clocks have been wrong, nodes may wait for long to agree on the time.
-        let lacks_time =
-            self.have_most_clocks_been_wrong() && self.replicas().any(|(_, it)| !it.is_serving());
+        let lacks_time = self.have_most_clocks_been_wrong() && !self.is_whole();
         if is_tight || lacks_time || !self.net.clock_lag.is_zero() || self.awaits_unstarted_shard()
         {
             found.push(Trouble::Everywhere);
