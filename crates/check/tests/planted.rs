@@ -599,9 +599,10 @@ fn a_key_that_expires_at_the_wrong_time() {
     plant("1 300-400 GET k = nil \n <chaos|clock-all> 0-200 west");
     plant("1 700-800 GET k = x \n <clock-all|freeze> 0-200 west");
     plant("1 <2600|2700>-2800 GET k = x \n clock-all 0-3000 west");
+    plant("1 2700-2800 GET k = x \n clock-all 0-3000 west \n cut <500|2900>-3000 west");
     plant("1 700-800 GET k = x \n <clock-nudge|suspend> 0-200 west");
     plant("1 700-800 GET k = x \n clock-nudge <0|150>-200 west");
-    plant("1 <700|1200>-1300 GET k = x \n clock-nudge 0-200 west");
+    plant("1 <2600|2700>-2800 GET k = x \n clock-nudge 0-200 west");
     plant("1 300-400 GET k = <x|nil> \n freeze 0-200 west");
 }
 

@@ -14,9 +14,6 @@ use crate::record::{
 /// without one the first such flush would excuse every later loss.
 const DOUBT_LIMIT: Micros = 20 * SECOND;
 
-/// A life whose slot moves after a clock is nudged can be longer by the hand-over. That is an open case of bug 17.
-const LONGEST_NUDGE: Micros = 500 * MILLISECOND;
-
 /// A life can be this much longer for a leap of order time, by docs/lives.md.
 const LONGEST_LEAP: Micros = 2 * SECOND;
 
@@ -162,18 +159,24 @@ impl Judge<'_> {
                 Some(WrongClocks::Minority(_)) => is_there && !is_nudge(it),
                 None => false,
             };
-            // Order time may leap while all clocks disagree.
+            // Order time may leap while all clocks disagree, or as one is nudged.
             let slows = |it: &Window| it.kind == Kind::ClockAll.name();
             let since = set.sent.saturating_sub(AFTERMATH);
-            let may_be_late = error <= LONGEST_LEAP + slack
-                && self.overlaps(since, read.answered, slows)
-                || error <= LONGEST_NUDGE + slack && self.overlaps(since, set.answered, is_nudge);
+            let may_be_late = (self.overlaps(since, read.answered, slows)
+                || self.overlaps(since, set.answered, is_nudge))
+                && error <= LONGEST_LEAP + slack + self.outages(set.sent, read.answered);
             let is_excused =
                 self.overlaps(set.sent, read.answered, is_excuse) || is_there && may_be_late;
             let is_untimely = error > slack && !is_excused;
             found.test(is_untimely || is_there && is_gone, Promise::Expiry, what);
             is_gone |= !is_there;
         }
+    }
+
+    /// How long the faults between two times may have stopped commits. Wrong clocks can leave that time unmeasured.
+    fn outages(&self, from: Micros, until: Micros) -> Micros {
+        let others = self.history.faults.iter().filter(|it| !it.kind.starts_with("clock"));
+        others.map(|it| until.min(it.ended + AFTERMATH).saturating_sub(from.max(it.began))).sum()
     }
 
     fn scan(&self, steps: &[Step], walks: usize, found: &mut Findings) {
