@@ -45,3 +45,5 @@ The stricter judge found two things that the documents did not say, and no wrong
 - No simulated fault lasts as long as a `WB.ONCE` id or the longest hold. `waybill check` has no subscribers, and does not ask which fault explains an error.
 - `waybill check` lets a key that is set during a `clock-nudge` go up to 2 s late, which is [bug 17](17-lives-ended-early.md). On real processes, one that was set through a node 0.2 s after
   both its clocks had jumped by 23 ms was read 532 ms after its time. The cause was not traced.
+- At a load of 160 on 32 cores, `expiry` broke in two default runs of 100 s, by rules that are older. Keys were read 0.3 to 0.5 s late, 4 s after a region's suspension in one run, and across cuts and a restart of
+  all nodes in the other. Neither was traced.

@@ -47,7 +47,8 @@ impl Trouble {
 
 #[derive(Clone, Default)]
 pub struct Troubles {
-    pub spans: BTreeMap<Trouble, Vec<Span>>,
+    /// Each trouble's, in the order of their beginnings.
+    spans: BTreeMap<Trouble, Vec<Span>>,
     /// The nodes of each shard that has been in the cluster file.
     shards: BTreeSet<Vec<usize>>,
 }
@@ -56,9 +57,12 @@ pub struct Troubles {
 pub struct Spells(Vec<Span>);
 
 impl Troubles {
-    /// No span of a trouble may begin before its last one did.
     pub fn note(&mut self, trouble: Trouble, span: Span) {
-        add(self.spans.entry(trouble).or_default(), span);
+        let spans = self.spans.entry(trouble).or_default();
+        match spans.partition_point(|it| it.start <= span.start) {
+            place if place < spans.len() => spans.insert(place, span),
+            _ => add(spans, span),
+        }
     }
 
     pub fn note_shard(&mut self, hosts: Vec<usize>) {
