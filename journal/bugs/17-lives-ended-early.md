@@ -29,6 +29,8 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 - **On busy machines, a jump of both clocks of one node makes lives longer if their slot then moves**, by the hand-over's 0.5 s. That node's fall back is taken off the other lanes' reach, so the giver has time unmeasured.
   Three such jumps in turn had 0.3 s written off. Two ways to waive that charge were weighed and not built, since each could hide a real fall of order time, and so end a life early.
   `waybill check` with no allowance for it found late keys in both of two runs with moves, and none in 22 nudges without. A life that begins during the jump is not longer: its write takes effect, and is answered, later.
+- **With right clocks, a hand-over makes lives longer by 0.2 to 0.35 s if a late write has just begun a life in the giver, and its author is gone.** The giver cannot vouch for that one life, and a hand-over treats all alike.
+  No time was left to ship the list of such lives. See `known_bug_17_nor_if_that_write_has_begun_another_life`.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
 
@@ -81,6 +83,10 @@ clock that it hears is over 0.5 s behind its own. Lives are then longer by the s
 An independent check slowed, froze, paused and restarted that neighbour in regions of four to six. No life stopped for good, and none was over 0.4 s longer. In a region of two, a freeze of a minute cost 15 s.
 
 Two fast replicas of four ended lives early too, which [is fixed](new-more-ends-of-lives.md) if they have sound neighbours.
+
+**Any late write of a node that then died made a later move lengthen every life**, with right clocks. `waybill check` had found keys 0.3 to 0.5 s late in three runs on a busy machine. No shard had written time off,
+and each key's slot had been moving during its life. All three runs had wrong clocks too, but the simulator showed the like with none, for a write that came 0.1 to 0.3 s late. A giver is now in doubt over late batches only if they began a life.
+See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
 
 **Five narrower cases** were closed last. Their tests are in `crates/sim/tests/cluster/lives.rs`.
 

@@ -115,6 +115,11 @@ impl Unvouched {
         self.after.max(self.made_good)
     }
 
+    /// Whether the batches that are not vouched for may have begun a key's life.
+    pub fn has_lives(&self) -> bool {
+        !self.lives.is_empty() || self.unlisted > self.after
+    }
+
     pub fn are_all_listed(&self) -> bool {
         self.unlisted <= self.settled()
     }
