@@ -44,6 +44,7 @@ Each has a test whose name begins with `known_bug_57_`, and which is expected to
 | A bulk load across shards is refused when a full machine's lane is sealed | No time was left. A write cannot be sent again once a later one has gone to another shard | `overload.rs` |
 | A pipeline across shards is refused for its own costly commands | No time was left. The [known cures](../cutting-one-pipeline.md#costly-commands) cost every such pipeline a commit, or leave an envelope's work unbounded | `pipelines.rs` |
 | A move's brake refuses large values on slow links | [An attempt failed](../short-hand-overs.md#what-is-still-weak) | `late_takes.rs` |
+| A hand-over takes over 500 ms if its driver dies and a replica of the taker stalls too | No time was left. The seal of that lane comes on top of the three commits | `late_takes.rs` |
 | A late `FLUSHALL` gets a needless `UNKNOWN` | No time was left. The gateway would have to learn when a shard's slots changed | The gateway's `runs.rs` |
 | A link that suddenly narrows strands jobs | Even a pop that is sent 8 ms later times out, since its acknowledgements queue behind the peers' writes, and [the order cannot refuse it](54-late-pops-on-narrow-links.md). They would have to overtake envelopes, and no time was left for that | `known_bugs.rs` |
 | A sudden bottleneck sends a link to TCP | No time was left to trace it | The simulator's `link.rs` |

@@ -212,6 +212,26 @@ fn the_slots_return_to_the_giver_in_time_when_the_driver_dies() {
     driver_dies_at_give(plan(), Crash::PowerLoss).unwrap();
 }
 
+/// The way back to the giver takes three commits, and the seal of that replica's lane comes on top.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_the_slots_return_in_time_though_a_replica_of_the_taker_stalls_too() {
+    let stall = |(node, after): (usize, u64)| {
+        let (mut world, tag) = found(plan()).unwrap();
+        start(&mut world, &tag);
+        let driver = catch_driver_at_give(&mut world).unwrap();
+        world.crash(driver, Crash::Kill);
+        world.run_for(Duration::from_millis(after)).unwrap();
+        world.pause(node, 0, 5 * SECOND);
+        reach(&mut world, Departure::has_ended).unwrap();
+        let broken = check_hand_overs(&world).err();
+        broken.inspect(|it| assert_eq!(it.promise, "short hand-overs"))
+    };
+    let mut moments = (12..24).flat_map(|tens| (4..8).map(move |node| (node, 10 * tens)));
+    let broken = moments.find_map(stall);
+    assert!(broken.is_none(), "bug 57: {broken:?}");
+}
+
 #[test]
 fn a_take_that_comes_after_the_slots_have_returned_takes_nothing() {
     take_comes_late(plan()).unwrap();
