@@ -31,10 +31,13 @@ At a load of 380, short runs failed as `UNTESTED` because no scan had ended. A s
 
 - The simulator records when each fault was in force and whom it struck, and [holds errors, waits, hand-overs and dropped subscribers against that](../../docs/testing.md#the-judge). A sound node with a sound majority may refuse nothing.
 - A life may be put off, or end late under wrong clocks, only by the time that faults have lasted. A calendar may be only as far ahead as half of the wall clocks have been in the last minute.
-- In `waybill check`, a failed reply gives the writes behind it no more time. Its clients stopped watching a key 0.5 s after its time, so no later end could be seen. So the limit of 0.5 s under `clock-nudge` could never be broken. They now watch until it goes, and both that fault and `clock-all` excuse the 2 s of a leap, and outages.
+- In `waybill check`, a failed reply gives the writes behind it no more time. Its clients stopped watching a key 0.5 s after its time, so no later end could be seen. So the limit of 0.5 s under `clock-nudge` could never be broken. They now watch until it goes, and that limit holds, apart from outages. A key whose slot has moved too, or that lives under `clock-all`, gets the 2 s of a leap.
 
 `crates/sim/tests/cluster/excuses.rs` plants a flaw for each rule of the simulator, with faults that do and do not explain it. The calendar's is in `timekeeping.rs`.
-The stricter judge found two things that the documents did not say, and no wrong answer. A jump of a node's monotonic clock drops its subscribers at once. For some seconds after a fault, a hand-over can take 0.6 s.
+The stricter judge found two things that the documents did not say, and no wrong answer. A jump of a node's monotonic clock drops its subscribers at once. For some seconds after a fault, a hand-over can take 0.6 s, which is [an open bug](57-errors-and-stalls.md#what-is-open).
+
+**An independent check** of that found two mistakes in the simulator's new rules, and mended both. Two kinds of refusal were excused even before a run's first fault, which was wider than before.
+And a life could not be put off for a fault that the envelope before its write had waited out too (seed 17500222).
 
 ## What is open
 
@@ -43,7 +46,5 @@ The stricter judge found two things that the documents did not say, and no wrong
 - A run with tiny outboxes excuses any refusal or wait. So does the time in which a node or a lane is out, once half of the clocks have been wrong. Only the 25 s in which a healed cluster must recover limit that.
 - Once order time may have leapt, which takes half of the wall clocks, the calendar is judged only at the end of the run.
 - No simulated fault lasts as long as a `WB.ONCE` id or the longest hold. `waybill check` has no subscribers, and does not ask which fault explains an error.
-- `waybill check` lets a key that is set during a `clock-nudge` go up to 2 s late, which is [bug 17](17-lives-ended-early.md). On real processes, one that was set through a node 0.2 s after
-  both its clocks had jumped by 23 ms was read 532 ms after its time. The cause was not traced.
-- At a load of 160 on 32 cores, `expiry` broke in two default runs of 100 s, by rules that are older. Keys were read 0.3 to 0.5 s late, 4 s after a region's suspension in one run, and across cuts and a restart of
-  all nodes in the other. Neither was traced.
+- `waybill check` lets a key that is set during a `clock-nudge` go 0.5 s late, or 2 s if its slot has moved, which is [bug 17](17-lives-ended-early.md). Any other key that a hand-over makes late breaks `expiry`, as it should.
+  Three runs with moves at a load of 160 on 32 cores broke it so, or would have with the lower limit.

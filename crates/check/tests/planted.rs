@@ -4,7 +4,7 @@
 //! A reply that came later than the others ends in ` @TIME`.
 //! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. `*` marks the
 //! cluster address, and `+` the same after a redirect. Other lines give a
-//! key's `final` state, an `incident`, a `holdup`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
+//! key's `final` state, an `incident`, a `holdup`, a `move`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
 //! between the regions, or `chaos`. `%` marks a held connection, `$` a strict one, and `.` and `:`
 //! a plain and a strict pipeline that came in pieces. The pipelines after a `story` line are that story's.
 
@@ -14,8 +14,8 @@ use waybill_check::judge::Promise::{self, *};
 use waybill_check::judge::Status;
 use waybill_check::keys::Keys;
 use waybill_check::record::{
-    Answer, Ask, Batch, Call, Entry, Final, Header, Holdup, Mode, Plot, Silence, Story, Tie, Via,
-    Window, WrongClocks,
+    Answer, Ask, Batch, Call, Entry, Final, Header, Holdup, Mode, Move, Plot, Silence, Story, Tie,
+    Via, Window, WrongClocks,
 };
 
 /// With two shards, `{a}` is in the second and `{b}` in the first.
@@ -78,6 +78,7 @@ fn entry(line: &str) -> Entry {
             Entry::Fault(Window { kind: first.into(), wrong_clocks, ..window() })
         }
         "chaos" => Entry::Fault(Window { wrong_clocks: Some(WrongClocks::Majority), ..window() }),
+        "move" => Entry::Move(Move { slots: rest.into(), from: 0, to: 1, at: span(second).0 }),
         "final" => {
             let (value, ledger) = rest.split_once(" unclaimed ").unwrap_or((rest, ""));
             let mark = |item: &str| (item.replace('!', ""), item.ends_with('!'));
@@ -602,7 +603,8 @@ fn a_key_that_expires_at_the_wrong_time() {
     plant("1 2700-2800 GET k = x \n clock-all 0-3000 west \n cut <500|2900>-3000 west");
     plant("1 700-800 GET k = x \n <clock-nudge|suspend> 0-200 west");
     plant("1 700-800 GET k = x \n clock-nudge <0|150>-200 west");
-    plant("1 <2600|2700>-2800 GET k = x \n clock-nudge 0-200 west");
+    plant("1 <1100|1200>-1300 GET k = x \n clock-nudge 0-200 west");
+    plant("1 <2600|2700>-2800 GET k = x \n clock-nudge 0-200 west \n move 0-0 0-16383");
     plant("1 300-400 GET k = <x|nil> \n freeze 0-200 west");
 }
 

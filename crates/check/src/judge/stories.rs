@@ -14,6 +14,9 @@ use crate::record::{
 /// without one the first such flush would excuse every later loss.
 const DOUBT_LIMIT: Micros = 20 * SECOND;
 
+/// A life can be longer by a nudge of the clocks, and by the hand-over too if its slot then moves. That is an open case of bug 17.
+const LONGEST_NUDGE: Micros = 500 * MILLISECOND;
+
 /// A life can be this much longer for a leap of order time, by docs/lives.md.
 const LONGEST_LEAP: Micros = 2 * SECOND;
 
@@ -140,6 +143,8 @@ impl Judge<'_> {
         let Some(set) = steps.iter().find(|it| it.is("SET") && it.is_done()) else { return };
         let life = set.words.get(4).and_then(|ms| ms.parse().ok()).unwrap_or(0) * MILLISECOND;
         let (slack, mut is_gone) = (ROUNDING + self.slack, false);
+        let has_moved = self.history.moved.contains(cluster::slot_of(set.words[1].as_bytes()));
+        let after_nudge = if has_moved { LONGEST_LEAP } else { LONGEST_NUDGE };
         for read in steps.iter().filter(|it| it.is("GET") && it.is_done()) {
             let is_there = *read.got != Answer::Nil;
             let error = match is_there {
@@ -162,9 +167,10 @@ impl Judge<'_> {
             // Order time may leap while all clocks disagree, or as one is nudged.
             let slows = |it: &Window| it.kind == Kind::ClockAll.name();
             let since = set.sent.saturating_sub(AFTERMATH);
-            let may_be_late = (self.overlaps(since, read.answered, slows)
-                || self.overlaps(since, set.answered, is_nudge))
-                && error <= LONGEST_LEAP + slack + self.outages(set.sent, read.answered);
+            let is_within =
+                |limit: Micros| error <= limit + slack + self.outages(set.sent, read.answered);
+            let may_be_late = self.overlaps(since, read.answered, slows) && is_within(LONGEST_LEAP)
+                || self.overlaps(since, set.answered, is_nudge) && is_within(after_nudge);
             let is_excused =
                 self.overlaps(set.sent, read.answered, is_excuse) || is_there && may_be_late;
             let is_untimely = error > slack && !is_excused;

@@ -180,10 +180,13 @@ fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
     let (mut flawed, began) = long_life();
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
-    let delay = Delay { author: 0, after, expiries: Vec::new(), millis: 3500 };
+    let delay = Delay { author: 0, after, through: after, expiries: Vec::new(), millis: 3500 };
     ages.values_mut().last().unwrap().delays.push(delay);
     assert!(flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
-    assert!(!flawed.is_excused_by(&[Clock(0)], began) && !flawed.is_excused_by(&[], began));
+    assert!(!flawed.is_excused_by(&[Clock(0)], began - millis(3500)));
+    assert!(!flawed.is_excused_by(&[], began));
+    flawed.history.ages[0].values_mut().last().unwrap().delays[0].millis = 4100;
+    assert!(!flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
 }
 
 #[test]
