@@ -16,6 +16,10 @@ A skip does not count towards the 45 minutes of silence after which a node gives
 An independent check paused a node for 30 s, 400 s, 50 minutes and over two hours in the simulator. Held writes were in flight or unsent, and a `WB.ONCE` was repeated elsewhere. Nothing was applied twice, and no job was lost:
 a shard refuses a batch that is older than its memory, and the age of an id still includes the pause. That was before the change for `WB.ONCE`.
 
+A second check broke that change. A copy's deadline also follows from its floor, which a witness, a time bound or a reservation can bring up to date while every status is still from before the pause.
+The write then seemed young, and left in time to run again after its id was forgotten. So it did after a freeze that no clock showed. Its age is now also measured by that floor, just before it is sent:
+`holds::a_once_is_as_old_as_the_floor_that_it_would_be_sent_with`.
+
 **Cost.** A real pause of the node lengthens the holds that are running by as much. A jump of under half a second still counts.
 
 **Test.** `holds::a_jump_of_the_monotonic_clock_takes_nothing_from_a_hold` in the gateway's tests, and `pipelines::held_writes_outlast_a_jump_of_their_nodes_clocks` in the simulator.

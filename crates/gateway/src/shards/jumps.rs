@@ -57,8 +57,10 @@ impl Jumps {
     pub fn note_skip(&mut self, now: Duration, length: Duration) {
         let at = now.saturating_sub(length);
         let Some(mut last) = self.last else { return };
+        // It would run on through this skip if it were kept for the next.
+        let before_silence = self.before_silence.take();
         if last.at > at {
-            last = self.before_silence.unwrap_or(last);
+            last = before_silence.unwrap_or(last);
         }
         let time = last.run_to(now) - length;
         if self.skips.len() == SKIPS_MAX {
