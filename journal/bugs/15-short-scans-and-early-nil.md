@@ -48,6 +48,9 @@ So a fix is possible, but only by taking these commands away from cluster client
 We also tried refusing every connection until its host had asked that very node for the list. redis-py recovered by itself, and ioredis never did. But every node that has ever restarted would refuse so,
 and a new ioredis asks only one of them. Its sums would fail for good on a healthy cluster, so we kept the rule only for connections that are older than the outage.
 
+An independent check confirmed the price: an ioredis with a whole list from other nodes was refused until its seventh refresh happened to reach the stand-in. Nothing tells it from one that has dropped a master, so the rule stays,
+and `known_bug_15_a_client_that_has_reloaded_its_list_elsewhere_is_served_in_the_end` shows it. A stall of any node also starts the 30 s of `ERR` anew, for every client.
+
 The plain address is exact. A sum can still be short in these cases:
 
 - The client goes on, or starts again, with its old list after an error. Only the node that gave the list can tell, until it restarts, or a stand-in to which it has stayed connected.

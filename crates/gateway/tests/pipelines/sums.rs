@@ -145,9 +145,7 @@ fn a_former_stand_in_refuses_a_sum_whoever_gave_the_list() {
     }
 }
 
-/// ioredis drops a master whose connection closes, with no new list, and does not reload on `CLUSTERDOWN`.
-#[test]
-fn a_connection_that_is_older_than_a_restart_is_refused_until_its_host_asks_for_the_list() {
+fn older_than_a_restart() -> (Rig, ClientId) {
     let mut rig = Rig::in_cluster();
     let client = connect(&mut rig);
     ask_for_list(&mut rig, client);
@@ -155,6 +153,22 @@ fn a_connection_that_is_older_than_a_restart_is_refused_until_its_host_asks_for_
     rig.wait(client, 1);
     rig.open(NEAR[0], Duration::ZERO);
     rig.wait(client, LONG_AFTER);
+    (rig, client)
+}
+
+/// To this node, a client that has reloaded its list through another looks like one that has dropped a master.
+#[test]
+#[should_panic(expected = "bug 15")]
+fn known_bug_15_a_client_that_has_reloaded_its_list_elsewhere_is_served_in_the_end() {
+    let (mut rig, client) = older_than_a_restart();
+    let is_served = (0..3).any(|_| refusal(&mut rig, client, "SCAN 0").is_none());
+    assert!(is_served, "bug 15: it is refused until it asks this node");
+}
+
+/// ioredis drops a master whose connection closes, with no new list, and does not reload on `CLUSTERDOWN`.
+#[test]
+fn a_connection_that_is_older_than_a_restart_is_refused_until_its_host_asks_for_the_list() {
+    let (mut rig, client) = older_than_a_restart();
     for _ in 0..3 {
         assert_eq!(refusal(&mut rig, client, "SCAN 0").unwrap(), "-CLUSTERDOWN");
     }
