@@ -34,8 +34,9 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 - **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that was stopped during a later mistake which never touched it, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
-  After a pause of half a second, a command that cannot be redirected can pass one that got `MOVED`. A go-redis that hides its name can apply a pipeline's tail twice.
+  After a pause of half a second, a command that cannot be redirected can pass one that got `MOVED`. Half a second after a write was refused behind a `MOVED`, a pause of 20 ms is enough for a hole. A go-redis that hides its name can apply a pipeline's tail twice.
 - **A cluster client's `SCAN` or `KEYS` can leave out a shard** if it [keeps an old list of masters](bugs/15-short-scans-and-early-nil.md) after `CLUSTERDOWN`, or another client at its address got that error in its place.
+  One that stays connected through a restart can have them refused until it asks each other node for the slots, though its list is whole.
 
 ## Errors with no fault, and stalls
 
@@ -46,7 +47,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 12`).
 - A new shard [may never start](bugs/45-two-foundings.md) if `form` is run again on a disk just as its replicas first meet, and links fail then too.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
-  To serve that command could change its pipeline's order. If it is a write, and the connection pipelines, its slot is then [refused there for 10 to 31 s](bugs/13-hole-in-a-pipeline.md).
+  To serve that command could change its pipeline's order. If it is a write, and the connection never pauses, its slot is then [refused there for up to 31 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A hand-over can take [over its 500 ms](bugs/57-errors-and-stalls.md#what-is-open) if a replica fails in each shard, though both can commit. The simulator has shown 0.6 s, and accepts 1.5 s after a fault.

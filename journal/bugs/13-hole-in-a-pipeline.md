@@ -55,12 +55,17 @@ A command that cannot be redirected gets `TRYAGAIN` for half a second behind a `
 We first made those refusals short. That left a hole after a pause of 20 ms, and a busy connection, which always has a refusal queued behind a slower command, was still refused for 31 s.
 
 Now the first refusal is avoided. A first redirect is only advice, so a connection that pipelines, and has sent a write that would rather stay, gets none. All its commands are served in order, whatever the timing.
-A connection that was redirected first must go on being redirected, and its `WB.ONCE`s now follow. They stop following if something else is refused, since each `MOVED` would prolong that.
-The short refusals are gone, so what is still refused cuts its pipeline like any failure.
+A connection that was redirected first goes on being redirected, until a write to that shard is served on it over 10 s later. Its `WB.ONCE`s and `PUBLISH`es follow. They stop following if something else is refused, since each `MOVED` would prolong that.
 
 In four moves and two polite restarts, default clients of ioredis, go-redis and redis-py sent plain writes, `WB.ONCE` and `PUBLISH`. Their callers got no error, where those of ioredis had got 82.
 
-What is left is a home that stops within the half second, a slot that comes to the node itself, or a `PUBLISH`, `WATCH` or command for several slots on a connection that has been redirected.
+At first what was still refused cut its pipeline like any failure, and the simulator's judge allowed that. An independent check found refusals of 10 to 31 s with no fault in six of the first nine calm seeds with moves and redirects.
+It also had clients redirected before their first `WB.ONCE` or `PUBLISH`. In three moves, node-redis then gave its callers 1,129 errors, over 20 s and more. go-redis gave 6 where it had given none, since it [no longer retries](#a-tail-that-is-repeated).
+So `PUBLISH` now follows too, and go-redis counts as pipelining here. A redirect leads those commands for only 10 s, since a client that sends them to any node would be redirected for good.
+And unless the home has failed, the refusals last for as long as the redirect is remembered, which is half a second, and then end at a pause in which none is queued. The judge allows 1.25 s again.
+
+What is left is a home that stops within the half second, a slot that comes to the node itself, or a `WATCH` or command for several slots on a connection that has been redirected.
+A connection that never pauses is then still refused for up to 31 s, and one that pauses after the half second can get a hole.
 There the node again sees the same from a client that has repeated the redirected command and from one that is still sending. It refuses both for half a second, and then serves both.
 Only a node that never redirects would be exact. ioredis and redis-py reload their slots on `MOVED`, so by default they would then keep an old list of masters for good, which makes [bug 15](15-short-scans-and-early-nil.md) common.
 
@@ -90,6 +95,6 @@ A cluster client that pipelines `WB.ONCE`, `PUBLISH` or watched transactions ret
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
 `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` shows the later pipeline. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and the tests named `go_redis_is_kept_from_…` show the repeat.
-`redirects.rs` has the rules behind a `MOVED`.
+`redirects.rs` has the rules behind a `MOVED`, and its `known_bug_…` tests show what is left there.
 The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat and behind a redirect. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.

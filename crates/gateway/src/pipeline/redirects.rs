@@ -4,22 +4,26 @@
 //! of the same pipeline itself, that one would take effect first. So once a shard's command is
 //! redirected, those behind it are redirected too, or refused if they cannot be.
 //!
-//! A refused write cuts its pipeline like any failure, which is dear for a connection that pipelines. But a
-//! first redirect is only advice. So such a connection is never sent away if it has already had a write served
-//! that would rather stay. If it was sent away first, its `WB.ONCE`s are sent after it.
+//! A refused write cuts its pipeline, which is dear for a connection that pipelines and seldom pauses. But a
+//! first redirect is only advice. So such a connection is not sent away once it has had a write served that would
+//! rather stay, unless it has been from that shard before. A `WB.ONCE` or `PUBLISH` is sent after a redirect.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use cluster::{ShardId, SlotMap};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::command::Command;
 use super::queue::Queue;
 use super::report::{Report, Traffic};
 
 /// Commands that arrive before a `MOVED` has left, or this soon after, count as part of its pipeline.
-const PIPELINE_LASTS: Duration = Duration::from_millis(500);
+pub const PIPELINE_LASTS: Duration = Duration::from_millis(500);
+
+/// How long a redirect leads the writes that would rather stay, whatever the pauses between them. It must end, since
+/// a client that sends those to any node would be sent away for good, and refused whenever a home stops.
+const LEADS_FOR: Duration = Duration::from_secs(10);
 
 /// What a redirect holds for. The slot counts by itself because it may move to another shard meanwhile.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -48,8 +52,9 @@ pub struct Redirects {
     /// For each shard, the number of its last command that must be served here, of those below `seen`.
     staying: FxHashMap<ShardId, u64>,
     seen: u64,
-    /// The shards from which it has ever been sent away.
-    left: FxHashSet<ShardId>,
+    /// The shards from which it has been sent away, and until when that leads. One is forgotten when a write to it
+    /// is kept here after that, since nothing is then left to keep in order.
+    left: FxHashMap<ShardId, Duration>,
     /// It has sent a write that no first redirect would be given to, and that was not sent away.
     has_stayed: bool,
     /// A command has been refused behind the redirects that still count. More of them would prolong that.
@@ -66,12 +71,16 @@ struct Untold {
 impl Redirects {
     /// The command with this number has been redirected. One that came back void can be redirected
     /// after a later one.
-    pub fn note(&mut self, shard: ShardId, slot: u16, number: u64, waiting_since: Duration) {
+    pub fn note(&mut self, shard: ShardId, number: u64, command: &Command) {
+        let (slot, waiting_since) = (command.plan().work.pieces()[0].slot, command.waiting_since());
         if waiting_since >= self.last_told + PIPELINE_LASTS && self.untold.is_empty() {
             self.told.clear();
             self.has_refused = false;
         }
-        self.left.insert(shard);
+        let leads_until = self.left.entry(shard).or_default();
+        if command.plan().may_be_redirected() {
+            *leads_until = waiting_since + LEADS_FOR;
+        }
         for scope in [Scope::Shard(shard), Scope::Slot(slot), Scope::All] {
             let known = self.untold.get(&scope);
             let first = known.map_or(number, |known| known.first.min(number));
@@ -82,27 +91,41 @@ impl Redirects {
 
     /// The command has not been redirected.
     #[inline]
-    pub fn note_kept(&mut self, command: &Command, is_refused: bool) {
-        self.has_stayed |= command.plan().is_write() && !command.plan().may_be_redirected();
+    pub fn note_kept(&mut self, command: &Command, is_refused: bool, map: &SlotMap) {
+        let plan = command.plan();
+        self.has_stayed |= plan.is_write() && !plan.may_be_redirected();
         self.has_refused |= is_refused;
+        if !self.left.is_empty()
+            && plan.is_write()
+            && !is_refused
+            && let Some(shard) = plan.work.only_shard(map)
+            && !self.leads(shard, command)
+        {
+            self.left.remove(&shard);
+        }
     }
 
-    /// Whether the command may be sent to its shard's home. `is_behind` says that a redirect is ahead of it.
+    fn leads(&self, shard: ShardId, command: &Command) -> bool {
+        self.left.get(&shard).is_some_and(|&end| command.waiting_since() < end)
+    }
+
+    /// Whether the command may be sent to its shard's home. `is_behind` says that a redirect is ahead of it,
+    /// and `is_refusal_dear` that its client would not get over a `TRYAGAIN` at once and by itself.
     pub fn may_send(
         &self,
         command: &Command,
         shard: ShardId,
         is_behind: bool,
-        has_pipelined: bool,
+        is_refusal_dear: bool,
     ) -> bool {
         if command.has_waited() {
             // A pop that has parked would lose its place in line.
             false
         } else if command.plan().may_be_redirected() {
-            !(has_pipelined && self.has_stayed && self.left.is_empty())
+            !(is_refusal_dear && self.has_stayed) || is_behind || self.left.contains_key(&shard)
         } else {
-            let has_lead = is_behind || !self.has_stayed && self.left.contains(&shard);
-            command.plan().may_follow_redirect() && has_pipelined && has_lead && !self.has_refused
+            let has_lead = is_behind || !self.has_stayed && self.leads(shard, command);
+            command.plan().may_follow_redirect() && is_refusal_dear && has_lead && !self.has_refused
         }
     }
 

@@ -26,8 +26,8 @@ const REDIRECT_LASTS: Duration = Duration::from_millis(750);
 /// A node leaves a socket unread once this much of its input is waiting.
 const BACKLOG_BYTES: usize = 64 << 10;
 
-/// A write that is refused behind a redirect cuts its pipeline like any other failure, for up to 31 s.
-const CUT_LASTS: Duration = Duration::from_millis(31_250);
+/// A write that is refused behind a redirect cuts its pipeline for a second.
+const CUT_LASTS: Duration = Duration::from_millis(1250);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut strict_connections = BTreeSet::new();
