@@ -24,6 +24,7 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts during a hand-over](bugs/17-lives-ended-early.md).
+- **A power loss just after a slow commit** [can move the date of that write's expiry](bugs/17-lives-ended-early.md) by about as long as it took.
 - **After a jump of both clocks of a node, lives on busy machines** [can be about 0.5 s longer](bugs/17-lives-ended-early.md), if their slot moves or more nodes jump.
 - **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).

@@ -22,6 +22,9 @@ One fast clock, one slow wall clock and one frozen shard did the like.
   See `known_bug_17_a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list`, in `crates/machine/src/state/tests/lives.rs`.
 - **In those same cases, a late write whose author is gone has its lateness written off for all lives**, with right clocks. Slots that have been given are frozen, and may have been taken, so their keys cannot be put off.
   No time was left to try a fix. See `known_bug_17_an_outage_counts_though_a_write_came_late_during_a_hand_over`.
+- **With right clocks, the date of a lock that was slow to commit can move after a power loss.** Its write came over 0.25 s late to its author's peers, and all stopped within about a commit of its reply. On their disks that looks like
+  a frozen author, so the life is put off by that lateness. In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. Believing the author would
+  end lives early again. Holding replies back until their batches are vouched for was not tried, for want of time. See `known_bug_17_nor_one_that_was_slow_to_commit`.
 - **In a cluster of one region, a minority that hears itself goes by its own clocks.** If two nodes of five are cut off and run fast alike, their shards' lives end early. All that they see is as if the other three had died,
   and [shards that kept running must then go on](../../docs/owners.md#what-this-costs). The like holds for one fast node whose neighbours all restart, since they take its time.
 - **An excused start goes by its own wall clocks, even if they are all ahead.** No fix is possible. A stop of two minutes with right clocks leaves the nodes the same disks and the same readings as a stop of one minute with clocks
@@ -91,7 +94,7 @@ See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
 **Five narrower cases** were closed last. Their tests are in `crates/sim/tests/cluster/lives.rs`.
 
 - A machine woke from a freeze while its shard had no majority, stamped a write in the past, and restarted with a right wall clock. The freeze then looked like time that it was down. Now its word does not count for a batch that came
-  late to so many replicas that no majority had it before. No client was told of such a write, so its life can be put off. After a power loss, that can keep the gap open for up to a second, until enough replicas have spoken.
+  late to so many replicas that no majority had it before. No client was told of such a write before it came, so its life can be put off by as much. After a power loss, that can keep the gap open for up to a second, until enough replicas have spoken.
   A replica also keeps on disk which batches came late, and counts those in a peer's checkpoint as coming with it. See `nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits` and the two tests after it.
 - A dead author's last acknowledged locks were put off together with its late write. Grants now say which batches were late. See `an_outage_counts_for_the_last_lock_that_a_dead_author_has_given`.
 - A shard's only replica that heard no other node went by its own fast clocks. Two attempts had failed, one by not counting the cut and one by stopping the survivor of two nodes. In a region of three or more it now stops serving,
@@ -101,6 +104,14 @@ See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
 - A lone node that started with its wall clock ahead, and was joined at once, began to measure from there. It now begins at its last envelope, unless it has answered a read, which may have found a key gone. A write-off also no longer leaves
   dates up to 0.1 s early. See `nor_does_a_lone_node_that_starts_with_a_wrong_clock_just_before_it_is_joined`.
   `waybill-sim cluster --replay 2107 --weather stormy --only --resizing --sets --streams --clocks --overload --streamed-reads --backlogs` still fails. There every wall clock is 2 s ahead across the restart, which is no minority.
+
+**An independent check of those** found three new faults, which are fixed, and the moving date that is open above.
+
+- After a plain power loss, a lock that had been given was put off by the whole outage if an unacknowledged write ended in the same millisecond, since lives are listed by their ends. Only keys that were written since the late batch are
+  now put off. See `nor_one_that_ends_together_with_a_late_write`.
+- In a region of two, a neighbour that froze for 1.5 s made a sound replica discount all of an outage. Turns in which its region bears it out now stay counted. A first attempt cleared all earlier turns too, and let a fast node end
+  lives early. See `a_short_freeze_of_a_neighbour_does_not_discount_a_whole_outage`.
+- A key that a lone node had just found gone came back if the node was killed, and joined with its wall clock set back. It now measures from its disk's time then. See `so_it_does_if_the_node_restarts_to_be_joined`.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 
