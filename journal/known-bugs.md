@@ -12,6 +12,7 @@ No promise bounds that, but the judge does, and its bound has not changed, so [i
 Of 600 seeds from 15000000, three failed at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md), and two are [fixed](bugs/19-late-reply-after-a-freeze.md).
 Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a redirect](bugs/13-hole-in-a-pipeline.md), which is fixed.
 `--weather calm --replay 6 --only --moves --redirects` has a blocked pop that [lost its place](bugs/new-timed-out-pop-loses-its-place.md) with no fault at `46de2afb`. That is fixed.
+`--weather calm --replay 16 --only --moves --redirects` listed a delivered job as in doubt with no fault, 4 s after its transaction, a few commits before `1a6fcafd`. No time was left to trace it.
 
 ## A job can be lost without a ledger entry
 

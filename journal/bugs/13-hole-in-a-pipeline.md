@@ -63,6 +63,7 @@ At first what was still refused cut its pipeline like any failure, and the simul
 It also had clients redirected before their first `WB.ONCE` or `PUBLISH`. In three moves, node-redis then gave its callers 1,129 errors, over 20 s and more. go-redis gave 6 where it had given none, since it [no longer retries](#a-tail-that-is-repeated).
 So `PUBLISH` now follows too, and go-redis counts as pipelining here. A redirect leads those commands for only 10 s, since a client that sends them to any node would be redirected for good.
 And unless the home has failed, the refusals last for as long as the redirect is remembered, which is half a second, and then end at a pause in which none is queued. The judge allows 1.25 s again.
+In the same moves, twice, the only error left was one `WATCH` of go-redis. The tab cannot be confined further, since any lone command may be the head of a pipeline.
 
 What is left is a home that stops within the half second, a slot that comes to the node itself, or a `WATCH` or command for several slots on a connection that has been redirected.
 A connection that never pauses is then still refused for up to 31 s, and one that pauses after the half second can get a hole.
