@@ -23,6 +23,8 @@ INTERVAL = 0.5
 MIX = ["plain"] * 4 + ["delayed", "retried"]
 # BullMQ takes a job back from a dead worker within a minute and a half.
 SETTLE_SECONDS = 100
+# arq claims a job by its id before it reads it, and the claim lasts 310 s.
+ARQ_CLAIM = re.compile(rb"PSETEX\r\n\$\d+\r\narq:in-progress:(\w+)")
 JOB_NAME = re.compile(rb"(?:plain|delayed|retried)-\d+-job")
 
 
@@ -31,17 +33,20 @@ def names_in(data):
 
 
 class Tap:
-    """Passes connections on to a node, and keeps what the node sends."""
+    """Passes connections on to a node, and keeps what each side sends."""
 
     def __init__(self, address):
         self._node = tuple(address.rsplit(":", 1))
         self._listener = socket.create_server(("127.0.0.1", 0))
-        self._streams = []
+        self._streams, self._requests = [], []
         self.address = "127.0.0.1:%d" % self._listener.getsockname()[1]
         threading.Thread(target=self._accept, daemon=True).start()
 
     def jobs(self):
         return names_in(b" ".join(self._streams))
+
+    def claims(self):
+        return {job_id.decode() for job_id in ARQ_CLAIM.findall(b" ".join(self._requests))}
 
     def _accept(self):
         while True:
@@ -49,7 +54,8 @@ class Tap:
             with suppress(OSError):
                 node = socket.create_connection(self._node)
                 self._streams.append(bytearray())
-                for ends in [(node, worker, self._streams[-1]), (worker, node, bytearray())]:
+                self._requests.append(bytearray())
+                for ends in [(node, worker, self._streams[-1]), (worker, node, self._requests[-1])]:
                     threading.Thread(target=self._pass_on, args=ends, daemon=True).start()
 
     @staticmethod
@@ -61,12 +67,21 @@ class Tap:
             sink.shutdown(socket.SHUT_WR)
 
 
-def in_ledger(fleet):
-    def ask(*words):
-        url = f"redis://{next(iter(fleet.addresses.values()))}/{fleet.database}"
-        return subprocess.run(["redis-cli", "-u", url, "WB.UNCLAIMED", *words], capture_output=True, check=True).stdout
+def ask(fleet, *words):
+    url = f"redis://{next(iter(fleet.addresses.values()))}/{fleet.database}"
+    return subprocess.run(["redis-cli", "-u", url, *words], capture_output=True, check=True).stdout
 
-    return names_in(b" ".join(ask(key) for key in ask().splitlines()[::2] if key))
+
+def in_ledger(fleet):
+    keys = ask(fleet, "WB.UNCLAIMED").splitlines()[::2]
+    return names_in(b" ".join(ask(fleet, "WB.UNCLAIMED", key) for key in keys if key))
+
+
+def under_claim(fleet, tap):
+    """The jobs that are still whole in arq's queue, and wait for a claim of the killed worker's to end."""
+    ids = tap.claims() & set(ask(fleet, "ZRANGE", "arq:queue", "0", "-1").decode().split())
+    ids = [job_id for job_id in ids if int(ask(fleet, "PTTL", f"arq:in-progress:{job_id}")) > 0]
+    return names_in(b" ".join(ask(fleet, "GET", f"arq:job:{job_id}") for job_id in ids))
 
 
 def keep_busy(fleets, seconds, regions):
@@ -102,12 +117,15 @@ def as_they_settle(fleets):
 def account(fleet, tap):
     """Returns how many acknowledged jobs had each fate, and the jobs that have none."""
     queued, ran, ledger, held = fleet.events("queued"), fleet.events("ran"), in_ledger(fleet), tap.jobs()
+    claimed = under_claim(fleet, tap)
 
     def fate(name):
         if name in ran:
             return "ran once" if len(ran[name]) == 1 else "ran more than once"
         if name in ledger:
             return "in the ledger"
+        if name in claimed:
+            return "queued, and claimed by the killed worker"
         return "held by the killed worker" if name in held else "MISSING"
 
     fates = {name: fate(name) for name in queued}
