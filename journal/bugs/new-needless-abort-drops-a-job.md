@@ -19,6 +19,11 @@ Forgetting is not counted as a write to the slot, since a shard that has gone ba
 
 A life that is put off after a fault still aborts a `WATCH` of its key. That is a true change, which `PEXPIRETIME` shows.
 
+An independent check found that a restore hid a change: a key that was written after its `WATCH`, and that the restore then put back as it had been, let `EXEC` run.
+Every watch now carries the shard's stamp. A restored shard notes its first new stamp, hands that on with any slots that it gives, and answers an older watch with the error.
+The tests are `no_watch_outlasts_a_restore_that_has_erased_the_changes_since` and `no_watch_outlasts_a_restore_of_the_shard_that_its_key_has_since_left`.
+The check found no missed change with thinning or a flush during a move, or with a push that goes straight to a blocked pop.
+
 **Cost.** Each deletion adds to a tree. The tombstones take up to 2 MiB in a checkpoint and somewhat more in memory, which `max_memory` does not count. A slot that forgets some is saved again.
 Slot data has a new version, and the old one is still read from backups.
 

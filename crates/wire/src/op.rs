@@ -45,25 +45,24 @@ pub enum Op {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Watch {
     pub key: Bytes,
-    pub was_absent: bool,
-    /// The key's own, or the shard's if the key was absent.
-    pub stamp: Time,
+    /// The key's, unless it was absent.
+    pub stamp: Option<Time>,
+    /// The stamp of the shard's last envelope.
+    pub began: Time,
 }
 
 impl Watch {
-    /// The reply to an [`Op::Stamp`]. For an absent key, it holds the stamp of the shard's last envelope.
-    pub fn reply(absent_at: Option<Time>) -> Reply {
-        absent_at.map_or(Reply::OK, |stamp| Reply::Integer(stamp.nanos().cast_signed()))
+    /// The reply to an [`Op::Stamp`].
+    pub fn reply(is_present: bool, began: Time) -> Reply {
+        Reply::Array([is_present.into(), began.nanos().cast_signed()].map(Reply::Integer).into())
     }
 
     /// From that reply, encoded, and the stamp of its answer.
     pub fn from_answer(key: Bytes, reply: &[u8], stamp: Time) -> Option<Watch> {
-        let (was_absent, stamp) = match Reply::decode(reply).ok()??.0 {
-            Reply::Integer(nanos) => (true, Time::from_nanos(nanos.cast_unsigned())),
-            reply if reply == Reply::OK => (false, stamp),
-            _ => return None,
-        };
-        Some(Watch { key, was_absent, stamp })
+        let Reply::Array(parts) = Reply::decode(reply).ok()??.0 else { return None };
+        let [Reply::Integer(is_present), Reply::Integer(began)] = parts[..] else { return None };
+        let stamp = (is_present != 0).then_some(stamp);
+        Some(Watch { key, stamp, began: Time::from_nanos(began.cast_unsigned()) })
     }
 }
 
@@ -113,8 +112,9 @@ impl Op {
                 encode_varint(watches.len() as u64, &mut out);
                 for watch in watches {
                     put_string(&watch.key, &mut out);
-                    encode_varint(watch.was_absent.into(), &mut out);
-                    encode_varint(watch.stamp.nanos(), &mut out);
+                    encode_varint(watch.stamp.is_some().into(), &mut out);
+                    watch.stamp.inspect(|stamp| encode_varint(stamp.nanos(), &mut out));
+                    encode_varint(watch.began.nanos(), &mut out);
                 }
                 encode_varint(commands.len() as u64, &mut out);
                 commands.iter().for_each(|args| put_args(args, &mut out));
@@ -225,8 +225,11 @@ impl Op {
                 let watches = get_list(input, |input| {
                     Ok(Watch {
                         key: get_string(input)?,
-                        was_absent: decode_varint(input)? != 0,
-                        stamp: Time::from_nanos(decode_varint(input)?),
+                        stamp: match decode_varint(input)? {
+                            0 => None,
+                            _ => Some(Time::from_nanos(decode_varint(input)?)),
+                        },
+                        began: Time::from_nanos(decode_varint(input)?),
                     })
                 })?;
                 Op::Transaction { watches, commands: get_commands(input)? }
@@ -392,7 +395,9 @@ mod tests {
     fn samples() -> Vec<Op> {
         let args: Args = ["rpush", "jobs", ""].into_iter().map(Bytes::from).collect();
         let once = Once { id: "id".into(), digest: "digest".into() };
-        let watches = vec![Watch { key: "key".into(), was_absent: true, stamp: Time::MAX }];
+        let watches = [None, Some(Time::ZERO)]
+            .map(|stamp| Watch { key: "key".into(), stamp, began: Time::MAX })
+            .to_vec();
         vec![
             Op::Command(args.clone()),
             Op::Transaction { watches, commands: vec![args.clone(), args.clone()] },

@@ -4,6 +4,8 @@ use wire::Watch;
 
 use super::*;
 
+pub(super) struct Backup(Keyspace, Tables, BTreeMap<u64, u64>);
+
 impl Rig {
     pub(super) fn watch(&self, key: &'static str) -> Watch {
         let reading = self.state.read(Database::ZERO, &Op::Stamp(key.into()), self.time, 0);
@@ -15,6 +17,27 @@ impl Rig {
     pub(super) fn come_and_go(&mut self, key: &str) {
         self.run(&format!("set {key} 1"));
         self.run(&format!("del {key}"));
+    }
+
+    /// Puts the shard back to an earlier state, as a restore or a recovery does.
+    pub(super) fn found_on(&mut self, Backup(keyspace, mut tables, next_seqs): Backup) {
+        tables.end_sessions();
+        self.state.replace(keyspace, tables);
+        self.next_seqs = next_seqs;
+        self.restart();
+        self.wait(1, SECOND);
+        self.restart();
+    }
+
+    pub(super) fn back_up(&self) -> Backup {
+        Backup(self.state.keyspace.clone(), self.state.tables.clone(), self.next_seqs.clone())
+    }
+
+    /// Creates and deletes 1,024 keys.
+    pub(super) fn churn(&mut self, round: usize) {
+        let keys = numbered(&format!("{{b}}{round}-"), 1024);
+        self.run(&format!("mset{}", keys.replace(" {", " 1 {").split_off(2) + " 1"));
+        assert_eq!(self.run(&format!("del{keys}")), Reply::Integer(1024));
     }
 
     /// What becomes of a transaction under this watch.
@@ -92,10 +115,32 @@ fn a_shard_that_has_forgotten_the_deletions_since_a_watch_answers_with_an_error(
             assert_eq!([&gone, &untouched].map(|it| rig.exec(it)), ["nil", "ran"]);
             recent = Some(rig.watch("{b}untouched"));
         }
-        let keys = numbered(&format!("{{b}}{round}-"), 1024);
-        rig.run(&format!("mset{}", keys.replace(" {", " 1 {").split_off(2) + " 1"));
-        assert_eq!(rig.run(&format!("del{keys}")), Reply::Integer(1024));
+        rig.churn(round);
     }
     let watches = [gone, untouched, present, recent.unwrap()];
     assert_eq!(watches.map(|it| rig.exec(&it)), ["error", "error", "nil", "ran"]);
+}
+
+#[test]
+fn a_push_that_goes_straight_to_a_blocked_pop_is_a_change() {
+    let mut rig = Rig::new();
+    rig.send(2, &[command("blpop {b}key 0")]);
+    let watch = rig.watch("{b}key");
+    rig.run("rpush {b}key job");
+    assert_eq!(rig.read("exists {b}key"), Reply::Integer(0));
+    assert_eq!(rig.exec(&watch), "nil");
+}
+
+/// The client may have read what was written after its `WATCH`, and the keys are as they were before that.
+#[test]
+fn no_watch_outlasts_a_restore_that_has_erased_the_changes_since() {
+    let mut rig = Rig::new();
+    rig.run("set {b}present 1");
+    let backup = rig.back_up();
+    let watches = ["{b}absent", "{b}present"].map(|key| rig.watch(key));
+    rig.run("mset {b}absent 2 {b}present 2");
+    rig.found_on(backup);
+    let later = ["{b}absent", "{b}present"].map(|key| rig.watch(key));
+    assert_eq!(watches.map(|it| rig.exec(&it)), ["error", "error"]);
+    assert_eq!(later.map(|it| rig.exec(&it)), ["ran", "ran"]);
 }
