@@ -26,7 +26,7 @@ Three gaps were closed later.
   is listed as `unseen`. The gateway tells the shard which those are, in case it dies itself.
 - **That job was `unseen` even if its push had been refused**, so a flood could push it out. A write of its address that fails at any node, or is slow at another, now puts it in doubt. A node that is merely away still does not.
   A consumer's items are never sighted, so nothing changes for them. A scheduler on several nodes has the jobs of its last 2 s or so in doubt at such a write, though it has pushed them.
-  The test is `a_small_job_that_was_copied_is_in_doubt_if_its_push_is_refused`.
+  The test is `a_small_job_that_was_copied_is_in_doubt_if_its_push_is_refused`. An independent check ran `scripts/queues restarts` twice with Sidekiq and Huey, and found nothing in doubt after the clean restarts.
 - **Jobs that were changed before their push used up the 4,096 that an outage puts in doubt.** Follow-ups that wrote a value for each item are now counted apart.
 
 An independent check found two faults, and both are fixed. A scheduler that copied large jobs to a log and pushed them through another node lost 6 of 12 when that node died, though the older ledger listed them.
