@@ -80,7 +80,7 @@ first 16 s it is now a straggler, and they have 118 / 142 / 142.
 
 ## What remains
 
-- **The target of no refusal is missed when a lane opens again** on a node with a slow way out (seeds 4, 12 and 52). Seed 13 failed because a detour was dialled too late, which is [fixed](bugs/57-errors-and-stalls.md).
+- **The target of no refusal is missed when a lane opens again** on a node with a slow way out (seeds 4, 12 and 52). Seed 13, with doubled RTTs, also fails when its gateways leave that node, since a detour that has to be dialled takes most of a write's time. [An attempt to cure that failed](bugs/57-errors-and-stalls.md).
 - A node that is slow only under its gateways' load takes them back every 4 s or so, and each time its shard waits about half a second.
 - In seed 67, with one node short of cores, the read p99 of the other shard rose from 2.5 to 61 ms. Only the slow node's neighbour in its region was affected, for 0.7 s. Its reads
   waited although nothing wrote their keys, and its clock's lower bound was tight. We suspect that the slow node's late pings widened the upper bound, but have not shown that.

@@ -6,20 +6,20 @@
 A gateway that changed replica answered after 1.51 s (seed 11018429 at `da6deb88`). A polite restart got a write of 4.5 MB refused (10014049 at `b6b00b0b`).
 
 **Cause.** A rebuild [went to full speed](../giving-way.md#when-giving-way-gave-up) once it had made writes fail, and its least rate could be more than the room.
-A gateway dialled its detour only when it already needed it, and then refused every write with under 700 ms left, since a new copy always lived that long.
-It made all its copies in one turn. And the upload window took any copy for a sign of congestion, and halved.
+A gateway dials its detour only when it already needs it, and then refuses every write with under 700 ms left, since a new copy lives that long.
+It also made all its copies in one turn. And the upload window took any copy for a sign of congestion, and halved.
 
-**Fix.** Stripes give way to any trouble, and go to full speed only once that has proved useless. A detour is dialled when a ping is 50 ms late, whatever else is heard.
-A new copy runs out when its writes are due, as a first copy does. So a write is sent again if it has the 400 ms that a new one needs, and a pop if it has 650.
+**Fix.** Stripes give way to any trouble, and go to full speed only once that has proved useless.
 A turn sends at most 4 MiB or 1,024 batches again, and nothing else goes to that shard until all are sent. A polite restart leaves the upload window as it is.
 
 **Cost.** A rebuild takes longer where writes would fail: 55 s for 29 in that run, and up to eight times as long if commits stay overdue for another reason. A shard without a majority waits 3 s for full speed.
-Gateways dial detours that they do not come to need. A write that is sent again late can end as `UNKNOWN` where it would have been refused.
-With doubled RTTs, 16 polite restarts during a write of 4.5 MB gave 3 refusals and 3 `UNKNOWN`, where they had given 8 and 1.
-Drill 13 now fails no write, where it failed 10,775, but the 96 drills together are no better: six have refusals, where five did. Two of those six are new, and the two that we traced fail when a lane opens again.
 
-**Test.** For the rebuild, the tests in `stripe_rate.rs` and `overload::a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room`. For the gateway, `a_detour_is_dialled_while_replies_queue_up_before_writes_have_to_take_it`,
-`a_late_failover_takes_a_write_along_in_a_copy_that_runs_out_in_time_but_no_pop`, `a_backlog_goes_to_another_replica_in_order_over_several_turns` and
+**An attempt that was undone.** For drill 13, a gateway dialled its detour when a ping was 50 ms late, and sent a write again with only 400 ms left, in a shorter copy. That drill then failed no write, but six of 96 drills had refusals, where five had.
+An independent check ran six of those drills on a later build, with both changes and without. Three and four of them had refusals, and drill 13 had some both ways. So the changes only moved failures between drills, and a late copy could end as `UNKNOWN` where it would have been refused.
+
+**An independent check** of the backlog's turns put a second failover, outcomes, a write to another shard and a deadline between two of them. Nothing was lost, doubled or reordered, and `turns.rs` keeps those cases.
+
+**Test.** For the rebuild, the tests in `stripe_rate.rs` and `overload::a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room`. For the gateway, `a_backlog_goes_to_another_replica_in_order_over_several_turns` and
 `uploads::an_upload_goes_on_in_time_through_another_region_when_its_replica_stops_politely`.
 
 ## What was no bug, or was gone
@@ -40,7 +40,7 @@ Each has a test whose name begins with `known_bug_57_`, and which is expected to
 
 | | Why | Test |
 |---|---|---|
-| A node that is slow only under load fails writes when its gateways go back to it | The fixes above did not cure it, and no time was left for another | `overload.rs` |
+| A node that is slow only under load fails writes when its gateways leave it or go back to it, as in drill 13 | The attempt above failed | `overload.rs` |
 | A bulk load across shards is refused when a full machine's lane is sealed | No time was left. A write cannot be sent again once a later one has gone to another shard | `overload.rs` |
 | A pipeline across shards is refused for its own costly commands | No time was left. The [known cures](../cutting-one-pipeline.md#costly-commands) cost every such pipeline a commit, or leave an envelope's work unbounded | `pipelines.rs` |
 | A move's brake refuses large values on slow links | [An attempt failed](../short-hand-overs.md#what-is-still-weak) | `late_takes.rs` |

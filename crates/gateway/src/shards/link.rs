@@ -111,11 +111,8 @@ impl Link {
         self.is_silent
     }
 
-    /// Whether it may soon turn out to be silent or backlogged. A detour takes three round trips to dial.
-    pub fn is_faltering(&self, now: Duration) -> bool {
-        [self.doubted_since, self.pong_awaited_since]
-            .iter()
-            .any(|&it| self.is_overdue(it, now, LATE_AFTER))
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.is_overdue(self.doubted_since, now, LATE_AFTER)
     }
 
     pub fn is_dead(&self, now: Duration) -> bool {

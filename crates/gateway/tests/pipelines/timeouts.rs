@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Outcome, Response, Status, Time};
 
-use crate::rig::{FAR, NEAR, Rig};
+use crate::rig::{NEAR, Rig};
 
 #[test]
 fn a_pop_whose_lease_lapses_after_its_timeout_gets_no_more_time() {
@@ -140,43 +140,4 @@ fn a_void_write_is_not_sent_again_behind_a_pop_that_its_client_has_left() {
     rig.gateway.handle_eof(rig.now, client);
     rig.tell(NEAR[0], 1, 1, Outcome::Void);
     assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
-}
-
-/// A failover that took over half of a write's time used to get it refused, though it could still commit.
-#[test]
-fn a_late_failover_takes_a_write_along_in_a_copy_that_runs_out_in_time_but_no_pop() {
-    for (command, waited, life) in [
-        ("INCR bar\r\n", 100, Some(700)),
-        ("INCR bar\r\n", 840, Some(500)),
-        ("INCR bar\r\n", 1000, None),
-        ("LPOP bar\r\n", 100, Some(700)),
-        ("LPOP bar\r\n", 840, None),
-    ] {
-        let mut rig = Rig::new();
-        let client = rig.client();
-        rig.send(client, command);
-        assert!(rig.wait(client, waited).is_empty());
-        rig.fail_over();
-        rig.wait(client, 1);
-        let [(_, first), (FAR, copy)] = &rig.submits[..] else { panic!("{:?}", rig.submits) };
-        let is_blank = copy.batch.ops != first.batch.ops;
-        let left = copy.batch.deadline.since(Time::ZERO).as_millis();
-        assert_eq!((!is_blank).then_some(left), life, "{command} after {waited} ms");
-    }
-}
-
-/// Overload drill 13. The detour was dialled only once it was needed, and that took the rest of the writes' time.
-#[test]
-fn a_detour_is_dialled_while_replies_queue_up_before_writes_have_to_take_it() {
-    let mut rig = Rig::new();
-    let client = rig.client();
-    rig.increment(client, "bar");
-    // The write is overdue after 170 ms, and the ping that it prompts is late 50 ms after that.
-    for _ in 0..250 {
-        rig.advance();
-        rig.respond(NEAR[0], Response::Progress(()));
-        rig.now += Duration::from_millis(1);
-    }
-    let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
-    assert!(events.any(|event| event == waybill_gateway::Event::Dial(FAR)));
 }

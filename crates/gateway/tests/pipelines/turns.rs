@@ -142,7 +142,7 @@ fn batches_that_are_answered_between_two_turns_are_not_sent_again() {
 /// The replies to its first writes give the others new time, but they would follow a hole.
 #[test]
 fn a_blank_in_one_turn_keeps_its_connections_writes_out_of_later_turns() {
-    let (mut rig, client) = backlog(930);
+    let (mut rig, client) = backlog(630);
     assert!(turn(&mut rig, FAR).iter().all(has_increment));
     rig.now += Duration::from_millis(20);
     assert!(!turn(&mut rig, FAR).iter().any(has_increment));

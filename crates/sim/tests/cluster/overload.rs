@@ -119,7 +119,7 @@ fn a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room() {
 #[test]
 #[should_panic(expected = "bug 57")]
 fn known_bug_57_a_node_that_is_slow_only_under_load_fails_no_write_when_its_lane_opens_again() {
-    for seed in [12, 4, 52] {
+    for seed in [13, 12, 4, 52] {
         let verdicts = Drill::draw(seed).run(false).unwrap().verdicts();
         let refusal = verdicts.iter().find(|it| it.promise == "no refusal");
         assert_eq!(refusal, None, "bug 57: drill {seed}");
