@@ -170,7 +170,9 @@ mod tests {
 
     #[test]
     fn a_rebuild_goes_on_beside_commits_that_stay_late() {
-        assert_eq!(rates(200, 140, |_, _| Commits::Late)[100..], [4; 40]);
+        let rates = rates(200, 140, |_, _| Commits::Late);
+        assert!(rates.iter().all(|it| (1..=4).contains(it)), "{rates:?}");
+        assert_eq!(rates[100..], [4; 40]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use waybill_sim::system::judge::overload::{
     check_recovery, check_unnoticed,
 };
 use waybill_sim::system::load::{Command, Traffic};
-use waybill_sim::system::{Capacity, Crash, Plan};
+use waybill_sim::system::{Capacity, Crash, Plan, Verdict};
 
 use crate::scene::Scene;
 use crate::script::millis;
@@ -19,7 +19,8 @@ use crate::script::millis;
 /// In a region of two nodes, each is the other's only witness. So they are isolated only without witnesses.
 #[test]
 fn an_overloaded_shard_keeps_working_troubles_no_other_and_recovers() {
-    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) }, Duration::ZERO);
+    overload_first_shard(Plan { reads: ReadProof::Local, ..Plan::finite(2, 4) }, Duration::ZERO)
+        .unwrap();
 }
 
 /// Its neighbour must then wait for it or for another region, so it may be slower by that trip, but by no more.
@@ -29,17 +30,24 @@ fn an_overloaded_witness_neither_fails_nor_stalls_its_only_neighbour() {
     let to_next_region =
         |from| (0..4).filter(|&to| to != from).map(|to| plan.delay(from, to)).min();
     let trip = (0..4).flat_map(to_next_region).min().unwrap() * 2;
-    overload_first_shard(plan, trip);
+    overload_first_shard(plan, trip).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_an_overloaded_witness_delays_nothing_in_a_region_of_two_nodes() {
+    let verdict = overload_first_shard(Plan::finite(2, 4), Duration::ZERO);
+    assert_eq!(verdict, Ok(()), "bug 57: its neighbour's commands wait for it");
 }
 
 /// The last shard's nodes ask the first's to vouch for them, and need a third in their region to turn to.
 #[test]
 fn nor_does_it_trouble_the_nodes_for_which_it_is_a_witness() {
-    overload_first_shard(Plan::finite(3, 4), Duration::ZERO);
+    overload_first_shard(Plan::finite(3, 4), Duration::ZERO).unwrap();
 }
 
-/// The other shard's traffic must go on as before, or at most `delay` later.
-fn overload_first_shard(plan: Plan, delay: Duration) {
+/// Returns whether the other shard's traffic went on as before, or at most `delay` later. All else is asserted.
+fn overload_first_shard(plan: Plan, delay: Duration) -> Verdict {
     let other = plan.shards - 1;
     let mut scene = Scene::new(plan);
     (0..4).for_each(|node| scene.set_capacity(node, Capacity::VM.with_cores(0.2)));
@@ -63,11 +71,12 @@ fn overload_first_shard(plan: Plan, delay: Duration) {
     let (before, during) = (&spans[0], spans[1].start..after.start);
     assert!(load.measure(&during, is_hot).failed() > 0, "it was not overloaded");
     check_goodput(load, is_hot, &spans).unwrap();
-    check_only_delayed(load, is_other_read, before, &during, delay).unwrap();
-    check_only_delayed(load, is_other_write, before, &during, delay).unwrap();
+    let reads = check_only_delayed(load, is_other_read, before, &during, delay);
+    let writes = check_only_delayed(load, is_other_write, before, &during, delay);
     check_recovery(load, history, is_hot, before, &after).unwrap();
     check_lanes_stay_open(history, &(before.start..after.end)).unwrap();
     scene.end();
+    reads.and(writes)
 }
 
 fn assert_passes(cause: Cause, has_loaders: bool) {
