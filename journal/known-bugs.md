@@ -31,6 +31,7 @@ Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a re
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
 - **A leap of under 0.3 s that fewer than half of a shard's replicas have seen** [ends lives early](bugs/new-more-ends-of-lives.md).
 - **A late write whose author dies during a hand-over** [makes all of its shard's lives longer](bugs/17-lives-ended-early.md).
+- **`EXEC` can [miss a change](bugs/new-needless-abort-drops-a-job.md)** that `form` or old disks have erased since its `WATCH`.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that was stopped during a later mistake which never touched it, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).

@@ -1,6 +1,6 @@
 # A needless abort of `WATCH` made arq drop a job
 
-**Fixed.** An independent check found it. The abort is as frequent at `3a93944a`.
+**Fixed in part.** An independent check found it. The abort is as frequent at `3a93944a`.
 
 **How it showed.** In each of three runs of `scripts/queues faults` with arq, one to three of its 854 plain jobs never ran. In the two runs that were traced, nothing of them was in the store.
 With no fault, and other clients deleting keys of the same database, 28 of 1,286 calls of `enqueue_job` returned `None` and queued nothing.
@@ -22,6 +22,8 @@ A life that is put off after a fault still aborts a `WATCH` of its key. That is 
 An independent check found that a restore hid a change: a key that was written after its `WATCH`, and that the restore then put back as it had been, let `EXEC` run.
 Every watch now carries the shard's stamp. A restored shard notes its first new stamp, hands that on with any slots that it gives, and answers an older watch with the error.
 The tests are `no_watch_outlasts_a_restore_that_has_erased_the_changes_since` and `no_watch_outlasts_a_restore_of_the_shard_that_its_key_has_since_left`.
+A shard that is formed again, or has all its disks put back, does not know that it has gone back, and still hides such a change. That is **open**, since no time was left, and
+`known_bug_no_watch_outlasts_a_return_to_old_disks` is expected to fail.
 The check found no missed change with thinning or a flush during a move, or with a push that goes straight to a blocked pop.
 
 **Cost.** Each deletion adds to a tree. The tombstones take up to 2 MiB in a checkpoint and somewhat more in memory, which `max_memory` does not count. A slot that forgets some is saved again.

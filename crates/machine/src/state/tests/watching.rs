@@ -144,3 +144,15 @@ fn no_watch_outlasts_a_restore_that_has_erased_the_changes_since() {
     assert_eq!(watches.map(|it| rig.exec(&it)), ["error", "error"]);
     assert_eq!(later.map(|it| rig.exec(&it)), ["ran", "ran"]);
 }
+
+#[test]
+#[should_panic(expected = "a change was missed")]
+fn known_bug_no_watch_outlasts_a_return_to_old_disks() {
+    let mut rig = Rig::new();
+    rig.run("set {b}other 1");
+    let (Backup(keyspace, tables, next_seqs), watch) = (rig.back_up(), rig.watch("{b}key"));
+    rig.run("set {b}key 1");
+    rig.state.replace(keyspace, tables);
+    rig.next_seqs = next_seqs;
+    assert_ne!(rig.exec(&watch), "ran", "a change was missed");
+}
