@@ -5,11 +5,12 @@
 mod tls;
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use resp::Reply;
+use rustix::net::{RecvFlags, connect_unspec, recv};
 use rustls::pki_types::ServerName;
 
 pub use crate::tls::{Authority, Transport};
@@ -47,12 +48,31 @@ impl Login {
 pub trait Stream: Read + Write + Send + Sync {
     /// Sets how long each read and write may wait.
     fn set_timeout(&self, timeout: Duration) -> io::Result<()>;
+
+    /// Called just before it is dropped.
+    fn hang_up(&self) {}
 }
 
 impl Stream for Transport<TcpStream> {
     fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
         self.socket.set_read_timeout(Some(timeout))?;
         self.socket.set_write_timeout(Some(timeout))
+    }
+
+    /// Does what the last close of a socket does. Ours may not be the last, since a child that another
+    /// thread is starting has a copy until it runs its program. A node would meanwhile deliver pops to nobody.
+    fn hang_up(&self) {
+        let has_unread = || {
+            let peeked = recv(&self.socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+            matches!(peeked, Ok((1, _)))
+        };
+        if !has_unread() {
+            let _ = self.socket.shutdown(Shutdown::Both);
+        }
+        if has_unread() {
+            // This resets the connection.
+            let _ = connect_unspec(&self.socket);
+        }
     }
 }
 
@@ -62,6 +82,12 @@ pub struct Client {
     input: Vec<u8>,
     parsed: usize,
     output: Vec<u8>,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.stream.hang_up();
+    }
 }
 
 impl Client {
@@ -193,4 +219,34 @@ fn array_header(input: &[u8]) -> Option<(usize, usize)> {
     let digits = &rest[..rest.iter().position(|byte| !byte.is_ascii_digit())?];
     let length = resp::parse_integer(digits)?.try_into().ok()?;
     rest[digits.len()..].starts_with(b"\r\n").then_some((length, digits.len() + 3))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// What a server reads once its client is dropped, while a copy of the client's socket stays open.
+    fn read_after_drop(unread: &[u8]) -> Result<usize, ErrorKind> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let socket = TcpStream::connect(address).unwrap();
+        let copy = socket.try_clone().unwrap();
+        let client = Client::over(Transport::new(socket, address, &Login::default()).unwrap());
+        let (mut server, _) = listener.accept().unwrap();
+        server.set_read_timeout(Some(TIMEOUT)).unwrap();
+        if !unread.is_empty() {
+            server.write_all(unread).unwrap();
+            copy.peek(&mut [0]).unwrap();
+        }
+        drop(client);
+        server.read(&mut [0]).map_err(|error| error.kind())
+    }
+
+    #[test]
+    fn a_client_hangs_up_though_a_child_has_a_copy_of_its_socket() {
+        assert_eq!(read_after_drop(b""), Ok(0));
+        assert_eq!(read_after_drop(b"+OK\r\n"), Err(ErrorKind::ConnectionReset));
+    }
 }
