@@ -29,7 +29,20 @@ The fixes that followed, of links, holds, receipts and keys that are due, cost n
 | Their p99, ms | 159 to 160 | 159 to 160 |
 | 25,000 pops a second at 1% loss: p99, ms | 163, 166 and 684 | 159, 159 and 166 |
 
-At 7 to 10% loss [they do cost pops](bugs/54-late-pops-on-narrow-links.md).
+At 7 to 10% loss [they did cost pops](bugs/54-late-pops-on-narrow-links.md).
+
+The next fixes, of due keys, watches, lives, foundings and redirects, were timed in the same way at `de2f3b16`.
+
+| | `6c34389e` | After |
+|---|---|---|
+| One node in each region: pops a second | 28,700 | 28,700 |
+| Their p99, ms | 185 to 187 | 185 to 187 |
+| Three nodes in each region: pops a second | 36,700 | 36,700 to 36,800 |
+| Their p99, ms | 159 | 159 to 160 |
+| 25,000 pops a second at 1% loss: p99, ms | 159, 159 and 465 | 159 to 160 |
+| 2,000 pops a second at 7% loss: p99, ms | 162, 162 and 180 | **162, 292 and 403** |
+
+No pop failed in any run. The change that keeps bursts off a lossy TCP is a clear gain in the simulator, but the last row does not bear that out on real packets. That load is too light to make large bursts, and we have not traced it.
 
 Consumers that take batches by `MULTI`, `LRANGE` and `LTRIM` pay for [their `unseen` entries](bugs/02-silence-cleared-a-receipt.md). Eight of them each pushed and took 2,000 jobs at a time, on a list of its own,
 over links of 2 ms and with no witnesses. They took 148,000 to 169,000 jobs a second before, and **65,000 to 76,000** at `a7ad5af6`.

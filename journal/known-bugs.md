@@ -9,10 +9,11 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 At `3a93944a`, seeds 13009653 and 13013841 fail because a clock is slow, by 158 ms after a jump under lag, and by 10.3 ms after a cold start on starved nodes.
 No promise bounds that, but the judge does, and its bound has not changed, so [it may object again](bugs/57-errors-and-stalls.md#the-old-seeds).
 
-Of 600 seeds from 15000000, three failed at `29780fd4`. One was [the judge's fault](bugs/15-short-scans-and-early-nil.md), and two are [fixed](bugs/19-late-reply-after-a-freeze.md).
-Of 350 from 16002000, one failed at about `46de2afb`. It had [a hole behind a redirect](bugs/13-hole-in-a-pipeline.md), which is fixed.
-`--weather calm --replay 6 --only --moves --redirects` has a blocked pop that [lost its place](bugs/new-timed-out-pop-loses-its-place.md) with no fault at `46de2afb`. That is fixed.
-`--weather calm --replay 16 --only --moves --redirects` listed a delivered job as in doubt with no fault, 4 s after its transaction, a few commits before `1a6fcafd`. No time was left to trace it.
+`--weather calm --replay 16 --only --moves --redirects` lists a delivered job as in doubt with no fault, at `73ade058`. A write from the same address had been [refused behind a `MOVED`](bugs/13-hole-in-a-pipeline.md), which is open, and a failed write raises doubt.
+
+Stormy seed 2107, with the options in [bug 17's entry](bugs/17-lives-ended-early.md), ends lives early when every wall clock is ahead. That breaks no promise, but the judge objects.
+
+Two observations on a machine with a load average of 250 are not traced, and have no test. One expiry's date differed by 12 ms after moves, a backup and a restore. And node-redis reports a closed client after polite restarts, as it did at `6c34389e`.
 
 ## A job can be lost without a ledger entry
 

@@ -18,4 +18,4 @@ An independent check found two more faults, and both are fixed.
 - A thread that lost its core between reading the two clocks took that for a leap, so a busy node held its commands for a round trip with no fault. It now reads them again, which costs one more reading each time. The test is in `node/clock.rs`.
 
 Stormy seed 17100795 then gave a stale read. A region was suspended for 1.9 s, and its wall clocks were set back by 20 s meanwhile, so none of them gained. A wall clock that goes back now counts as evidence too, since it can hide any gap.
-The test is `nor_does_one_whose_wall_clock_was_set_back_meanwhile`.
+The test is `nor_does_one_whose_wall_clock_was_set_back_meanwhile`. An independent check found that single steps back fail nothing. If every wall clock steps back every 30 ms, nearly all requests fail, since no round trip ends before the next step.
