@@ -19,6 +19,9 @@
 For the second, the measured age stays behind by any leap that half of the lanes have seen together. Nothing is written off for it, so no date moves. A lane also counts no more than its wall clock shows, since a thousandth of
 a long outage hid a longer leap. The judge now allows only for the rate of the cluster's clock itself, 0.03%. An attempt to write a short leap off when the calendar steps back failed, since a brief fall steps no calendar.
 
+An independent check found that a giver forgot its doubt over such a leap once the lanes' reach had made it up, so a move ended lives up to 0.3 s early.
+The leap itself now counts: `a_giver_stays_in_doubt_for_as_long_as_a_leap_is_unmeasured`.
+
 **Still open.** A leap that fewer than half of the lanes have seen is made up as before. One lane's word cannot be told from a freeze of its own clock, and believing it would delay every expiry after any such freeze.
 
 **Cost.** Lives are longer by the stall that the fast nodes cause. In a region of two nodes, a frozen neighbour can keep one lane from counting an outage.
