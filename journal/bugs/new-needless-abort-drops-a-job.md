@@ -24,7 +24,8 @@ Every watch now carries the shard's stamp. A restored shard notes its first new 
 The tests are `no_watch_outlasts_a_restore_that_has_erased_the_changes_since` and `no_watch_outlasts_a_restore_of_the_shard_that_its_key_has_since_left`.
 A shard that is formed again, or has all its disks put back, does not know that it has gone back, and still hides such a change. That is **open**, since no time was left, and
 `known_bug_no_watch_outlasts_a_return_to_old_disks` is expected to fail.
-The check found no missed change with thinning or a flush during a move, or with a push that goes straight to a blocked pop.
+A second check found that a shard which was added after the backup noted no such stamp. It now does: `no_watch_outlasts_the_restore_of_a_shard_that_the_backup_lacks`.
+The first found no missed change with thinning or a flush during a move, or with a push that goes straight to a blocked pop.
 
 **Cost.** Each deletion adds to a tree. The tombstones take up to 2 MiB in a checkpoint and somewhat more in memory, which `max_memory` does not count. A slot that forgets some is saved again.
 Slot data has a new version, and the old one is still read from backups.

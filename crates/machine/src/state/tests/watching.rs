@@ -1,5 +1,6 @@
 //! `EXEC` answers nil only if a watched key has changed, and runs only if none has.
 
+use cluster::ShardId;
 use wire::Watch;
 
 use super::*;
@@ -143,6 +144,20 @@ fn no_watch_outlasts_a_restore_that_has_erased_the_changes_since() {
     let later = ["{b}absent", "{b}present"].map(|key| rig.watch(key));
     assert_eq!(watches.map(|it| rig.exec(&it)), ["error", "error"]);
     assert_eq!(later.map(|it| rig.exec(&it)), ["ran", "ran"]);
+}
+
+/// A shard that was added after the backup is made of other shards' keys, and has no tables of its own there.
+#[test]
+fn no_watch_outlasts_the_restore_of_a_shard_that_the_backup_lacks() {
+    let mut rig = Rig::new();
+    rig.run("set {b}key 1");
+    let (Backup(keyspace, tables, _), watch) = (rig.back_up(), rig.watch("{b}key"));
+    rig.run("set {b}key 2");
+    let layout = crate::Layout::new([(ShardId(0), tables.claims())].into());
+    let share = layout.share(ShardId(1), SlotSet::all());
+    let read = |_, _: &_| Ok::<_, ()>((keyspace.clone(), tables.clone()));
+    let (_, _, restored) = share.assemble(tables.stamp, read).unwrap();
+    assert!(restored.has_gone_back_since(watch.began));
 }
 
 #[test]
