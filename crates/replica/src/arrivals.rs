@@ -59,6 +59,7 @@ impl Lane {
         if let Some(index) = merged {
             let (later, run) = (self.runs.remove(index), &mut self.runs[index - 1]);
             let (tardiness, came) = (run.tardiness.max(later.tardiness), run.came.max(later.came));
+            run.is_relearned |= later.is_relearned;
             *run = LateRun { through: run.through.max(later.through), tardiness, came, ..*run };
         }
     }
@@ -86,6 +87,8 @@ pub struct Arrivals {
     has_skipped: bool,
     /// The memo says that some batches have yet to be looked at.
     is_behind: bool,
+    /// The disk is new, and what it has fetched for its first start has yet to be looked at.
+    is_relearning: bool,
 }
 
 impl Arrivals {
@@ -100,7 +103,8 @@ impl Arrivals {
             Lane { seen, runs: runs.copied().collect(), ..Lane::default() }
         });
         let is_behind = !memo.seen.is_empty();
-        Arrivals { me, lanes: lanes.collect(), has_skipped: is_behind, is_behind }
+        let is_relearning = order.has_new_disk();
+        Arrivals { me, lanes: lanes.collect(), has_skipped: is_behind, is_behind, is_relearning }
     }
 
     /// The replica has taken a peer's checkpoint.
@@ -116,6 +120,8 @@ impl Arrivals {
             return self.fall_behind(order);
         }
         let has_skipped = std::mem::take(&mut self.has_skipped);
+        let is_relearned = self.is_relearning;
+        self.is_relearning &= !order.is_started();
         let mut has_news = std::mem::take(&mut self.is_behind);
         for (author, lane) in self.lanes.iter_mut().enumerate().filter(|it| it.0 != self.me) {
             let vouched = tables.vouched_through(author);
@@ -132,7 +138,14 @@ impl Arrivals {
                 if has_batches && tardiness > LateRun::BEYOND {
                     let (after, through) = (first.previous(), last + STAMP_LEAD_MAX);
                     let (author, tardiness) = (author as u32, tardiness.as_nanos() as u64);
-                    lane.note_run(LateRun { author, after, through, tardiness, came });
+                    lane.note_run(LateRun {
+                        author,
+                        after,
+                        through,
+                        tardiness,
+                        came,
+                        is_relearned,
+                    });
                     has_news = true;
                 } else if has_batches {
                     lane.note_slight(last, tardiness);

@@ -36,6 +36,9 @@ pub struct LateRun {
     /// When the last of them came.
     #[prost(message, required, tag = "5")]
     pub came: Time,
+    /// They came to a new disk as it started. The one before it may have had them in time.
+    #[prost(bool, tag = "6")]
+    pub is_relearned: bool,
 }
 
 impl LateRun {
@@ -56,6 +59,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether it shows that the replica's vote cannot have committed those batches any sooner.
+    pub fn is_first_hand(&self, after: Time, through: Time) -> bool {
+        !self.runs.iter().any(|it| it.is_relearned && it.tardiness_within(after, through).is_some())
+    }
+
     /// See [`LateRun::tardiness_within`]. Absent if none of those batches is in a run.
     pub fn tardiness_within(&self, after: Time, through: Time) -> Option<Duration> {
         self.runs.iter().filter_map(|it| it.tardiness_within(after, through)).max()
