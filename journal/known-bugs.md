@@ -11,6 +11,9 @@ No promise bounds that, but the judge does, and its bound has not changed, so [i
 
 `--weather calm --replay 16 --only --moves --redirects` lists a delivered job as in doubt with no fault, at `73ade058`. A write from the same address had been [refused behind a `MOVED`](bugs/13-hole-in-a-pipeline.md), which is open, and a failed write raises doubt.
 
+Seeds from 17600000 ran at `73ade058` until about 17600800, and four failed. Two were the judge's fault, and are mended. 17600761 has [a held `WB.ONCE` refused](bugs/new-jump-ends-a-hold.md) after a jump just as its node starts.
+In 17600598 a watched key expires between `WATCH` and the `GET` behind it. The abort is right, but the judge still objects.
+
 Stormy seed 2107, with the options in [bug 17's entry](bugs/17-lives-ended-early.md), ends lives early when every wall clock is ahead. That breaks no promise, but the judge objects.
 
 Two observations on a machine with a load average of 250 are not traced, and have no test. One expiry's date differed by 12 ms after moves, a backup and a restore. And node-redis reports a closed client after polite restarts, as it did at `6c34389e`.

@@ -2,11 +2,11 @@
 
 **Fixed.** The fault was in the check's client, and not in a node.
 
-**How it showed.** On a busy machine, four tests of `waybill check` that shared a process failed at once, each with a push that was "not popped, listed or unclaimed". A client had just hung up on a pop of that list,
-and for about two seconds none of the four clusters listed a pop as `undelivered`.
+**How it showed.** On a busy machine, four tests of `waybill check` that shared a process failed at once, each with a push that was "not popped, listed or unclaimed". A client had just hung up on a pop of that list.
 
 **Cause.** A child that another thread is starting has a copy of every socket until it runs its program. Closing ours then tells the node nothing, so the reply is delivered and acknowledged as for any live client.
-We did not see that child. But holding copies of the test's sockets for 2 s gave the same verdict in two runs of two, and in neither of two with the fix.
+An independent check found that one test was then starting a node, which took 2.3 s where others took under 0.5, and that all five jobs belong to pops that hung up in that time.
+Holding copies of the test's sockets for 2 s gave the same verdict in two runs of two, and in neither of two with the fix.
 
 **Fix.** A client that is dropped shuts its connection down, or resets it if a reply is unread, as the last close would. The judge is unchanged.
 

@@ -1,6 +1,6 @@
 # A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** In an independent check, one region's monotonic clocks jumped by two hours. The 26 held writes in flight there got `UNKNOWN`. Their three connections were then refused 289 later writes, although those were held too.
 
@@ -19,6 +19,10 @@ a shard refuses a batch that is older than its memory, and the age of an id stil
 A second check broke that change. A copy's deadline also follows from its floor, which a witness, a time bound or a reservation can bring up to date while every status is still from before the pause.
 The write then seemed young, and left in time to run again after its id was forgotten. So it did after a freeze that no clock showed. Its age is now also measured by that floor, just before it is sent:
 `holds::a_once_is_as_old_as_the_floor_that_it_would_be_sent_with`.
+A third found that another connection could bring such a floor into the same batch. The age now goes by the latest time that any replica has placed a write at: `holds::and_as_any_floor_that_another_connection_may_bring`.
+
+**Still open.** A node that has just started has no order time from before a jump, so it must take the jump for a pause, and refuses the write (default seed 17600761). Nothing is applied, and no fix was tried.
+`holds::known_bug_a_held_once_outlasts_a_jump_before_its_node_has_heard_the_time` is expected to fail.
 
 **Cost.** A real pause of the node lengthens the holds that are running by as much. A jump of under half a second still counts.
 
