@@ -11,8 +11,9 @@ No promise bounds that, but the judge does, and its bound has not changed, so [i
 
 `--weather calm --replay 16 --only --moves --redirects` lists a delivered job as in doubt with no fault, at `73ade058`. A write from the same address had been [refused behind a `MOVED`](bugs/13-hole-in-a-pipeline.md), which is open, and a failed write raises doubt.
 
-Seeds from 17600000 ran at `73ade058` until about 17600800, and four failed. Two were the judge's fault, and are mended. 17600761 has [a held `WB.ONCE` refused](bugs/new-jump-ends-a-hold.md) after a jump just as its node starts.
+Seeds from 17600000 ran at `73ade058` until about 17600800, and four failed. One was the judge's fault, and is mended. 17600761 has [a held `WB.ONCE` refused](bugs/new-jump-ends-a-hold.md) after a jump just as its node starts.
 In 17600598 a watched key expires between `WATCH` and the `GET` behind it. The abort is right, but the judge still objects.
+So it does in 17600079, where every wall clock gains 25 s in an outage, and a late write's life gets that time back. An attempt to allow for that also hid a planted flaw, and was undone.
 
 Stormy seed 2107, with the options in [bug 17's entry](bugs/17-lives-ended-early.md), ends lives early when every wall clock is ahead. That breaks no promise, but the judge objects.
 
@@ -29,6 +30,7 @@ Two observations on a machine with a load average of 250 are not traced, and hav
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts during a hand-over](bugs/17-lives-ended-early.md).
+- **A key that was written just before a power loss** [can outlast its time by the outage](bugs/17-lives-ended-early.md), if its only other holder returns with an older or empty disk.
 - **A power loss just after a slow commit** [can move the date of that write's expiry](bugs/17-lives-ended-early.md) by about as long as it took.
 - **After a jump of both clocks of a node, lives on busy machines** [can be about 0.5 s longer](bugs/17-lives-ended-early.md), if their slot moves or more nodes jump.
 - **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).

@@ -20,11 +20,9 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 - **A frozen author that restarts is still believed if its lives cannot be put off one by one.** That is during a hand-over, in a move's parcels that begin lives anew, beyond 16,384 different ends, and in a shard's only replica. Doubting it there would move every date
   after a power loss with right clocks. It is also believed if a peer dies just after that start, so that too few can say whether the write was acknowledged. A replica that restarts forgets a lateness of under 0.1 s.
   See `known_bug_17_a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list`, in `crates/machine/src/state/tests/lives.rs`.
-- **It is also believed if a peer starts with a new disk just then**, and too few others are left to say, as with three replicas. The old disk may have had the write in time. Counting the new one put off an acknowledged lock
-  by a whole outage, with right clocks: `nor_one_that_a_new_disk_gets_late`. An independent check saw the write's life end early by the whole freeze:
-  `known_bug_17_a_waking_node_that_restarts_as_a_disk_is_replaced_ends_no_life_early`.
-- **A lock that was given just before a power loss is still put off by the outage if its only other holder returns with an older copy of its disk.** So it is if that returns with a new disk, and the author dies again at once.
-  No time was left to try a fix. See `known_bug_17_no_lock_is_put_off_that_an_older_disk_gets_late`.
+- **A lock that was given just before a power loss is put off by the outage if its only other holder returns with an older or empty disk.** That disk gets the write late, and does not know that it once had it in time.
+  In a shard of two, an empty disk now abstains (`nor_one_that_a_new_disk_gets_late`), unless the author dies again at once. A frozen author is then believed, but it is half of that shard.
+  An attempt to do the same in larger shards failed: with three replicas, a frozen author's write ended early by the whole freeze, which is worse. See `known_bug_17_no_lock_is_put_off_that_an_older_disk_gets_late`.
 - **Where lives cannot be put off one by one, a late write whose author is gone has its lateness written off for all lives**, with right clocks. Slots that have been given are frozen, and may have been taken, so their keys cannot be put off.
   No time was left to try a fix. See `known_bug_17_an_outage_counts_though_a_write_came_late_during_a_hand_over`.
 - **With right clocks, the date of a lock that was slow to commit can move after a power loss.** Its write came over 0.25 s late to its author's peers, and all stopped within about a commit of its reply. On their disks that looks like

@@ -24,7 +24,7 @@ A third found that another connection could bring such a floor into the same bat
 **Still open.** A node that has just started has no order time from before a jump, so it must take the jump for a pause, and refuses the write (default seed 17600761). Nothing is applied, and no fix was tried.
 `holds::known_bug_a_held_once_outlasts_a_jump_before_its_node_has_heard_the_time` is expected to fail.
 
-A third found a held `WB.ONCE` that still ran twice. A pause ended its round before its own shard had been asked, and a round's clients are served before shards are steered. So it joined a batch while the pause
+A fourth found a held `WB.ONCE` that still ran twice. A pause ended its round before its own shard had been asked, and a round's clients are served before shards are steered. So it joined a batch while the pause
 still counted as a jump, and that batch left unchecked once the time had been told again. A shard whose link takes no writes is now not ready: `suspensions::nor_does_one_whose_round_is_ended_by_a_pause` in the simulator.
 
 **Cost.** A real pause of the node lengthens the holds that are running by as much. A jump of under half a second still counts.
