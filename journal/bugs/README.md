@@ -72,7 +72,7 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | New | [The disk passed its bound by a few segments](new-disk-passed-its-bound.md) | Fixed |
 | New | [Unfinished commands took three times their limit in resident memory](new-freed-pages-stayed-resident.md) | Fixed |
 | New | [The check's clients did not always hang up, so it reported lost jobs](new-hang-up-held-by-a-child.md) | Fixed |
-| New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | Fixed |
+| New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | **Fixed in part** |
 | New | [Two fast nodes, or a short freeze, end a life early, and a pipelined read finds one that is over](new-more-ends-of-lives.md) | **Fixed in part** |
 | New | [A needless abort of `WATCH` made arq drop a job](new-needless-abort-drops-a-job.md) | **Fixed in part** |
 | New | [A read got the error of a write that may have been applied](new-read-called-an-unknown-write.md) | Fixed |
