@@ -17,6 +17,8 @@ So it does in 17600079, where every wall clock gains 25 s in an outage, and a la
 
 Stormy seed 2107, with the options in [bug 17's entry](bugs/17-lives-ended-early.md), ends lives early when every wall clock is ahead. That breaks no promise, but the judge objects.
 
+`records_of_two_machines_are_judged_together` can end as `UNTESTED` at a load average over 100. Its clients contend for the keys that they watch, and in 6 s they then commit 0 to 6 times under `WATCH`, where a quiet machine has about 20. It needs one.
+
 Two observations on a machine with a load average of 250 are not traced, and have no test. One expiry's date differed by 12 ms after moves, a backup and a restore. And node-redis reports a closed client after polite restarts, as it did at `6c34389e`.
 
 ## A job can be lost without a ledger entry
