@@ -778,6 +778,20 @@ fn a_minority_of_the_nodes_steps_no_calendar_however_small_their_regions() {
     });
 }
 
+/// Cluster seed 18100063. The node that wakes is alone in its region, so no neighbour shows that it has slept.
+#[test]
+fn nor_does_one_wall_clock_when_another_region_wakes() {
+    assert_needs(Rule::WakingRegionsStepNoCalendar, "ahead of the right date", || {
+        let mut world = running(3, 1)?;
+        world.is_judged = |node| node == 2;
+        world.nodes[1].wall_error = 700 * MILLISECOND;
+        (0..10).try_for_each(|turn| {
+            suspend(&mut world, 0, SECOND);
+            keep_calendar(&mut world, 8 * SECOND + turn * 23 * MILLISECOND)
+        })
+    });
+}
+
 /// Cluster seed 11022432. Node 4 is alone in its region, so its wall clock and any other are most by region.
 #[test]
 fn nor_does_it_win_a_tie_for_a_node_that_has_jumped() {
@@ -802,6 +816,8 @@ fn nor_does_it_win_a_tie_for_a_node_that_has_jumped() {
 #[test]
 fn nor_does_a_node_that_its_waking_peers_have_set_back() {
     assert_needs(Rule::SetBackClocksStepNoCalendar, "ahead of the right date", || {
+        // Leaving out the regions that are behind would end the danger too.
+        switch::set(Rule::WakingRegionsStepNoCalendar, false);
         for (turn, wrong) in (0..10).zip([&[0, 3][..], &[0, 1, 3]].into_iter().cycle()) {
             let mut world = unequal_regions()?;
             world.is_judged = |node| node % 3 != 0;
