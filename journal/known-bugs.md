@@ -35,6 +35,7 @@ Two observations on a machine with a load average of 250 are not traced, and hav
 - **A key that was written just before a power loss** [can outlast its time by the outage](bugs/17-lives-ended-early.md), if its only other holder returns with an older or empty disk.
 - **A power loss just after a slow commit** [can move the date of that write's expiry](bugs/17-lives-ended-early.md) by about as long as it took.
 - **After a jump of both clocks of a node, lives on busy machines** [can be about 0.5 s longer](bugs/17-lives-ended-early.md), if their slot moves or more nodes jump.
+- **Half of a shard's replicas whose clocks keep gaining alike** [can end its lives early](bugs/17-lives-ended-early.md) by nearly all that they gain, though they are a minority of the nodes.
 - **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
 - **A leap of under 0.3 s that fewer than half of a shard's replicas have seen** [ends lives early](bugs/new-more-ends-of-lives.md).

@@ -28,6 +28,10 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 - **With right clocks, the date of a lock that was slow to commit can move after a power loss.** Its write came over 0.25 s late to its author's peers, and all stopped within about a commit of its reply. On their disks that looks like
   a frozen author, so the life is put off by that lateness. In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. Believing the author would
   end lives early again. Holding replies back until their batches are vouched for was not tried, for want of time. See `known_bug_17_nor_one_that_was_slow_to_commit`.
+- **Half of a shard's replicas whose clocks keep gaining alike can end its lives early**, though they are two or three nodes of twelve. Of a minute gained, a life lost 50 to 60 s. A region checks its replica by its other nodes' steady clocks,
+  and those follow if the steps are short. Three replicas that jump all the time never get as far as that comparison, and a shard that is cut off has nobody to compare with. One long jump ended no life early.
+  Two attempts failed. Stopping a replica's limit while it is ahead of its region changed nothing. Making the comparison during gaps too mended the constant jumps, but neither short steps nor a steady gain of 50%.
+  The cure is probably to compare with the neighbours' monotonic clocks, which nothing steers, and no time was left for that. See `known_bug_17_nor_do_two_nodes_of_twelve_that_gain_in_short_steps` and the two tests after it.
 - **In a cluster of one region, a minority that hears itself goes by its own clocks.** If two nodes of five are cut off and run fast alike, their shards' lives end early. All that they see is as if the other three had died,
   and [shards that kept running must then go on](../../docs/owners.md#what-this-costs). The like holds for one fast node whose neighbours all restart, since they take its time.
 - **An excused start goes by its own wall clocks, even if they are all ahead.** No fix is possible. A stop of two minutes with right clocks leaves the nodes the same disks and the same readings as a stop of one minute with clocks
@@ -88,7 +92,7 @@ See `an_outage_counts_though_a_write_came_late_during_a_copy` and the test after
 clock that it hears is over 0.5 s behind its own. Lives are then longer by the stall, 9 s in `nor_does_a_shards_only_replica_that_hears_only_half_of_its_region`. A slow neighbour can cost as much.
 An independent check slowed, froze, paused and restarted that neighbour in regions of four to six. No life stopped for good, and none was over 0.4 s longer. In a region of two, a freeze of a minute cost 15 s.
 
-Two fast replicas of four ended lives early too, which [is fixed](new-more-ends-of-lives.md) if they have sound neighbours.
+Two fast replicas of four ended lives early too, which [is fixed](new-more-ends-of-lives.md) if they run well ahead of sound neighbours.
 
 **Any late write of a node that then died made a later move lengthen every life**, with right clocks. `waybill check` had found keys 0.3 to 0.5 s late in three runs on a busy machine. No shard had written time off,
 and each key's slot had been moving during its life. All three runs had wrong clocks too, but the simulator showed the like with none, for a write that came 0.1 to 0.3 s late. A giver is now in doubt over late batches only if they began a life.

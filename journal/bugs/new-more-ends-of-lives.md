@@ -1,6 +1,6 @@
 # Two fast nodes, or a short freeze, end a life early, and a pipelined read finds one that is over
 
-**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). The first and the third are fixed, and the second in part.
+**Fixed in part.** An independent check found these by holding the documents' caveats against the promises. They belong with [bug 17](17-lives-ended-early.md). The third is fixed, and the others in part.
 
 **How it showed.**
 
@@ -22,7 +22,8 @@ a long outage hid a longer leap. The judge now allows only for the rate of the c
 An independent check found that a giver forgot its doubt over such a leap once the lanes' reach had made it up, so a move ended lives up to 0.3 s early.
 The leap itself now counts: `a_giver_stays_in_doubt_for_as_long_as_a_leap_is_unmeasured`.
 
-**Still open.** A leap that fewer than half of the lanes have seen is made up as before. One lane's word cannot be told from a freeze of its own clock, and believing it would delay every expiry after any such freeze.
+**Still open.** Two nodes that gain in short steps take their neighbours' clocks along, so no region finds them ahead. [Bug 17](17-lives-ended-early.md) has that case and its tests.
+A leap that fewer than half of the lanes have seen is made up as before. One lane's word cannot be told from a freeze of its own clock, and believing it would delay every expiry after any such freeze.
 
 **Cost.** Lives are longer by the stall that the fast nodes cause. In a region of two nodes, a frozen neighbour can keep one lane from counting an outage.
 After a short leap, a command on a key whose time is just up waits that much longer for as long as the shard has lives, and no longer just for minutes. If the leap was over 0.1 s, a move then adds its hand-over to the lives that it takes.
