@@ -43,7 +43,6 @@ Two observations on a machine with a load average of 250 are not traced, and hav
 - **`EXEC` can [miss a change](bugs/new-needless-abort-drops-a-job.md)** that `form` or old disks have erased since its `WATCH`.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
-- **`undo-restore` with no options can undo a rightful restore** of the last day, if it is run for a shard that was stopped during a later mistake which never touched it, and [that mistake was never started](bugs/11-undo-of-a-repeated-restore.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
   After a pause of half a second, a command that cannot be redirected can pass one that got `MOVED`. Half a second after a write was refused behind a `MOVED`, a pause of 20 ms is enough for a hole. A go-redis that hides its name can apply a pipeline's tail twice.

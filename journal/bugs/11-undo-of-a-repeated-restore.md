@@ -1,6 +1,6 @@
 # 11. After a repeated restore, `undo-restore` put back the backup
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** A loop of `restore --replace` failed at its fourth node and was run again. `undo-restore` then reported success on every node, but three of them served the backup.
 Likewise a repeated loop of `undo-restore`, or one on a node that had had no data, went back to whatever an earlier restore had left there.
@@ -22,11 +22,14 @@ So a restored shard now says so in the map of owners, before it answers another 
 An independent check found that the undo replayed the log to learn that, scripts and all, and went ahead if it could not. It now reads only the tables and the log's maps, and refuses if it cannot.
 And a shard can know of a restore that is never started, since `restore` asks every other shard's replicas for their clocks. Each that serves now leaves a file beside its note, and is then undone only by name.
 
-**What is open.** If the other shard was stopped too, and the mistaken restore was never started, it has heard nothing. Its disks and the command are then those of a rightful undo, so it undoes its restore and says so. `--to` takes that back.
-Demanding `--shard` of every undo would end this, but breaks the documented command as demanding the id did. The shard could instead wait at its start if one that was restored with it has not gone back too. No time was left for that.
+If the other shard was stopped too, and the mistaken restore was never started, it had heard nothing. Its disks and the command were then those of a rightful undo, and it undid its restore.
+No node can tell the two apart by itself, so the command now refuses unless it has evidence. Either the node hosts every shard and can compare their restores,
+or some other shard has had all its replicas running since before this one first ran on its restore, and `restore` has asked none of them anything since.
+`--shard` may now list shards that the node does not host, as it may for `restore`, so one line still serves for all nodes.
 
 **Cost.** The first start after an undo without ids needs every replica of the shard. If one is gone, the undo must be repeated with each node's id. It also needs the id if the earlier log cannot be read.
 In a cluster of several shards, a restored shard starts a commit or two later. A shard that served while `restore` was run for another needs `--shard`, even if that failed or only completed their common restore.
+Where shards have nodes of their own, the undo of a restore that has run needs `--shard` if the whole cluster is stopped, or if every other shard has restarted a node since.
 
 **Test.** In `crates/waybill/tests/disks/foundings.rs`: `an_undo_goes_back_to_before_a_repeated_restore_and_guesses_nothing`, `a_majority_that_undoes_the_wrong_restore_serves_nothing_and_can_take_that_back`, and the
-tests beside them whose names begin with `an_undo_`. The `known_bug_11_` test there is expected to fail. The simulator has no folders.
+tests beside them whose names begin with `an_undo_`. The simulator has no folders.
