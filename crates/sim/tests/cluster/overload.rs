@@ -144,6 +144,11 @@ fn nodes_that_all_wait_for_their_cores_close_no_lane() {
 #[test]
 #[should_panic(expected = "bug 57")]
 fn known_bug_57_a_bulk_load_across_shards_is_not_refused_on_full_machines() {
+    // Whether a lane is sealed depends on the moment at which the machines fill up.
+    (1000..2200).step_by(100).for_each(fill_machines_under_a_bulk_load);
+}
+
+fn fill_machines_under_a_bulk_load(after: u64) {
     let mut scene = Scene::new(Plan::finite(2, 4));
     let full = Capacity { longest_wait_for_core: millis(200), ..Capacity::VM };
     for node in 0..4 {
@@ -152,7 +157,7 @@ fn known_bug_57_a_bulk_load_across_shards_is_not_refused_on_full_machines() {
             ..Traffic::bulk_loader(node, 0, 32)
         });
     }
-    let calm = scene.run(1000);
+    let calm = scene.run(after);
     (0..8).for_each(|node| scene.set_capacity(node, full));
     let busy = scene.run(5000);
     scene.finish_load();
