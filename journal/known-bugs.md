@@ -56,7 +56,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - [A bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
 - A rebuild failed 3 to 6% of the pops elsewhere on full four-core VMs. [Three causes of such failures are fixed](giving-way.md#when-giving-way-gave-up), but those VMs have not been tried again.
 - A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 4`).
-- A new shard [may never start](bugs/45-two-foundings.md) if `form` is run again on a disk just as its replicas first meet, and links fail then too.
+- A new shard [may never start](bugs/45-two-foundings.md) if `form` or `restore` is run again on a disk just as its replicas first meet, and links fail then too. With `form`, that takes five replicas, or one that stays down.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order. If it is a write, and the connection never pauses, its slot is then [refused there for up to 31 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
