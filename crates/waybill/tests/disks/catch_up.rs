@@ -8,7 +8,9 @@ use cluster::Database;
 use lab::Client;
 use lab::local::{Impairment, REGIONS, free_ports};
 use resp::Reply;
+use serde_json::Value;
 
+use crate::common::watching::get;
 use crate::common::{TestCluster, call, eventually};
 use crate::regrouping::patient;
 use crate::rig::*;
@@ -39,12 +41,12 @@ fn every_disk_is_wiped_in_turn_and_nothing_is_lost() {
 fn an_old_disk_never_answers_from_the_past() {
     let cluster = start(1, SMALL);
     let (data, old) = (cluster.data_dir("eu-0"), cluster.dir().join("old"));
-    call(&mut cluster.client("eu"), "RPUSH jobs first second");
+    call(&mut patient(&cluster, "eu"), "RPUSH jobs first second");
     fill(&cluster, "eu", 0..1000);
     cluster.kill("eu").unwrap();
     copy_folder(&data, &old);
     start_again(&cluster, "eu");
-    assert_eq!(call(&mut cluster.client("eu"), "LPOP jobs"), Reply::bulk("first"));
+    assert_eq!(call(&mut patient(&cluster, "eu"), "LPOP jobs"), Reply::bulk("first"));
     fill(&cluster, "eu", 1000..2000);
     cluster.kill("eu").unwrap();
     copy_folder(&old, &data);
@@ -76,7 +78,7 @@ fn catching_up_costs_by_the_data_changed() {
 #[test]
 fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
     let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '8 MiB'"));
-    let (mut client, value) = (cluster.client("us-east"), "v".repeat(500_000));
+    let (mut client, value) = (patient(&cluster, "us-east"), "v".repeat(500_000));
     (0..160).for_each(|key| drop(call(&mut client, &format!("SET large:{key} {value}"))));
     cluster.kill("eu").unwrap();
     cluster.wipe("eu").unwrap();
@@ -155,6 +157,11 @@ fn begin_slow_transfer() -> (TestCluster, String) {
 #[test]
 fn a_transfer_whose_source_dies_goes_on_from_another() {
     let (cluster, source) = begin_slow_transfer();
+    // On a busy machine its first second brings so little that the rest would still be over 4 MB.
+    eventually("an eighth of the copy", || {
+        let report: Value = serde_json::from_str(&get(&cluster, "eu-0", "/report").1).ok()?;
+        (report["replicas"][0]["disk"]["transfer"]["bytes"].as_u64()? >= 500_000).then_some(())
+    });
     cluster.kill(&source).unwrap();
     await_log(&cluster, "eu-0", INSTALLED);
     assert!(last_transfer(&cluster, "eu-0", "bytes") < 4_000_000, "it started over");
@@ -177,7 +184,7 @@ fn a_receiver_that_dies_midway_starts_again() {
 fn a_rebuild_ends_under_writes_that_outlast_what_peers_keep() {
     let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '1 MiB'"));
     let push = format!("RPUSH jobs{}", format!(" {}", "j".repeat(1000)).repeat(50));
-    let mut client = cluster.client("us-east");
+    let mut client = patient(&cluster, "us-east");
     (0..80).for_each(|_| drop(call(&mut client, &push)));
     cluster.kill("eu").unwrap();
     cluster.wipe("eu").unwrap();

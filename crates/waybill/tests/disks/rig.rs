@@ -63,8 +63,12 @@ pub fn assert_has(client: &mut Client, keys: Range<usize>) {
     call(client, "GET key:0");
     for batch in Vec::from_iter(keys).chunks(200) {
         batch.iter().for_each(|key| client.queue(&["GET", &format!("key:{key}")]));
-        for &key in batch {
-            assert_eq!(client.receive().unwrap(), Reply::bulk(value(key)), "key:{key}");
+        let replies: Vec<Reply> = batch.iter().map(|_| client.receive().unwrap()).collect();
+        for (&key, reply) in batch.iter().zip(replies) {
+            // A node that a busy machine has kept from its peers refuses reads for a moment.
+            let is_refused = matches!(&reply, Reply::Error(it) if it.starts_with("TRYAGAIN"));
+            let reply = if is_refused { call(client, &format!("GET key:{key}")) } else { reply };
+            assert_eq!(reply, Reply::bulk(value(key)), "key:{key}");
         }
     }
 }
