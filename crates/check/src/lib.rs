@@ -18,6 +18,7 @@ pub mod judge;
 pub mod keys;
 mod local;
 mod moves;
+mod overtime;
 pub mod record;
 mod remote;
 mod report;

@@ -14,6 +14,7 @@ use crate::faults::{Injector, Kind, Schedule, Shim};
 use crate::holdups::while_watching;
 use crate::keys::Keys;
 use crate::moves::while_moving;
+use crate::overtime::wait_for_evidence;
 use crate::record::{Entry, Recorder};
 use crate::remote::wait_until;
 use crate::settle::Survey;
@@ -116,7 +117,8 @@ impl Local {
         };
         let play = || {
             thread::sleep(WARM_UP);
-            if self.moves { while_moving(&load, play_faults) } else { play_faults() }
+            if self.moves { while_moving(&load, play_faults) } else { play_faults() }?;
+            if is_waybill { wait_for_evidence(recorder, &self.interrupt) } else { Ok(()) }
         };
         while_watching(&cluster, &load, || load.run(play))?;
         announce("reading the final state");

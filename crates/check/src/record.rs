@@ -3,8 +3,8 @@
 //! It holds commands and replies, not conclusions, so a record can be judged again by a later judge.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::path::Path;
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Instant, SystemTime};
 
@@ -234,6 +234,7 @@ pub struct Final {
 /// Writes entries for many threads, and tells them the time.
 pub struct Recorder {
     file: Mutex<(BufWriter<File>, std::io::Result<()>)>,
+    path: PathBuf,
     started: Instant,
     started_wall: Micros,
 }
@@ -243,7 +244,7 @@ impl Recorder {
         let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
         let started_wall = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros;
         let file = Mutex::new((BufWriter::with_capacity(1 << 18, file), Ok(())));
-        Ok(Recorder { file, started: Instant::now(), started_wall })
+        Ok(Recorder { file, path: path.into(), started: Instant::now(), started_wall })
     }
 
     /// The wall clock, read once and never stepped.
@@ -260,6 +261,21 @@ impl Recorder {
         }
     }
 
+    /// False if it writes to a pipe.
+    pub fn is_readable(&self) -> bool {
+        self.path.is_file()
+    }
+
+    /// Like [`read`], for the entries that have been added by now. More may be added meanwhile.
+    pub fn read_so_far(&self, take: impl FnMut(Entry, u32) -> Result<()>) -> Result<()> {
+        let bytes = {
+            let (file, _) = &mut *self.file.lock().unwrap();
+            file.flush().context("cannot write the record")?;
+            file.get_ref().metadata()?.len()
+        };
+        read_up_to(&self.path, bytes, take)
+    }
+
     /// Fails if any entry could not be written: a record with holes must not be judged.
     pub fn finish(self) -> Result<()> {
         let (mut file, outcome) = self.file.into_inner().unwrap();
@@ -268,8 +284,16 @@ impl Recorder {
 }
 
 /// Calls `take` with each entry and its line number.
-pub fn read(path: &Path, mut take: impl FnMut(Entry, u32) -> Result<()>) -> Result<()> {
-    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+pub fn read(path: &Path, take: impl FnMut(Entry, u32) -> Result<()>) -> Result<()> {
+    read_up_to(path, u64::MAX, take)
+}
+
+fn read_up_to(
+    path: &Path,
+    bytes: u64,
+    mut take: impl FnMut(Entry, u32) -> Result<()>,
+) -> Result<()> {
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?.take(bytes);
     for (line, number) in BufReader::with_capacity(1 << 20, file).lines().zip(1..) {
         let outcome = serde_json::from_str(&line?).map_err(Into::into);
         outcome

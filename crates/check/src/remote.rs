@@ -10,6 +10,7 @@ use lab::{Login, Node};
 
 use crate::clients::{Endpoints, Load, Route};
 use crate::keys::Keys;
+use crate::overtime::wait_for_evidence;
 use crate::record::Recorder;
 use crate::settle::Survey;
 
@@ -51,7 +52,7 @@ impl Remote {
         };
         load.run(|| {
             wait_until(Instant::now() + duration, interrupt);
-            Ok(())
+            wait_for_evidence(&recorder, interrupt)
         })?;
         recorder.finish()
     }

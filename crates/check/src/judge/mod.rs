@@ -26,7 +26,7 @@ mod versions;
 mod waits;
 
 pub use queues::Tally;
-pub use verdict::{Promise, Status, Verdict, Verdicts};
+pub use verdict::{Evidence, Promise, Status, Verdict, Verdicts};
 
 use self::real_time::RealTime;
 use crate::history::{History, Kind, Oddity, Op, OpId, Outcome};
@@ -35,6 +35,8 @@ use crate::record::{MILLISECOND, Micros, Plot, Window};
 
 /// Servers count lives and timeouts in whole milliseconds.
 const ROUNDING: Micros = 2 * MILLISECOND;
+
+pub(crate) const FINAL_READS: &str = "final reads";
 
 pub struct Judgement {
     pub verdicts: Verdicts,
@@ -158,7 +160,7 @@ impl Judge<'_> {
             .count();
         let complete = if unread == 0 { history.final_reads } else { 0 };
         for promise in [Promise::Saved, Promise::Accounted, Promise::Recovery] {
-            self.verdicts.saw(promise, complete, "final reads", 1);
+            self.verdicts.saw(promise, complete, FINAL_READS, 1);
         }
         let done = |op: &Op| op.writes() && op.is_done();
         let regions = history.regions().into_iter();
