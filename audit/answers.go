@@ -12,15 +12,16 @@ func checkErrors(h *History, r *Report) {
 		if op.Done() {
 			continue
 		}
-		if h.Profile == "ledger" && op.Failed("OOM") && op.IsWrite() {
-			continue // The only way to bound a ledger that nobody empties is to refuse pops too.
-		}
-		isUsual := op.Failed("TRYAGAIN", "UNKNOWN", "BROKEN", "UNSENT") || h.Profile == "full" && op.Failed("OOM", "EXECABORT")
+		isUsual := op.Failed("TRYAGAIN", "UNKNOWN", "BROKEN", "UNSENT") || h.Profile == "full" && op.Failed("OOM", "EXECABORT") || h.Profile == "ledger" && op.Failed("OOM")
 		isCaused := op.Failed("ERR", "BUSY") && slices.Contains(words("runaway", "move", "queue.requeue"), op.Role) || op.Failed("MOVED") && op.Mode == "cluster"
 		isCaused = isCaused || op.WasProvoked() || h.MayRefuseSum(op) || op.Failed("NOAUTH") && op.Mode == "stranger" || op.WasDenied() || op.WasRedisError()
 		r.Expect("errors", isUsual || isCaused || op.Failed("NOSCRIPT"), op.Got, "%v", op)
 		if op.Failed("OOM") {
-			r.Expect("full", op.IsWrite() && !slices.Contains(words("LPOP", "BLPOP", "LMOVE", "BLMOVE", "SPOP", "ZPOPMIN", "BZPOPMIN", "DEL"), op.Cmd[0]), op.Got, "%v", op)
+			check, isPop := "full", slices.Contains(words("LPOP", "BLPOP", "LMOVE", "BLMOVE", "SPOP", "ZPOPMIN", "BZPOPMIN"), op.Cmd[0])
+			if isPop && h.Profile == "ledger" {
+				check = "full-ledger"
+			}
+			r.Expect(check, op.IsWrite() && !isPop && op.Cmd[0] != "DEL", op.Got, "%v", op)
 		}
 	}
 }

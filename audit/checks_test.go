@@ -219,21 +219,13 @@ var cases = []testCase{
 	{check: "errors", record: "round.first 1 3000..3100 KEYS * => -CLUSTERDOWN", sound: "3000..3100", planted: "300..400", fault: killed},
 	{check: "errors", record: "move 2 0..10 WB.MOVE START => OK\nround.first 1 20..30 KEYS * => -CLUSTERDOWN", sound: "START", planted: "STATUS"},
 	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "full"},
+	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "DEL k", profile: "ledger"},
+	{check: "full-ledger", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "ledger"},
 	{check: "progress", sound: "2000..2100 LPOP k => nil", planted: "2000..2100 LPOP k => -TRYAGAIN", fault: cutOff, record: `queue.pop 1 0..100 LPOP k => nil
 		queue.pop 1 2000..2100 LPOP k => nil
 		queue.pop 1 4000..4100 LPOP k => nil`},
 	{check: "polite-stop", record: "x 1 10..20 SET k v => OK", sound: "OK", planted: "-UNKNOWN", fault: polite},
-	// A refusal that is left over from an earlier fault is not the stop's. Each of these is.
-	politeCase(`13000..13001 SET {a}l 3 => -`+behind, "13000..13001 SET {a}l 3 => -TRYAGAIN"),
-	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "11900..12100 SET {a}k 1 => -UNKNOWN\nx 1 11900..12101"), // The first error came during the stop.
-	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "1500..12100 SET {a}k 1 => -UNKNOWN\nx 1 1500..12101"),
-	politeCase("1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "9000..9100 SET {a}k 1 => -UNKNOWN\nx 1 9000..9101"), // No fault explains it.
-	politeCase("x 1 13000", "x 1 11900..12500 SET {a}k 4 => -UNKNOWN\nx 1 13000"),                                            // Another write failed during the stop.
-	politeCase("x 1 13000", "x 1 11000..11100 SET {a}k 4 => OK\nx 1 13000"),                                                  // The refusals had ended.
-	politeCase("13000..13001", "23000..23001"),
-	politeCase("{a}l", "{b}l"),
-	politeCase("x 1 13000", "x 2 13000"),
-	politeCase("1500..1901", "1901..1902"), // The connection has never pipelined.
+	{check: "polite-leftover", record: strings.TrimSuffix(leftOver, "-"+behind) + "OK", sound: "OK", planted: "-" + behind, fault: lateStop, earlier: killed},
 	{check: "early-nil", record: "wait 1 0..3001 BLPOP k 3 => nil", sound: "3001", planted: "2999"},
 	{check: "early-nil", record: "wait 1 0..10 BLPOP k 3 => nil", sound: "wait 1", planted: "wait 1@ap-0", fault: jumped},
 	{check: "bystander", record: aside, sound: "aside 1 => OK", planted: "aside 1 => -TRYAGAIN", fault: out},
@@ -299,8 +291,24 @@ var cases = []testCase{
 	{check: "ledger-keys", record: labelled, sound: "[[k 1]]", planted: "[[k 2]]"},
 }
 
-func politeCase(sound, planted string) testCase {
-	return testCase{check: "polite-stop", record: leftOver, sound: sound, planted: planted, fault: lateStop, earlier: killed}
+func TestOnlyARefusalBehindAnEarlierFaultsErrorIsCalledLeftOver(t *testing.T) {
+	for _, change := range [][2]string{
+		{"{a}l 3 => -" + behind, "{a}l 3 => -TRYAGAIN"},
+		{"1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "11900..12100 SET {a}k 1 => -UNKNOWN\nx 1 11900..12101"}, // The first error came during the stop.
+		{"1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "1500..12100 SET {a}k 1 => -UNKNOWN\nx 1 1500..12101"},
+		{"1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "9000..9100 SET {a}k 1 => -UNKNOWN\nx 1 9000..9101"}, // No fault explains it.
+		{"x 1 13000", "x 1 11900..12500 SET {a}k 4 => -UNKNOWN\nx 1 13000"},                                            // Another write failed during the stop.
+		{"x 1 13000", "x 1 11000..11100 SET {a}k 4 => OK\nx 1 13000"},                                                  // The refusals had ended.
+		{"13000..13001", "23000..23001"},
+		{"{a}l", "{b}l"},
+		{"x 1 13000", "x 2 13000"},
+		{"1500..1901", "1901..1902"}, // The connection has never pipelined.
+	} {
+		report := testCase{fault: lateStop, earlier: killed}.judge(strings.Replace(leftOver, change[0], change[1], 1))
+		if report.breaches["polite-stop"] == nil || report.breaches["polite-leftover"] != nil {
+			t.Error(change, report.breaches)
+		}
+	}
 }
 
 func TestARefusalThatIsLeftOverFromAPoliteStopIsABreach(t *testing.T) {
@@ -315,7 +323,7 @@ func TestARefusalThatIsLeftOverFromAPoliteStopIsABreach(t *testing.T) {
 func TestALaterPipelineMayBeRefusedFor21SecondsOfItsOwn(t *testing.T) {
 	for _, c := range []struct {
 		began, sent Time
-		isExcused   bool
+		isLeftOver  bool
 	}{{11 * sec, 31 * sec, true}, {11 * sec, 33 * sec, false}, {12 * sec, 31 * sec, false}} {
 		var past cutShort
 		for i, row := range strings.Split(leftOver, "\n") {
@@ -326,7 +334,7 @@ func TestALaterPipelineMayBeRefusedFor21SecondsOfItsOwn(t *testing.T) {
 			past.note(op)
 		}
 		last := *past.previous
-		if last.Sent = c.sent; (past.firstError(&last) != nil) != c.isExcused {
+		if last.Sent = c.sent; (past.firstError(&last) != nil) != c.isLeftOver {
 			t.Error(c)
 		}
 	}

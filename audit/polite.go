@@ -39,7 +39,11 @@ func checkPoliteStop(h *History, r *Report) {
 				// On a busy machine, uploads are refused with no fault at all.
 				isExempt := op.Failed("BROKEN", "ERR") || op.Mode == "cluster" || op.Role == "pipe.upload" || op.WasProvoked() || op.Mode == "stranger" || op.WasDenied()
 				if op.IsWrite() && op.Sent > f.Begin && op.Got < f.To && !f.Struck(op.Node) && !isExempt {
-					r.Expect("polite-stop", op.Done() || h.isEarlierFaults(past.firstError(op), f), op.Got, "%v", op)
+					check := "polite-stop"
+					if h.isEarlierFaults(past.firstError(op), f) {
+						check = "polite-leftover"
+					}
+					r.Expect(check, op.Done(), op.Got, "%v", op)
 				}
 				past.note(op)
 			}

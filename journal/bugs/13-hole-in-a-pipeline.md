@@ -42,7 +42,7 @@ For the same reason nothing proves that a client *has* read its error, so the re
 
 We also weighed a challenge: hold refusals back for random times, and see whether the client falls silent and resumes just as they leave. A client that keeps a fixed number of commands in flight passes it
 every time, in the middle of one pipeline, while its caller has seen no reply. So the refusals are as long as they were.
-The audit [charges them to the fault](../../audit/README.md#what-a-polite-stop-is-not-charged-with) behind their first error.
+The audit [counts those that outlast a fault](../../audit/README.md#refusals-that-are-left-over-at-a-polite-stop) as breaches of the promise about polite stops.
 
 So we looked for errors that need not be given. In the simulator, a node was paused for 0.2 s at 40 different moments, under pipelines of 20 writes. No pipeline in one shard failed. One across two shards failed once:
 a write was left out of the paused node's shard, and a later one had taken effect in the other. To send it again would break their order, and to prevent that costs a commit at each change of shard, as `WB.WRITES STRICT` pays.
