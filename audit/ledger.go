@@ -38,6 +38,7 @@ func checkLedgerKeys(h *History, r *Report) {
 }
 
 // abandoners pop thousands of short jobs at a time from a list with a long name, and crash before the reply comes.
+// One sound worker pops from another list of that shard.
 func abandoners(r *Run) {
 	key := "{a}abandoned" + widening
 	r.AtEnd("final.reset", "LRANGE", key)
@@ -55,6 +56,11 @@ func abandoners(r *Run) {
 		c.patience = 20 * ms // No commit is that quick.
 		c.Do("reset.abandon", "LPOP", key, "1000")
 		c.Nap(100 * ms)
+	})
+	r.setUp("worker.fill", [][]string{append(words("RPUSH", "{a}worked"), slices.Repeat(words("job"), 1000)...)})
+	r.Spawn(1, "", func(c *Client) {
+		c.Do("worker.pop", "LPOP", "{a}worked")
+		time.Sleep(100 * ms)
 	})
 	r.Spawn(12, "", func(c *Client) {
 		c.Do("memory", "INFO", "memory")

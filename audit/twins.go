@@ -24,6 +24,9 @@ func twins(r *Run) {
 	redis := exec.Command("redis-server", "--bind", "127.0.0.1", "--port", fmt.Sprint(r.sparePort), "--save", "", "--dir", r.dir)
 	must(0, redis.Start())
 	r.helpers = append(r.helpers, redis)
+	probe := r.NewClient(redisNode)
+	probe.insist("started", "PING")
+	probe.Close()
 	r.Spawn(96, "", func(c *Client) {
 		tag := c.Unique()
 		for range 200 {
