@@ -63,3 +63,6 @@ reply inside Sidekiq's Redis client, and counted each job's pushes and pops.
 Each of the 15 was pushed in the region that was cut off, timed out after 5 s, and was sent again by the client, with no error for the program. Either the cut healed just before the timeout, so that the held
 push was on its way to a commit, or it began just after the push had been saved elsewhere. The trial cuts for 15 s, three timeouts, so it comes close to the first case. The two original runs kept no such log.
 A second push is a second job, as on Redis, and [Sidekiq's page](../docs/libraries/sidekiq.md#when-sidekiq-runs-a-job-twice) now has the setting.
+
+It happened once more after the later fixes, so the trial now records each push that the client repeats, and fails if a job runs more often than it was pushed. It never requeues from the ledger.
+In its next run one job of 838 ran twice, and its push had been repeated. With 14 cuts of 4 to 15 s, 8 of 4,053 did. The client had repeated the pushes of 298 jobs, and all 8 were among them.

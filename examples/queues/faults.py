@@ -26,6 +26,9 @@ SETTLE_SECONDS = 100
 # arq claims a job by its id before it reads it, and the claim lasts 310 s.
 ARQ_CLAIM = re.compile(rb"PSETEX\r\n\$\d+\r\narq:in-progress:(\w+)")
 JOB_NAME = re.compile(rb"(?:plain|delayed|retried)-\d+-job")
+# Sidekiq never hands a job out again, so only a second push may explain a second run.
+RECORDS_RESENDS = {"sidekiq": {"RUBYOPT": "-r./resends.rb"}}
+BREACHES = {"MISSING", "RAN MORE OFTEN THAN IT WAS PUSHED"}
 
 
 def names_in(data):
@@ -115,21 +118,28 @@ def as_they_settle(fleets):
 
 
 def account(fleet, tap):
-    """Returns how many acknowledged jobs had each fate, and the jobs that have none."""
+    """Returns how many acknowledged jobs had each fate, and the jobs whose fate breaks a promise."""
     queued, ran, ledger, held = fleet.events("queued"), fleet.events("ran"), in_ledger(fleet), tap.jobs()
-    claimed = under_claim(fleet, tap)
+    claimed, resent = under_claim(fleet, tap), fleet.events("resent")
+
+    def fate_of_repeated(name):
+        if fleet.name not in RECORDS_RESENDS:
+            return "ran more than once"
+        if len(ran[name]) <= 1 + len(resent.get(name, [])):
+            return "pushed again by its client, and ran again"
+        return "RAN MORE OFTEN THAN IT WAS PUSHED"
 
     def fate(name):
         if name in ran:
-            return "ran once" if len(ran[name]) == 1 else "ran more than once"
+            return "ran once" if len(ran[name]) == 1 else fate_of_repeated(name)
         if name in ledger:
             return "in the ledger"
         if name in claimed:
             return "queued, and claimed by the killed worker"
         return "held by the killed worker" if name in held else "MISSING"
 
-    fates = {name: fate(name) for name in queued}
-    return Counter(fates.values()), sorted(name for name in fates if fates[name] == "MISSING")
+    fates = {name: fate(name) for name in sorted(queued.keys() | ran.keys())}
+    return Counter(map(fates.get, queued)), {name: fates[name] for name in fates if fates[name] in BREACHES}
 
 
 def drill(fleets, waybill, cluster):
@@ -142,6 +152,7 @@ def drill(fleets, waybill, cluster):
     with ExitStack() as stack:
         for fleet, tap in zip(fleets, taps):
             stack.enter_context(fleet)
+            fleet.variables |= RECORDS_RESENDS.get(fleet.name, {})
             fleet.start_everywhere("produce")
             for region in everywhere:
                 fleet.start("work", region, tap.address if region == KILLED else None)
@@ -167,13 +178,13 @@ def drill(fleets, waybill, cluster):
         fault("heal")
         keep_busy(fleets, 4 * CALM_SECONDS, everywhere)
 
-        missing = {}
+        breaches = {}
         for fleet in as_they_settle(fleets):
             fleet.check_alive()
-            fates, missing[fleet.name] = account(fleet, taps[fleets.index(fleet)])
+            fates, breaches[fleet.name] = account(fleet, taps[fleets.index(fleet)])
             unanswered = fleet.submitted.keys() - fleet.events("queued").keys()
             anyway = len(unanswered & fleet.events("ran").keys())
             print(f"{fleet.name:9} {fates.total()} acknowledged: {dict(fates)}; ", end="")
             print(f"{len(unanswered)} not acknowledged, of which {anyway} ran", flush=True)
-        if any(missing.values()):
-            raise Failure(f"acknowledged jobs are missing: {missing}")
+        if any(breaches.values()):
+            raise Failure(f"jobs are missing, or were handed out twice: {breaches}")

@@ -65,6 +65,7 @@ class Fleet:
         self.folder = folder / name
         self.folder.mkdir()
         self.processes = {}
+        self.variables = dict(LIBRARIES[name].variables)
         # When each job was given to a producer.
         self.submitted = {}
         self._events = defaultdict(lambda: defaultdict(list))
@@ -89,7 +90,7 @@ class Fleet:
             self.processes[role, region] = subprocess.Popen(
                 words,
                 cwd=HERE / library.folder,
-                env=os.environ | library.variables | settings | {"PYTHONDONTWRITEBYTECODE": "1"},
+                env=os.environ | self.variables | settings | {"PYTHONDONTWRITEBYTECODE": "1"},
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,
@@ -131,7 +132,7 @@ class Fleet:
                 os.write(process.stdin.fileno(), f"{name}\n".encode())
 
     def events(self, kind):
-        """For each job, its events of one kind: queued, error, failed or ran."""
+        """For each job, its events of one kind: queued, error, resent, failed or ran."""
         position = self._log.tell()
         while (line := self._log.readline()).endswith("\n"):
             event, name, region, at = line.split()
