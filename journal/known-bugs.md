@@ -19,7 +19,7 @@ Stormy seed 2107, with the options in [bug 17's entry](bugs/17-lives-ended-early
 
 `records_of_two_machines_are_judged_together` can end as `UNTESTED` at a load average over 100. Its clients contend for the keys that they watch, and in 6 s they then commit 0 to 6 times under `WATCH`, where a quiet machine has about 20. It needs one.
 
-Two observations on a machine with a load average of 250 are not traced, and have no test. One expiry's date differed by 12 ms after moves, a backup and a restore. And node-redis reports a closed client after polite restarts, as it did at `6c34389e`.
+One observation on a machine with a load average of 250 is not traced, and has no test. One expiry's date differed by 12 ms after moves, a backup and a restore.
 
 ## A job can be lost without a ledger entry
 
@@ -56,6 +56,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - [A bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
 - A rebuild failed 3 to 6% of the pops elsewhere on full four-core VMs. [Three causes of such failures are fixed](giving-way.md#when-giving-way-gave-up), but those VMs have not been tried again.
 - A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 4`).
+- Commands fail [while every wall clock keeps stepping](bugs/20-stale-reads-after-a-suspension.md#what-is-open), less than a round trip apart.
 - A new shard [may never start](bugs/45-two-foundings.md) if `form` or `restore` is run again on a disk just as its replicas first meet, and links fail then too. With `form`, that takes five replicas, or one that stays down.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order. If it is a write, and the connection never pauses, its slot is then [refused there for up to 31 s](bugs/13-hole-in-a-pipeline.md).

@@ -1,6 +1,6 @@
 # 20. Reads were stale, and writes out of order, after one node's suspension or jump
 
-**Fixed.** A fault that leaves its node no evidence is [bug 21](21-one-machines-clock.md).
+**Fixed.** [One cost of the fix](#what-is-open) is open. A fault that leaves its node no evidence is [bug 21](21-one-machines-clock.md).
 
 **How it showed.** A node that woke from a suspension read a value that had been overwritten a second before, though its kernel and its wall clock both showed the gap. After both clocks of a node jumped by 0.4 s, other regions missed writes that it had confirmed.
 
@@ -18,4 +18,10 @@ An independent check found two more faults, and both are fixed.
 - A thread that lost its core between reading the two clocks took that for a leap, so a busy node held its commands for a round trip with no fault. It now reads them again, which costs one more reading each time. The test is in `node/clock.rs`.
 
 Stormy seed 17100795 then gave a stale read. A region was suspended for 1.9 s, and its wall clocks were set back by 20 s meanwhile, so none of them gained. A wall clock that goes back now counts as evidence too, since it can hide any gap.
-The test is `nor_does_one_whose_wall_clock_was_set_back_meanwhile`. An independent check found that single steps back fail nothing. If every wall clock steps back every 30 ms, nearly all requests fail, since no round trip ends before the next step.
+The test is `nor_does_one_whose_wall_clock_was_set_back_meanwhile`. An independent check found that single steps back fail nothing.
+
+## What is open
+
+If every wall clock steps by over 20 ms again and again, less than a round trip apart, nearly all requests fail until that stops. Each step holds its node's requests until the peers have answered, and the next comes first.
+Nothing is lost, and no answer is wrong. To ignore a step would bring the stale reads back, since a node cannot tell it from a suspension. To serve meanwhile, each request would need a round trip to a majority of its own, and a bound
+that holds from its arrival. We did not build that. The test is `known_bug_20_commands_are_served_while_every_wall_clock_keeps_stepping_back`, which also shows that writes succeed once the steps end.
