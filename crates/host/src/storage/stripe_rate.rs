@@ -172,6 +172,7 @@ mod tests {
     fn a_rebuild_goes_on_beside_commits_that_stay_late() {
         let rates = rates(200, 140, |_, _| Commits::Late);
         assert!(rates.iter().all(|it| (1..=4).contains(it)), "{rates:?}");
+        assert_eq!(rates[1..20], [1; 19], "it begins low, since the shard may have less room");
         assert_eq!(rates[100..], [4; 40]);
     }
 
