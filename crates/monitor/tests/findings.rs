@@ -16,6 +16,7 @@ const ROUND_TRIPS: [[f64; 4]; 4] =
 
 /// As seen by an observer in us-east. A node is a region's index and a shard.
 struct Fleet {
+    file: String,
     config: Config,
     answers: Vec<Answer>,
 }
@@ -62,7 +63,7 @@ impl Fleet {
                 answers.push(healthy(region, shard));
             }
         }
-        Fleet { config: Config::parse(&file).unwrap(), answers }
+        Fleet { config: Config::parse(&file).unwrap(), file, answers }
     }
 
     fn report(&mut self, region: usize, shard: usize) -> &mut Report {
@@ -281,6 +282,22 @@ fn a_shard_that_talks_but_commits_nothing_has_stopped() {
     (0..4).for_each(|region| fleet.replica(region, 2).lag_ms = Some(20_000.0));
     fleet.expect(&[(Kind::Stalled, "shard 2: for 20.0 s")]);
     assert_eq!(fleet.overview().shards[2].spare, None);
+}
+
+#[test]
+fn stopping_leaves_no_only_replica_alone_in_its_region() {
+    let mut fleet = Fleet::new();
+    let node =
+        "[[node]]\nname = 'lone'\nregion = 'eu'\ndata = 'd'\nclient = 'lone:1'\npeer = 'lone:2'\n";
+    fleet.config = Config::parse(&format!("{}{node}shards = [{SHARDS}]", fleet.file)).unwrap();
+    fleet.answers.push(Ok(Report::default()));
+    let eu = Vec::from_iter((0..SHARDS).map(|shard| index(2, shard)));
+    let alone = ["shard 60: its only replica would hear no other node of its region"];
+    assert_eq!(fleet.objections(&eu), alone);
+    assert_eq!(fleet.objections(&eu[1..]), [""; 0]);
+    fleet.kill(2, 0);
+    assert_eq!(fleet.objections(&eu[1..]), alone);
+    assert!(StopVerdict::witnesses(&fleet.config, &[NodeId(eu[1])]).contains(&NodeId(eu[0])));
 }
 
 #[test]

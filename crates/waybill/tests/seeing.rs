@@ -82,6 +82,20 @@ fn a_lost_majority_is_critical_and_says_why() {
     await_story(&cluster, "eu-0", &["no data here", r#""started""#, "caught_up", r#""opened""#]);
 }
 
+/// It is a majority by itself, but serves nothing.
+#[test]
+fn an_only_replica_that_hears_none_of_its_region_is_not_called_writable() {
+    let cluster = TestCluster::start_with(3, |options| options.regions = Some(1));
+    await_status(&cluster, 1, &["3 of 3 shards writable"]);
+    cluster.kill("us-east-1").unwrap();
+    cluster.kill("us-east-2").unwrap();
+    let why = "us-east-0: no node of its region bears out its clock";
+    await_status(&cluster, 2, &["0 of 3 shards writable", "shard 0: us-east is cut off", why]);
+
+    cluster.start("us-east").unwrap();
+    await_status(&cluster, 1, &["3 of 3 shards writable"]);
+}
+
 #[test]
 fn full_memory_and_unclaimed_jobs_are_named() {
     let cluster = TestCluster::start_with(1, |options| {
