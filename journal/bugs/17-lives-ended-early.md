@@ -78,6 +78,10 @@ An independent check tried this rule across moves, failovers, narrow links, over
   See `so_does_a_push_at_a_gateway_that_was_slow_to_hear_its_replica`.
 - Each blocked pop was counted as taking a job, though it might fail or be served from another list. The move behind it was then woken unchecked. See `so_does_one_whose_move_is_not_the_first_in_line`.
 
+A review of that repair still lost a job, with no fault. A pop of two lists stood between two moves, and took what the first had just brought to its other list, so the second was woken unchecked. No forecast of the line is exact,
+since a pop can also be refused. So each move's destination is checked again as it is woken, and if that is due, its gateway sends it again. That costs the move a commit or two, in which a pop behind it may get the job.
+See `so_does_one_whose_move_is_reached_only_by_what_an_earlier_one_does`.
+
 It also measured the wait behind a stalled shard. Of pipelines that began with a write to that shard, one that was sent 0.3 s into the stall had its writes to sound shards refused too, after 1 s.
 Before the rule, that one's were applied, and those of one at 0.6 s were refused. Once the shard was known to be out, they succeeded at once, as before.
 

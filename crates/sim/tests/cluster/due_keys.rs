@@ -194,6 +194,26 @@ fn so_does_one_whose_move_is_not_the_first_in_line() {
     }
 }
 
+/// The pop in the middle takes what the first move brings, which nothing showed before that move had run.
+#[test]
+fn so_does_one_whose_move_is_reached_only_by_what_an_earlier_one_does() {
+    let mut stage = Stage::new();
+    let mut last = 0..0;
+    for command in [
+        "BLMOVE @jobs @urgent LEFT RIGHT 0",
+        "BLPOP @urgent @jobs 0",
+        "BLMOVE @jobs @list LEFT RIGHT 0",
+    ] {
+        last = stage.send(1, &[command]);
+        stage.scene.wait(10);
+    }
+    stage.let_time_run_out();
+    let calls = stage.send(0, &["RPUSH @jobs first new"]);
+    stage.answers(calls);
+    assert_eq!(stage.answers(last), ["new"]);
+    assert!(stage.has_only_the_new_item());
+}
+
 /// A gateway reckons the time from its replica's last status, and a new script makes the replica send one.
 #[test]
 fn so_does_a_push_at_a_gateway_that_was_slow_to_hear_its_replica() {
