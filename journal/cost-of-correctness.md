@@ -42,7 +42,9 @@ The next fixes, of due keys, watches, lives, foundings and redirects, were timed
 | 25,000 pops a second at 1% loss: p99, ms | 159, 159 and 465 | 159 to 160 |
 | 2,000 pops a second at 7% loss: p99, ms | 162, 162 and 180 | **162, 292 and 403** |
 
-No pop failed in any run. The change that keeps bursts off a lossy TCP is a clear gain in the simulator, but the last row does not bear that out on real packets. That load is too light to make large bursts, and we have not traced it.
+No pop failed in any run. The change that keeps bursts off a lossy TCP is a clear gain in the simulator, but the last row does not bear that out on real packets.
+We found no bug behind it. That change is the only one to the transport between the two commits, and it only lets more go with a heartbeat. In the simulator, twelve runs of that load at 7% loss had a p99 of 222 to 231 ms with it,
+and of 223 to 587 ms without it, and nothing failed in either. So the runs without it vary as widely as that row does, and three runs cannot tell two builds apart. The real runs were not repeated.
 
 Consumers that take batches by `MULTI`, `LRANGE` and `LTRIM` pay for [their `unseen` entries](bugs/02-silence-cleared-a-receipt.md). Eight of them each pushed and took 2,000 jobs at a time, on a list of its own,
 over links of 2 ms and with no witnesses. They took 148,000 to 169,000 jobs a second before, and **65,000 to 76,000** at `a7ad5af6`.

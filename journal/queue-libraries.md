@@ -65,4 +65,4 @@ push was on its way to a commit, or it began just after the push had been saved 
 A second push is a second job, as on Redis, and [Sidekiq's page](../docs/libraries/sidekiq.md#when-sidekiq-runs-a-job-twice) now has the setting.
 
 It happened once more after the later fixes, so the trial now records each push that the client repeats, and fails if a job runs more often than it was pushed. It never requeues from the ledger.
-In its next run one job of 838 ran twice, and its push had been repeated. With 14 cuts of 4 to 15 s, 8 of 4,053 did. The client had repeated the pushes of 298 jobs, and all 8 were among them.
+In its next run one job of 838 ran twice, and its push had been repeated. In two runs with 14 cuts of 4 to 15 s each, 14 of 8,232 did. The client had repeated the pushes of 563 jobs, and all 14 were among them.

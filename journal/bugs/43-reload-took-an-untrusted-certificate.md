@@ -23,4 +23,4 @@ and `a_start_is_refused_if_its_changed_certificates_would_cut_it_off`, in `crate
 
 An independent check read the reload's code and ran the second test ten times, and found nothing new. Another tried the start on real processes: a cold start with renewed certificates, the documented change of authority, and a peer that hangs all went well.
 But once all certificates had expired, the first two nodes that were restarted with new ones exited, since their peers still showed the old. A peer whose certificate has expired no longer counts as refusing.
-Its test is `a_peer_whose_certificate_has_expired_keeps_no_renewed_node_from_starting`, in `crates/node/src/trial.rs`.
+Its test is `a_peer_whose_certificate_has_expired_keeps_no_renewed_node_from_starting`, in `crates/node/src/trial.rs`. An independent check read that repair, and found nothing new.
