@@ -9,15 +9,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 At `3a93944a`, seeds 13009653 and 13013841 fail because a clock is slow, by 158 ms after a jump under lag, and by 10.3 ms after a cold start on starved nodes.
 No promise bounds that, but the judge does, and its bound has not changed, so [it may object again](bugs/57-errors-and-stalls.md#the-old-seeds).
 
-`--weather calm --replay 16 --only --moves --redirects` lists a delivered job as in doubt with no fault, at `73ade058`. A write from the same address had been [refused behind a `MOVED`](bugs/13-hole-in-a-pipeline.md), which is open, and a failed write raises doubt.
-
-Seeds from 17600000 ran at `73ade058` until about 17600800, and four failed. One was the judge's fault, and is mended. 17600761 has [a held `WB.ONCE` refused](bugs/new-jump-ends-a-hold.md) after a jump just as its node starts.
-In 17600598 a watched key expires between `WATCH` and the `GET` behind it. The abort is right, but the judge still objects.
-So it does in 17600079, where every wall clock gains 25 s in an outage, and a late write's life gets that time back. An attempt to allow for that also hid a planted flaw, and was undone.
-
-Stormy seed 2107, with the options in [bug 17's entry](bugs/17-lives-ended-early.md), ends lives early when every wall clock is ahead. That breaks no promise, but the judge objects.
-
-`records_of_two_machines_are_judged_together` can end as `UNTESTED` at a load average over 100. Its clients contend for the keys that they watch, and in 6 s they then commit 0 to 6 times under `WATCH`, where a quiet machine has about 20. It needs one.
+Seeds from 17600000 ran at `73ade058` until about 17600800, and four failed. Three were the judge's fault, and [are mended](bugs/56-gaps-in-the-judges.md). 17600761 has [a held `WB.ONCE` refused](bugs/new-jump-ends-a-hold.md) after a jump just as its node starts.
 
 One observation on a machine with a load average of 250 is not traced, and has no test. One expiry's date differed by 12 ms after moves, a backup and a restore.
 

@@ -114,7 +114,7 @@ See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
   took effect just after the next leap. See `one_fast_node_puts_no_date_ahead_in_under_half_of_a_region`.
 - A lone node that started with its wall clock ahead, and was joined at once, began to measure from there. It now begins at its last envelope, unless it has answered a read, which may have found a key gone. A write-off also no longer leaves
   dates up to 0.1 s early. See `nor_does_a_lone_node_that_starts_with_a_wrong_clock_just_before_it_is_joined`.
-  `waybill-sim cluster --replay 2107 --weather stormy --only --resizing --sets --streams --clocks --overload --streamed-reads --backlogs` still fails. There every wall clock is 2 s ahead across the restart, which is no minority.
+  `waybill-sim cluster --replay 2107 --weather stormy --only --resizing --sets --streams --clocks --overload --streamed-reads --backlogs` ends lives 2 s early, which the judge accepts. There every wall clock is 2 s ahead across the restart, which is no minority.
 
 **An independent check of those** found three new faults, which are fixed, and the moving date that is open above.
 

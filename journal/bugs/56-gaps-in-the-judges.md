@@ -39,10 +39,26 @@ The stricter judge found two things that the documents did not say, and no wrong
 **An independent check** of that found two mistakes in the simulator's new rules, and mended both. Two kinds of refusal were excused even before a run's first fault, which was wider than before.
 And a life could not be put off for a fault that the envelope before its write had waited out too (seed 17500222).
 
+**A stale `READONLY` read** was accepted at any time in a run with any fault. It now needs a fault in the last 3 s, or a lane that one has closed and that has not opened again.
+See `a_stale_read_long_after_the_last_fault_is_named`.
+
+**Five false alarms** came from rules that were wrong. In each the system was right, and each new rule has a test with a flaw that it must still name.
+
+| Seed | What happened | The rule now |
+|---|---|---|
+| 17600598 at `73ade058` | A watched key expired between `WATCH` and the `GET` behind it | An abort may be for an expiry if the `WATCH` was sent before the key ended. With no fault, it must have been sent before the key's time was up |
+| 17600079 at `73ade058`, 18000263 at `aef93c37` | Half of a shard's wall clocks overstated an outage, and a late write's life got that time back | A put-off may include what those clocks gained during a fault, since the write was last vouched for. An earlier attempt allowed all that they had ever gained, and hid a planted flaw |
+| Stormy 18100021 at `aef93c37`, with `--only --clocks --pubsub` | A shard took 3.1 s to start after a power loss, so a write came 3.2 s late | For a put-off, a fault lasts until the lanes that it closed in that shard are open |
+| Stormy 2107, in [bug 17](17-lives-ended-early.md) | A lone node was joined as it started, with every wall clock 2 s ahead | Its lanes' first readings are held against the date of its last envelope, as the shard holds them |
+| 18000253 at `aef93c37`, and calm 16 at `73ade058` with `--only --moves --redirects` | An `EXEC` could not tell whether a watched key had changed, and a job that its connection had just taken was put in doubt | That error counts as a failed write, of its own connection alone |
+
+**Short runs of `waybill check` ended as `UNTESTED` on busy machines**, and so failed tests now and then. They lacked a commit under `WATCH`, a read of a deleted key, or 50 writes in a region.
+The clients now [go on until they have the evidence](../../docs/testing.md#the-verdicts), and no verdict needs less. A cut in which no `READONLY` read is answered still leaves a run untested. That was seen once, at a load of 260 on 32 cores.
+
 ## What is open
 
-- In a run with any fault, a `READONLY` read may be stale at any time.
-  `known_bug_56_a_stale_read_long_after_the_last_fault_is_named`, beside the simulator's planted flaws, is expected to fail.
+- A fault anywhere excuses a stale `READONLY` read, since a history does not say which replica has answered.
+  `known_bug_56_a_stale_read_is_named_if_the_only_fault_has_struck_another_shard` is expected to fail.
 - A run with tiny outboxes excuses any refusal or wait. So does the time in which a node or a lane is out, once half of the clocks have been wrong. Only the 25 s in which a healed cluster must recover limit that.
 - Once order time may have leapt, which takes half of the wall clocks, the calendar is judged only at the end of the run.
 - No simulated fault lasts as long as a `WB.ONCE` id or the longest hold. `waybill check` has no subscribers, and does not ask which fault explains an error.

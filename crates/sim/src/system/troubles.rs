@@ -147,6 +147,15 @@ impl Spells {
         self.0.iter().any(|it| it.start <= during.end && during.start <= it.end)
     }
 
+    /// Adds those of the spans that begin in a spell, and have an end.
+    pub fn prolonged(&self, by: impl Iterator<Item = Span>) -> Spells {
+        let by = by.filter(|it| it.end < Duration::MAX && self.touch(it.start..it.start));
+        let (mut all, mut spells) = (Vec::from_iter(by.chain(self.0.clone())), Vec::new());
+        all.sort_by_key(|it| it.start);
+        all.into_iter().for_each(|span| add(&mut spells, span));
+        Spells(spells)
+    }
+
     /// How much of this time they take up.
     pub fn within(&self, span: Span) -> Duration {
         self.0.iter().map(|it| it.end.min(span.end).saturating_sub(it.start.max(span.start))).sum()

@@ -8,7 +8,7 @@ use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::history::{Answer, Ask, CallId};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::troubles::Trouble::{self, *};
-use waybill_sim::system::{History, Plan};
+use waybill_sim::system::{Crash, History, Plan};
 
 use crate::script::{Script, barrier, millis, read, write};
 
@@ -190,6 +190,45 @@ fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
 }
 
 #[test]
+fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
+    let (mut flawed, began) = long_life();
+    let ages = &mut flawed.history.ages[0];
+    let after = *ages.keys().next().unwrap();
+    let delay = Delay { author: 0, after, through: after, expiries: Vec::new(), millis: 5000 };
+    ages.values_mut().last().unwrap().delays.push(delay);
+    let mut is_excused = |shard, closed, opened| {
+        let closure = (began + millis(closed), began + millis(opened));
+        flawed.history.closures = [((shard, 0), vec![closure])].into();
+        flawed.is_excused_by(&[Away(0)], began + millis(2000))
+    };
+    assert!(is_excused(0, 1000, 6100));
+    assert!(!is_excused(0, 1000, 5900) && !is_excused(1, 1000, 6100) && !is_excused(0, 5100, 9000));
+}
+
+/// Half of the clocks count 25 s too many, which would end the life of a late write if that were not put off as much.
+#[test]
+fn a_life_is_put_off_by_a_fault_as_most_clocks_have_counted_it_and_by_no_more() {
+    let (mut flawed, began) = long_life();
+    flawed.history.ages[0].retain(|_, it| it.applied < began + millis(9000));
+    let mut is_excused = |vouched, overstated, by| {
+        let ages = &mut flawed.history.ages[0];
+        let after = *ages.iter().find(|(_, it)| it.applied > began + millis(vouched)).unwrap().0;
+        for aged in ages.values_mut() {
+            let has_gained = aged.applied > began + millis(overstated);
+            aged.overstated = millis(if has_gained { 25_000 } else { 0 });
+        }
+        let delay = Delay { author: 0, after, through: after, expiries: Vec::new(), millis: by };
+        ages.values_mut().last().unwrap().delays = vec![delay];
+        flawed.is_excused_by(&[Clock(0)], began + millis(2000))
+    };
+    assert!(is_excused(0, 1500, 28_900));
+    assert!(!is_excused(0, 1500, 29_100));
+    // They gained it outside the fault, or before the write was last vouched for.
+    assert!(!is_excused(0, 7000, 25_000));
+    assert!(!is_excused(2500, 1500, 25_000));
+}
+
+#[test]
 fn a_wrong_clock_excuses_a_late_end_only_by_the_time_that_faults_have_lasted() {
     let is_excused = |late| {
         let (mut flawed, began) = long_life();
@@ -201,4 +240,29 @@ fn a_wrong_clock_excuses_a_late_end_only_by_the_time_that_faults_have_lasted() {
     };
     assert!(is_excused(5000));
     assert!(!is_excused(60_000));
+}
+
+/// Every wall clock gains 2 s while a lone node is down, and it is joined as it starts. Nothing can tell that from a
+/// longer stop.
+#[test]
+fn the_lives_of_a_lone_node_that_is_joined_end_early_only_by_what_its_wall_clock_has_gained() {
+    let mut plan = Plan::new(1, 1);
+    plan.add_resizing();
+    let mut script = Script::new(plan);
+    let client = script.client(0);
+    script.ask(client, write("SET {0}e1 x PX 60000"));
+    script.crash(0, Crash::Kill);
+    script.step_all_walls(2000);
+    script.add_shard(vec![1]);
+    (0..2).for_each(|node| script.install_file(node));
+    (0..2).for_each(|node| script.start(node));
+    script.wait(10_000);
+    let end = script.now();
+    let mut flawed = ended(script, "expiry");
+    flawed.history.ages[0].retain(|_, it| it.applied < end);
+    assert!(flawed.is_excused_by(&[], end));
+    let last = flawed.history.ages[0].values_mut().last().unwrap();
+    assert!(last.is_measured);
+    last.measured += millis(200);
+    assert!(!flawed.is_excused_by(&[], end));
 }

@@ -404,8 +404,7 @@ fn a_race_of_one_id_excuses_only_a_blocked_attempt_and_the_writes_that_it_cuts_o
 }
 
 #[test]
-#[should_panic(expected = "bug 56")]
-fn known_bug_56_a_stale_read_long_after_the_last_fault_is_named() {
+fn a_stale_read_long_after_the_last_fault_is_named() {
     let mut script = Script::new(Plan::new(1, 3));
     let [writer, reader] = [0, 1].map(|node| script.client(node));
     script.reset_links(2, 0);
@@ -417,6 +416,32 @@ fn known_bug_56_a_stale_read_long_after_the_last_fault_is_named() {
     let mut history = script.history.clone();
     allow_stale_reads(&mut history, "MGET {0}b");
     miss_an_old_write(&mut history);
-    let verdict = judge_history(&history, script.plan());
-    assert!(verdict.is_err(), "bug 56: any fault excuses every later stale read");
+    let verdict = |history: &History| {
+        judge_history(history, script.plan()).map(drop).map_err(|it| it.promise)
+    };
+    assert_eq!(verdict(&history), Err("serial order"));
+
+    // A fault ended so long before the read, and the lane that it had closed opened so long after.
+    let sent = history.calls[find(&history, "MGET {0}b")].sent;
+    let with_fault = |ago, opens_after| {
+        let (mut history, end) = (history.clone(), sent - millis(ago));
+        history.troubles.note(Trouble::Lag(1), end - millis(1000)..end);
+        history.closures.insert((0, 1), vec![(end, end + millis(opens_after))]);
+        verdict(&history)
+    };
+    assert_eq!(with_fault(2900, 100), Ok(()));
+    assert_eq!(with_fault(3100, 100), Err("serial order"));
+    assert_eq!(with_fault(5000, 5100), Ok(()));
+    assert_eq!(with_fault(5000, 4900), Err("serial order"));
+}
+
+#[test]
+#[should_panic(expected = "bug 56")]
+fn known_bug_56_a_stale_read_is_named_if_the_only_fault_has_struck_another_shard() {
+    let (mut history, plan) = sound_history();
+    allow_stale_reads(&mut history, "MGET {0}b");
+    miss_an_old_write(&mut history);
+    history.has_faults = true;
+    history.troubles.note(Trouble::Slow(0), Duration::ZERO..Duration::MAX);
+    assert!(judge_history(&history, &plan).is_err(), "bug 56: any fault excuses a stale read");
 }
