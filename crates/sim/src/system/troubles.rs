@@ -15,7 +15,7 @@ pub type Span = Range<Duration>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trouble {
-    /// The node is down, is leaving or has been replaced by a machine that runs beside it.
+    /// The node is down, cannot start, is leaving or has been replaced by a machine that runs beside it.
     Away(usize),
     /// It stands still, or is short of something: CPU, disk, room in its log, or clients that read.
     Slow(usize),
@@ -180,7 +180,9 @@ impl World {
             let mut hosted = process.iter().flat_map(|it| it.replica_side.hosted());
             let is_capped = hosted.any(|it| it.log_cap != order::LogRoom::default());
             let is_away = !self.is_serving(node) && (self.is_member(node) || self.is_up(node));
-            found.extend(is_away.then_some(Trouble::Away(node)));
+            found.extend(
+                (is_away || self.lacks_peers_to_start(node)).then_some(Trouble::Away(node)),
+            );
             found.extend(is_capped.then_some(Trouble::Slow(node)));
             found.extend((!self.net.lags[node].is_zero()).then_some(Trouble::Lag(node)));
             let cuts = self.net.cuts[node].iter().enumerate().filter(|(_, cuts)| **cuts > 0);
@@ -201,6 +203,23 @@ impl World {
         for trouble in found {
             self.history.troubles.note(trouble, self.net.now..until);
         }
+    }
+
+    /// Whether the node has restarted, and too few peers are in its reach to tell one of its replicas what that may have
+    /// forgotten. Of three replicas, it needs both others.
+    fn lacks_peers_to_start(&self, node: usize) -> bool {
+        let Some(process) = self.nodes[node].process.as_ref().filter(|it| it.id.boot > 1) else {
+            return false;
+        };
+        let is_in_reach = |&&peer: &&usize| {
+            self.is_up(peer) && self.net.cuts[node][peer] == 0 && self.net.cuts[peer][node] == 0
+        };
+        let hosted = process.replica_side.hosted().iter();
+        hosted.filter(|it| !it.replica.order().is_started()).any(|it| {
+            let hosts = process.file.hosts(it.shard);
+            let peers = hosts.iter().filter(|&&peer| peer != node);
+            peers.clone().filter(is_in_reach).count() < hosts.len().div_ceil(2).min(peers.count())
+        })
     }
 
     /// Whether a shard that is starting waits for one that was added, and whose nodes have not all been started.

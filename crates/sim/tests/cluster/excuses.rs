@@ -82,6 +82,21 @@ fn a_refusal_is_named_at_a_sound_node_that_has_a_sound_majority() {
 }
 
 #[test]
+fn a_node_that_restarts_while_a_region_is_down_is_excused_only_if_it_needs_that_peer() {
+    for (regions, answer) in [(3, "TRYAGAIN"), (4, "nil")] {
+        let mut script = Script::new(Plan::new(1, regions));
+        (0..2).for_each(|node| script.crash(node, Crash::Kill));
+        script.start(1);
+        script.wait(10_000);
+        let (client, sent) = (script.client(1), script.now());
+        assert_eq!(script.ask(client, read("GET {0}a")), answer);
+        assert_eq!(script.history.troubles.at(1).touch(sent..script.now()), regions == 3);
+        script.start(0);
+        script.end();
+    }
+}
+
+#[test]
 fn a_refusal_behind_a_failed_write_is_named_in_another_slot_or_long_after_it() {
     let is_excused = |key, pause| {
         let behind = (key, pause, "TRYAGAIN an earlier write failed");
