@@ -1,5 +1,6 @@
 //! With right clocks, no fault moves the date of an expiry. Nor do one node's wrong clocks lengthen a life.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -75,6 +76,41 @@ fn first_move(seed: u64) -> Option<String> {
 fn no_stall_pause_or_outage_moves_a_date() {
     let moves = Vec::from_iter((0..8).filter_map(first_move));
     assert!(moves.is_empty(), "{moves:#?}");
+}
+
+/// The stalls are just long enough for a gap, so reads that came before one are answered in it.
+#[test]
+fn nor_does_a_read_that_waits_through_a_stall_find_another_date() {
+    for seed in [1, 7, 16] {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut scene = Scene::new(Plan { distance: 0.2, ..Plan::new(2, 4) });
+        let key = format!("{}key", scene.0.plan().tags(0).next().unwrap());
+        scene.begin(0, &key);
+        let (read, mut calls) = (format!("PEXPIRETIME {key}"), Vec::new());
+        let date = scene.ask(0, &read);
+        for _ in 0..5 {
+            for node in 0..8 {
+                let length = Duration::from_millis(dice.random_range(1800..2400));
+                match dice.random_range(0..5) {
+                    0 => scene.0.pause(node, dice.random_range(0..4), length),
+                    1 | 2 => scene.0.stall_disk(node, length),
+                    3 => scene.0.stall_thread(node, Side::Replicas, length),
+                    _ => {}
+                }
+            }
+            for _ in 0..100 {
+                let node = dice.random_range(0..8);
+                let client = scene.0.connect(node, Reads::Linearizable, Duration::ZERO);
+                let reads = (0..dice.random_range(1..3)).map(|_| Ask::Setting(read.clone()));
+                calls.extend(scene.0.send(client, reads.collect()));
+                scene.wait(30);
+            }
+        }
+        scene.wait(5000);
+        let answers = calls.iter().filter_map(|&call| scene.0.history.calls[call].success());
+        let dates = BTreeSet::from_iter(answers.map(|(_, answer)| answer.to_string()));
+        assert_eq!(dates, BTreeSet::from([date]), "in seed {seed}");
+    }
 }
 
 /// All nodes lose power, and the fault strikes every `stride`th as they start. Returns how far a date has moved.
