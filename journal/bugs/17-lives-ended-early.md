@@ -21,13 +21,17 @@ One fast clock, one slow wall clock and one frozen shard did the like.
   after a power loss with right clocks. It is also believed if a peer dies just after that start, so that too few can say whether the write was acknowledged. A replica that restarts forgets a lateness of under 0.1 s.
   See `known_bug_17_a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list`, in `crates/machine/src/state/tests/lives.rs`.
 - **A lock that was given just before a power loss is put off by the outage if its only other holder returns with an older or empty disk.** That disk gets the write late, and does not know that it once had it in time.
-  In a shard of two, an empty disk now abstains (`nor_one_that_a_new_disk_gets_late`), unless the author dies again at once. A frozen author is then believed, but it is half of that shard.
+  In a shard of two, an empty disk now abstains (`nor_one_that_a_new_disk_gets_late`), unless the author dies again at once. A frozen author is then believed, so it abstains only where that is half of the cluster, or a witness stops its writes.
+  An independent check found that with `reads = "local"` one frozen node of four cut a life short by the whole freeze: `nor_does_one_of_two_replicas_with_local_reads`.
   An attempt to do the same in larger shards failed: with three replicas, a frozen author's write ended early by the whole freeze, which is worse. See `known_bug_17_no_lock_is_put_off_that_an_older_disk_gets_late`.
+  No rule at the restart can be right. A frozen author leaves the same two disks and the same wall clocks, and its write must be put off: `nor_does_one_whose_peer_returns_with_an_older_disk`.
+  Only the reply could differ, if every write with an expiry waited until the log had vouched for it. That was not built. In the simulator the power had to fail within 0.1 s of the reply, with a bare majority up.
 - **Where lives cannot be put off one by one, a late write whose author is gone has its lateness written off for all lives**, with right clocks. Slots that have been given are frozen, and may have been taken, so their keys cannot be put off.
   No time was left to try a fix. See `known_bug_17_an_outage_counts_though_a_write_came_late_during_a_hand_over`.
-- **With right clocks, the date of a lock that was slow to commit can move after a power loss.** Its write came over 0.25 s late to its author's peers, and all stopped within about a commit of its reply. On their disks that looks like
-  a frozen author, so the life is put off by that lateness. In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. Believing the author would
-  end lives early again. Holding replies back until their batches are vouched for was not tried, for want of time. See `known_bug_17_nor_one_that_was_slow_to_commit`.
+- **Over short links, the date of a lock that was slow to commit can move after a power loss**, with right clocks. Its write came over 0.25 s late to its author's peers, which on their disks looks like a frozen author, so the life is put off by that lateness.
+  In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. A peer now withdraws that report once a prompt grant shows that the author's clocks have lost no time.
+  That takes up to 50 ms, which over the default links is sooner than the reply: `nor_one_that_was_slow_to_commit`. Accepting an older grant could hide a freeze as long as its age, and so end a life early.
+  See `known_bug_17_nor_one_that_was_slow_to_commit_over_short_links`.
 - **Half of a shard's replicas whose clocks keep gaining alike can end its lives early**, though they are two or three nodes of twelve. Of a minute gained, a life lost 50 to 60 s. A region checks its replica by its other nodes' steady clocks,
   and those follow if the steps are short. Three replicas that jump all the time never get as far as that comparison, and a shard that is cut off has nobody to compare with. One long jump ended no life early.
   Two attempts failed. Stopping a replica's limit while it is ahead of its region changed nothing. Making the comparison during gaps too mended the constant jumps, but neither short steps nor a steady gain of 50%.
@@ -37,10 +41,12 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 - **An excused start goes by its own wall clocks, even if they are all ahead.** No fix is possible. A stop of two minutes with right clocks leaves the nodes the same disks and the same readings as a stop of one minute with clocks
   that are a minute ahead, and nobody else answers. So one of the two runs must be wrong, and not counting the stop would revive expired keys with right clocks. The test plays both runs.
 - **On busy machines, a jump of both clocks of one node makes lives longer if their slot then moves**, by the hand-over's 0.5 s. That node's fall back is taken off the other lanes' reach, so the giver has time unmeasured.
-  Three such jumps in turn had 0.3 s written off. Two ways to waive that charge were weighed and not built, since each could hide a real fall of order time, and so end a life early.
+  Three such jumps in turn had 0.3 s written off. An attempt gave the charge back to each lane whose next grant showed no fall. It mended this case, but a grant that was long on its way then hid a real fall,
+  and lives ended 149 ms early: `a_lane_that_seems_to_have_seen_no_fall_is_still_charged_for_it`, in `crates/machine/src/state/ageing.rs`.
   `waybill check` with no allowance for it found late keys in both of two runs with moves, and none in 22 nudges without. A life that begins during the jump is not longer: its write takes effect, and is answered, later.
+  The audit's `ageing` once found lives 1.7 s too long. Four more runs on a busy machine (seeds 7701 to 7704) found none, so that is not traced.
 - **With right clocks, a hand-over makes lives longer by 0.2 to 0.35 s if a late write has just begun a life in the giver, and its author is gone.** The giver cannot vouch for that one life, and a hand-over treats all alike.
-  No time was left to ship the list of such lives. See `known_bug_17_nor_if_that_write_has_begun_another_life`.
+  A peer's withdrawal of its report mends that only if the author's last grant was under 20 ms old. No time was left to ship the list of such lives. See `known_bug_17_nor_if_that_write_has_begun_another_life`.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
 
@@ -106,7 +112,7 @@ See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
 
 - A machine woke from a freeze while its shard had no majority, stamped a write in the past, and restarted with a right wall clock. The freeze then looked like time that it was down. Now its word does not count for a batch that came
   late to so many replicas that no majority had it before. No client was told of such a write before it came, so its life can be put off by as much. After a power loss, that can keep the gap open for up to a second, until enough replicas have spoken.
-  A replica also keeps on disk which batches came late, and counts those in a peer's checkpoint as coming with it. See `nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits` and the two tests after it.
+  A replica also keeps on disk which batches came late, and counts those in a peer's checkpoint as coming with it. See `nor_if_that_node_restarts_with_a_right_clock_before_the_write_commits` and the tests after it, up to `no_lock_is_put_off_that_a_replica_gets_in_a_checkpoint`.
 - A dead author's last acknowledged locks were put off together with its late write. Grants now say which batches were late. See `an_outage_counts_for_the_last_lock_that_a_dead_author_has_given`.
 - A shard's only replica that heard no other node went by its own fast clocks. Two attempts had failed, one by not counting the cut and one by stopping the survivor of two nodes. In a region of three or more it now stops serving,
   and counts the whole cut once a neighbour bears it out. By default it already refused commands then, for want of a witness. With `reads = "local"` that refusal is new. See `nor_does_a_shards_only_replica_that_is_cut_off_from_its_region`.
@@ -123,6 +129,10 @@ See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
 - In a region of two, a neighbour that froze for 1.5 s made a sound replica discount all of an outage. Turns in which its region bears it out now stay counted. A first attempt cleared all earlier turns too, and let a fast node end
   lives early. See `a_short_freeze_of_a_neighbour_does_not_discount_a_whole_outage`.
 - A key that a lone node had just found gone came back if the node was killed, and joined with its wall clock set back. It now measures from its disk's time then. See `so_it_does_if_the_node_restarts_to_be_joined`.
+
+**A read could find another date, with right clocks.** It checked for a gap at the time at which it came, but after a stall it ran as of a later envelope, at which the age stood still. In 5 of 24 simulated runs with stalls of 2 s,
+`PEXPIRETIME` was 1 to 153 ms late for a moment. Such a read now waits for the gap to end. See `nor_does_a_read_that_waits_through_a_stall_find_another_date`, in `crates/sim/tests/cluster/dates.rs`.
+That may be why a date once differed by 12 ms after moves and a restore on a starved machine, but the run was not kept. Two shards that have each stepped their calendar can also differ, by 2 ms in the simulator. A move then changes a date, and not the life.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 

@@ -11,6 +11,8 @@ use machine::state::{Grant, LateRun, Tables};
 use order::{Now, Order, Time};
 use prost::Message;
 
+use crate::Config;
+
 /// Beyond this many slightly late arrivals of one lane, the last stands for the later ones too.
 const SLIGHT_MAX: usize = 64;
 /// Each grant lists the runs, so a lane has no more than this many.
@@ -28,6 +30,10 @@ struct Lane {
     runs: Vec<LateRun>,
     /// Whether its last batch is in the last run.
     is_in_run: bool,
+    /// Its last grant from before its runs, and when that came.
+    anchor: Option<(Grant, Now)>,
+    /// The least time that one of its grants has taken to come.
+    quickest: Option<Duration>,
 }
 
 impl Lane {
@@ -64,6 +70,33 @@ impl Lane {
         }
     }
 
+    /// A grant that comes promptly by its author's own clocks shows that those have lost no time since the anchor. The
+    /// batches in between were then only held up, and not stamped in the past. Returns whether that has ended a run.
+    fn hear(&mut self, grant: &Grant, now: Now) -> bool {
+        let trip = now.cluster_time.since(grant.at);
+        let quickest = *self.quickest.insert(self.quickest.map_or(trip, |it| it.min(trip)));
+        if self.runs.is_empty() {
+            self.anchor = Some((grant.clone(), now));
+        }
+        let Some((anchor, heard)) = self.anchor.as_ref().filter(|it| it.0.boot == grant.boot)
+        else {
+            return false;
+        };
+        let theirs = grant.at.min(anchor.at + grant.since(anchor));
+        // This node may have taken a frozen author's time meanwhile.
+        let ours = now.cluster_time.max(heard.cluster_time + now.mono.saturating_sub(heard.mono));
+        let allowed = (quickest + Grant::PUNCTUAL_WITHIN).min(LateRun::BEYOND);
+        let is_explained = |run: &LateRun| {
+            anchor.at <= run.after
+                && run.through <= theirs
+                && ours.max(run.came).since(theirs) <= allowed
+        };
+        let count = self.runs.len();
+        self.runs.retain(|run| !is_explained(run));
+        self.is_in_run &= self.runs.len() == count;
+        self.runs.len() < count
+    }
+
     fn forget_through(&mut self, vouched: Time) {
         while self.slight.pop_front_if(|(time, _)| *time <= vouched).is_some() {}
         self.runs.retain(|it| it.through > vouched);
@@ -92,7 +125,7 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(me: usize, order: &Order) -> Arrivals {
+    pub fn new(config: &Config, order: &Order) -> Arrivals {
         let memo = order.memo().filter(|_| Rule::LatenessIsRemembered.is_kept());
         let memo = memo.and_then(|it| Memo::decode(it).ok()).unwrap_or_default();
         let lanes = (0..order.replicas()).map(|lane| {
@@ -103,7 +136,8 @@ impl Arrivals {
             Lane { seen, runs: runs.copied().collect(), ..Lane::default() }
         });
         let is_behind = !memo.seen.is_empty();
-        let is_relearning = order.has_new_disk();
+        // An author is believed if a new disk abstains, so no frozen minority must be able to write.
+        let (me, is_relearning) = (config.lane, order.has_new_disk() && !config.lacks_witnesses);
         Arrivals { me, lanes: lanes.collect(), has_skipped: is_behind, is_behind, is_relearning }
     }
 
@@ -153,6 +187,13 @@ impl Arrivals {
             }
         }
         if has_news {
+            self.save(Vec::new(), order);
+        }
+    }
+
+    /// Call it after [`Arrivals::note`], for each grant that a peer has sent.
+    pub fn hear(&mut self, now: Now, grant: &Grant, order: &mut Order) {
+        if now.cluster_time != Time::ZERO && self.lanes[grant.lane as usize].hear(grant, now) {
             self.save(Vec::new(), order);
         }
     }
