@@ -21,11 +21,16 @@ The write then seemed young, and left in time to run again after its id was forg
 `holds::a_once_is_as_old_as_the_floor_that_it_would_be_sent_with`.
 A third found that another connection could bring such a floor into the same batch. The age now goes by the latest time that any replica has placed a write at: `holds::and_as_any_floor_that_another_connection_may_bring`.
 
-**Still open.** A node that has just started has no order time from before a jump, so it must take the jump for a pause, and refuses the write (default seed 17600761). Nothing is applied, and no fix was tried.
+**Still open.** A node that has just started has no order time from before a jump, so it must take the jump for a pause, and refuses the write (default seed 17600761). Nothing is applied.
+Only its wall clock could tell the two apart, and a real pause shows the same if that clock is wrong. The write could then run twice, so the refusal stays.
 `holds::known_bug_a_held_once_outlasts_a_jump_before_its_node_has_heard_the_time` is expected to fail.
 
 A fourth found a held `WB.ONCE` that still ran twice. A pause ended its round before its own shard had been asked, and a round's clients are served before shards are steered. So it joined a batch while the pause
 still counted as a jump, and that batch left unchecked once the time had been told again. A shard whose link takes no writes is now not ready: `suspensions::nor_does_one_whose_round_is_ended_by_a_pause` in the simulator.
+
+One more such batch was found by reading. A round's client was served in the turn in which its session moved to another replica, and its batch waited while over 4 MiB of earlier ones were sent again. After a pause
+between those turns it left unchecked. The batch is now sent before the session moves, so it is checked like any other that is sent again, and the simulator asserts that no op stays gathered beyond its turn:
+`holds::a_once_does_not_age_unchecked_behind_batches_that_are_sent_again`.
 
 **Cost.** A real pause of the node lengthens the holds that are running by as much. A jump of under half a second still counts.
 
