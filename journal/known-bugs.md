@@ -23,15 +23,13 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
 ## Wrong answers
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
-- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts during a hand-over](bugs/17-lives-ended-early.md).
+- **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts and a peer dies just afterwards](bugs/17-lives-ended-early.md).
 - **A key that was written just before a power loss** [can outlast its time by the outage](bugs/17-lives-ended-early.md), if its only other holder returns with an older or empty disk.
 - **Over short links, a power loss just after a slow commit** [can move the date of that write's expiry](bugs/17-lives-ended-early.md) by about as long as it took.
 - **After a jump of both clocks of a node, lives on busy machines** [can be about 0.5 s longer](bugs/17-lives-ended-early.md), if their slot moves or more nodes jump.
 - **Half of a shard's replicas whose clocks keep gaining alike** [can end its lives early](bugs/17-lives-ended-early.md) by nearly all that they gain, though they are a minority of the nodes.
-- **In a cluster of one region, two nodes of five that are cut off and run fast alike** [end their shards' lives early](bugs/17-lives-ended-early.md).
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
 - **A leap of under 0.3 s that fewer than half of a shard's replicas have seen** [ends lives early](bugs/new-more-ends-of-lives.md).
-- **A late write whose author dies during a hand-over** [makes all of its shard's lives longer](bugs/17-lives-ended-early.md).
 - **`EXEC` can [miss a change](bugs/new-needless-abort-drops-a-job.md)** that `form` or old disks have erased since its `WATCH`.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.

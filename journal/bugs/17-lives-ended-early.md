@@ -17,17 +17,18 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 
 **Still open.**
 
-- **A frozen author that restarts is still believed if its lives cannot be put off one by one.** That is during a hand-over, in a move's parcels that begin lives anew, beyond 16,384 different ends, and in a shard's only replica. Doubting it there would move every date
-  after a power loss with right clocks. It is also believed if a peer dies just after that start, so that too few can say whether the write was acknowledged. A replica that restarts forgets a lateness of under 0.1 s.
-  See `known_bug_17_a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list`, in `crates/machine/src/state/tests/lives.rs`.
+- **A frozen author that restarts is still believed if too few replicas can say whether its write was acknowledged**, as when a peer dies just after that start. The same disks and readings follow from a sound author that gave a lock
+  with that peer's vote and then lost power, and doubting it would put that lock off by the whole outage. It is also believed in a shard's only replica, and a replica that restarts forgets a lateness of under 0.1 s.
+  See `known_bug_17_nor_one_if_a_peer_dies_as_that_author_restarts`, in `crates/machine/src/state/tests/lives.rs`.
+- **A freeze of under 2 s is still taken off a life whose slot is taken before the giver's log shows that freeze.** The write and the *give* must both be stamped in the past, which takes a shard with no majority meanwhile.
+  Waiting with each *take* until the giver's last lives are vouched for would add a commit to every hand-over, and was not tried, for want of time. See `known_bug_17_a_short_freeze_cuts_no_life_whose_slot_is_taken_at_once`.
+- **In a cluster of one region, one fast node whose neighbours all restart** goes by its own clocks, since they take its time.
 - **A lock that was given just before a power loss is put off by the outage if its only other holder returns with an older or empty disk.** That disk gets the write late, and does not know that it once had it in time.
   In a shard of two, an empty disk now abstains (`nor_one_that_a_new_disk_gets_late`), unless the author dies again at once. A frozen author is then believed, so it abstains only where that is half of the cluster, or a witness stops its writes.
   An independent check found that with `reads = "local"` one frozen node of four cut a life short by the whole freeze: `nor_does_one_of_two_replicas_with_local_reads`.
   An attempt to do the same in larger shards failed: with three replicas, a frozen author's write ended early by the whole freeze, which is worse. See `known_bug_17_no_lock_is_put_off_that_an_older_disk_gets_late`.
   No rule at the restart can be right. A frozen author leaves the same two disks and the same wall clocks, and its write must be put off: `nor_does_one_whose_peer_returns_with_an_older_disk`.
   Only the reply could differ, if every write with an expiry waited until the log had vouched for it. That was not built. In the simulator the power had to fail within 0.1 s of the reply, with a bare majority up.
-- **Where lives cannot be put off one by one, a late write whose author is gone has its lateness written off for all lives**, with right clocks. Slots that have been given are frozen, and may have been taken, so their keys cannot be put off.
-  No time was left to try a fix. See `known_bug_17_an_outage_counts_though_a_write_came_late_during_a_hand_over`.
 - **Over short links, the date of a lock that was slow to commit can move after a power loss**, with right clocks. Its write came over 0.25 s late to its author's peers, which on their disks looks like a frozen author, so the life is put off by that lateness.
   In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. A peer now withdraws that report once a prompt grant shows that the author's clocks have lost no time.
   That takes up to 50 ms, which over the default links is sooner than the reply: `nor_one_that_was_slow_to_commit`. Accepting an older grant could hide a freeze as long as its age, and so end a life early.
@@ -36,8 +37,6 @@ One fast clock, one slow wall clock and one frozen shard did the like.
   and those follow if the steps are short. Three replicas that jump all the time never get as far as that comparison, and a shard that is cut off has nobody to compare with. One long jump ended no life early.
   Two attempts failed. Stopping a replica's limit while it is ahead of its region changed nothing. Making the comparison during gaps too mended the constant jumps, but neither short steps nor a steady gain of 50%.
   The cure is probably to compare with the neighbours' monotonic clocks, which nothing steers, and no time was left for that. See `known_bug_17_nor_do_two_nodes_of_twelve_that_gain_in_short_steps` and the two tests after it.
-- **In a cluster of one region, a minority that hears itself goes by its own clocks.** If two nodes of five are cut off and run fast alike, their shards' lives end early. All that they see is as if the other three had died,
-  and [shards that kept running must then go on](../../docs/owners.md#what-this-costs). The like holds for one fast node whose neighbours all restart, since they take its time.
 - **An excused start goes by its own wall clocks, even if they are all ahead.** No fix is possible. A stop of two minutes with right clocks leaves the nodes the same disks and the same readings as a stop of one minute with clocks
   that are a minute ahead, and nobody else answers. So one of the two runs must be wrong, and not counting the stop would revive expired keys with right clocks. The test plays both runs.
 - **On busy machines, a jump of both clocks of one node makes lives longer if their slot then moves**, by the hand-over's 0.5 s. That node's fall back is taken off the other lanes' reach, so the giver has time unmeasured.
@@ -133,6 +132,19 @@ See `nor_does_a_move_after_a_late_write_whose_author_is_gone`.
 **A read could find another date, with right clocks.** It checked for a gap at the time at which it came, but after a stall it ran as of a later envelope, at which the age stood still. In 5 of 24 simulated runs with stalls of 2 s,
 `PEXPIRETIME` was 1 to 153 ms late for a moment. Such a read now waits for the gap to end. See `nor_does_a_read_that_waits_through_a_stall_find_another_date`, in `crates/sim/tests/cluster/dates.rs`.
 That may be why a date once differed by 12 ms after moves and a restore on a starved machine, but the run was not kept. Two shards that have each stepped their calendar can also differ, by 2 ms in the simulator. A move then changes a date, and not the life.
+
+**Lives can now always be put off one by one.** Until then a frozen author that restarted was believed in three cases, and in the same three a dead author's lateness was written off for all lives.
+
+- During a hand-over, the keys of the slots that were given are put off too. The copy may lack that, so the giver sends no *take* for that *give* any more. The slots come back and are given again, which costs one more hand-over.
+  See `a_frozen_author_that_restarts_during_a_hand_over_cuts_no_life`, `nor_is_one_that_it_begins_just_before_a_slot_is_given` and `an_outage_counts_though_a_write_came_late_during_a_hand_over`.
+- Beyond 16,384 different ends, the shard keeps the range of each envelope's ends. Every life in that range is put off whose key was written after the late batch. That can include an older life that an unacknowledged write only touched,
+  also after a power loss with right clocks. See `a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list` and `so_they_are_if_they_are_too_many_to_list`.
+- A move's parcels need no put-off. A parcel is stamped above the time at which its giver counted what was left of each life, so no freeze can put it earlier than that.
+
+**Two cut-off nodes of five, in a cluster of one region, bore out each other's fast clocks** and ended their shards' lives early. All that they see is as if the other three had died, so they cannot both go on and be right.
+A shard's only replica now stops serving while it hears under half of the nodes of its region that it has ever heard, as it did while it heard none. **That costs availability: if three nodes of five are down, the other two refuse commands too**,
+until one returns or they are restarted [with an excuse](../../docs/owners.md#what-this-costs). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
+`with_right_clocks_all_the_time_counts_in_which_an_only_replica_heard_no_majority`.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 

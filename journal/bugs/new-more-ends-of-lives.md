@@ -22,8 +22,12 @@ a long outage hid a longer leap. The judge now allows only for the rate of the c
 An independent check found that a giver forgot its doubt over such a leap once the lanes' reach had made it up, so a move ended lives up to 0.3 s early.
 The leap itself now counts: `a_giver_stays_in_doubt_for_as_long_as_a_leap_is_unmeasured`.
 
+A leap of under 0.1 s puts no giver in doubt, and a taker that had no lives then had forgotten it, so a life that moved ended early by most of it. Each shipment now names that leap, and the taker's measured age stays behind by it too.
+No date moves: `nor_does_it_if_the_life_then_moves`.
+
 **Still open.** Two nodes that gain in short steps take their neighbours' clocks along, so no region finds them ahead. [Bug 17](17-lives-ended-early.md) has that case and its tests.
 A leap that fewer than half of the lanes have seen is made up as before. One lane's word cannot be told from a freeze of its own clock, and believing it would delay every expiry after any such freeze.
+An attempt to believe it mended this case, but then the short freezes of single nodes added up to a leap, on the way to a write-off that moves every date: `short_freezes_of_one_lane_after_another_are_no_leap` failed. It was undone.
 
 **Cost.** Lives are longer by the stall that the fast nodes cause. In a region of two nodes, a frozen neighbour can keep one lane from counting an outage.
 After a short leap, a command on a key whose time is just up waits that much longer for as long as the shard has lives, and no longer just for minutes. If the leap was over 0.1 s, a move then adds its hand-over to the lives that it takes.

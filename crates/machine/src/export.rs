@@ -126,7 +126,9 @@ impl Exporter {
             && self.add_entries(&mut pass, &mut shipment, &mut room);
         if is_over {
             (self.progress.through, self.progress.below) = (pass.time, Progress::ALL);
-            shipment.take = pass.take;
+            // Its ages would count the outage that those lives were spared. The slots come back, and are given again.
+            let has_put_off = state.tables.moves.departure().is_some_and(|it| it.has_put_off);
+            shipment.take = pass.take.filter(|_| !has_put_off);
             self.base = pass.snapshot.into_iter().map(|(_, slot)| slot).collect();
         } else {
             self.pass = Some(pass);

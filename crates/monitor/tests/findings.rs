@@ -285,18 +285,19 @@ fn a_shard_that_talks_but_commits_nothing_has_stopped() {
 }
 
 #[test]
-fn stopping_leaves_no_only_replica_alone_in_its_region() {
+fn stopping_leaves_no_only_replica_in_a_minority_of_its_region() {
     let mut fleet = Fleet::new();
     let node =
         "[[node]]\nname = 'lone'\nregion = 'eu'\ndata = 'd'\nclient = 'lone:1'\npeer = 'lone:2'\n";
     fleet.config = Config::parse(&format!("{}{node}shards = [{SHARDS}]", fleet.file)).unwrap();
     fleet.answers.push(Ok(Report::default()));
     let eu = Vec::from_iter((0..SHARDS).map(|shard| index(2, shard)));
-    let alone = ["shard 60: its only replica would hear no other node of its region"];
+    let alone = ["shard 60: its only replica would hear too few nodes of its region"];
     assert_eq!(fleet.objections(&eu), alone);
-    assert_eq!(fleet.objections(&eu[1..]), [""; 0]);
+    assert_eq!(fleet.objections(&eu[SHARDS / 2 - 1..]), alone);
+    assert_eq!(fleet.objections(&eu[SHARDS / 2..]), [""; 0]);
     fleet.kill(2, 0);
-    assert_eq!(fleet.objections(&eu[1..]), alone);
+    assert_eq!(fleet.objections(&eu[SHARDS / 2..]), alone);
     assert!(StopVerdict::witnesses(&fleet.config, &[NodeId(eu[1])]).contains(&NodeId(eu[0])));
 }
 

@@ -89,7 +89,7 @@ fn an_only_replica_that_hears_none_of_its_region_is_not_called_writable() {
     await_status(&cluster, 1, &["3 of 3 shards writable"]);
     cluster.kill("us-east-1").unwrap();
     cluster.kill("us-east-2").unwrap();
-    let why = "us-east-0: no node of its region bears out its clock";
+    let why = "us-east-0: too few neighbours bear out its clock";
     await_status(&cluster, 2, &["0 of 3 shards writable", "shard 0: us-east is cut off", why]);
 
     cluster.start("us-east").unwrap();

@@ -2,13 +2,16 @@
 //!
 //! If nobody can vouch for their times, only these lives are put off, and the outage counts for all others.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use keyspace::Keyspace;
 use prost::Message;
 use timestamp::Time;
 
-/// Beyond so many lives, the rest are not listed.
+/// Beyond so many lives, an envelope's are kept as a span. Beyond so many spans, the last one grows.
 const LISTED_MAX: usize = 1 << 14;
+const SPANS_MAX: usize = 1 << 10;
 
 #[derive(Clone, Copy, PartialEq, Message)]
 struct Life {
@@ -18,6 +21,28 @@ struct Life {
     /// A life is known by its expiry, which stays with it if its key is renamed or copied.
     #[prost(uint64, tag = "2")]
     expiry: u64,
+}
+
+/// Lives that were too many to list.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Span {
+    /// The stamps of the first and the last envelope that began them.
+    #[prost(message, required, tag = "1")]
+    first: Time,
+    #[prost(message, required, tag = "2")]
+    last: Time,
+    /// The least and the greatest of their expiries.
+    #[prost(uint64, tag = "3")]
+    least: u64,
+    #[prost(uint64, tag = "4")]
+    most: u64,
+}
+
+impl Span {
+    fn cover(self, later: Span) -> Span {
+        let (least, most) = (self.least.min(later.least), self.most.max(later.most));
+        Span { first: self.first, last: later.last, least, most }
+    }
 }
 
 /// Batches of one lane that all came late to a replica.
@@ -78,9 +103,8 @@ pub struct Unvouched {
     /// In the order of their stamps.
     #[prost(message, repeated, tag = "2")]
     lives: Vec<Life>,
-    /// The last envelope that has begun lives which are not listed.
-    #[prost(message, required, tag = "3")]
-    unlisted: Time,
+    #[prost(message, repeated, tag = "6")]
+    spans: Vec<Span>,
     /// Up to this stamp, the lives of late batches have been put off.
     #[prost(message, required, tag = "4")]
     made_good: Time,
@@ -98,24 +122,42 @@ pub struct Delay {
     pub through: Time,
     /// Those of the keys, in ascending order.
     pub expiries: Vec<u64>,
+    /// Any in this range may be among them too. See [`Delay::list`].
+    pub unlisted: Option<RangeInclusive<u64>>,
     pub millis: u64,
 }
 
+impl Delay {
+    /// Lists each life in the unlisted range whose key has been written since the late batches began.
+    pub(super) fn list(&mut self, keyspace: &Keyspace) {
+        if let Some(range) = self.unlisted.take() {
+            self.expiries.extend(keyspace.expiries_written_after(self.after, range));
+            self.expiries.sort_unstable();
+            self.expiries.dedup();
+        }
+    }
+}
+
 impl Unvouched {
-    /// `expiries` is absent if the envelope may have begun other lives than those that commands gave a length.
-    pub fn note(&mut self, stamp: Time, expiries: Option<&[u64]>) {
+    /// `expiries` are those that the envelope's commands gave a length, in ascending order.
+    pub fn note(&mut self, stamp: Time, expiries: &[u64]) {
         self.last = stamp;
-        match expiries.filter(|it| self.lives.len() + it.len() <= LISTED_MAX) {
-            Some(expiries) => {
-                self.lives.extend(expiries.iter().map(|&expiry| Life { stamp, expiry }))
-            }
-            None => self.unlisted = stamp,
+        let (Some(&least), Some(&most)) = (expiries.first(), expiries.last()) else { return };
+        if self.lives.len() + expiries.len() <= LISTED_MAX {
+            return self.lives.extend(expiries.iter().map(|&expiry| Life { stamp, expiry }));
+        }
+        let (span, is_full) =
+            (Span { first: stamp, last: stamp, least, most }, self.spans.len() == SPANS_MAX);
+        match self.spans.last_mut().filter(|_| is_full) {
+            Some(last) => *last = last.cover(span),
+            None => self.spans.push(span),
         }
     }
 
     pub fn vouch_through(&mut self, stamp: Time) {
         self.after = self.after.max(stamp);
         self.lives.drain(..self.lives.partition_point(|it| it.stamp <= self.after));
+        self.spans.drain(..self.spans.partition_point(|it| it.last <= self.after));
     }
 
     /// No run matters up to this stamp.
@@ -125,11 +167,7 @@ impl Unvouched {
 
     /// Whether the batches that are not vouched for may have begun a key's life.
     pub fn has_lives(&self) -> bool {
-        !self.lives.is_empty() || self.unlisted > self.after
-    }
-
-    pub fn are_all_listed(&self) -> bool {
-        self.unlisted <= self.settled()
+        !self.lives.is_empty() || !self.spans.is_empty()
     }
 
     /// Settles the runs up to `end`. A batch that came late to all the replicas that held it has its lives put off,
@@ -158,7 +196,9 @@ impl Unvouched {
             expiries.sort_unstable();
             expiries.dedup();
             let millis = least.min(most).as_millis() as u64 + 1;
-            Some(Delay { author, after, through, expiries, millis })
+            let spans = self.spans.iter().filter(|it| after < it.last && it.first <= through);
+            let unlisted = spans.copied().reduce(Span::cover).map(|it| it.least..=it.most);
+            Some(Delay { author, after, through, expiries, unlisted, millis })
         };
         edges.array_windows().filter_map(delay).collect()
     }

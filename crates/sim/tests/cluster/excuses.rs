@@ -195,7 +195,14 @@ fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
     let (mut flawed, began) = long_life();
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
-    let delay = Delay { author: 0, after, through: after, expiries: Vec::new(), millis: 3500 };
+    let delay = Delay {
+        author: 0,
+        after,
+        through: after,
+        expiries: Vec::new(),
+        unlisted: None,
+        millis: 3500,
+    };
     ages.values_mut().last().unwrap().delays.push(delay);
     assert!(flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
     assert!(!flawed.is_excused_by(&[Clock(0)], began - millis(3500)));
@@ -209,7 +216,14 @@ fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     let (mut flawed, began) = long_life();
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
-    let delay = Delay { author: 0, after, through: after, expiries: Vec::new(), millis: 5000 };
+    let delay = Delay {
+        author: 0,
+        after,
+        through: after,
+        expiries: Vec::new(),
+        unlisted: None,
+        millis: 5000,
+    };
     ages.values_mut().last().unwrap().delays.push(delay);
     let mut is_excused = |shard, closed, opened| {
         let closure = (began + millis(closed), began + millis(opened));
@@ -232,7 +246,14 @@ fn a_life_is_put_off_by_a_fault_as_most_clocks_have_counted_it_and_by_no_more() 
             let has_gained = aged.applied > began + millis(overstated);
             aged.overstated = millis(if has_gained { 25_000 } else { 0 });
         }
-        let delay = Delay { author: 0, after, through: after, expiries: Vec::new(), millis: by };
+        let delay = Delay {
+            author: 0,
+            after,
+            through: after,
+            expiries: Vec::new(),
+            unlisted: None,
+            millis: by,
+        };
         ages.values_mut().last().unwrap().delays = vec![delay];
         flawed.is_excused_by(&[Clock(0)], began + millis(2000))
     };

@@ -112,10 +112,13 @@ impl Moves {
             || !map.slots_where(|owner| owner == me).is_empty()
     }
 
-    /// The slots of which it has a copy, and which it has not taken.
-    pub(super) fn staged(&self) -> SlotSet {
-        let staging = self.arrivals.iter().filter(|it| it.is_staging());
-        staging.flat_map(|it| it.slots().ranges()).collect()
+    /// Lives are being put off. Returns the slots that it has given, and that may yet come back.
+    pub(super) fn note_put_off(&mut self) -> SlotSet {
+        let given = self.departure.as_mut().filter(|it| it.phase() == Phase::Given);
+        given.map_or_else(SlotSet::default, |departure| {
+            departure.has_put_off = true;
+            departure.slots.clone()
+        })
     }
 
     /// The slots of the moves to this shard that have not ended.
