@@ -35,7 +35,8 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
-  After a pause of half a second, a command that cannot be redirected can pass one that got `MOVED`. Half a second after a write was refused behind a `MOVED`, a pause of 20 ms is enough for a hole. A go-redis that hides its name can apply a pipeline's tail twice.
+  Half a second after a `MOVED`, a command that cannot be redirected can pass it. Behind a write that is refused for a `MOVED`, a pause of half a second is enough for a hole. With ioredis, node-redis and Lettuce, so is one of 20 ms once half a second has passed.
+  go-redis 8 can apply a pipeline's tail twice on a connection that has sent only `Do` with names in capitals.
 - **A cluster client's `SCAN` or `KEYS` can leave out a shard** if it [keeps an old list of masters](bugs/15-short-scans-and-early-nil.md) after `CLUSTERDOWN`, or another client at its address got that error in its place.
   One that stays connected through a restart can have them refused until it asks each other node for the slots, though its list is whole.
 

@@ -36,4 +36,4 @@ check fails 18 of 100 seeds. It also found a hole in the first version, in one s
 gateway makes itself, such as `WB.AFTER`'s, did not wait for the silence, and a write arrived just behind it.
 
 A pipeline whose bytes stall for over 20 ms exactly between two commands looks like two pipelines, and the rule missed it.
-It now misses [only a stall behind the first command](bugs/13-hole-in-a-pipeline.md#a-tail-that-is-repeated), or behind reads alone, and only if go-redis hides its name. For a lone command we changed the prefix after all. A stall inside a command is seen.
+It now misses [only a stall behind the first command](bugs/13-hole-in-a-pipeline.md#a-tail-that-is-repeated), or behind reads alone, and only if go-redis cannot be recognised. For a lone command we changed the prefix after all. A stall inside a command is seen.

@@ -44,6 +44,9 @@ We also weighed a challenge: hold refusals back for random times, and see whethe
 every time, in the middle of one pipeline, while its caller has seen no reply. So the refusals are as long as they were.
 The audit [counts those that outlast a fault](../../audit/README.md#refusals-that-are-left-over-at-a-polite-stop) as breaches of the promise about polite stops.
 
+Two tests make this exact. `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` and `known_bug_13_a_client_that_has_read_its_errors_is_served_once_the_fault_is_over` send the same bytes some seconds after the same error, and demand opposite answers.
+Suppose that a node also knew exactly what the program had read. The first client may be one that reads as it sends, so the two would still be alike. Only the client can say where its pipeline ends, and each second that is taken off the refusals is a second in which a late tail makes a hole.
+
 So we looked for errors that need not be given. In the simulator, a node was paused for 0.2 s at 40 different moments, under pipelines of 20 writes. No pipeline in one shard failed. One across two shards failed once:
 a write was left out of the paused node's shard, and a later one had taken effect in the other. To send it again would break their order, and to prevent that costs a commit at each change of shard, as `WB.WRITES STRICT` pays.
 In six more runs of the audit's `crashes`, at load averages near 150, the polite stop failed no write in four. One had three breaches, of which two were a `WB.ONCE` that ran out of time.
@@ -62,12 +65,22 @@ In four moves and two polite restarts, default clients of ioredis, go-redis and 
 At first what was still refused cut its pipeline like any failure, and the simulator's judge allowed that. An independent check found refusals of 10 to 31 s with no fault in six of the first nine calm seeds with moves and redirects.
 It also had clients redirected before their first `WB.ONCE` or `PUBLISH`. In three moves, node-redis then gave its callers 1,129 errors, over 20 s and more. go-redis gave 6 where it had given none, since it [no longer retries](#a-tail-that-is-repeated).
 So `PUBLISH` now follows too, and go-redis counts as pipelining here. A redirect leads those commands for only 10 s, since a client that sends them to any node would be redirected for good.
-And unless the home has failed, the refusals last for as long as the redirect is remembered, which is half a second, and then end at a pause in which none is queued. The judge allows 1.25 s again.
+And unless the home had failed, the refusals lasted for as long as the redirect is remembered, which is half a second, and then ended at a pause of 20 ms.
 In the same moves, twice, the only error left was one `WATCH` of go-redis. The tab cannot be confined further, since any lone command may be the head of a pipeline.
 
-What is left is a home that stops within the half second, a slot that comes to the node itself, or a `WATCH` or command for several slots on a connection that has been redirected.
-A connection that never pauses is then still refused for up to 31 s, and one that pauses after the half second can get a hole.
-There the node again sees the same from a client that has repeated the redirected command and from one that is still sending. It refuses both for half a second, and then serves both.
+A write is still refused with no fault if its home stops within the half second, if its slot comes to the node itself, or for a `WATCH` or a command for several slots on a connection that has been redirected.
+A pipeline that came slowly, with pauses of 20 ms, then had a hole after half a second. Now those refusals end as any others do, at half a second of silence, for which each is held back. They only lack the 10 s.
+A client that waits for its replies gets one error, half a second late, and is then served. redis-py got 1 error in place of 12. One that sends its writes one by one shows that it pipelines while the first refusal is held.
+
+We tried that for every client. In one of two runs of ioredis and node-redis through five moves, a node went on refusing a slot for over 13 s, as it would for 20 s to any shared connection.
+So ioredis, node-redis and Lettuce keep the short pause, if they give their names. They write a pipeline at once, so only the network can spread it out, and that seldom stops exactly between two commands.
+A stall of 20 ms in the middle of a command therefore brings the longer rule back. The simulator's clients give no name and may never be silent, so its judge allows these refusals until a connection has been idle for 1.25 s.
+
+Three cases are left. In each, the node sees the same from a client that has repeated the redirected command and from one that is still sending.
+
+- A pipeline pauses for half a second behind such a refusal, and gets a hole. To refuse it for 10 s would fail every pooled connection for as long, with no fault.
+- A pipeline of those three libraries pauses for 20 ms, only ever between commands, once half a second has passed.
+- A command that cannot be redirected comes half a second after the last `MOVED`, and passes it. To refuse it for longer would fail a `WATCH` for as long after each move, and every write after a polite stop.
 Only a node that never redirects would be exact. ioredis and redis-py reload their slots on `MOVED`, so by default they would then keep an old list of masters for good, which makes [bug 15](15-short-scans-and-early-nil.md) common.
 
 ## A tail that is repeated
@@ -81,7 +94,12 @@ An independent check stalled go-redis behind two reads, and it still pushed four
 
 If only the first command has arrived, the node sees a lone command. To answer `UNKNOWN` would leave no lone write of any Go program known to be unapplied, and to hold the error only helps against a shorter stall.
 But go-redis retries only if a space follows the code, in 9.14 and 9.24 alike. So it now gets a tab there, and its caller still learns that nothing was applied. Stalled behind a first write or read, go-redis 9.24 pushed once,
-as a plain and as a cluster client, where it had pushed four times. The repeat remains for a go-redis that hides its name, and would return if a later one matched the code alone.
+as a plain and as a cluster client, where it had pushed four times. The repeat would return if a later go-redis matched the code alone.
+
+With `DisableIdentity` it still pushed four times. But go-redis spells its commands in lower case, from `hello` on, so a connection that does so and gives no name now gets the tab too. An old ioredis looks the same.
+Its cluster client finds the code by splitting at spaces, and with a tab would repeat every refused command but the first. One text suits both: `TRYAGAIN` with nothing behind it. So that is the reply on the cluster address.
+go-redis 9.24 with `DisableIdentity` then pushed once, as a plain and as a cluster client. What remains is go-redis 8, which sends no `hello`, on a connection that has carried only `Do` with names in capitals.
+That looks like an old redis-py, whose callers catch `TryAgainError` and need the reason.
 
 `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
 
@@ -92,10 +110,16 @@ It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outsid
 
 go-redis retries no `TRYAGAIN` by itself, and `redis.IsTryAgainError` does not know a lone one. With a shard's majority paused for 1.5 s, its callers got 25 errors in place of 24.
 
+A client with no name that writes in lower case gets a tab behind the code of a pipeline's first error, and on the cluster address no reason for it.
+
+With no fault, a write that is refused behind a `MOVED` is answered up to 0.75 s late, and so is all behind it. On a shared connection of any other library than those three, its slot can stay refused for 20 s.
+
 A cluster client that pipelines `WB.ONCE`, `PUBLISH` or watched transactions returns to the direct route only when it refreshes its slots.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
 `cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` shows the later pipeline. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and the tests named `go_redis_is_kept_from_…` show the repeat.
-`redirects.rs` has the rules behind a `MOVED`, and its `known_bug_…` tests show what is left there.
+`redirects.rs` has the rules behind a `MOVED`, such as `a_slow_pipeline_has_no_hole_behind_a_refusal_with_no_fault`, and its `known_bug_…` tests show what is left there.
 The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat and behind a redirect. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
+Calm seed 16 with `--moves --redirects` listed a delivered job as in doubt, which we had put down to a refusal behind a `MOVED`. In fact a flush had left a later transaction of the job's own connection with `EXECABORT`.
+That may have been the job's push, so the entry is right, and the judge had overlooked this one error: `follow_ups::a_transaction_that_a_flush_leaves_undecided_puts_its_connections_job_in_doubt`.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.

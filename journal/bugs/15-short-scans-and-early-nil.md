@@ -51,6 +51,10 @@ and a new ioredis asks only one of them. Its sums would fail for good on a healt
 An independent check confirmed the price: an ioredis with a whole list from other nodes was refused until its seventh refresh happened to reach the stand-in. Nothing tells it from one that has dropped a master, so the rule stays,
 and `known_bug_15_a_client_that_has_reloaded_its_list_elsewhere_is_served_in_the_end` shows it. A stall of any node also starts the 30 s of `ERR` anew, for every client.
 
+Nodes could also tell each other which hosts they have given a whole list, and refuse a host until one of them has. That would serve the ioredis above, and refuse a lone client that keeps its old list.
+It is not exact either, since A and B share an address in the argument: B's request for the list clears A. It needs a new message between nodes and a record of hosts that outlasts restarts, and no time was left to build it.
+The two `known_bug_15_…` tests show why one node cannot do it alone. In each, a connection that has been refused asks again, and the node has given its host no list in between. One must be served and the other refused.
+
 The plain address is exact. A sum can still be short in these cases:
 
 - The client goes on, or starts again, with its old list after an error. Only the node that gave the list can tell, until it restarts, or a stand-in to which it has stayed connected.

@@ -52,6 +52,8 @@ pub struct Profile {
     pub name: Bytes,
     pub library: String,
     pub library_version: String,
+    /// It has sent a command whose name begins in lower case.
+    pub writes_lower_case: bool,
     /// `READONLY` sets this.
     pub allows_stale_reads: bool,
     /// `WB.HOLD` sets this. Until then the user's hold applies.
@@ -87,12 +89,27 @@ impl Profile {
             name: Bytes::new(),
             library: String::new(),
             library_version: String::new(),
+            writes_lower_case: false,
             allows_stale_reads: false,
             hold: None,
             is_strict: false,
             is_muted: false,
             transaction: Transaction::default(),
         }
+    }
+
+    pub fn is_go_redis(&self) -> bool {
+        self.library.starts_with("go-redis")
+    }
+
+    /// go-redis may give no name, but it spells all its commands in lower case, which few other clients do.
+    pub fn may_be_go_redis(&self) -> bool {
+        self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
+    }
+
+    /// Whether it names a library that gives one connection to many callers at once.
+    pub fn is_shared(&self) -> bool {
+        ["ioredis", "node-redis", "Lettuce"].iter().any(|name| self.library.starts_with(name))
     }
 
     pub fn user_name(&self) -> &[u8] {

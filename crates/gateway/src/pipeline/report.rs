@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Traffic {
     /// Nothing has come for a [`PAUSE`](super::PAUSE), and everything before that has been parsed.
     pub has_paused: bool,
+    /// It has been silent for as long in the middle of a command.
+    pub has_paused_in_command: bool,
     /// The last time at which input came, or may have.
     pub last_heard: Duration,
     /// Some input has reached the machine, and has not been parsed.

@@ -29,7 +29,7 @@ fn a_redirect_is_not_taken_back_for_a_failure_behind_it() {
     rig.send(client, &format!("INCR {SECOND}\r\nINCR {FIRST}\r\n{barred}"));
     assert!(rig.wait(client, 1).is_empty());
     rig.count(NEAR[1], 1);
-    assert_eq!(rig.wait(client, 100), [":1", "-MOVED", "+OK", "+QUEUED", "-TRYAGAIN"]);
+    assert_eq!(rig.wait(client, 600), [":1", "-MOVED", "+OK", "+QUEUED", "-TRYAGAIN"]);
 }
 
 const ONCE: &str = "WB.ONCE bar INCR bar\r\n";
@@ -101,15 +101,15 @@ fn known_bug_13_a_once_follows_a_redirect_however_long_its_pipeline_pauses() {
 /// It would hand a `TRYAGAIN` to its caller, and its pool gives one connection to many of those in turn.
 #[test]
 fn go_redis_is_refused_nothing_behind_a_redirect_though_it_has_never_pipelined() {
-    for follower in [ONCE, "PUBLISH bar news\r\n"] {
-        let (mut rig, client) = start();
-        for (command, reply) in [
-            ("CLIENT SETINFO LIB-NAME go-redis(,go1.23)\r\n", "+OK"),
-            ("INCR bar\r\n", "-MOVED"),
-            (follower, "-MOVED"),
-        ] {
-            rig.send(client, command);
-            assert_eq!(rig.wait(client, 100), [reply], "{command}");
+    for greeting in ["CLIENT SETINFO LIB-NAME go-redis(,go1.23)\r\n", "select 0\r\n"] {
+        for follower in [ONCE, "PUBLISH bar news\r\n"] {
+            let (mut rig, client) = start();
+            for (command, reply) in
+                [(greeting, "+OK"), ("INCR bar\r\n", "-MOVED"), (follower, "-MOVED")]
+            {
+                rig.send(client, command);
+                assert_eq!(rig.wait(client, 100), [reply], "{command}");
+            }
         }
     }
 }
@@ -180,8 +180,7 @@ fn a_once_stops_following_once_something_else_is_refused() {
         rig.send(client, &format!("MGET {FIRST} {SECOND}\r\n{ONCE}"));
         rig.wait(client, millis)
     };
-    assert_eq!(send(400), ["-TRYAGAIN"; 2]);
-    assert_eq!(send(200), ["-TRYAGAIN"; 2]);
+    assert_eq!([send(400), send(600)].concat(), ["-TRYAGAIN"; 4]);
     assert_eq!(send(200), [""; 0], "the read should have been sent to the shards");
 }
 
@@ -191,9 +190,10 @@ fn is_served_behind_a_refusal(lose_home: fn(&mut Rig), late_by: u64) -> bool {
     rig.wait(client, 400);
     lose_home(&mut rig);
     rig.send(client, ONCE);
-    assert_eq!(rig.wait(client, late_by), ["-TRYAGAIN"]);
+    let mut replies = rig.wait(client, late_by);
     rig.send(client, ONCE);
-    rig.wait(client, 100);
+    replies.extend(rig.wait(client, 600));
+    assert_eq!(replies[0], "-TRYAGAIN");
     has_written_to_first_shard(&rig)
 }
 
@@ -209,6 +209,88 @@ fn a_redirect_with_no_fault_keeps_a_slot_refused_for_half_a_second() {
     for (late_by, passes) in [(50, false), (450, false), (750, true)] {
         assert_eq!(is_served_behind_a_refusal(stop_home, late_by), passes, "{late_by} ms");
     }
+}
+
+/// Returns a connection whose first write is refused only because the home has stopped behind a redirect.
+fn refused_with_no_fault() -> (Rig, ClientId) {
+    let (mut rig, client) = sent_away();
+    stop_home(&mut rig);
+    rig.send(client, ONCE);
+    (rig, client)
+}
+
+#[test]
+fn a_slow_pipeline_has_no_hole_behind_a_refusal_with_no_fault() {
+    for pause in [25, 100, 450] {
+        let (mut rig, client) = refused_with_no_fault();
+        let mut replies = Vec::new();
+        for _ in 0..19_000 / pause {
+            replies.extend(rig.wait(client, pause));
+            rig.send(client, ONCE);
+        }
+        replies.extend(rig.wait(client, 600));
+        assert!(!has_written_to_first_shard(&rig), "pauses of {pause} ms left a hole");
+        assert_eq!(replies.len() as u64, 1 + 19_000 / pause);
+    }
+}
+
+/// As [`refused_with_no_fault`], for a library whose callers share the connection. It then sends these pieces in turn,
+/// 30 ms apart. Returns after how many milliseconds a write gets through, if one does within 5 s.
+fn shared_connection_is_served_after(pieces: &[&str]) -> Option<usize> {
+    let (mut rig, client) = sent_away();
+    rig.send(client, "CLIENT SETINFO LIB-NAME ioredis\r\n");
+    stop_home(&mut rig);
+    rig.send(client, ONCE);
+    let mut times = (0..5000).step_by(30).zip(pieces.iter().cycle());
+    let served = times.find(|(_, piece)| {
+        rig.send(client, piece);
+        rig.wait(client, 30);
+        has_written_to_first_shard(&rig)
+    });
+    served.map(|(millis, _)| millis)
+}
+
+#[test]
+fn a_shared_connection_is_refused_for_half_a_second_with_no_fault() {
+    assert!(shared_connection_is_served_after(&[ONCE]).is_some_and(|it| (500..700).contains(&it)));
+}
+
+/// To the node, these are the callers of the test above.
+#[test]
+#[should_panic(expected = "bug 13")]
+fn known_bug_13_a_shared_connection_has_no_hole_behind_a_redirect_if_it_pauses_between_commands() {
+    let served = shared_connection_is_served_after(&[ONCE]);
+    assert!(served.is_none(), "bug 13: the tail passed the refusal");
+}
+
+#[test]
+fn a_shared_connection_has_no_hole_behind_a_redirect_if_its_uplink_is_slow() {
+    let (start, rest) = ONCE.split_at(5);
+    assert_eq!(shared_connection_is_served_after(&[start, rest]), None);
+}
+
+/// Its second write comes while the refusal of the first is held back, which shows that it pipelines.
+#[test]
+fn a_pipeline_whose_writes_come_one_by_one_has_no_hole_behind_a_refusal_with_no_fault() {
+    let (mut rig, client) = start();
+    rig.increment(client, FIRST);
+    assert_eq!(rig.wait(client, 100), ["-MOVED"]);
+    stop_home(&mut rig);
+    for _ in 0..20 {
+        rig.increment(client, FIRST);
+        rig.wait(client, 100);
+    }
+    assert!(!has_written_to_first_shard(&rig));
+}
+
+#[test]
+fn a_client_that_waits_for_its_replies_is_refused_once_with_no_fault() {
+    let (mut rig, client) = refused_with_no_fault();
+    let reply = (0..600).find_map(|_| rig.wait(client, 1).pop());
+    assert_eq!(reply.unwrap(), "-TRYAGAIN");
+    rig.send(client, ONCE);
+    rig.wait(client, 100);
+    assert!(has_written_to_first_shard(&rig));
 }
 
 /// To the node, this client has read its refusal and sends the write again.

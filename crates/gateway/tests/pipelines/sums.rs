@@ -202,6 +202,14 @@ fn a_refused_sum_invites_no_repeat_of_a_write_behind_it() {
     }
 }
 
+#[test]
+fn a_refused_sum_keeps_its_text_for_a_client_that_may_be_go_redis() {
+    let mut rig = former_stand_in();
+    let client = connect(&mut rig);
+    rig.send(client, "dbsize\r\n");
+    assert!(rig.listen(client, 50).starts_with("-CLUSTERDOWN\ta node"));
+}
+
 /// To the node, this client has reloaded its list from another node, as it was told to.
 #[test]
 #[should_panic(expected = "bug 15")]

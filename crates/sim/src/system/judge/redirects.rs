@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{SLOTS, slot_of};
 
-use super::contract::{has_lapsed, is_pipelined};
+use super::contract::{CUT_LASTS_MAX, has_lapsed, is_pipelined};
 use super::model::Model;
 use super::ownership::believed_owners;
 use crate::system::history::{Answer, Ask, Call, CallId};
@@ -26,7 +26,7 @@ const REDIRECT_LASTS: Duration = Duration::from_millis(750);
 /// A node leaves a socket unread once this much of its input is waiting.
 const BACKLOG_BYTES: usize = 64 << 10;
 
-/// A write that is refused behind a redirect cuts its pipeline for a second.
+/// A write that is refused behind a redirect cuts its pipeline until its client has been idle for this long, at most.
 const CUT_LASTS: Duration = Duration::from_millis(1250);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
@@ -109,7 +109,13 @@ pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
     // A cut cannot end while input waits behind a blocking pop.
     let pops = earlier().filter(|it| it.ask.timeout().is_some());
     let blocked = pops.map(|it| it.answered().min(call.sent).saturating_sub(it.sent.max(since)));
-    call.sent.saturating_sub(since) < CUT_LASTS + blocked.sum::<Duration>()
+    let later = earlier().take_while(|it| it.answered() >= since).collect::<Vec<_>>();
+    let extend = |until: Duration, it: &&Call| {
+        if it.sent < until + CUT_LASTS { until.max(it.answered()) } else { until }
+    };
+    let busy_until = later.iter().filter(|it| it.answer.is_some()).rfold(since, extend);
+    call.sent < busy_until + CUT_LASTS
+        && call.sent.saturating_sub(since) < CUT_LASTS_MAX + blocked.sum::<Duration>()
 }
 
 fn is_behind_redirect(call: &Call) -> bool {
