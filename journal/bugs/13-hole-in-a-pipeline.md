@@ -73,13 +73,13 @@ A pipeline that came slowly, with pauses of 20 ms, then had a hole after half a 
 A client that waits for its replies gets one error, half a second late, and is then served. redis-py got 1 error in place of 12. One that sends its writes one by one shows that it pipelines while the first refusal is held.
 
 We tried that for every client. In one of two runs of ioredis and node-redis through five moves, a node went on refusing a slot for over 13 s, as it would for 20 s to any shared connection.
-So ioredis, node-redis and Lettuce keep the short pause, if they give their names. They write a pipeline at once, so only the network can spread it out, and that seldom stops exactly between two commands.
-A stall of 20 ms in the middle of a command therefore brings the longer rule back. The simulator's clients give no name and may never be silent, so its judge allows these refusals until a connection has been idle for 1.25 s.
+So ioredis, node-redis and Lettuce keep the short pause. So does a client that gives no name and writes in lower case, as an old ioredis does. They write a pipeline at once, so only the network can spread it out, and that seldom stops exactly between two commands.
+A stall of 20 ms in the middle of a command therefore brings the longer rule back. The simulator's clients are none of those, and may never be silent, so its judge allows these refusals until a connection has been idle for 1.25 s.
 
 Three cases are left. In each, the node sees the same from a client that has repeated the redirected command and from one that is still sending.
 
 - A pipeline pauses for half a second behind such a refusal, and gets a hole. To refuse it for 10 s would fail every pooled connection for as long, with no fault.
-- A pipeline of those three libraries pauses for 20 ms, only ever between commands, once half a second has passed.
+- A pipeline of one of those clients pauses for 20 ms, only ever between commands, once half a second has passed.
 - A command that cannot be redirected comes half a second after the last `MOVED`, and passes it. To refuse it for longer would fail a `WATCH` for as long after each move, and every write after a polite stop.
 Only a node that never redirects would be exact. ioredis and redis-py reload their slots on `MOVED`, so by default they would then keep an old list of masters for good, which makes [bug 15](15-short-scans-and-early-nil.md) common.
 
@@ -112,7 +112,7 @@ go-redis retries no `TRYAGAIN` by itself, and `redis.IsTryAgainError` does not k
 
 A client with no name that writes in lower case gets a tab behind the code of a pipeline's first error, and on the cluster address no reason for it.
 
-With no fault, a write that is refused behind a `MOVED` is answered up to 0.75 s late, and so is all behind it. On a shared connection of any other library than those three, its slot can stay refused for 20 s.
+With no fault, a write that is refused behind a `MOVED` is answered up to 0.75 s late, and so is all behind it. On a shared connection that is not recognised as such, its slot can stay refused for 21 s, where it was half a second. That takes a write which cannot be redirected, within half a second of a `MOVED`.
 
 A cluster client that pipelines `WB.ONCE`, `PUBLISH` or watched transactions returns to the direct route only when it refreshes its slots.
 

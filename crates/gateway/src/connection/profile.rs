@@ -102,14 +102,19 @@ impl Profile {
         self.library.starts_with("go-redis")
     }
 
-    /// go-redis may give no name, but it spells all its commands in lower case, which few other clients do.
     pub fn may_be_go_redis(&self) -> bool {
-        self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
+        self.is_go_redis() || self.may_hide_its_library()
     }
 
-    /// Whether it names a library that gives one connection to many callers at once.
-    pub fn is_shared(&self) -> bool {
-        ["ioredis", "node-redis", "Lettuce"].iter().any(|name| self.library.starts_with(name))
+    /// Whether its library may give one connection to many callers at once.
+    pub fn may_be_shared(&self) -> bool {
+        let is_named = |name: &&str| self.library.starts_with(name);
+        ["ioredis", "node-redis", "Lettuce"].iter().any(is_named) || self.may_hide_its_library()
+    }
+
+    /// go-redis and ioredis may give no name, but they spell their commands in lower case, which few others do.
+    fn may_hide_its_library(&self) -> bool {
+        self.library.is_empty() && self.writes_lower_case
     }
 
     pub fn user_name(&self) -> &[u8] {

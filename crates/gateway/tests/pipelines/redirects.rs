@@ -234,11 +234,13 @@ fn a_slow_pipeline_has_no_hole_behind_a_refusal_with_no_fault() {
     }
 }
 
+const IOREDIS: &str = "CLIENT SETINFO LIB-NAME ioredis\r\n";
+
 /// As [`refused_with_no_fault`], for a library whose callers share the connection. It then sends these pieces in turn,
 /// 30 ms apart. Returns after how many milliseconds a write gets through, if one does within 5 s.
-fn shared_connection_is_served_after(pieces: &[&str]) -> Option<usize> {
+fn shared_connection_is_served_after(greeting: &str, pieces: &[&str]) -> Option<usize> {
     let (mut rig, client) = sent_away();
-    rig.send(client, "CLIENT SETINFO LIB-NAME ioredis\r\n");
+    rig.send(client, greeting);
     stop_home(&mut rig);
     rig.send(client, ONCE);
     let mut times = (0..5000).step_by(30).zip(pieces.iter().cycle());
@@ -252,21 +254,24 @@ fn shared_connection_is_served_after(pieces: &[&str]) -> Option<usize> {
 
 #[test]
 fn a_shared_connection_is_refused_for_half_a_second_with_no_fault() {
-    assert!(shared_connection_is_served_after(&[ONCE]).is_some_and(|it| (500..700).contains(&it)));
+    for greeting in [IOREDIS, "ping\r\n"] {
+        let served = shared_connection_is_served_after(greeting, &[ONCE]);
+        assert!(served.is_some_and(|it| (500..700).contains(&it)), "{greeting}: {served:?}");
+    }
 }
 
 /// To the node, these are the callers of the test above.
 #[test]
 #[should_panic(expected = "bug 13")]
 fn known_bug_13_a_shared_connection_has_no_hole_behind_a_redirect_if_it_pauses_between_commands() {
-    let served = shared_connection_is_served_after(&[ONCE]);
+    let served = shared_connection_is_served_after(IOREDIS, &[ONCE]);
     assert!(served.is_none(), "bug 13: the tail passed the refusal");
 }
 
 #[test]
 fn a_shared_connection_has_no_hole_behind_a_redirect_if_its_uplink_is_slow() {
     let (start, rest) = ONCE.split_at(5);
-    assert_eq!(shared_connection_is_served_after(&[start, rest]), None);
+    assert_eq!(shared_connection_is_served_after(IOREDIS, &[start, rest]), None);
 }
 
 /// Its second write comes while the refusal of the first is held back, which shows that it pipelines.
