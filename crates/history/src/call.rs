@@ -199,7 +199,7 @@ impl Answer {
     pub fn code(&self) -> Option<&str> {
         match self {
             _ if self.is_disguised_refusal() => Some("TRYAGAIN"),
-            Answer::Error(text) => text.split(' ').next(),
+            Answer::Error(text) => text.split([' ', '\t']).next(),
             _ => None,
         }
     }

@@ -52,7 +52,7 @@ pub struct Profile {
     pub name: Bytes,
     pub library: String,
     pub library_version: String,
-    /// It has sent a command whose name begins in lower case.
+    /// It has sent a command whose name has no capitals.
     pub writes_lower_case: bool,
     /// `READONLY` sets this.
     pub allows_stale_reads: bool,
