@@ -30,7 +30,6 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
 - **Half of a shard's replicas whose clocks keep gaining alike** [can end its lives early](bugs/17-lives-ended-early.md) by nearly all that they gain, though they are a minority of the nodes.
 - **An excused start whose wall clocks are all ahead** [ends lives by them](bugs/17-lives-ended-early.md).
 - **A leap of under 0.3 s that fewer than half of a shard's replicas have seen** [ends lives early](bugs/new-more-ends-of-lives.md).
-- **`EXEC` can [miss a change](bugs/new-needless-abort-drops-a-job.md)** that `form` or old disks have erased since its `WATCH`.
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.

@@ -49,20 +49,28 @@ pub struct Watch {
     pub stamp: Option<Time>,
     /// The stamp of the shard's last envelope.
     pub began: Time,
+    /// The order time of the read, which in a quiet shard is much later.
+    pub read_at: Time,
 }
 
 impl Watch {
     /// The reply to an [`Op::Stamp`].
-    pub fn reply(is_present: bool, began: Time) -> Reply {
-        Reply::Array([is_present.into(), began.nanos().cast_signed()].map(Reply::Integer).into())
+    pub fn reply(is_present: bool, began: Time, read_at: Time) -> Reply {
+        let [began, read_at] = [began, read_at].map(|it| it.nanos().cast_signed());
+        Reply::Array([is_present.into(), began, read_at].map(Reply::Integer).into())
     }
 
     /// From that reply, encoded, and the stamp of its answer.
     pub fn from_answer(key: Bytes, reply: &[u8], stamp: Time) -> Option<Watch> {
         let Reply::Array(parts) = Reply::decode(reply).ok()??.0 else { return None };
-        let [Reply::Integer(is_present), Reply::Integer(began)] = parts[..] else { return None };
+        let [Reply::Integer(is_present), Reply::Integer(began), Reply::Integer(read_at)] =
+            parts[..]
+        else {
+            return None;
+        };
+        let [began, read_at] = [began, read_at].map(|it| Time::from_nanos(it.cast_unsigned()));
         let stamp = (is_present != 0).then_some(stamp);
-        Some(Watch { key, stamp, began: Time::from_nanos(began.cast_unsigned()) })
+        Some(Watch { key, stamp, began, read_at })
     }
 }
 
@@ -115,6 +123,7 @@ impl Op {
                     encode_varint(watch.stamp.is_some().into(), &mut out);
                     watch.stamp.inspect(|stamp| encode_varint(stamp.nanos(), &mut out));
                     encode_varint(watch.began.nanos(), &mut out);
+                    encode_varint(watch.read_at.nanos(), &mut out);
                 }
                 encode_varint(commands.len() as u64, &mut out);
                 commands.iter().for_each(|args| put_args(args, &mut out));
@@ -230,6 +239,7 @@ impl Op {
                             _ => Some(Time::from_nanos(decode_varint(input)?)),
                         },
                         began: Time::from_nanos(decode_varint(input)?),
+                        read_at: Time::from_nanos(decode_varint(input)?),
                     })
                 })?;
                 Op::Transaction { watches, commands: get_commands(input)? }
@@ -396,7 +406,7 @@ mod tests {
         let args: Args = ["rpush", "jobs", ""].into_iter().map(Bytes::from).collect();
         let once = Once { id: "id".into(), digest: "digest".into() };
         let watches = [None, Some(Time::ZERO)]
-            .map(|stamp| Watch { key: "key".into(), stamp, began: Time::MAX })
+            .map(|stamp| Watch { key: "key".into(), stamp, began: Time::ZERO, read_at: Time::MAX })
             .to_vec();
         vec![
             Op::Command(args.clone()),

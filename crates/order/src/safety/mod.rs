@@ -71,6 +71,7 @@ pub struct Core {
     barriers: Barriers,
     sealings: Sealings,
     is_cleared: bool,
+    uptime: Option<start::Uptime>,
 
     // The caller sets these two. Any value is safe.
     head_start: Duration,
@@ -170,6 +171,7 @@ impl Core {
             barriers: Barriers::default(),
             sealings: Sealings::default(),
             is_cleared: false,
+            uptime: None,
             head_start: Duration::ZERO,
             deaf_to: 0,
             disk: Disk::default(),

@@ -2,12 +2,121 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::Plan;
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::{Crash, Plan, Verdict, World};
 
 use crate::lives::Scene;
+use crate::old_disks;
 use crate::script::{Script, millis, read, write};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A connection that watches one key.
+struct Watcher(usize);
+
+impl Watcher {
+    fn new(world: &mut World, node: usize, key: &str) -> Watcher {
+        let watcher = Watcher(world.connect(node, Reads::Linearizable, Duration::ZERO));
+        assert_eq!(watcher.ask(world, &[&format!("WATCH {key}")]), "OK");
+        watcher
+    }
+
+    fn ask(&self, world: &mut World, commands: &[&str]) -> String {
+        let asks = commands.iter().map(|&it| Ask::Setting(it.into()));
+        let last = world.send(self.0, asks.collect()).end - 1;
+        assert!(world.run_until(10 * SECOND, |it| it.unanswered(self.0) == 0).unwrap());
+        world.history.calls[last].answer.as_ref().unwrap().1.to_string()
+    }
+
+    fn exec(self, world: &mut World, key: &str) -> &'static str {
+        match self.ask(world, &["MULTI", &format!("SET {key} mine"), "EXEC"]) {
+            answer if answer.contains("OK") => "ran",
+            answer if answer.contains("can no longer tell") => "error",
+            answer => panic!("EXEC has answered {answer}"),
+        }
+    }
+}
+
+fn settle(world: &mut World) -> Verdict {
+    world.wait_until_whole()?;
+    world.run_for(3 * SECOND)
+}
+
+/// The watcher's node is one of shard 1, and runs throughout.
+#[test]
+fn no_watch_outlasts_a_change_that_other_disks_have_erased() -> Verdict {
+    for regions in 1..=4 {
+        for disks in ["from before the watch", "from after it", "formed again"] {
+            let mut scene = old_disks::Scene::new(Plan::new(2, regions))?;
+            let (key, node) = (format!("{}key", scene.tag()), scene.world.file().hosts(1)[0]);
+            let before = scene.world.copy_shard(0);
+            let watcher = Watcher::new(&mut scene.world, node, &key);
+            scene.expect(0, "RPUSH LIST c", "3")?;
+            scene.world.run_for(SECOND)?;
+            let after = scene.world.copy_shard(0);
+            scene.expect(0, &format!("SET {key} theirs"), "OK")?;
+            let earlier = match disks {
+                "from before the watch" => before,
+                "from after it" => after,
+                _ => scene.world.formed(0),
+            };
+            scene.restart_with(0, earlier);
+            settle(&mut scene.world)?;
+            let later = Watcher::new(&mut scene.world, node, &key);
+            assert_eq!(watcher.exec(&mut scene.world, &key), "error", "{disks}, {regions}");
+            assert_eq!(later.exec(&mut scene.world, &key), "ran", "{disks}, {regions}");
+        }
+    }
+    Ok(())
+}
+
+/// The watch begins as soon as the new shard serves, and no replica of that time is left at its end.
+#[test]
+fn a_watch_outlasts_a_restart_of_each_replica_in_turn() -> Verdict {
+    for (regions, is_polite) in [(2, true), (3, true), (4, true), (4, false), (5, false)] {
+        let plan = Plan::new(2, regions);
+        let key = format!("{}key", plan.tags(0).next().unwrap());
+        let world = &mut World::new(plan, 1);
+        world.wait_until_whole()?;
+        let watcher = Watcher::new(world, world.file().hosts(1)[0], &key);
+        // Its uptime is then a minute short.
+        world.freeze(world.file().hosts(0)[1], 60 * SECOND);
+        world.run_for(61 * SECOND)?;
+        for node in world.file().hosts(0).to_vec() {
+            settle(world)?;
+            if is_polite {
+                world.leave(node);
+                assert!(world.run_until(60 * SECOND, |it| !it.is_up(node))?);
+            } else {
+                world.crash(node, Crash::Kill);
+            }
+            world.start(node);
+        }
+        settle(world)?;
+        assert_eq!(watcher.exec(world, &key), "ran", "{regions} regions");
+    }
+    Ok(())
+}
+
+/// That shard has started cold since the `WATCH`, but had no slot then.
+#[test]
+fn a_watch_outlasts_a_move_to_a_shard_that_is_younger() -> Verdict {
+    let mut scene = old_disks::Scene::resizable(old_disks::plan(1))?;
+    let key = format!("{}key", scene.tag());
+    let [first, second] = [0, 1].map(|node| Watcher::new(&mut scene.world, node, &key));
+    assert_eq!(scene.grow()?, 1);
+    scene.move_and_pop()?;
+    assert_eq!(first.ask(&mut scene.world, &["MULTI", "EXEC"]), "[]");
+
+    // From now on it has something to lose.
+    let earlier = scene.world.copy_shard(1);
+    scene.expect(0, &format!("SET {key} theirs"), "OK")?;
+    scene.restart_with(1, earlier);
+    settle(&mut scene.world)?;
+    assert_eq!(second.exec(&mut scene.world, &key), "error");
+    Ok(())
+}
 
 /// arq takes an abort to mean that its job is already queued, and so never queues it.
 #[test]

@@ -30,6 +30,13 @@ impl Rig {
         self.restart();
     }
 
+    pub(super) fn hear_of_cold_start(&mut self, time: Time) {
+        self.time += SECOND;
+        let payload = Payload { cold_start: Some(time), ..Payload::default() };
+        self.state.apply(self.time, payload.encode_to_vec().into());
+        self.restart();
+    }
+
     pub(super) fn back_up(&self) -> Backup {
         Backup(self.state.keyspace.clone(), self.state.tables.clone(), self.next_seqs.clone())
     }
@@ -157,17 +164,29 @@ fn no_watch_outlasts_the_restore_of_a_shard_that_the_backup_lacks() {
     let share = layout.share(ShardId(1), SlotSet::all());
     let read = |_, _: &_| Ok::<_, ()>((keyspace.clone(), tables.clone()));
     let (_, _, restored) = share.assemble(tables.stamp, read).unwrap();
-    assert!(restored.has_gone_back_since(watch.began));
+    assert!(restored.has_gone_back_since(watch.read_at));
 }
 
 #[test]
-#[should_panic(expected = "a change was missed")]
-fn known_bug_no_watch_outlasts_a_return_to_old_disks() {
+fn no_watch_outlasts_a_return_to_old_disks() {
     let mut rig = Rig::new();
     rig.run("set {b}other 1");
     let (Backup(keyspace, tables, next_seqs), watch) = (rig.back_up(), rig.watch("{b}key"));
     rig.run("set {b}key 1");
     rig.state.replace(keyspace, tables);
     rig.next_seqs = next_seqs;
-    assert_ne!(rig.exec(&watch), "ran", "a change was missed");
+    // The shard serves a `WATCH` before its first envelope.
+    let started = rig.time;
+    rig.time += SECOND;
+    let later = rig.watch("{b}key");
+    rig.hear_of_cold_start(started);
+    assert_eq!([&watch, &later].map(|it| rig.exec(it)), ["error", "ran"]);
+}
+
+#[test]
+fn a_cold_start_that_is_dated_in_the_future_ends_no_later_watch() {
+    let mut rig = Rig::new();
+    rig.hear_of_cold_start(Time::MAX);
+    let watch = rig.watch("{b}key");
+    assert_eq!(rig.exec(&watch), "ran");
 }
