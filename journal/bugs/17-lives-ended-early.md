@@ -17,6 +17,11 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 
 **Still open.**
 
+- **With no fault, a move in a pipeline across shards can put a job on a list whose time is up.** The move reaches its node just before that time, so its gateway waits for nothing, and its shard does not check it. The job is pushed just after,
+  and is ordered first. In Redis it would have begun a new list, though one that was pushed a moment sooner would have gone with the old. A script or transaction there can do the same, and so can a write that has come back and is no longer checked.
+  Real processes that aimed at this moment lost 106 and 29 jobs of 768, with round trips of 4 and 60 ms. Rejecting such a write has failed before, with `TRYAGAIN` for sound clients, and ending the key by the write's stamp would end lives early.
+  Keeping every move to its shard would cost a commit for each change of shard. A replica might instead hold the batch back until its keys have ended, and no time was left to try that.
+  See `known_bug_17_so_does_a_job_that_overtakes_a_move_in_a_pipeline_across_shards`, in `crates/sim/tests/cluster/due_keys.rs`.
 - **A frozen author that restarts is still believed if too few replicas can say whether its write was acknowledged**, as when a peer dies just after that start. The same disks and readings follow from a sound author that gave a lock
   with that peer's vote and then lost power, and doubting it would put that lock off by the whole outage. It is also believed in a shard's only replica, and a replica that restarts forgets a lateness of under 0.1 s.
   See `known_bug_17_nor_one_if_a_peer_dies_as_that_author_restarts`, in `crates/machine/src/state/tests/lives.rs`.
@@ -86,6 +91,10 @@ An independent check tried this rule across moves, failovers, narrow links, over
 A review of that repair still lost a job, with no fault. A pop of two lists stood between two moves, and took what the first had just brought to its other list, so the second was woken unchecked. No forecast of the line is exact,
 since a pop can also be refused. So each move's destination is checked again as it is woken, and if that is due, its gateway sends it again. That costs the move a commit or two, in which a pop behind it may get the job.
 See `so_does_one_whose_move_is_reached_only_by_what_an_earlier_one_does`.
+
+An independent check ran that on real processes, with random lines of blocked moves, short lives, scripts, transactions and `WB.ONCE`. With round trips of 4 ms, 6 of 2,519 jobs were still lost, and none of 2,829 over the default links.
+A move that had been sent twice before it parked was not checked when it was sent again, since its gateway went by what it had learnt then. A pop that comes back from its place in line now counts as new.
+See `so_does_one_whose_move_had_been_sent_again_before_it_parked`.
 
 It also measured the wait behind a stalled shard. Of pipelines that began with a write to that shard, one that was sent 0.3 s into the stall had its writes to sound shards refused too, after 1 s.
 Before the rule, that one's were applied, and those of one at 0.6 s were refused. Once the shard was known to be out, they succeeded at once, as before.

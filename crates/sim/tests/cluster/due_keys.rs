@@ -19,7 +19,12 @@ struct Stage {
 impl Stage {
     /// It has a list, `@list`, with the item `old`. No witness delays a command until the list is gone.
     fn new() -> Stage {
-        let scene = Scene::new(Plan { reads: ReadProof::Local, ..Plan::new(2, 4) });
+        Stage::at_distance(Plan::new(2, 4).distance)
+    }
+
+    /// Over short links, a key is due for longer than a write takes.
+    fn at_distance(distance: f64) -> Stage {
+        let scene = Scene::new(Plan { reads: ReadProof::Local, distance, ..Plan::new(2, 4) });
         let tags = [0, 1].map(|it| scene.0.plan().tags(it).next().unwrap().to_string());
         let mut stage = Stage { scene, tags };
         stage.ask("RPUSH @list old");
@@ -212,6 +217,45 @@ fn so_does_one_whose_move_is_reached_only_by_what_an_earlier_one_does() {
     stage.answers(calls);
     assert_eq!(stage.answers(last), ["new"]);
     assert!(stage.has_only_the_new_item());
+}
+
+/// What its gateway had learnt of due keys before the move parked says nothing of those that have come due since.
+#[test]
+fn so_does_one_whose_move_had_been_sent_again_before_it_parked() {
+    for pause in [500, 513, 527, 540] {
+        let mut stage = Stage::at_distance(0.01);
+        stage.send(1, &["BLMOVE @jobs @urgent LEFT RIGHT 0"]);
+        stage.scene.wait(10);
+        stage.send(1, &["BLPOP @urgent @jobs 0"]);
+        stage.let_time_run_out();
+        let last = stage.send(0, &["BLMOVE @jobs @list LEFT RIGHT 0"]);
+        stage.scene.wait(pause);
+        stage.ask("RPUSH @list old");
+        stage.let_time_run_out();
+        let calls = stage.send(0, &["RPUSH @jobs first new"]);
+        stage.answers(calls);
+        assert_eq!(stage.answers(last), ["new"]);
+        assert!(stage.has_only_the_new_item(), "after {pause} ms");
+    }
+}
+
+/// The move comes just before the list's time is up, and its shard does not check it. The push comes after, and passes it.
+#[test]
+#[should_panic(expected = "bug 17")]
+fn known_bug_17_so_does_a_job_that_overtakes_a_move_in_a_pipeline_across_shards() {
+    for (before, lag) in (1..=20).flat_map(|before| (1..=3).map(move |lag| (before, lag))) {
+        let mut stage = Stage::at_distance(0.01);
+        stage.ask("PEXPIRE @list 500");
+        stage.scene.wait(500 - before - lag);
+        let moves = stage.send(0, &["LMOVE @jobs @list LEFT RIGHT", "SET %key 1"]);
+        stage.scene.wait(lag);
+        stage.scene.0.stall_thread(0, Side::Gateway, millis(before + 6));
+        stage.scene.wait(before + 2);
+        let calls = stage.send(1, &["RPUSH @jobs new"]);
+        stage.answers(calls);
+        let has_moved = stage.answers(moves)[0] == "new";
+        assert_eq!(stage.has_only_the_new_item(), has_moved, "bug 17: the job went with the list");
+    }
 }
 
 /// A gateway reckons the time from its replica's last status, and a new script makes the replica send one.
