@@ -9,6 +9,8 @@ The metric `waybill_writable_shards` comes from the gateway, and does not have t
 `--can-stop` did not know the rule either. Where a shard of one replica shares a region with shards of several, it said that it was safe to stop all of that replica's neighbours.
 
 **Fix.** The report says that the replica is halted, and `status` counts it as cut off. `--can-stop` asks its other neighbours, and needs enough that run.
+An independent check killed, stopped and paused neighbours in regions of two, three and five, and `status` agreed with what clients got. But the metrics and `INFO` still said that the replica had a majority, and that its lane took writes.
+`waybill_replica_hears_majority`, `waybill_lane_open` and the `majority` of `INFO` now say 0.
 
 **Cost.** None.
 

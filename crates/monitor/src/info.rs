@@ -87,7 +87,7 @@ fn describe(replica: &Replica) -> (String, String) {
         "lane={lane},term={},open={},majority={},lanes_open={},lanes={},lag_ms={:.0}",
         lanes[*lane].term,
         u8::from(replica.is_open()),
-        u8::from(replica.hears_majority),
+        u8::from(replica.is_in_touch()),
         lanes.iter().filter(|lane| lane.is_open).count(),
         lanes.len(),
         replica.lag_ms.unwrap_or(-1.0),

@@ -129,8 +129,7 @@ impl<'a> Shard<'a> {
     }
 
     pub fn has_majority(&self) -> bool {
-        self.replicas().any(|it| it.hears_majority && !it.is_halted)
-            || self.sound() >= self.majority()
+        self.replicas().any(Replica::is_in_touch) || self.sound() >= self.majority()
     }
 
     /// Whether it waits for `form`: as far as can be seen it has never run, and too few of its
@@ -181,7 +180,7 @@ fn by_its_own_word(replica: &Replica, least_lag_ms: f64) -> State {
         Phase::Leaving => State::Leaving,
         Phase::Starting if replica.disk.transfer.is_some() => State::Healing,
         Phase::Starting => State::Starting,
-        _ if !replica.hears_majority || replica.is_halted => State::CutOff,
+        _ if !replica.is_in_touch() => State::CutOff,
         Phase::CatchingUp => State::Healing,
         Phase::Running if replica.lag_ms.is_none_or(|lag| lag > least_lag_ms + LAG_MAX_MS) => {
             State::Healing

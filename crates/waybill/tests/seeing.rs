@@ -91,6 +91,11 @@ fn an_only_replica_that_hears_none_of_its_region_is_not_called_writable() {
     cluster.kill("us-east-2").unwrap();
     let why = "us-east-0: too few neighbours bear out its clock";
     await_status(&cluster, 2, &["0 of 3 shards writable", "shard 0: us-east is cut off", why]);
+    eventually("its metrics to say the same", || {
+        let metrics = get(&cluster, "us-east-0", "/metrics").1;
+        let gauges = ["lane_open", "replica_hears_majority"].map(|it| metric(&metrics, it, ""));
+        (gauges == [0.0; 2]).then_some(())
+    });
 
     cluster.start("us-east").unwrap();
     await_status(&cluster, 1, &["3 of 3 shards writable"]);
