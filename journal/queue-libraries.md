@@ -66,3 +66,4 @@ A second push is a second job, as on Redis, and [Sidekiq's page](../docs/librari
 
 It happened once more after the later fixes, so the trial now records each push that the client repeats, and fails if a job runs more often than it was pushed. It never requeues from the ledger.
 In its next run one job of 838 ran twice, and its push had been repeated. In two runs with 14 cuts of 4 to 15 s each, 14 of 8,232 did. The client had repeated the pushes of 563 jobs, and all 14 were among them.
+An independent check broke a connection just before the reply to a push. With a `network_timeout` above the hold the job was still queued twice, and with `reconnect_attempts: 0` once.
