@@ -8,9 +8,15 @@ As that one woke, the calendar stepped to the wrong wall clock. For a moment `EX
 **Cause.** A wall clock is measured against its own region's time. After a suspension that time is behind, so a right wall clock seems to be ahead, and two of three then were.
 A node could tell that it had slept only from a neighbour, so not if it was alone in its region, or if all of that had slept.
 
-**Fix.** The wall clocks of a region whose time is over 50 ms behind the median are not counted. A node whose wall clock has gained on its monotonic one proposes no step until it has new answers.
+**Fix.** The wall clocks of a region whose time is over 50 ms behind the median count as ahead only by what that lag cannot explain.
+Half of the wall clocks are not enough while those of a node that may have slept are left out. A node whose wall clock has gained on its monotonic one proposes no step until it has new answers.
 
-**Cost.** After a real step of the wall clocks, the calendar follows a round trip later.
+**Cost.** After a real step of the wall clocks, the calendar follows a round trip later. In two regions it can be some seconds, if one region's clocks have just jumped.
 
 **Test.** `simulation::scenes::nor_does_one_wall_clock_when_another_region_wakes` in `crates/clock`, which also takes the rule out.
-The test of an older rule, `nor_does_a_node_that_its_waking_peers_have_set_back`, now takes this one out too, since either ends that scene's danger.
+The test of an older rule, `nor_does_a_node_that_its_waking_peers_have_set_back`, now plays its scene with every rule, and then without this one, since either ends that scene's danger.
+
+**An independent check** stepped all wall clocks both ways, just after suspensions and jumps, in clusters of one to five regions. The calendar always followed.
+But the first fix left a waking region's wall clocks out, and half are enough when the rest are not heard. So if half of the regions woke, and the others' wall clocks were an hour ahead, the calendar stepped by that hour, where before it had stepped by the suspension.
+The older rule for a node that may have slept had the same flaw, and one wall clock of four was enough. Both are fixed, and the two tests that use `wake_beside_wrong_walls` show them.
+A region that is silent for long still counts as down. If most regions' wall clocks are then wrong, the calendar follows them, though they may be few of the nodes.

@@ -792,6 +792,39 @@ fn nor_does_one_wall_clock_when_another_region_wakes() {
     });
 }
 
+/// The wall clocks of the last region are an hour ahead, and all other nodes are suspended for a moment.
+fn wake_beside_wrong_walls(shards: usize, is_listed: fn(usize) -> bool) -> Verdict {
+    for length in [300 * MILLISECOND, SECOND] {
+        let mut world = machines(2, shards);
+        (world.is_listed, world.is_judged) = (is_listed, |_| false);
+        world.start_all()?;
+        world.run(6 * SECOND)?;
+        world.nodes[shards].wall_error = 3600 * SECOND;
+        world.run(3 * SECOND)?;
+        (0..shards).for_each(|node| suspend(&mut world, node, length));
+        for _ in 0..800 {
+            world.run(10 * MILLISECOND)?;
+            // Order time may have lost the suspension, which the calendar then makes up.
+            let step = world.calendars[0].millis() * MILLISECOND;
+            expect(step < length + 50 * MILLISECOND, "shard 0 is ahead of the right date")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_region_that_wakes_still_counts_against_the_wall_clocks_of_the_other() -> Verdict {
+    wake_beside_wrong_walls(1, |_| true)
+}
+
+/// The three that wake do not move their clocks at the same moment, so their replica says that it may have slept.
+#[test]
+fn one_wall_clock_of_four_steps_no_calendar_while_the_others_are_left_out() {
+    assert_needs(Rule::CalendarAwaitsSleepers, "ahead of the right date", || {
+        wake_beside_wrong_walls(3, |node| node < 4)
+    });
+}
+
 /// Cluster seed 11022432. Node 4 is alone in its region, so its wall clock and any other are most by region.
 #[test]
 fn nor_does_it_win_a_tie_for_a_node_that_has_jumped() {
@@ -815,9 +848,7 @@ fn nor_does_it_win_a_tie_for_a_node_that_has_jumped() {
 /// Cluster seed 7003075. Node 6 follows the two that wake, and its sound wall clock then seems to have stepped.
 #[test]
 fn nor_does_a_node_that_its_waking_peers_have_set_back() {
-    assert_needs(Rule::SetBackClocksStepNoCalendar, "ahead of the right date", || {
-        // Leaving out the regions that are behind would end the danger too.
-        switch::set(Rule::WakingRegionsStepNoCalendar, false);
+    let scene = || {
         for (turn, wrong) in (0..10).zip([&[0, 3][..], &[0, 1, 3]].into_iter().cycle()) {
             let mut world = unequal_regions()?;
             world.is_judged = |node| node % 3 != 0;
@@ -827,6 +858,12 @@ fn nor_does_a_node_that_its_waking_peers_have_set_back() {
             keep_calendar(&mut world, 4 * SECOND)?;
         }
         Ok(())
+    };
+    scene().unwrap();
+    assert_needs(Rule::SetBackClocksStepNoCalendar, "ahead of the right date", || {
+        // Leaving out the regions that are behind would end the danger too.
+        switch::set(Rule::WakingRegionsStepNoCalendar, false);
+        scene()
     });
 }
 
