@@ -2,7 +2,7 @@
 //! those of the whole cluster. No message depends on this.
 //!
 //! A report has the counts that have changed. If one may have been lost, the next starts over.
-//! Reports share a session with the clients' writes, so few bytes of them are in flight at a time.
+//! Reports share a session with the clients' writes, and go first, so they take at most half of its window.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use keyspace::Topic;
 use resp::Protocol;
 use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, TopicCount};
 
-use crate::shards::{Handle, ShardResult, Shards, Ticket, Write};
+use crate::shards::{Handle, Shard, ShardResult, Shards, Ticket, Write};
 
 const RENEW_EVERY: Duration = CENSUS_LIFE.checked_div(3).unwrap();
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1400);
@@ -119,7 +119,7 @@ impl Census {
                 told.start_over(shard, shards);
             }
             while self.is_due(now, &told)
-                && told.in_flight_bytes < IN_FLIGHT_BYTES
+                && told.room(shards.get(shard)) > 0
                 && shards.get(shard).is_ready()
             {
                 self.send(now, shard, &mut told, shards);
@@ -170,7 +170,8 @@ impl Census {
             told.changed = self.counts.keys().cloned().collect();
             told.changed_bytes = self.bytes;
         }
-        let topics = told.take_changed().into_iter().map(|topic| TopicCount {
+        let most_bytes = told.room(shards.get(shard)).min(REPORT_BYTES);
+        let topics = told.take_changed(most_bytes).into_iter().map(|topic| TopicCount {
             subscribers: self.counts.get(&topic).copied().unwrap_or(0),
             kind: topic.kind as u32,
             name: topic.name,
@@ -201,10 +202,15 @@ impl Census {
 }
 
 impl Told {
+    /// How many more bytes may be in flight.
+    fn room(&self, shard: &Shard) -> usize {
+        IN_FLIGHT_BYTES.min(shard.window_bytes() / 2).saturating_sub(self.in_flight_bytes)
+    }
+
     /// The topics of the next report.
-    fn take_changed(&mut self) -> Vec<Topic> {
+    fn take_changed(&mut self, most_bytes: usize) -> Vec<Topic> {
         let (mut topics, mut bytes) = (Vec::new(), 0);
-        while topics.len() < CENSUS_TOPICS_MAX && bytes < REPORT_BYTES {
+        while topics.len() < CENSUS_TOPICS_MAX && bytes < most_bytes {
             let later = self.last_topic.as_ref().and_then(|last| self.changed.range(last..).next());
             let Some(topic) = later.or(self.changed.first()).cloned() else { break };
             self.changed.remove(&topic);

@@ -197,6 +197,26 @@ fn the_census_of_very_many_subscriptions_holds_up_no_write() {
     assert!(script.call(writer, &count).ends_with(". 1"));
 }
 
+/// The links carry less in a commit than the census may have in flight, so it could take all of the gateway's window.
+#[test]
+fn a_census_that_could_fill_the_window_gets_no_write_refused() {
+    for bytes_per_second in [2 << 20, 1 << 20, 400 << 10] {
+        let bandwidths = vec![Some(Bandwidth { bytes_per_second, queue_bytes: 64 << 20 }); 3];
+        let plan = Plan { bandwidths, max_backlog_bytes: 256 << 20, ..Plan::new(1, 3) };
+        let mut script = Script::new(plan);
+        let (greedy, writer) = (script.connect_raw(0), script.connect_raw(0));
+        let channels = names(500, |it| format!("{it:.<4000}"));
+        script.send_raw(greedy, &[format!("SUBSCRIBE {}", channels.join(" "))]);
+        let (end, mut count) = (script.now() + millis(20_000), 0);
+        while script.now() < end {
+            count += 1;
+            assert_eq!(script.call(writer, "INCR n"), count.to_string(), "{bytes_per_second}");
+        }
+        let counts = script.call(writer, &format!("PUBSUB NUMSUB {}", channels.join(" ")));
+        assert_eq!(counts.matches(". 1").count(), channels.len(), "{bytes_per_second}");
+    }
+}
+
 #[test]
 fn patterns_make_no_publisher_fail_and_spoil_no_count_of_a_channel() {
     let mut script = one_node();
