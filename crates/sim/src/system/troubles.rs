@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use cluster::ShardId;
 
-use super::World;
+use super::node::Process;
+use super::{Side, World};
 
 /// For how long after its end a fault may still be felt, by docs/edge-cases.md.
 pub const AFTERMATH: Duration = Duration::from_secs(3);
@@ -181,7 +182,7 @@ impl World {
             let is_capped = hosted.any(|it| it.log_cap != order::LogRoom::default());
             let is_away = !self.is_serving(node) && (self.is_member(node) || self.is_up(node));
             found.extend(
-                (is_away || self.lacks_peers_to_start(node)).then_some(Trouble::Away(node)),
+                (is_away || self.lacks_peers_to_start(node, until)).then_some(Trouble::Away(node)),
             );
             found.extend(is_capped.then_some(Trouble::Slow(node)));
             found.extend((!self.net.lags[node].is_zero()).then_some(Trouble::Lag(node)));
@@ -206,13 +207,19 @@ impl World {
     }
 
     /// Whether the node has restarted, and too few peers are in its reach to tell one of its replicas what that may have
-    /// forgotten. Of three replicas, it needs both others.
-    fn lacks_peers_to_start(&self, node: usize) -> bool {
+    /// forgotten. Of three replicas, it needs both others. A peer that stands still beyond `until` is out of reach.
+    fn lacks_peers_to_start(&self, node: usize, until: Duration) -> bool {
         let Some(process) = self.nodes[node].process.as_ref().filter(|it| it.id.boot > 1) else {
             return false;
         };
+        let can_answer = |it: &Process| {
+            let is_stalled = matches!(it.stall, Some((Side::Replicas, end)) if until < end);
+            it.paused_until <= until && !is_stalled
+        };
         let is_in_reach = |&&peer: &&usize| {
-            self.is_up(peer) && self.net.cuts[node][peer] == 0 && self.net.cuts[peer][node] == 0
+            self.nodes[peer].process.as_ref().is_some_and(can_answer)
+                && self.net.cuts[node][peer] == 0
+                && self.net.cuts[peer][node] == 0
         };
         let hosted = process.replica_side.hosted().iter();
         hosted.filter(|it| !it.replica.order().is_started()).any(|it| {

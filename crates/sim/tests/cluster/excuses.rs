@@ -8,7 +8,7 @@ use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::history::{Answer, Ask, CallId};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::troubles::Trouble::{self, *};
-use waybill_sim::system::{Crash, History, Plan};
+use waybill_sim::system::{Crash, History, Plan, Side};
 
 use crate::script::{Script, barrier, millis, read, write};
 
@@ -79,6 +79,24 @@ fn a_refusal_is_named_at_a_sound_node_that_has_a_sound_majority() {
     assert!(is_excused(&[Slow(0)]) && is_excused(&[Away(1), Lag(2)]));
     assert!(is_excused(&[Path(0, 1), Path(2, 0)]) && is_excused(&[Away(1), Path(2, 3)]));
     assert!(!is_excused(&[Away(1)]) && !is_excused(&[Path(1, 0), Path(1, 2), Path(3, 1)]));
+}
+
+/// Cluster seeds 18100001 and 18100292.
+#[test]
+fn a_node_that_restarts_while_a_peer_is_stalled_is_excused_only_if_it_needs_that_peer() {
+    for (regions, answer) in [(3, "TRYAGAIN"), (4, "nil")] {
+        let mut script = Script::new(Plan::new(1, regions));
+        script.stall_thread(0, Side::Replicas, millis(15_000));
+        script.crash(1, Crash::Kill);
+        script.start(1);
+        script.wait(10_000);
+        let (client, sent) = (script.client(1), script.now());
+        assert_eq!(script.ask(client, read("GET {0}a")), answer);
+        assert_eq!(script.history.troubles.at(1).touch(sent..script.now()), regions == 3);
+        script.wait(10_000);
+        assert!(!script.history.troubles.at(1).touch(script.now()..script.now()));
+        script.end();
+    }
 }
 
 #[test]
