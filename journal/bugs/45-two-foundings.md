@@ -18,6 +18,7 @@ If `form` was run again on one disk amid the founding, and links failed just so,
 An attempt failed, in which a disk refused a founding that listed a mark which it knew to be gone. More shards of four stayed stuck with it.
 But a disk that has never started, and knows of no term, is as good as one that was put back to its mark. So it now changes to another founding that lists it, once as many peers as a start needs confirm that one.
 In 1,500 random scenes of each size, the stuck shards of three went from 7 to 0, those of four from 18 to 0, and those of five from 15 to 9. A disk that the surviving founding does not list retires, and needs an empty folder.
+A third check found no way for this to drop a write: only a disk that has started vouches, and it logs that first, so a disk that changes has vouched for nothing.
 
 **What is open.** A shard of five or more can still split so that no founding has enough disks, or lists those that it lacks. So can a smaller one if a replica also stays down, or if it is `restore` that is repeated.
 Nothing has been written then: empty the folders and form or restore them again. The cure is for disks to log what they have answered, and no time was left for that.

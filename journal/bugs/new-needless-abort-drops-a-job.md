@@ -26,15 +26,16 @@ A second check found that a shard which was added after the backup noted no such
 The first found no missed change with thinning or a flush during a move, or with a push that goes straight to a blocked pop.
 
 A shard that was formed again, or had all its disks put back, hid such a change too. It cannot know that it has gone back, and its disks may even be from after the `WATCH`.
-But it can only go back in a *cold start*, in which no witness of a replica's start is running. Such a replica dates the start by its confirming hello, and tells those that start after it.
+But it can only go back in a *cold start*, in which fewer witnesses of a replica's start are running than a start needs. Such a replica dates the start by its confirming hello, and tells those that start after it.
 Every envelope carries that time until the shard has logged it, so no `EXEC` comes first. A watch carries the time of its read, and gets the error if that is earlier.
 A shard with no slots disregards its starts from before the move that brings its first, so adding a shard ends no watch. `adopt` ends its shard's watches, since the slots begin empty.
+At first one running witness was enough. A third check cut that one off before the change, and put the others' disks back, and `EXEC` ran.
 Noting the shard's first stamp, as a restore does, would not have done: a quiet shard answers a `WATCH` before its first envelope, and that watch would then have failed with no fault.
 
 **Cost.** Each deletion adds to a tree. The tombstones take up to 2 MiB in a checkpoint and somewhat more in memory, which `max_memory` does not count. A slot that forgets some is saved again.
 Slot data has a new version, and the old one is still read from backups.
-A watch no longer outlasts a restart of its whole shard, even on the same disks. In a shard with one replica, that is any restart of that node. The store's format and the links' version are now 5.
+A watch may no longer outlast a restart of two of its shard's replicas at once, even on the same disks. In a shard with one replica, that is any restart of that node. The store's format and the links' version are now 5.
 
 **Test.** `watches::a_watch_of_an_absent_key_outlasts_the_deletion_of_another` in the simulator, `crates/machine/src/state/tests/watching.rs`, `a_watch_of_an_absent_key_is_exact_across_a_move`,
 and `tombstones_and_their_thinning_reach_checkpoints_and_takers`. The simulator's judge used to believe every abort, and now demands a change for it.
-The other tests in the simulator's `watches.rs` cover cold starts, restarts of one replica at a time, and an added shard. `no_watch_outlasts_a_second_forming` runs real processes.
+The other tests in the simulator's `watches.rs` cover cold starts, restarts of one replica at a time, and an added shard. The judge accepts the error only if two replicas of a shard, or its only one, were restarting at once. `no_watch_outlasts_a_second_forming` runs real processes.

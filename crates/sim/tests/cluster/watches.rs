@@ -189,3 +189,35 @@ fn an_exec_that_cannot_tell_puts_only_its_own_connections_job_in_doubt() {
     }
     assert_eq!(judge_history(&history, script.plan()).unwrap_err().promise, "ledger");
 }
+
+/// One replica runs on, but was cut off before the change, and so knows no more than the others' old disks.
+#[test]
+fn no_watch_outlasts_a_change_that_a_majority_has_lost_while_one_replica_ran() -> Verdict {
+    for regions in 3..=5 {
+        let mut scene = old_disks::Scene::new(Plan::new(2, regions))?;
+        let (key, node) = (format!("{}key", scene.tag()), scene.world.file().hosts(1)[0]);
+        let mut others = scene.world.file().hosts(0).to_vec();
+        let survivor = others.remove(1);
+        let watcher = Watcher::new(&mut scene.world, node, &key);
+        for &other in &others {
+            scene.world.cut(survivor, other);
+            scene.world.cut(other, survivor);
+        }
+        scene.world.run_for(5 * SECOND)?;
+        let earlier = Vec::from_iter(others.iter().map(|&it| scene.world.copy_disks(it)));
+        scene.expect(0, &format!("SET {key} theirs"), "OK")?;
+        for (&other, disks) in others.iter().zip(earlier) {
+            scene.world.crash(other, Crash::Kill);
+            scene.world.put_disks_back(other, disks);
+        }
+        scene.world.run_for(SECOND)?;
+        scene.world.history.trails[0].clear();
+        scene.world.history.ages[0].clear();
+        scene.world.heal();
+        others.iter().for_each(|&other| scene.world.start(other));
+        settle(&mut scene.world)?;
+        scene.expect(0, &format!("GET {key}"), "nil")?;
+        assert_eq!(watcher.exec(&mut scene.world, &key), "error", "{regions} regions");
+    }
+    Ok(())
+}
