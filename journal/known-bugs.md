@@ -33,6 +33,7 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
 - **A leap of under 0.3 s that fewer than half of a shard's replicas have seen** [ends lives early](bugs/new-more-ends-of-lives.md).
 - **A slot can have two owners** while its true owner runs out of reach, if an operator gives the former owner old disks and excuses the true one, or puts every earlier shard and its cluster file back to before that was added.
   [That entry](bugs/16-two-owners.md) says why the shards that start cannot tell.
+- **`undo-restore` with no options can undo a rightful restore** of the last day, if a shard that was restored with this one has since been restored by mistake, [out of the reach of all running shards](bugs/11-undo-of-a-repeated-restore.md).
 - **A pipeline that is not strict can have a hole** if its client pauses for 10 s, or sends for 20 s, without reading its error, or if it has only ever sent one write at a time.
   [No node can tell](bugs/13-hole-in-a-pipeline.md) those from a client that has read its error and goes on.
   Half a second after a `MOVED`, a command that cannot be redirected can pass it. Behind a write that is refused for a `MOVED`, a pause of half a second is enough for a hole. With ioredis, node-redis and Lettuce, so is one of 20 ms once half a second has passed.
