@@ -146,6 +146,28 @@ fn nor_does_a_cold_start_on_slow_links_or_starved_machines() {
     }
 }
 
+/// Those clocks seem to show that order time has fallen behind. The outages are both shorter and longer than a gap.
+#[test]
+fn nor_does_a_cold_start_with_one_regions_wall_clocks_ahead() {
+    for (shards, regions, wrong) in [(1, 3, 0), (1, 4, 2), (3, 4, 2)] {
+        for (down, ahead) in [(300, 4000), (1000, 600), (1000, 4000), (2000, 7_200_000)] {
+            let mut scene = Scene::new(Plan::new(shards, regions));
+            let key = format!("{}key", scene.0.plan().tags(0).next().unwrap());
+            scene.begin(0, &key);
+            let read = format!("PEXPIRETIME {key}");
+            let (nodes, date) = (shards * regions, scene.ask(1, &read));
+            (0..regions).for_each(|node| _ = scene.begin(node, &format!("{key}:other")));
+            (0..nodes).for_each(|node| scene.0.crash(node, Crash::Kill));
+            (wrong..nodes).step_by(regions).for_each(|node| scene.0.skew(node, ahead));
+            scene.wait(down);
+            (0..nodes).for_each(|node| scene.0.start(node));
+            scene.ask(1, &format!("SET {key}:ready 1"));
+            scene.wait(4000);
+            assert_eq!(scene.ask(1, &read), date, "in {:?}", (shards, regions, down, ahead));
+        }
+    }
+}
+
 /// Begins lives before and all through a fault of node 0's clocks. Returns by how many milliseconds the longest is
 /// longer than the one from before, which must itself be sound, and the most by which one lasts too long from its reply.
 fn lengthening(fault: impl Fn(&mut World)) -> (i64, i64) {
