@@ -30,10 +30,6 @@ struct Lane {
     runs: Vec<LateRun>,
     /// Whether its last batch is in the last run.
     is_in_run: bool,
-    /// Its last grant from before its runs, and when that came.
-    anchor: Option<(Grant, Now)>,
-    /// The least time that one of its grants has taken to come.
-    quickest: Option<Duration>,
 }
 
 impl Lane {
@@ -68,33 +64,6 @@ impl Lane {
             run.is_relearned |= later.is_relearned;
             *run = LateRun { through: run.through.max(later.through), tardiness, came, ..*run };
         }
-    }
-
-    /// A grant that comes promptly by its author's own clocks shows that those have lost no time since the anchor. The
-    /// batches in between were then only held up, and not stamped in the past. Returns whether that has ended a run.
-    fn hear(&mut self, grant: &Grant, now: Now) -> bool {
-        let trip = now.cluster_time.since(grant.at);
-        let quickest = *self.quickest.insert(self.quickest.map_or(trip, |it| it.min(trip)));
-        if self.runs.is_empty() {
-            self.anchor = Some((grant.clone(), now));
-        }
-        let Some((anchor, heard)) = self.anchor.as_ref().filter(|it| it.0.boot == grant.boot)
-        else {
-            return false;
-        };
-        let theirs = grant.at.min(anchor.at + grant.since(anchor));
-        // This node may have taken a frozen author's time meanwhile.
-        let ours = now.cluster_time.max(heard.cluster_time + now.mono.saturating_sub(heard.mono));
-        let allowed = (quickest + Grant::PUNCTUAL_WITHIN).min(LateRun::BEYOND);
-        let is_explained = |run: &LateRun| {
-            anchor.at <= run.after
-                && run.through <= theirs
-                && ours.max(run.came).since(theirs) <= allowed
-        };
-        let count = self.runs.len();
-        self.runs.retain(|run| !is_explained(run));
-        self.is_in_run &= self.runs.len() == count;
-        self.runs.len() < count
     }
 
     fn forget_through(&mut self, vouched: Time) {
@@ -187,13 +156,6 @@ impl Arrivals {
             }
         }
         if has_news {
-            self.save(Vec::new(), order);
-        }
-    }
-
-    /// Call it after [`Arrivals::note`], for each grant that a peer has sent.
-    pub fn hear(&mut self, now: Now, grant: &Grant, order: &mut Order) {
-        if now.cluster_time != Time::ZERO && self.lanes[grant.lane as usize].hear(grant, now) {
             self.save(Vec::new(), order);
         }
     }

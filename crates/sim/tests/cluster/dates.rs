@@ -146,24 +146,27 @@ fn nor_does_a_cold_start_on_slow_links_or_starved_machines() {
     }
 }
 
-/// Those clocks seem to show that order time has fallen behind. The outages are both shorter and longer than a gap.
+/// That clock seems to show that order time has fallen behind. Most of the outages are too short to be a gap.
 #[test]
-fn nor_does_a_cold_start_with_one_regions_wall_clocks_ahead() {
-    for (shards, regions, wrong) in [(1, 3, 0), (1, 4, 2), (3, 4, 2)] {
-        for (down, ahead) in [(300, 4000), (1000, 600), (1000, 4000), (2000, 7_200_000)] {
-            let mut scene = Scene::new(Plan::new(shards, regions));
-            let key = format!("{}key", scene.0.plan().tags(0).next().unwrap());
-            scene.begin(0, &key);
-            let read = format!("PEXPIRETIME {key}");
-            let (nodes, date) = (shards * regions, scene.ask(1, &read));
-            (0..regions).for_each(|node| _ = scene.begin(node, &format!("{key}:other")));
-            (0..nodes).for_each(|node| scene.0.crash(node, Crash::Kill));
-            (wrong..nodes).step_by(regions).for_each(|node| scene.0.skew(node, ahead));
+fn nor_does_a_cold_start_with_one_regions_wall_clock_ahead() {
+    let read = "PEXPIRETIME key";
+    for (regions, wrong) in [(3, 0), (4, 1), (4, 2)] {
+        for (down, ahead) in [(300, 4000), (700, 7_200_000), (1000, 600), (2000, 4000)] {
+            let mut scene = Scene::new(Plan::new(1, regions));
+            scene.begin(0, "key");
+            let date = scene.ask(1, read);
+            for node in (0..regions).cycle().take(40) {
+                let client = scene.0.connect(node, Reads::Linearizable, Duration::ZERO);
+                scene.0.send(client, vec![Ask::Setting(format!("SET other 1 PX {HOUR}"))]);
+                scene.wait(5);
+            }
+            (0..regions).for_each(|node| scene.0.crash(node, Crash::Kill));
+            scene.0.skew(wrong, ahead);
             scene.wait(down);
-            (0..nodes).for_each(|node| scene.0.start(node));
-            scene.ask(1, &format!("SET {key}:ready 1"));
+            (0..regions).for_each(|node| scene.0.start(node));
+            scene.ask(1, "SET ready 1");
             scene.wait(4000);
-            assert_eq!(scene.ask(1, &read), date, "in {:?}", (shards, regions, down, ahead));
+            assert_eq!(scene.ask(1, read), date, "in {:?}", (regions, wrong, down, ahead));
         }
     }
 }
