@@ -33,11 +33,20 @@ One fast clock, one slow wall clock and one frozen shard did the like.
   An independent check found that with `reads = "local"` one frozen node of four cut a life short by the whole freeze: `nor_does_one_of_two_replicas_with_local_reads`.
   An attempt to do the same in larger shards failed: with three replicas, a frozen author's write ended early by the whole freeze, which is worse. See `known_bug_17_no_lock_is_put_off_that_an_older_disk_gets_late`.
   No rule at the restart can be right. A frozen author leaves the same two disks and the same wall clocks, and its write must be put off: `nor_does_one_whose_peer_returns_with_an_older_disk`.
-  Only the reply could differ, if every write with an expiry waited until the log had vouched for it. That was not built. In the simulator the power had to fail within 0.1 s of the reply, with a bare majority up.
-- **Over short links, the date of a lock that was slow to commit can move after a power loss**, with right clocks. Its write came over 0.25 s late to its author's peers, which on their disks looks like a frozen author, so the life is put off by that lateness.
-  In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. A peer now withdraws that report once a prompt grant shows that the author's clocks have lost no time.
-  That takes up to 50 ms, which over the default links is sooner than the reply: `nor_one_that_was_slow_to_commit`. Accepting an older grant could hide a freeze as long as its age, and so end a life early.
-  See `known_bug_17_nor_one_that_was_slow_to_commit_over_short_links`.
+  Only the reply could differ. An attempt held each reply until the log had vouched for the lives before it. That kept this lock's date, but a write with an expiry took 310 ms in place of 175, and a gateway's other replies wait behind it.
+  It also failed two tests of lives, one by never finishing, and a read can still show the key before it is vouched for, so it was dropped. Taking the word of the author's witness failed too: a node that was frozen with its witness then lost the whole freeze
+  (`nor_does_one_that_was_frozen_with_its_witness`). In the simulator the power has to fail within 0.1 s of the reply, with a bare majority up. About 3 default seeds in 1,000 do that, such as 18000819 and 18000867 at `aef93c37`.
+- **In a shard of two, a node that was frozen together with its witness is believed** if it writes as it wakes, restarts, and its peer returns with an empty disk. The life loses the whole freeze. Letting no empty disk abstain would mend it,
+  but put off locks after a power loss with right clocks, as above. See `known_bug_17_nor_if_its_peer_then_returns_with_a_new_disk`.
+- **A frozen author is believed if both its clocks make the freeze up just after its write**, while its shard has no majority. To every node that looks like a pause which has held the write up. An attempt doubted an author after
+  each long gap between its turns, as after a restart. That mended it, but with right clocks a plain pause then moved a lock's date in 26 runs of 120. See `known_bug_17_nor_a_freeze_that_its_authors_clocks_then_make_up`.
+  Two frozen replicas, the author and then the only other holder, can still do the like before a power loss.
+- **A freeze of under about 0.25 s is taken off a life** that the node begins as it wakes, if it then restarts. Too little time is in doubt for a put-off, and a lower limit would make the next case more common.
+  See `known_bug_17_no_life_is_charged_a_short_freeze_of_an_author_that_restarts`.
+- **The date of a lock that was slow to commit can move after a power loss**, with right clocks. Its write came over 0.25 s late to its author's peers, which on their disks looks like a frozen author, so the life is put off by that lateness.
+  In 150 runs that starved the nodes and cut the power at a reply, three had such a lock, which outlasted its length from the reply by at most 0.25 s. See `known_bug_17_nor_one_that_was_slow_to_commit`.
+  An attempt had a peer withdraw its report once a prompt grant showed that the author's clocks had lost no time. An independent check then froze the author, and added a second fault and a crash. In 19 runs of about 400, a life lost the whole freeze
+  only because of the withdrawal, since a grant also seems prompt to a peer that has been frozen in turn. So it was undone: `a_late_write_stays_late_though_its_holder_is_frozen_in_turn`.
 - **Half of a shard's replicas whose clocks keep gaining alike can end its lives early**, though they are two or three nodes of twelve. Of a minute gained, a life lost 50 to 60 s. A region checks its replica by its other nodes' steady clocks,
   and those follow if the steps are short. Three replicas that jump all the time never get as far as that comparison, and a shard that is cut off has nobody to compare with. One long jump ended no life early.
   Two attempts failed. Stopping a replica's limit while it is ahead of its region changed nothing. Making the comparison during gaps too mended the constant jumps, but neither short steps nor a steady gain of 50%.
@@ -48,9 +57,8 @@ One fast clock, one slow wall clock and one frozen shard did the like.
   Three such jumps in turn had 0.3 s written off. An attempt gave the charge back to each lane whose next grant showed no fall. It mended this case, but a grant that was long on its way then hid a real fall,
   and lives ended 149 ms early: `a_lane_that_seems_to_have_seen_no_fall_is_still_charged_for_it`, in `crates/machine/src/state/ageing.rs`.
   `waybill check` with no allowance for it found late keys in both of two runs with moves, and none in 22 nudges without. A life that begins during the jump is not longer: its write takes effect, and is answered, later.
-  The audit's `ageing` once found lives 1.7 s too long. Four more runs on a busy machine (seeds 7701 to 7704) found none, so that is not traced.
 - **With right clocks, a hand-over makes lives longer by 0.2 to 0.35 s if a late write has just begun a life in the giver, and its author is gone.** The giver cannot vouch for that one life, and a hand-over treats all alike.
-  A peer's withdrawal of its report mends that only if the author's last grant was under 20 ms old. No time was left to ship the list of such lives. See `known_bug_17_nor_if_that_write_has_begun_another_life`.
+  No time was left to ship the list of such lives. See `known_bug_17_nor_if_that_write_has_begun_another_life`.
 
 **An independent check** ran pauses, kills and stops in five layouts, and found no life more than 8 ms off. It found four new faults, which are fixed.
 
@@ -149,11 +157,16 @@ That may be why a date once differed by 12 ms after moves and a restore on a sta
 - Beyond 16,384 different ends, the shard keeps the range of each envelope's ends. Every life in that range is put off whose key was written after the late batch. That can include an older life that an unacknowledged write only touched,
   also after a power loss with right clocks. See `a_frozen_author_that_restarts_cuts_none_of_too_many_lives_to_list` and `so_they_are_if_they_are_too_many_to_list`.
 - A move's parcels need no put-off. A parcel is stamped above the time at which its giver counted what was left of each life, so no freeze can put it earlier than that.
+  Seed 18000493 moved its dates by 592 ms at `aef93c37` because a dead author's last lives were not listed.
 
 **Two cut-off nodes of five, in a cluster of one region, bore out each other's fast clocks** and ended their shards' lives early. All that they see is as if the other three had died, so they cannot both go on and be right.
 A shard's only replica now stops serving while it hears under half of the nodes of its region that it has ever heard, as it did while it heard none. **That costs availability: if three nodes of five are down, the other two refuse commands too**,
 until one returns or they are restarted [with an excuse](../../docs/owners.md#what-this-costs). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
 `with_right_clocks_all_the_time_counts_in_which_an_only_replica_heard_no_majority`.
+
+**A cold start with one region's wall clocks ahead had its outage written off**, if that was under 2 s. The audit's `ageing` found lives 1.7 s too long so, in seed 7109. The wrong clock's gain was taken off the other lanes' reach
+before they had vouched for the outage, which only a gap prevented. Such a gain now makes a gap of any outage, for at most a second. Of 80 simulated starts, 37 had moved a date, and none does.
+See `nor_does_a_cold_start_with_one_regions_wall_clock_ahead`, in `crates/sim/tests/cluster/dates.rs`.
 
 **Cost.** Measured with `waybill local` over the default links, old build against new:
 
