@@ -122,7 +122,7 @@ pub struct Delay {
     pub through: Time,
     /// Those of the keys, in ascending order.
     pub expiries: Vec<u64>,
-    /// Any in this range may be among them too. See [`Delay::list`].
+    /// Any in this range may be among them too. See `Delay::list`.
     pub unlisted: Option<RangeInclusive<u64>>,
     pub millis: u64,
 }
