@@ -523,6 +523,8 @@ fn pings_that_are_under_way_through_a_suspension_leave_no_false_round_trip() {
 #[test]
 fn a_shard_that_wakes_from_a_suspension_steps_no_calendar() {
     assert_needs(Rule::SleepersStepNoCalendar, "ahead of the right date", || {
+        // Waiting for new answers would end the danger too.
+        switch::set(Rule::NewAnswersBearOutSteps, false);
         // Prompt answers would end the danger too, and so would dropping the old ones.
         switch::set(crate::GapRule::DropOldAnswers, false);
         switch::set(Rule::SuspensionsPromptPings, false);
@@ -825,6 +827,34 @@ fn one_wall_clock_of_four_steps_no_calendar_while_the_others_are_left_out() {
     });
 }
 
+/// Region 0 sleeps again and again, while just under half of the wall clocks are ahead.
+fn wake_again_and_again(mut world: World, wrong: &[usize], frozen: &[usize]) -> Verdict {
+    const LENGTH: Nanos = 400 * MILLISECOND;
+    world.is_judged = |_| false;
+    wrong.iter().for_each(|&node| world.nodes[node].wall_error = 700 * MILLISECOND);
+    (0..12).try_for_each(|turn| {
+        (0..world.shape.shards).for_each(|node| suspend(&mut world, node, LENGTH));
+        frozen.iter().for_each(|&node| world.nodes[node].wall_error -= LENGTH);
+        keep_calendar(&mut world, 6 * SECOND + turn * 23 * MILLISECOND)
+    })
+}
+
+/// A ping that has waited through the suspension says too little of the time to show that the region is behind.
+#[test]
+fn nor_does_it_when_the_waking_region_answers_an_old_ping() {
+    assert_needs(Rule::NewAnswersBearOutSteps, "ahead of the right date", || {
+        wake_again_and_again(running(3, 1)?, &[1], &[])
+    });
+}
+
+/// Both clocks of node 0 stand still, so it takes its old answers for new, and its neighbours' wall clocks for ahead.
+#[test]
+fn nor_does_a_minority_when_a_frozen_node_wakes_with_its_region() {
+    assert_needs(Rule::NewAnswersBearOutSteps, "ahead of the right date", || {
+        wake_again_and_again(running(3, 3)?, &[3, 5, 6, 8], &[0])
+    });
+}
+
 /// Cluster seed 11022432. Node 4 is alone in its region, so its wall clock and any other are most by region.
 #[test]
 fn nor_does_it_win_a_tie_for_a_node_that_has_jumped() {
@@ -861,6 +891,8 @@ fn nor_does_a_node_that_its_waking_peers_have_set_back() {
     };
     scene().unwrap();
     assert_needs(Rule::SetBackClocksStepNoCalendar, "ahead of the right date", || {
+        // Waiting for new answers would end the danger too.
+        switch::set(Rule::NewAnswersBearOutSteps, false);
         // Leaving out the regions that are behind would end the danger too.
         switch::set(Rule::WakingRegionsStepNoCalendar, false);
         scene()
