@@ -56,6 +56,25 @@ See `a_stale_read_long_after_the_last_fault_is_named`.
 **Short runs of `waybill check` ended as `UNTESTED` on busy machines**, and so failed tests now and then. They lacked a commit under `WATCH`, a read of a deleted key, or 50 writes in a region.
 The clients now [go on until they have the evidence](../../docs/testing.md#the-verdicts), and no verdict needs less. A cut in which no `READONLY` read is answered still leaves a run untested. That was seen once, at a load of 260 on 32 cores.
 
+**An independent check** reviewed each of these changes, and the others that were made to fault tests with them. It tightened four.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| An abort for an expiry | Yes | Not at first: any earlier fault excused an abort for a key that was due and not yet removed. That now takes wrong clocks, or a fault during the key's life |
+| A put-off lasts until lanes open | Yes | Not at first: a lane that opened however late excused as long a put-off. It now adds 3 s at most. One that never opens adds nothing, and errors are not excused this way at all |
+| A put-off by overstated time, and a lone node's first readings | Yes | Yes. Both apply only once half of the clocks have been wrong, and by the amount that they were |
+| An undecided `EXEC` | Yes | Yes. It is as narrow as the error |
+| A node that lacks the peers to start | Yes | Yes. The excuse rests on the simulator's own cuts, crashes and stalls, and ends with them. A node that was kept from starting by a cause that the rule did not know was named |
+| Stale reads | It was too lax | It is stricter |
+| A put-off of a slot that is given and taken back | It had to follow the system | Yes. Answers are still compared exactly |
+| The clients of `waybill check` go on | Yes, it asserted a speed | For every breach, yes. But a cluster that is merely far too slow no longer ends as `UNTESTED`, and the extra evidence is gathered with no fault |
+| `disks::` asks again after a refused read | Yes, a starved node must refuse | Not at first: it retried any `TRYAGAIN`. Now it retries only a read that nobody could vouch for. Every value is still compared |
+| `disks::` holds some writes, and waits for an eighth of a copy | Yes. It ignored an `UNKNOWN`, and assumed a rate | Yes. A copy that starts over still fails |
+| A patient client waits for 90 s | Only for six writes of 4 MB, before any fault | No, it would have hidden a stall of 30 to 60 s in any such test. Only those six writes keep the 90 s |
+| The bulk load of bug 57 is tried at twelve moments | Yes, it rested on one | It is stricter |
+| `EXECABORT` after a shard has been down | No. The system changed, to [miss no change](new-needless-abort-drops-a-job.md) | For answers, yes. The error is excused a little widely: whenever two replicas of any shard were restarting at once |
+| Refusals behind a redirect may last until the connection is idle | No. The system changed, to close a [hole](13-hole-in-a-pipeline.md) | **No.** A busy connection may be refused for 31 s with no fault, where 1.25 s was the limit. That is the cost of that fix |
+
 ## What is open
 
 - A fault anywhere excuses a stale `READONLY` read, since a history does not say which replica has answered.

@@ -148,9 +148,14 @@ impl Spells {
         self.0.iter().any(|it| it.start <= during.end && during.start <= it.end)
     }
 
-    /// Adds those of the spans that begin in a spell, and have an end.
-    pub fn prolonged(&self, by: impl Iterator<Item = Span>) -> Spells {
+    /// Adds those of the spans that begin in a spell and have an end, for up to `most` after each spell.
+    pub fn prolonged(&self, by: impl Iterator<Item = Span>, most: Duration) -> Spells {
         let by = by.filter(|it| it.end < Duration::MAX && self.touch(it.start..it.start));
+        let by = by.flat_map(|span| {
+            let touched =
+                self.0.iter().filter(move |it| it.start <= span.end && span.start <= it.end);
+            touched.map(move |it| it.start..it.end.saturating_add(most).min(span.end))
+        });
         let (mut all, mut spells) = (Vec::from_iter(by.chain(self.0.clone())), Vec::new());
         all.sort_by_key(|it| it.start);
         all.into_iter().for_each(|span| add(&mut spells, span));

@@ -250,6 +250,14 @@ fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     };
     assert!(is_excused(0, 1000, 6100));
     assert!(!is_excused(0, 1000, 5900) && !is_excused(1, 1000, 6100) && !is_excused(0, 5100, 9000));
+
+    // The fault is felt for 4 s. However late the lane opens, it adds no more than 3 s.
+    flawed.history.closures =
+        [((0, 0), vec![(began + millis(1000), began + millis(10_000))])].into();
+    for (by, is_excused) in [(6900, true), (7100, false)] {
+        flawed.history.ages[0].values_mut().last().unwrap().delays[0].millis = by;
+        assert_eq!(flawed.is_excused_by(&[Away(0)], began + millis(2000)), is_excused);
+    }
 }
 
 /// Half of the clocks count 25 s too many, which would end the life of a late write if that were not put off as much.

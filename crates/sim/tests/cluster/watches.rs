@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{Crash, Plan, Verdict, World};
 
 use crate::lives::Scene;
@@ -137,8 +138,10 @@ fn a_watch_of_an_absent_key_outlasts_the_deletion_of_another() {
 /// The `GET` finds the key gone, just as the `EXEC` does, so only the time of the `WATCH` shows that it has changed.
 #[test]
 fn the_judge_accepts_an_abort_for_an_expiry_only_if_the_watch_may_have_come_before_it() {
-    for (regions, has_faults) in [(1, false), (4, false), (1, true), (4, true)] {
+    for (regions, is_struck) in [(1, false), (4, false), (1, true), (4, true)] {
         let mut script = Script::new(Plan::new(1, regions));
+        // The start counts as a fault for a while.
+        script.wait(5000);
         let client = script.client(0);
         script.ask(client, write("SET {0}a x PX 1000"));
         let (set, watch) = (script.now(), script.history.calls.len());
@@ -151,13 +154,16 @@ fn the_judge_accepts_an_abort_for_an_expiry_only_if_the_watch_may_have_come_befo
         script.ask(client, write("APPEND {0}b 2,"));
         script.wind_down().unwrap();
         let mut history = script.history.clone();
-        history.has_faults = has_faults;
+        history.has_faults = true;
+        // A fault that comes only after the life excuses nothing.
+        let fault = if is_struck { set } else { script.now() };
+        history.troubles.note(Trouble::Lag(0), fault..fault + millis(1));
         judge_history(&history, script.plan()).unwrap();
 
         // A fault may make a life longer, so then only the envelope that has ended it shows that it was over.
         let ages = history.ages[0].values();
         let next = ages.map(|it| it.applied).find(|&it| it > set + millis(1500)).unwrap();
-        let sent = if has_faults { next } else { set + millis(1001) } + millis(1);
+        let sent = if is_struck { next } else { set + millis(1001) } + millis(1);
         history.calls[watch].sent = sent;
         history.calls[watch].answer.as_mut().unwrap().0 = sent;
         assert_eq!(judge_history(&history, script.plan()).unwrap_err().promise, "answers");

@@ -100,6 +100,8 @@ fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
 fn wipe_six_large_stripes(regions: &[&str]) -> TestCluster {
     let cluster = start(1, SMALL);
     let (mut client, value) = (patient(&cluster, "us-east"), "v".repeat(4_000_000));
+    // On a busy machine, so large a write can take most of its hold. No fault has come yet.
+    client.set_timeout(Duration::from_secs(90)).unwrap();
     for slot in 0..6 {
         let mut keys = (0..).map(|it| format!("large:{it}"));
         let key = keys.find(|key| Database::ZERO.slot_of(key.as_bytes()) == slot).unwrap();

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
 
 use cluster::SlotSet;
 use lab::Client;
@@ -19,8 +18,6 @@ use crate::rig::*;
 pub fn patient(cluster: &TestCluster, target: &str) -> Client {
     let mut client = cluster.client(target);
     assert_eq!(call(&mut client, "WB.HOLD 60000"), Reply::OK);
-    // It must not give up on a write that it has asked the node to hold.
-    client.set_timeout(Duration::from_secs(90)).unwrap();
     client
 }
 

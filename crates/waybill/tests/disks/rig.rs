@@ -66,7 +66,8 @@ pub fn assert_has(client: &mut Client, keys: Range<usize>) {
         let replies: Vec<Reply> = batch.iter().map(|_| client.receive().unwrap()).collect();
         for (&key, reply) in batch.iter().zip(replies) {
             // A node that a busy machine has kept from its peers refuses reads for a moment.
-            let is_refused = matches!(&reply, Reply::Error(it) if it.starts_with("TRYAGAIN"));
+            let is_refused =
+                matches!(&reply, Reply::Error(it) if it.contains("is up to date; READONLY"));
             let reply = if is_refused { call(client, &format!("GET key:{key}")) } else { reply };
             assert_eq!(reply, Reply::bulk(value(key)), "key:{key}");
         }

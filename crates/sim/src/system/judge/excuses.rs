@@ -17,7 +17,7 @@ impl Excuses<'_> {
     pub fn of(history: &History) -> Excuses<'_> {
         let nodes = history.connections.iter().map(|it| it.node + 1).max().unwrap_or(0);
         let by_node = (0..nodes).map(|_| OnceCell::new()).collect();
-        Excuses { history, by_node, unhealed: history.unhealed(|_| true) }
+        Excuses { history, by_node, unhealed: history.unhealed(|_| true, Duration::MAX) }
     }
 
     pub fn at(&self, node: usize) -> &Spells {
