@@ -23,10 +23,17 @@ One fast clock, one slow wall clock and one frozen shard did the like.
   Keeping every move to its shard would cost a commit for each change of shard. A replica might instead hold the batch back until its keys have ended, and no time was left to try that.
   See `known_bug_17_so_does_a_job_that_overtakes_a_move_in_a_pipeline_across_shards`, in `crates/sim/tests/cluster/due_keys.rs`.
 - **A frozen author that restarts is still believed if too few replicas can say whether its write was acknowledged**, as when a peer dies just after that start. The same disks and readings follow from a sound author that gave a lock
-  with that peer's vote and then lost power, and doubting it would put that lock off by the whole outage. It is also believed in a shard's only replica, and a replica that restarts forgets a lateness of under 0.1 s.
+  with that peer's vote and then lost power, and doubting it would put that lock off by the whole outage. Only waiting for that peer, or holding each reply until the log has vouched for it, could be right in both runs. Neither was built.
+  It is also believed in a shard's only replica, and a replica that restarts forgets a lateness of under 0.1 s.
   See `known_bug_17_nor_one_if_a_peer_dies_as_that_author_restarts`, in `crates/machine/src/state/tests/lives.rs`.
 - **A freeze of under 2 s is still taken off a life whose slot is taken before the giver's log shows that freeze.** The write and the *give* must both be stamped in the past, which takes a shard with no majority meanwhile.
-  Waiting with each *take* until the giver's last lives are vouched for would add a commit to every hand-over, and was not tried, for want of time. See `known_bug_17_a_short_freeze_cuts_no_life_whose_slot_is_taken_at_once`.
+  A longer freeze mostly makes *take* overdue, so that it is declined: in 48 simulated runs with freezes of up to 1 s, `PTTL` was at most 115 ms short.
+  An attempt had the last pass wait until the giver's last lives were vouched for, and allowed twice the time for it. That mended the case. But with no fault, any write with an expiry then doubled the time
+  in which a slot has no owner, from 120 ms to 210 to 265 ms. No time was left to show that the promised 500 ms still held, so it was not kept.
+  See `known_bug_17_a_short_freeze_cuts_no_life_whose_slot_is_taken_at_once` and `known_bug_17_nor_does_a_freeze_that_is_shorter_than_a_hand_over`.
+- **With right clocks, an older life can be put off by a whole outage** if a write that was not acknowledged before it touched its key, and came late with over 16,384 other ends that lie around that life's.
+  After a power loss that is new, and is the price of ending none of those lives early. Listing more would make it rarer and not end it, since a life is known only by its end. No time was left for that.
+  See `known_bug_17_nor_is_an_older_life_that_ends_among_too_many_to_list`.
 - **In a cluster of one region, one fast node whose neighbours all restart** goes by its own clocks, since they take its time.
 - **A lock that was given just before a power loss is put off by the outage if its only other holder returns with an older or empty disk.** That disk gets the write late, and does not know that it once had it in time.
   In a shard of two, an empty disk now abstains (`nor_one_that_a_new_disk_gets_late`), unless the author dies again at once. A frozen author is then believed, so it abstains only where that is half of the cluster, or a witness stops its writes.
@@ -163,6 +170,10 @@ That may be why a date once differed by 12 ms after moves and a restore on a sta
 A shard's only replica now stops serving while it hears under half of the nodes of its region that it has ever heard, as it did while it heard none. **That costs availability: if three nodes of five are down, the other two refuse commands too**,
 until one returns or they are restarted [with an excuse](../../docs/owners.md#what-this-costs). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
 `with_right_clocks_all_the_time_counts_in_which_an_only_replica_heard_no_majority`.
+
+**An independent check of those** swept 150 stormy seeds with moves and wrong clocks, and found no slot with two owners, no lost key and no stuck move. It found [a leap that a taker was not told of](new-more-ends-of-lives.md), and the older life that is open above.
+With five real nodes in one region, a first start, a rolling restart, excused starts, and shrinking and growing all worked. But nodes whose shards are empty count too. The others halt if those are most of the region and stop before a reload has removed them.
+And two nodes of five serve again only once both have restarted with an excuse.
 
 **A cold start with one region's wall clocks ahead had its outage written off**, if that was under 2 s. The audit's `ageing` found lives 1.7 s too long so, in seed 7109. The wrong clock's gain was taken off the other lanes' reach
 before they had vouched for the outage, which only a gap prevented. Such a gain now makes a gap of any outage, for at most a second. Of 80 simulated starts, 37 had moved a date, and none does.

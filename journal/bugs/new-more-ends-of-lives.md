@@ -24,6 +24,7 @@ The leap itself now counts: `a_giver_stays_in_doubt_for_as_long_as_a_leap_is_unm
 
 A leap of under 0.1 s puts no giver in doubt, and a taker that had no lives then had forgotten it, so a life that moved ended early by most of it. Each shipment now names that leap, and the taker's measured age stays behind by it too.
 No date moves: `nor_does_it_if_the_life_then_moves`.
+An independent check found that a slightly longer leap was not named, though the age of the giver's grants could keep it out of doubt: `a_giver_that_is_in_no_doubt_over_a_leap_names_it`.
 
 **Still open.** Two nodes that gain in short steps take their neighbours' clocks along, so no region finds them ahead. [Bug 17](17-lives-ended-early.md) has that case and its tests.
 A leap that fewer than half of the lanes have seen is made up as before. One lane's word cannot be told from a freeze of its own clock, and believing it would delay every expiry after any such freeze.
