@@ -324,7 +324,7 @@ func TestALaterPipelineMayBeRefusedFor21SecondsOfItsOwn(t *testing.T) {
 	for _, c := range []struct {
 		began, sent Time
 		isLeftOver  bool
-	}{{11 * sec, 31 * sec, true}, {11 * sec, 33 * sec, false}, {12 * sec, 31 * sec, false}} {
+	}{{11 * sec, 31 * sec, true}, {11 * sec, 33 * sec, false}, {21 * sec, 41 * sec, true}, {22 * sec, 31 * sec, false}} {
 		var past cutShort
 		for i, row := range strings.Split(leftOver, "\n") {
 			op := parseOp(row)

@@ -80,7 +80,7 @@ func (c *cutShort) mayEndAt(op *Op, pause Time) bool {
 		return pause >= 20*ms
 	}
 	age := op.Got - failed.Sent
-	return age >= refusalsLastAtLeast && pause >= 500*ms || age >= 20*sec && pause >= 20*ms
+	return age >= refusalsLastAtLeast && pause >= 500*ms || age >= refusalsInsistUntil && pause >= 20*ms
 }
 
 func checkPipelines(h *History, r *Report) {

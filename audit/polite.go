@@ -59,8 +59,8 @@ func (h *History) isEarlierFaults(failed *Op, stop *Fault) bool {
 }
 
 // After a write has failed, a connection that has pipelined is refused that write's slot for at most 21 s.
-// A pipeline that begins in the first 10 s has 21 s of its own, so the most is 31 s.
-const refusalsLastAtLeast, refusalsLast = 10 * sec, 21 * sec
+// A pipeline that begins in the first 20 s has 21 s of its own, so the most is 41 s.
+const refusalsLastAtLeast, refusalsInsistUntil, refusalsLast = 10 * sec, 20 * sec, 21 * sec
 
 // cutShort follows one connection, to find the error that a refusal is left over from.
 type cutShort struct {
@@ -97,7 +97,7 @@ func (c *cutShort) firstError(op *Op) *Op {
 		return nil
 	}
 	since := failed.Got
-	if began := c.pipelineBegan(op); began < since+refusalsLastAtLeast {
+	if began := c.pipelineBegan(op); began < since+refusalsInsistUntil {
 		since = max(since, began)
 	}
 	if op.Sent-since > refusalsLast {

@@ -51,7 +51,7 @@ What only costs time is on [the page on performance](../docs/performance.md#othe
 - Commands fail [while every wall clock keeps stepping](bugs/20-stale-reads-after-a-suspension.md#what-is-open), less than a round trip apart.
 - A new shard [may never start](bugs/45-two-foundings.md) if `form` or `restore` is run again on a disk just as its replicas first meet, and links fail then too. With `form`, that takes five replicas, or one that stays down.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
-  To serve that command could change its pipeline's order. If it is a write, and the connection never pauses, its slot is then [refused there for up to 31 s](bugs/13-hole-in-a-pipeline.md).
+  To serve that command could change its pipeline's order. If it is a write, and the connection is never silent for half a second, its slot is then [refused there for up to 41 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A held write can [wait 30 s](bugs/57-errors-and-stalls.md#what-is-open) for its own region's replica. Writes can be refused for over 3 s after most of a shard's clocks have jumped. A `log_size` of a few KiB keeps closing lanes.

@@ -52,7 +52,7 @@ func send(client redis.UniversalClient, command []any) (any, error) {
 	return request.Result()
 }
 
-var passingCodes = regexp.MustCompile(`^(TRYAGAIN|UNKNOWN|MOVED)\s`)
+var passingCodes = regexp.MustCompile(`^(TRYAGAIN|UNKNOWN|MOVED)\b`)
 
 // retry sends a command until it is answered. Only for one that is harmless to repeat.
 func retry(client redis.UniversalClient, command ...any) any {

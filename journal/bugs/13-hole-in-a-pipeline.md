@@ -18,7 +18,8 @@ Such a connection is refused in the failed slots for 10 s, by a count to which a
 pipeline. So the node holds each refusal back for up to 0.75 s. A client that waits for its replies falls silent exactly where its pipeline ends, and after half a second
 of silence it is served again. One that never waits is served after 20 to 21 s. Each second's failures have their own time, so a shard that stays down keeps no other shard's slots refused.
 
-The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. A burst that begins in the first 10 s now has 21 s of its own.
+The audit saw the 21 s run out in the middle of a later pipeline, which had begun 8 s after the error and never paused. So a burst that began in the first 10 s got 21 s of its own.
+It then saw the same for one that began after 19.7 s, from a client that had read every error. That now holds for the first 20 s. On real processes, three such pipelines all had a hole before, and none has now.
 
 We did not end the connection. On a plain close, redis-py and go-redis send the applied writes again. After a line that is not RESP, redis-py throws away the replies
 that it has, which lost 593 popped jobs, and Lettuce and node-redis hang.
@@ -30,7 +31,8 @@ serves A, it leaves a hole for B. So it must either refuse a connection for good
 These B remain:
 
 1. It pauses until over 10 s after the error.
-2. It is still sending 10 s after the error that began the refusals, and then pauses for half a second; or pauses for 20 ms after 20 s; or has been sending for 21 s. That error may be of an earlier pipeline.
+2. It is still sending 10 s after the error that began the refusals, and then pauses for half a second; or pauses for 20 ms after 20 s; or has been sending for 21 s. That error may be of an earlier pipeline, and the client may have read it.
+   A node looks for the short pause five times a second, so it can miss one between two pipelines. The second then has only what is left of the 21 s.
    Refusals that end must end somewhere, so each failure leaves one such moment. It used to need only a pause of 20 ms.
 3. Each of its writes so far came alone and was answered before the next came, and the tail comes after the error has been acknowledged. The node also cannot tell
    if it reads the tail only after that acknowledgement, as on one machine, where that takes no time.
@@ -76,6 +78,12 @@ We tried that for every client. In one of two runs of ioredis and node-redis thr
 So ioredis, node-redis and Lettuce keep the short pause. So does a client that gives no name and writes in lower case, as an old ioredis does. They write a pipeline at once, so only the network can spread it out, and that seldom stops exactly between two commands.
 A stall of 20 ms in the middle of a command therefore brings the longer rule back. The simulator's clients are none of those, and may never be silent, so its judge allows these refusals until a connection has been idle for 1.25 s.
 
+An independent check confirmed that cost on real processes. Clients that named no library and wrote every 10 to 450 ms were refused for 20 to 29 s with no fault, and ioredis and node-redis for 0.6 s. Of 2,867 pops behind held refusals,
+none took over 0.82 s and none was stranded. We keep the rule, since a hole is worse than a refusal. No promise forbids the refusal after a move. After a polite stop it breaks the promise that no write fails, and is a known issue.
+So once a node has stopped politely, the judge allows only 1.25 s in all, as it did before: `redirects::known_bug_13_a_busy_client_is_soon_served_after_a_polite_stop_behind_a_redirect`.
+Two seeds of the tests show it too. The simulator reports it as `short refusals in a polite stop`, and the tests that sweep seeds expect that one violation.
+The audit's profile `redirects` does not reach these refusals, since its `WB.ONCE`s follow the redirect.
+
 Three cases are left. In each, the node sees the same from a client that has repeated the redirected command and from one that is still sending.
 
 - A pipeline pauses for half a second behind such a refusal, and gets a hole. To refuse it for 10 s would fail every pooled connection for as long, with no fault.
@@ -98,28 +106,28 @@ as a plain and as a cluster client, where it had pushed four times. The repeat w
 
 With `DisableIdentity` it still pushed four times. But go-redis spells its commands in lower case, from `hello` on, so a connection that does so and gives no name now gets the tab too. An old ioredis looks the same.
 Its cluster client finds the code by splitting at spaces, and with a tab would repeat every refused command but the first. One text suits both: `TRYAGAIN` with nothing behind it. So that is the reply on the cluster address.
-go-redis 9.24 with `DisableIdentity` then pushed once, as a plain and as a cluster client. What remains is go-redis 8, which sends no `hello`, on a connection that has carried only `Do` with names in capitals.
+go-redis 9.24 with `DisableIdentity` then pushed once, as a plain and as a cluster client. redis-cli, Ruby's redis 4.8 and an ioredis with no name all took the tab and the bare code for an ordinary error. What remains is go-redis 8, which sends no `hello`, on a connection that has carried only `Do` with names in capitals.
 That looks like an old redis-py, whose callers catch `TryAgainError` and need the reason.
 
 `waybill check` briefly judged this for dripped pipelines too, and failed now and then. It judges it for whole ones, as it always has.
 
 ## Cost and tests
 
-**Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 31 s, if it never waits for a reply.
+**Cost.** After a `TRYAGAIN`, `UNKNOWN` or `OOM` for a write, a connection that has ever pipelined cannot write to that slot for 10 to 11 s, or for 21 s, and at worst 41 s, if it never waits for a reply.
 It was 20 ms to 1 s. From 10 to 20 s, all its replies can be 0.75 s late. Outside database 0 the slot is the whole database. After `OOM`, pops and deletes still pass. A connection that has always waited for its replies pays nothing.
 
 go-redis retries no `TRYAGAIN` by itself, and `redis.IsTryAgainError` does not know a lone one. With a shard's majority paused for 1.5 s, its callers got 25 errors in place of 24.
 
 A client with no name that writes in lower case gets a tab behind the code of a pipeline's first error, and on the cluster address no reason for it.
 
-With no fault, a write that is refused behind a `MOVED` is answered up to 0.75 s late, and so is all behind it. On a shared connection that is not recognised as such, its slot can stay refused for 21 s, where it was half a second. That takes a write which cannot be redirected, within half a second of a `MOVED`.
+With no fault, a write that is refused behind a `MOVED` is answered up to 0.75 s late, and so is all behind it. On a shared connection that is not recognised as such, its slot can stay refused for 21 s, and at worst 41 s, where it was half a second. That takes a write which cannot be redirected, within half a second of a `MOVED`.
 
 A cluster client that pipelines `WB.ONCE`, `PUBLISH` or watched transactions returns to the direct route only when it refreshes its slots.
 
 **Test.** `cuts.rs` in the gateway's tests, from `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` on, and `pipelines::a_write_that_crosses_the_error_of_the_one_before_it_is_refused` in the simulator.
-`cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` shows the later pipeline. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and the tests named `go_redis_is_kept_from_…` show the repeat.
+`cuts::a_later_pipeline_has_as_long_as_the_one_that_failed` and the test behind it show the later pipeline. `cuts::a_pipeline_whose_tail_may_yet_come_does_not_begin_with_tryagain` and the tests named `go_redis_is_kept_from_…` show the repeat.
 `redirects.rs` has the rules behind a `MOVED`, such as `a_slow_pipeline_has_no_hole_behind_a_refusal_with_no_fault`, and its `known_bug_…` tests show what is left there.
-The tests named `known_bug_13_…` show the first and the third case, and what remains of the repeat and behind a redirect. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
+The tests named `known_bug_13_…` show the three cases, and what remains of the repeat and behind a redirect. The simulator's judge now allows a hole only after 20 s, and makes no allowance for a gateway that is short of CPU.
 Calm seed 16 with `--moves --redirects` listed a delivered job as in doubt, which we had put down to a refusal behind a `MOVED`. In fact a flush had left a later transaction of the job's own connection with `EXECABORT`.
 That may have been the job's push, so the entry is right, and the judge had overlooked this one error: `follow_ups::a_transaction_that_a_flush_leaves_undecided_puts_its_connections_job_in_doubt`.
 `waybill check` now judges pipelines that are sent in pieces, and writes that add data behind an `OOM`.

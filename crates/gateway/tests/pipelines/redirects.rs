@@ -268,6 +268,14 @@ fn known_bug_13_a_shared_connection_has_no_hole_behind_a_redirect_if_it_pauses_b
     assert!(served.is_none(), "bug 13: the tail passed the refusal");
 }
 
+/// To the node, this is the client of [`a_slow_pipeline_has_no_hole_behind_a_refusal_with_no_fault`].
+#[test]
+#[should_panic(expected = "bug 13")]
+fn known_bug_13_a_shared_connection_of_any_library_is_soon_served_again_with_no_fault() {
+    let served = shared_connection_is_served_after("CLIENT SETINFO LIB-NAME other\r\n", &[ONCE]);
+    assert!(served.is_some(), "bug 13: its slot is still refused after 5 s");
+}
+
 #[test]
 fn a_shared_connection_has_no_hole_behind_a_redirect_if_its_uplink_is_slow() {
     let (start, rest) = ONCE.split_at(5);
