@@ -73,7 +73,7 @@ The clients now [go on until they have the evidence](../../docs/testing.md#the-v
 | A patient client waits for 90 s | Only for six writes of 4 MB, before any fault | No, it would have hidden a stall of 30 to 60 s in any such test. Only those six writes keep the 90 s |
 | The bulk load of bug 57 is tried at twelve moments | Yes, it rested on one | It is stricter |
 | `EXECABORT` after a shard has been down | No. The system changed, to [miss no change](new-needless-abort-drops-a-job.md) | For answers, yes. The error is excused a little widely: whenever two replicas of any shard were restarting at once |
-| Refusals behind a redirect may last until the connection is idle | No. The system changed, to close a [hole](13-hole-in-a-pipeline.md) | **No.** A busy connection may be refused for 31 s with no fault, where 1.25 s was the limit. That is the cost of that fix |
+| Refusals behind a redirect may last until the connection is idle | No. The system changed, to close a [hole](13-hole-in-a-pipeline.md) | **No.** A busy connection may be refused for 41 s with no fault, where 1.25 s was the limit. That is the cost of that fix. After a polite stop the limit is 1.25 s again |
 
 ## What is open
 

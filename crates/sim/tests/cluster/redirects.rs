@@ -59,6 +59,26 @@ fn a_client_that_follows_its_home_through_a_polite_restart_gets_no_tryagain() {
     script.end();
 }
 
+/// The node cannot tell this client from one that sends a single slow pipeline. The judge must name its refusals.
+#[test]
+#[should_panic(expected = "bug 13")]
+fn known_bug_13_a_busy_client_is_soon_served_after_a_polite_stop_behind_a_redirect() {
+    let (mut script, client) = start();
+    assert_eq!(script.ask(client, write("APPEND {0}a 0,")), "MOVED");
+    script.leave(HOME);
+    for number in 1..40 {
+        script.wait(100);
+        script.send(client, vec![write(format!("APPEND {{0}}a {number},"))]);
+    }
+    script.wait(2000);
+    script.start(HOME);
+    script.wind_down().unwrap();
+    if let Err(violation) = judge_history(&script.history, script.plan()) {
+        assert_eq!(violation.promise, "short refusals in a polite stop");
+        panic!("bug 13: {violation}");
+    }
+}
+
 #[test]
 fn nothing_passes_a_redirect_that_has_not_left_the_node() {
     let (mut script, client) = start();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{SLOTS, slot_of};
 
-use super::contract::{CUT_LASTS_MAX, has_lapsed, is_pipelined};
+use super::contract::{CUT_LASTS_MAX, has_lapsed, is_pipelined, was_stopped_waiting};
 use super::model::Model;
 use super::ownership::believed_owners;
 use crate::system::history::{Answer, Ask, Call, CallId};
@@ -70,9 +70,28 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     Ok(())
 }
 
+/// A polite stop is promised to fail no write, so once there has been one, a busy connection gets no more time than
+/// an idle one. Bug 13 can break this. It is judged last, and so hides no other violation.
+pub fn check_polite_stops(history: &History, model: &Model) -> Verdict {
+    for (id, call) in history.calls.iter().enumerate().filter(|_| !history.has_faults) {
+        let is_left_over = call.error_code() == Some("TRYAGAIN")
+            && history.leaves.iter().any(|&(_, at)| at <= call.sent)
+            && may_be_refused(history, model, id)
+            && !may_be_refused_within(CUT_LASTS, history, model, id)
+            && !was_stopped_waiting(history, id);
+        promise!("short refusals in a polite stop", !is_left_over, "{}", history.describe(id));
+    }
+    Ok(())
+}
+
 /// Whether a redirect on the call's connection explains its refusal, with no fault. Either the call
 /// closely followed the redirect, or it is in the cut behind a write that did.
 pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
+    may_be_refused_within(CUT_LASTS_MAX, history, model, id)
+}
+
+/// The same, if no cut lasts for longer than `most`.
+fn may_be_refused_within(most: Duration, history: &History, model: &Model, id: CallId) -> bool {
     let call = &history.calls[id];
     let earlier = || history.calls[..id].iter().rev().filter(|it| it.connection == call.connection);
     if is_behind_redirect(call) {
@@ -115,7 +134,7 @@ pub fn may_be_refused(history: &History, model: &Model, id: CallId) -> bool {
     };
     let busy_until = later.iter().filter(|it| it.answer.is_some()).rfold(since, extend);
     call.sent < busy_until + CUT_LASTS
-        && call.sent.saturating_sub(since) < CUT_LASTS_MAX + blocked.sum::<Duration>()
+        && call.sent.saturating_sub(since) < most + blocked.sum::<Duration>()
 }
 
 fn is_behind_redirect(call: &Call) -> bool {
