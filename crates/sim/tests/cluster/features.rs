@@ -5,7 +5,7 @@ use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::features::Coverage;
 use waybill_sim::system::{Feature, Features};
 
-use crate::seeds::but_for_bug_13;
+use crate::seeds::expect_bug_13;
 
 #[test]
 fn default_seeds_draw_each_feature_alone_and_with_each_other_and_all_at_once() {
@@ -25,8 +25,7 @@ fn default_seeds_exercise_every_feature_and_break_no_promise() {
     let mut coverage = Coverage::default();
     let run = |seed| {
         let drawn = Features::draw(seed);
-        let verdict = adversary::run_with(seed, None, false, drawn).map(|(_, exercised)| exercised);
-        but_for_bug_13(verdict, Features::NONE).map(|exercised| (drawn, exercised))
+        adversary::run_with(seed, None, false, drawn).map(|(_, exercised)| (drawn, exercised))
     };
     if let Err((seed, violation)) = sweep(0..40, 2, run, |it| coverage.add(it.0, it.1)) {
         panic!("seed {seed} ({:?}) breaks {violation}", Features::draw(seed));
@@ -84,8 +83,8 @@ fn seeds_that_once_failed_pass() {
     let run = |place| {
         let (seed, weather, features) = seeds[place as usize];
         let features = Features::from_iter(features.iter().copied());
-        let violation =
-            but_for_bug_13(adversary::run_with(seed, weather, false, features).map(drop), ()).err();
+        let verdict = adversary::run_with(seed, weather, false, features).map(drop);
+        let violation = if seed == 5117 { expect_bug_13(verdict) } else { verdict }.err();
         Ok::<_, ()>(violation.map(|it| format!("{seed} ({weather:?}, {features:?}) breaks {it}")))
     };
     let mut failures = Vec::new();

@@ -7,17 +7,18 @@ use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::judge::Tally;
 use waybill_sim::system::{Feature, Features, Plan, Verdict};
 
-/// Bug 13 is expected to break one promise, in whichever seeds meet it. A scene in `redirects.rs` shows that steadily.
-pub fn but_for_bug_13<T>(verdict: Verdict<T>, instead: T) -> Verdict<T> {
+/// Marks a seed as expected to fail by bug 13. That promise is judged last, so the seed has kept every other.
+pub fn expect_bug_13<T: Default>(verdict: Verdict<T>) -> Verdict<T> {
     match verdict {
-        Err(known) if known.promise == "short refusals in a polite stop" => Ok(instead),
-        verdict => verdict,
+        Ok(_) => panic!("this seed no longer shows bug 13, so take its mark off"),
+        Err(known) if known.promise == "short refusals in a polite stop" => Ok(T::default()),
+        other => other,
     }
 }
 
 fn run(seeds: Range<u64>, weather: Weather) -> Tally {
     let mut total = Tally::default();
-    let run = |seed| but_for_bug_13(adversary::run(seed, Some(weather), false), Tally::default());
+    let run = |seed| adversary::run(seed, Some(weather), false);
     if let Err((seed, violation)) = sweep(seeds, 2, run, |tally| total += tally) {
         panic!("{weather:?} seed {seed} breaks {violation}");
     }
@@ -65,10 +66,8 @@ fn storms_break_no_promise() {
 fn cluster_clients_are_redirected_by_the_rules_in_any_weather() {
     let mut redirected = 0;
     let run = |seed| {
-        but_for_bug_13(
-            adversary::run_altered(seed, None, false, Plan::favour_redirects),
-            Tally::default(),
-        )
+        let verdict = adversary::run_altered(seed, None, false, Plan::favour_redirects);
+        if seed == 2 { expect_bug_13(verdict) } else { verdict }
     };
     if let Err((seed, violation)) = sweep(0..20, 2, run, |tally| redirected += tally.redirected) {
         panic!("with --redirects, seed {seed} breaks {violation}");
