@@ -67,16 +67,20 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | 55 | [A move lets later blocked pops go first](55-move-reorders-blocked-pops.md) | Fixed |
 | 56 | [The judges allow more than the promises do](56-gaps-in-the-judges.md) | **Fixed in part** |
 | 57 | [Other errors with no fault, and stalls](57-errors-and-stalls.md) | **Fixed in part** |
+| New | [A greedy subscriber got other clients' writes refused on its node](new-census-fills-the-window.md) | Fixed |
 | New | [A node that starts on a lopsided link draws the cluster's clock 20 ms ahead](new-clock-starts-ahead.md) | Fixed |
 | New | [Reads on a detour delayed a region's own after a crash](new-detours-behind-a-stall.md) | Fixed |
 | New | [The disk passed its bound by a few segments](new-disk-passed-its-bound.md) | Fixed |
 | New | [Unfinished commands took three times their limit in resident memory](new-freed-pages-stayed-resident.md) | Fixed |
+| New | [`status` called a shard writable that refused every write](new-halted-shard-called-writable.md) | Fixed |
 | New | [The check's clients did not always hang up, so it reported lost jobs](new-hang-up-held-by-a-child.md) | Fixed |
 | New | [A jump of the monotonic clock ends a hold, and its connection is then refused for 10 s or more](new-jump-ends-a-hold.md) | **Fixed in part** |
 | New | [Two fast nodes, or a short freeze, end a life early, and a pipelined read finds one that is over](new-more-ends-of-lives.md) | **Fixed in part** |
-| New | [A needless abort of `WATCH` made arq drop a job](new-needless-abort-drops-a-job.md) | **Fixed in part** |
+| New | [A needless abort of `WATCH` made arq drop a job](new-needless-abort-drops-a-job.md) | Fixed |
+| New | [node-redis said "The client is closed" after polite restarts](new-node-redis-stays-closed.md) | Fixed |
 | New | [A read got the error of a write that may have been applied](new-read-called-an-unknown-write.md) | Fixed |
 | New | [Slow or starved nodes moved the date of every expiry](new-starved-nodes-lengthen-lives.md) | Fixed |
 | New | [A blocked pop that timed out just after its slot had moved could be passed by a later one](new-timed-out-pop-loses-its-place.md) | Fixed |
 | New | [The trial of faults stopped before it had counted three libraries' jobs](new-trial-of-faults.md) | Fixed |
 | New | [Clients that read no replies stalled their node](new-unread-replies-stall-a-node.md) | Fixed |
+| New | [A region that woke from a suspension let one wrong wall clock step the calendar](new-waking-region-steps-the-calendar.md) | Fixed |
