@@ -23,7 +23,7 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
 ## Wrong answers
 
 - **A read is stale, or `UNSUBSCRIBE` skips messages, if a node and its witness were frozen together with both their clocks**, as a whole region may be. [No read that stays in its region](bugs/21-one-machines-clock.md#what-has-no-fix) can avoid that, and `reads = "quorum"` does.
-- **A move in a pipeline across shards that comes just before its destination expires** [can bring it a job that was pushed just after](bugs/17-lives-ended-early.md), with no fault.
+- **A script in a pipeline across shards, or a move in a long one, that comes just before its destination expires** [can bring it a job that was pushed just after](bugs/17-lives-ended-early.md), with no fault.
 - **A write that a frozen machine stamps as it wakes can still have its life cut short**, if [that machine restarts and a peer dies just afterwards](bugs/17-lives-ended-early.md). So it can if its clocks then catch up, or if it restarts after a short freeze or that of a second machine.
 - **A key that was written just before a power loss** [can outlast its time by the outage](bugs/17-lives-ended-early.md), if its only other holder returns with an older or empty disk.
 - **A power loss just after a slow commit** [can move the date of that write's expiry](bugs/17-lives-ended-early.md) by about as long as it took.

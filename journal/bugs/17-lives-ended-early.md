@@ -17,11 +17,12 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 
 **Still open.**
 
-- **With no fault, a move in a pipeline across shards can put a job on a list whose time is up.** The move reaches its node just before that time, so its gateway waits for nothing, and its shard does not check it. The job is pushed just after,
-  and is ordered first. In Redis it would have begun a new list, though one that was pushed a moment sooner would have gone with the old. A script or transaction there can do the same, and so can a write that has come back and is no longer checked.
-  Real processes that aimed at this moment lost 106 and 29 jobs of 768, with round trips of 4 and 60 ms. Rejecting such a write has failed before, with `TRYAGAIN` for sound clients, and ending the key by the write's stamp would end lives early.
-  Keeping every move to its shard would cost a commit for each change of shard. A replica might instead hold the batch back until its keys have ended, and no time was left to try that.
-  See `known_bug_17_so_does_a_job_that_overtakes_a_move_in_a_pipeline_across_shards`, in `crates/sim/tests/cluster/due_keys.rs`.
+- **With no fault, a script in a pipeline across shards, or a move in a long one, can put a job on a list whose time is up.** It reaches its node just before that time, so its gateway waits for nothing, and its shard does not check it. The job is pushed just after,
+  and is ordered first. In Redis it would have begun a new list, though one that was pushed a moment sooner would have gone with the old. A script that has come back and is no longer checked can do the same.
+  Rejecting such a write has failed before, with `TRYAGAIN` for sound clients, and ending the key by the write's stamp would end lives early.
+  An attempt to keep every move to its shard failed, because it harmed clients with no expiry at all. A pipeline of 100 moves over two shards took 15 s instead of 0.13 s, and a connection that sent 30 a second was 13 s behind after 5 s.
+  A client that times out then sends its writes again. Any script may be a move, so they were left alone. A replica might instead hold the batch back until its keys have ended, and no time was left to try that.
+  See `known_bug_17_so_does_one_that_overtakes_a_script_there` and the test after it, in `crates/sim/tests/cluster/due_keys.rs`.
 - **A frozen author that restarts is still believed if too few replicas can say whether its write was acknowledged**, as when a peer dies just after that start. The same disks and readings follow from a sound author that gave a lock
   with that peer's vote and then lost power, and doubting it would put that lock off by the whole outage. Only waiting for that peer, or holding each reply until the log has vouched for it, could be right in both runs. Neither was built.
   It is also believed in a shard's only replica, and a replica that restarts forgets a lateness of under 0.1 s.
@@ -110,6 +111,11 @@ See `so_does_one_whose_move_is_reached_only_by_what_an_earlier_one_does`.
 An independent check ran that on real processes, with random lines of blocked moves, short lives, scripts, transactions and `WB.ONCE`. With round trips of 4 ms, 6 of 2,519 jobs were still lost, and none of 2,829 over the default links.
 A move that had been sent twice before it parked was not checked when it was sent again, since its gateway went by what it had learnt then. A pop that comes back from its place in line now counts as new.
 See `so_does_one_whose_move_had_been_sent_again_before_it_parked`.
+
+It also lost jobs that overtook an unchecked move in a pipeline across shards: 106 and 29 of 768 when it aimed at that moment, with round trips of 4 and 60 ms. A move in [a short pipeline](../../docs/lives.md#keys-that-are-due) now keeps to its shard,
+where it is checked, and any move stays checked when it comes back. The same runs then lost none. That costs a commit for each change of shard: five moves that alternate between two shards take 0.62 s instead of 0.13 s,
+and on a connection that sends ten such moves a second, the median went from 0.12 to 0.35 s. A move whose keys are due at every attempt is refused. Longer pipelines and scripts are open, as above.
+See `so_does_a_job_that_overtakes_a_move_in_a_short_pipeline_across_shards` and `so_does_a_job_that_overtakes_a_move_which_has_come_back`.
 
 It also measured the wait behind a stalled shard. Of pipelines that began with a write to that shard, one that was sent 0.3 s into the stall had its writes to sound shards refused too, after 1 s.
 Before the rule, that one's were applied, and those of one at 0.6 s were refused. Once the shard was known to be out, they succeeded at once, as before.

@@ -239,22 +239,69 @@ fn so_does_one_whose_move_had_been_sent_again_before_it_parked() {
     }
 }
 
-/// The move comes just before the list's time is up, and its shard does not check it. The push comes after, and passes it.
-#[test]
-#[should_panic(expected = "bug 17")]
-fn known_bug_17_so_does_a_job_that_overtakes_a_move_in_a_pipeline_across_shards() {
-    for (before, lag) in (1..=20).flat_map(|before| (1..=3).map(move |lag| (before, lag))) {
+/// Whether a job is ever lost if the pipeline comes just before the list's time is up, and a push that comes after passes it.
+fn loses_a_job_that_overtakes(pipeline: &[&str]) -> bool {
+    (1..=20).flat_map(|before| (1..=3).map(move |lag| (before, lag))).any(|(before, lag)| {
         let mut stage = Stage::at_distance(0.01);
+        stage.ask(&SCRIPTED_MOVE.replace('@', "@other"));
         stage.ask("PEXPIRE @list 500");
         stage.scene.wait(500 - before - lag);
-        let moves = stage.send(0, &["LMOVE @jobs @list LEFT RIGHT", "SET %key 1"]);
+        let moves = stage.send(0, pipeline);
         stage.scene.wait(lag);
         stage.scene.0.stall_thread(0, Side::Gateway, millis(before + 6));
         stage.scene.wait(before + 2);
         let calls = stage.send(1, &["RPUSH @jobs new"]);
         stage.answers(calls);
-        let has_moved = stage.answers(moves)[0] == "new";
-        assert_eq!(stage.has_only_the_new_item(), has_moved, "bug 17: the job went with the list");
+        let has_moved = stage.answers(moves).iter().any(|it| it.contains("new"));
+        stage.has_only_the_new_item() != has_moved
+    })
+}
+
+const SCRIPTED_MOVE: &str = "EVAL return(redis.call('rpoplpush',KEYS[1],KEYS[2])) 2 @jobs @list";
+
+#[test]
+fn so_does_a_job_that_overtakes_a_move_in_a_short_pipeline_across_shards() {
+    for pipeline in [
+        &["LMOVE @jobs @list LEFT RIGHT", "SET %key 1"][..],
+        &["SET %key 1", "RPOPLPUSH @jobs @list"],
+        &["MULTI", "RPOPLPUSH @jobs @list", "EXEC", "SET %key 1"],
+    ] {
+        assert!(!loses_a_job_that_overtakes(pipeline), "{pipeline:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 17")]
+fn known_bug_17_so_does_one_that_overtakes_a_script_there() {
+    let is_lost = loses_a_job_that_overtakes(&[SCRIPTED_MOVE, "SET %key 1"]);
+    assert!(!is_lost, "bug 17: the job went with the list");
+}
+
+#[test]
+#[should_panic(expected = "bug 17")]
+fn known_bug_17_so_does_one_that_overtakes_a_move_in_a_long_pipeline() {
+    let others = ["SET %key 1", "SET @key 1"].into_iter().cycle().take(9);
+    let pipeline = Vec::from_iter(["RPOPLPUSH @jobs @list"].into_iter().chain(others));
+    assert!(!loses_a_job_that_overtakes(&pipeline), "bug 17: the job went with the list");
+}
+
+/// Another key made the move come back. By the time that its gateway hears that this key has ended, the list is due.
+#[test]
+fn so_does_a_job_that_overtakes_a_move_which_has_come_back() {
+    for lag in 2..20 {
+        let mut stage = Stage::at_distance(0.01);
+        stage.ask("RPUSH @other old");
+        let calls = stage.send(0, &["PEXPIRE @other 500", "PEXPIRE @list 700"]);
+        stage.answers(calls);
+        stage.scene.wait(502);
+        let moves = stage.send(0, &["LPOP @other", "RPOPLPUSH @jobs @list"]);
+        stage.scene.wait(lag);
+        stage.scene.0.stall_thread(0, Side::Gateway, millis(204 - lag));
+        stage.scene.wait(200 - lag);
+        let calls = stage.send(1, &["RPUSH @jobs new"]);
+        stage.answers(calls);
+        let has_moved = stage.answers(moves)[1] == "new";
+        assert_eq!(stage.has_only_the_new_item(), has_moved, "with a lag of {lag} ms");
     }
 }
 
