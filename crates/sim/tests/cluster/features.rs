@@ -5,8 +5,6 @@ use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::features::Coverage;
 use waybill_sim::system::{Feature, Features};
 
-use crate::seeds::expect_bug_13;
-
 #[test]
 fn default_seeds_draw_each_feature_alone_and_with_each_other_and_all_at_once() {
     let draws = Vec::from_iter((0..1000).map(Features::draw));
@@ -83,8 +81,7 @@ fn seeds_that_once_failed_pass() {
     let run = |place| {
         let (seed, weather, features) = seeds[place as usize];
         let features = Features::from_iter(features.iter().copied());
-        let verdict = adversary::run_with(seed, weather, false, features).map(drop);
-        let violation = if seed == 5117 { expect_bug_13(verdict) } else { verdict }.err();
+        let violation = adversary::run_with(seed, weather, false, features).err();
         Ok::<_, ()>(violation.map(|it| format!("{seed} ({weather:?}, {features:?}) breaks {it}")))
     };
     let mut failures = Vec::new();

@@ -8,7 +8,7 @@ use waybill_sim::system::judge::Tally;
 use waybill_sim::system::{Feature, Features, Plan, Verdict};
 
 /// Marks a seed as expected to fail by bug 13. That promise is judged last, so the seed has kept every other.
-pub fn expect_bug_13<T: Default>(verdict: Verdict<T>) -> Verdict<T> {
+fn expect_bug_13<T: Default>(verdict: Verdict<T>) -> Verdict<T> {
     match verdict {
         Ok(_) => panic!("this seed no longer shows bug 13, so take its mark off"),
         Err(known) if known.promise == "short refusals in a polite stop" => Ok(T::default()),
