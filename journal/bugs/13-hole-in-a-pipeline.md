@@ -81,7 +81,7 @@ A stall of 20 ms in the middle of a command therefore brings the longer rule bac
 An independent check confirmed that cost on real processes. Clients that named no library and wrote every 10 to 450 ms were refused for 20 to 29 s with no fault, and ioredis and node-redis for 0.6 s. Of 2,867 pops behind held refusals,
 none took over 0.82 s and none was stranded. We keep the rule, since a hole is worse than a refusal. No promise forbids the refusal after a move. After a polite stop it breaks the promise that no write fails, and is a known issue.
 So once a node has stopped politely, the judge allows only 1.25 s in all, as it did before: `redirects::known_bug_13_a_busy_client_is_soon_served_after_a_polite_stop_behind_a_redirect`.
-Two seeds of the tests show it too. The simulator reports it as `short refusals in a polite stop`, and the tests that sweep seeds expect that one violation.
+Two seeds of the tests show it too. The simulator reports it as `short refusals in a polite stop`, and those two seeds are marked as expected to fail by just that.
 The audit's profile `redirects` does not reach these refusals, since its `WB.ONCE`s follow the redirect.
 
 Three cases are left. In each, the node sees the same from a client that has repeated the redirected command and from one that is still sending.
