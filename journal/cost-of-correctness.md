@@ -46,6 +46,19 @@ No pop failed in any run. The change that keeps bursts off a lossy TCP is a clea
 We found no bug behind it. That change is the only one to the transport between the two commits, and it only lets more go with a heartbeat. In the simulator, twelve runs of that load at 7% loss had a p99 of 222 to 231 ms with it,
 and of 223 to 587 ms without it, and nothing failed in either. So the runs without it vary as widely as that row does, and three runs cannot tell two builds apart. The real runs were not repeated.
 
+The last fixes, of lives, watches, foundings and pipelines, were timed in the same way at `444768d0`, on a 32-core machine with nothing else on it. The loss began before the load did.
+
+| | `aef93c37` | After |
+|---|---|---|
+| One node in each region: pops a second | 28,700 to 28,800 | 28,800 |
+| Their p99, ms | 184 to 185 | 185 to 186 |
+| Three nodes in each region: pops a second | 36,800 | 36,700 to 36,800 |
+| Their p99, ms | 158 to 159 | 159 |
+| 25,000 pops a second at 1% loss: p99, ms | 159, 159 and 168 | 159, 161 and 162 |
+
+The p99s differ by less than 1 ms in the middle run, or 3 ms with loss, and no pop failed. But **`444768d0` [misses its targets at 500,000 pops a second](../docs/performance.md#the-latest-runs)**, which earlier builds met without witnesses.
+In one run of two, 29% of the pops were refused with no fault. Its reads miss theirs by more than before, too. No older commit ran those loads beside it, so we do not know what each fix adds to that.
+
 Consumers that take batches by `MULTI`, `LRANGE` and `LTRIM` pay for [their `unseen` entries](bugs/02-silence-cleared-a-receipt.md). Eight of them each pushed and took 2,000 jobs at a time, on a list of its own,
 over links of 2 ms and with no witnesses. They took 148,000 to 169,000 jobs a second before, and **65,000 to 76,000** at `a7ad5af6`.
 
