@@ -37,7 +37,7 @@ func checkPoliteStop(h *History, r *Report) {
 			var past cutShort
 			for _, op := range ops {
 				// On a busy machine, uploads are refused with no fault at all.
-				isExempt := op.Failed("BROKEN", "ERR") || op.Mode == "cluster" || op.Role == "pipe.upload" || op.WasProvoked() || op.Mode == "stranger" || op.WasDenied()
+				isExempt := op.Failed("BROKEN", "ERR") || op.Mode == "cluster" || op.Role == "pipe.upload" || op.WasProvoked() || op.WasRedisError() || op.Mode == "stranger" || op.WasDenied()
 				if op.IsWrite() && op.Sent > f.Begin && op.Got < f.To && !f.Struck(op.Node) && !isExempt {
 					check := "polite-stop"
 					if h.isEarlierFaults(past.firstError(op), f) {

@@ -23,10 +23,24 @@ fn all_nodes_come_back_from_their_checkpoints_with_a_short_log() {
     assert_holds_alone(&cluster, "ap", 0..5000);
 }
 
+/// Other regions can make the majority that acknowledges eu's writes, so eu's own disk may still lack them.
+fn kill_eu_once_it_has_synced_value_400(cluster: &TestCluster) {
+    let data = cluster.data_dir("eu-0");
+    let read = |prefix| fs::read(files(&data, prefix).pop().unwrap()).unwrap();
+    eventually("the value in eu's log", || find_value_400(&read("log")));
+    let watermark = read("watermark");
+    eventually("a sync", || (read("watermark") != watermark).then_some(()));
+    cluster.kill("eu").unwrap();
+}
+
+fn find_value_400(log: &[u8]) -> Option<usize> {
+    log.windows(10).rposition(|window| window == b"000000400,")
+}
+
 fn cut_log_short_in_value_400(data: &Path) {
     let segment = files(data, "log").pop().unwrap();
     let mut bytes = fs::read(&segment).unwrap();
-    bytes.truncate(bytes.windows(10).rposition(|window| window == b"000000400,").unwrap());
+    bytes.truncate(find_value_400(&bytes).unwrap());
     fs::write(&segment, bytes).unwrap();
 }
 
@@ -34,7 +48,7 @@ fn cut_log_short_in_value_400(data: &Path) {
 fn a_log_that_lost_its_synced_end_is_repaired_from_peers() {
     let cluster = start(1, "");
     fill(&cluster, "eu", 0..500);
-    cluster.kill("eu").unwrap();
+    kill_eu_once_it_has_synced_value_400(&cluster);
     cut_log_short_in_value_400(&cluster.data_dir("eu-0"));
     start_again(&cluster, "eu");
     assert_holds_alone(&cluster, "eu", 0..500);
@@ -48,7 +62,7 @@ fn a_torn_log_tail_is_dropped_and_fetched_again() {
     let watermark = files(&cluster.data_dir("eu-0"), "watermark").pop().unwrap();
     let below = fs::read(&watermark).unwrap();
     fill(&cluster, "eu", 0..500);
-    cluster.kill("eu").unwrap();
+    kill_eu_once_it_has_synced_value_400(&cluster);
     cut_log_short_in_value_400(&cluster.data_dir("eu-0"));
     fs::write(watermark, below).unwrap();
     start_again(&cluster, "eu");
