@@ -114,7 +114,9 @@ See `so_does_one_whose_move_had_been_sent_again_before_it_parked`.
 
 It also lost jobs that overtook an unchecked move in a pipeline across shards: 106 and 29 of 768 when it aimed at that moment, with round trips of 4 and 60 ms. A move in [a short pipeline](../../docs/lives.md#keys-that-are-due) now keeps to its shard,
 where it is checked, and any move stays checked when it comes back. The same runs then lost none. That costs a commit for each change of shard: five moves that alternate between two shards take 0.62 s instead of 0.13 s,
-and on a connection that sends ten such moves a second, the median went from 0.12 to 0.35 s. A move whose keys are due at every attempt is refused. Longer pipelines and scripts are open, as above.
+and on a connection that sends ten such moves a second, the median went from 0.12 to 0.35 s. A move whose keys are due at every attempt is refused, which is new, and is kept because a lost job is worse. On real processes, an independent check had 59 of 243 refused
+whose destination lived 5 ms at a time, and none at 300 ms. Of transactions that also read keys which others kept setting with lives of 0.1 to 3 s, 11 to 72% were. It found no hole, hang, or lost or doubled job.
+See `known_bug_17_no_move_is_refused_whose_destination_keeps_expiring`. Longer pipelines and scripts are open, as above.
 See `so_does_a_job_that_overtakes_a_move_in_a_short_pipeline_across_shards` and `so_does_a_job_that_overtakes_a_move_which_has_come_back`.
 
 It also measured the wait behind a stalled shard. Of pipelines that began with a write to that shard, one that was sent 0.3 s into the stall had its writes to sound shards refused too, after 1 s.

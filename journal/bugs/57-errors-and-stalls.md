@@ -50,4 +50,5 @@ Each has a test whose name begins with `known_bug_57_`, and which is expected to
 | A held write waits up to 30 s for its own region's replica, though another takes writes (seed 18100060) | No time was left. A run across shards needs that wait, as that seed's did. Other writes do not, but a long backlog would then share the links with the replica's catching up | `known_bugs.rs` |
 | A write is refused over 3 s after most of a shard's clocks have jumped, though those are few of the nodes (18100482) | No time was left. The bounds stayed 0.6 s wide for 4 s, since votes overlap and then come down slowly. Each commit takes that much longer, and so does a wait for a key's end | `known_bugs.rs` |
 | With a `log_size` of 16 KiB, lanes keep closing (18100573) | So small a log fills during one slow checkpoint. Each of that seed's 27 late seals fell in a checkpoint of 0.3 s, and with quick ones it had none, and passed. The default is 1 GiB | `known_bugs.rs` |
+| A removed node that is alone in its region refuses reads once the others have reloaded (18020689) | Its only witnesses were the removed shard's replicas. No time was left | `known_bugs.rs` |
 | A sudden bottleneck sends a link to TCP | No time was left to trace it | The simulator's `link.rs` |

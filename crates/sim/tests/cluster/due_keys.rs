@@ -305,6 +305,28 @@ fn so_does_a_job_that_overtakes_a_move_which_has_come_back() {
     }
 }
 
+/// A move stays checked however often it comes back, and this one's destination is due at each attempt.
+#[test]
+#[should_panic(expected = "bug 17")]
+fn known_bug_17_no_move_is_refused_whose_destination_keeps_expiring() {
+    let mut stage = Stage::new();
+    stage.ask("RPUSH @jobs a b c d e f g h i j");
+    let mut moves = Vec::new();
+    for turn in 0..200 {
+        stage.send(1, &["RPUSH @list x", "PEXPIRE @list 5"]);
+        if turn % 20 == 10 {
+            moves.extend(stage.send(0, &["RPOPLPUSH @jobs @list"]));
+        }
+        stage.scene.wait(20);
+    }
+    for call in moves {
+        stage.await_answer(call);
+        let code = stage.scene.0.history.calls[call].error_code();
+        assert!(matches!(code, None | Some("TRYAGAIN")), "{code:?}");
+        assert_eq!(code, None, "bug 17: a move is refused with no fault");
+    }
+}
+
 /// A gateway reckons the time from its replica's last status, and a new script makes the replica send one.
 #[test]
 fn so_does_a_push_at_a_gateway_that_was_slow_to_hear_its_replica() {

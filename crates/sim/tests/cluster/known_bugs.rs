@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waybill_sim::system::history::Reads;
 use waybill_sim::system::troubles::AFTERMATH;
-use waybill_sim::system::{Capacity, Plan, Side};
+use waybill_sim::system::{Capacity, Features, Plan, Side, adversary};
 
 use crate::scene::Scene;
 use crate::script::{Script, millis, write};
@@ -79,5 +79,16 @@ fn known_bug_57_tiny_logs_close_no_lane_under_a_light_load() {
         }
         script.wait(100);
         assert!(script.is_whole(), "bug 57: a lane has closed");
+    }
+}
+
+/// The removed node is alone in its region, so its only witnesses were the replicas of the removed shard.
+#[test]
+#[should_panic(expected = "bug 57")]
+fn known_bug_57_a_removed_node_serves_reads_until_it_is_stopped() {
+    let seed = 18020689;
+    if let Err(violation) = adversary::run_with(seed, None, false, Features::draw(seed)) {
+        assert!(violation.to_string().contains("no other node in reach"), "{violation}");
+        panic!("bug 57: {violation}");
     }
 }

@@ -96,6 +96,9 @@ fn a_flipped_bit_in_a_checkpoint_is_repaired_from_peers() {
 
 /// Changes key 7 in eu's log as bad memory might, before its checksum is made, and restarts eu.
 fn spoil_a_value(cluster: &TestCluster) {
+    let logs = || files(&cluster.data_dir("eu-0"), "log").into_iter().flat_map(fs::read);
+    let has_value = |log: &Vec<u8>| log.windows(10).any(|window| window == b"000000007,");
+    eventually("the value in eu's log", || logs().find(has_value));
     cluster.stop("eu").unwrap();
     let path = cluster.data_dir("eu-0").join("shard-0");
     let open = || store::open(Arc::new(RealDisk::new(&path).unwrap()), Options::new(1 << 30, 1));
