@@ -4,7 +4,27 @@ This is the list of what is known to be wrong today, worst first. The linked ent
 The [README](../README.md#known-issues) names every numbered bug that is open, and [bugs/](bugs/README.md) has an entry for each.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
-## Default seeds that fail
+## Seeds that fail
+
+These ran at `159fef5f`, after the last change to the program. None was reported for a lost job, a job that was popped twice, a life that ended early, or a crash.
+
+| Sweep | Seeds | Failed |
+|---|---|---|
+| `order` | 100,000 from 18200000 | 0 |
+| `cluster --only --clocks --pubsub --weather stormy` | 3,000 from 18120000 | 21 |
+| `cluster` | 500 from 18030000. No time was left for the 20,000 that were planned | 6 |
+
+| What happened | Seeds | Cause |
+|---|---|---|
+| A life ended 3.4 s late | 18030147 | Probably [bug 17](bugs/17-lives-ended-early.md), after an older or empty disk. Earlier sweeps had that in about 3 seeds of 1,000 |
+| A write was applied 83 ms before the wall clock reached its stamp | 18030063 | Not established. The bounds had been wide for 10 s, and the cluster's clock then went 0.75 s ahead, which the calendar took up. [That is allowed](../docs/clocks.md#when-clocks-do-not-meet), but the judge does not expect it with right clocks |
+| A held `WB.ONCE` was refused | Nine stormy ones, such as 18120288 | [A jump as its node starts](bugs/new-jump-ends-a-hold.md). For two, that is only inferred |
+| Lanes kept closing | 18121374 | [Slow checkpoints beside a log of 16 KiB](bugs/57-errors-and-stalls.md#what-is-open) |
+| A write was refused in a polite stop | 18030223 | [Bug 13](bugs/13-hole-in-a-pipeline.md) |
+| A read was refused just over 3 s after a power loss | 18120143, 18120295 | A dial to a peer that is still down takes 3 s to fail. This has no test |
+| Other refusals and waits, over 3 s after a storm | The other 12 | Four followed jumps of clocks, as in bug 57. The rest are not explained, and have no test. In 18122608 a shard took 7.4 s to start |
+
+At `19573452`, calm seed 18020540 had a lane sealed and a write refused just after one step of every wall clock. That is not traced either.
 
 At `3a93944a`, seeds 13009653 and 13013841 fail because a clock is slow, by 158 ms after a jump under lag, and by 10.3 ms after a cold start on starved nodes.
 No promise bounds that, but the judge does, and its bound has not changed, so [it may object again](bugs/57-errors-and-stalls.md#the-old-seeds).
@@ -82,4 +102,4 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `b6b00b0b` | About 7,900 from 10000000 | 7 | One stopped a node, one left a hole, and one ended a life early. [Three were harmless](tracing-a-sweep.md#the-fifth-sweep) |
 | `da6deb88` | About 7,700 from 11000000 | 8 | One left a hole, and one ended a life early. [Both are fixed](tracing-a-sweep.md#the-sixth-sweep) |
 | `6b06d6e5` | About 19,800 from 12000000 | 18 | One lost a job (`37b7a1f4`), and one missed a late reply (`94d387c5`). Seven probably came from RTTs of zero (`4242029c`). The judges had just been tightened |
-| `4f6026b4` | About 19,500 from 13000000 | 28 | They are listed at the top |
+| `4f6026b4` | About 19,500 from 13000000 | 28 | Their causes are in [the index of bugs](bugs/README.md) |
