@@ -1,10 +1,8 @@
 //! Random commands go to a real Redis and to a keyspace, and the replies must agree.
 //! `WAYBILL_DIFFERENTIAL_STEPS` lengthens the run, and `WAYBILL_DIFFERENTIAL_SEED` varies it.
 
-#[path = "support/generate.rs"]
-mod generate;
-#[path = "support/redis.rs"]
-mod redis;
+use crate::generate;
+use crate::redis;
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};

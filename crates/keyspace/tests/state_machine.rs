@@ -1,8 +1,7 @@
 //! What replication relies on: no input panics, equal histories give equal states, a snapshot
 //! stays as it was, chunks rebuild a slot exactly, and no change escapes a stamp.
 
-#[path = "support/generate.rs"]
-mod generate;
+use crate::generate;
 
 use arbtest::arbtest;
 use bytes::Bytes;

@@ -1,7 +1,7 @@
 //! What a hostile or careless script can try, and what must be the same on every replica.
 //! A test here fails by a wrong reply, or else by crashing or hanging.
 
-mod support;
+use crate::support;
 
 use std::thread;
 

@@ -1,6 +1,6 @@
 //! Work that a script can make slow must be charged accordingly. No clock is involved.
 
-mod support;
+use crate::support;
 
 use resp::Reply;
 use support::{Case, Meter, WORK, run_within};

@@ -1,11 +1,9 @@
 //! Large values on slow links: each takes seconds to cross, which is longer than any deadline.
 
-mod common;
-
 use std::time::Duration;
 
+use crate::common::{TestCluster, call, eventually};
 use cluster::ShardId;
-use common::{TestCluster, call, eventually};
 use lab::Client;
 use lab::local::{Impairment, REGIONS};
 use resp::Reply;

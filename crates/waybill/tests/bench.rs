@@ -1,13 +1,11 @@
 //! `waybill bench` against a plain Redis, behaving well and tampered with.
 
-mod common;
-
 use std::process::Command;
 use std::thread;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use crate::common::{TestCluster, WAYBILL, call, eventually};
 use cluster::ShardId;
-use common::{TestCluster, WAYBILL, call, eventually};
 use lab::Client;
 use lab::bench::{ALL, Class};
 use lab::local::Server;
@@ -54,7 +52,8 @@ fn the_partitioned_route_gives_each_server_its_slots_and_each_region_all_keys() 
         let Reply::Array(keys) = call(&mut server.client("us-east"), "KEYS wb:hash:*") else {
             panic!("KEYS gave no list")
         };
-        let half = |key| cluster::shard_of(cluster::slot_of(common::text(key).as_bytes()), 2);
+        let half =
+            |key| cluster::shard_of(cluster::slot_of(crate::common::text(key).as_bytes()), 2);
         assert!(keys.len() > 200 && keys.iter().all(|key| half(key) == ShardId(index % 2)));
     }
 }
@@ -73,7 +72,7 @@ fn the_direct_route_goes_round_a_dead_node_and_back() {
 
 fn hot_list(client: &mut Client) -> String {
     eventually("the run's list", || match call(client, "KEYS bench:*:jobs") {
-        Reply::Array(keys) => keys.first().map(common::text),
+        Reply::Array(keys) => keys.first().map(crate::common::text),
         other => panic!("{other:?}"),
     })
 }
@@ -86,7 +85,7 @@ fn duplicates_losses_and_damage_are_caught() {
         let mut vandal = cluster.client("us-east");
         let list = hot_list(&mut vandal);
         let [job, _lost] =
-            [0; 2].map(|_| common::text(&call(&mut vandal, &format!("LPOP {list}"))));
+            [0; 2].map(|_| crate::common::text(&call(&mut vandal, &format!("LPOP {list}"))));
         call(&mut vandal, &format!("LPUSH {list} {job} {job} garbage"));
         run.join().unwrap()
     });

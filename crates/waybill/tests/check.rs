@@ -1,15 +1,13 @@
 //! `waybill check` on real processes: Waybill passes it, and Redis with asynchronous replicas fails.
 
-mod common;
-
 use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use crate::common::{TestCluster, WAYBILL};
 use check::judge::Promise::*;
 use check::judge::Status;
 use check::{Kind, Local, Redis, Report, Route};
-use common::{TestCluster, WAYBILL};
 use lab::local::RoundTrips;
 use tempfile::TempDir;
 

@@ -1,11 +1,9 @@
 //! Each node's second address speaks Redis Cluster, and sends clients only to nodes that are well.
 
-mod common;
-
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, call, eventually, text};
 use lab::Client;
 use resp::Reply;
 

@@ -2,19 +2,16 @@
 //! The keyspace has its own, longer run of the data commands. This one adds the gateway: pipelines,
 //! transactions, real blocking, several shards, and the commands about the connection.
 
-mod common;
-#[path = "../../keyspace/tests/support/generate.rs"]
-mod generate;
-#[path = "../../keyspace/tests/support/redis.rs"]
-mod redis;
+use crate::generate;
+use crate::redis;
 
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use crate::common::TestCluster;
 use ::keyspace::{self, Group, Scope};
 use bytes::Bytes;
-use common::TestCluster;
 use generate::Generator;
 use lab::local::{RoundTrips, key_in_shard};
 use rand::RngExt;
@@ -275,7 +272,9 @@ fn tools_learn_what_they_need_about_the_server() {
     worker.queue(&["blpop", "none", "0"]);
     worker.flush().unwrap();
     let list = format!("client list id {id}");
-    common::eventually("the worker blocks", || text_of(&list).contains("flags=b").then_some(()));
+    crate::common::eventually("the worker blocks", || {
+        text_of(&list).contains("flags=b").then_some(())
+    });
     assert_eq!(ours.say(&["client", "unblock", &id.to_string()]), Reply::Integer(1));
     assert_eq!(worker.receive().unwrap(), Reply::NilArray);
     assert_eq!(ours.say(&["client", "kill", "id", &id.to_string()]), Reply::Integer(1));
@@ -287,9 +286,9 @@ fn slow_commands_are_logged_but_not_blocking_pops() {
     let cluster = TestCluster::start_with(1, |it| it.settings = "tuning.slow_after = '1ms'".into());
     let mut client = cluster.client("ap");
     for line in ["slowlog reset", &format!("set k {}", "v".repeat(130)), "blpop none 0.01"] {
-        common::call(&mut client, line);
+        crate::common::call(&mut client, line);
     }
-    let Reply::Array(records) = common::call(&mut client, "slowlog get 1") else { panic!() };
+    let Reply::Array(records) = crate::common::call(&mut client, "slowlog get 1") else { panic!() };
     let [Reply::Array(record)] = &records[..] else { panic!("{records:?}") };
     let value = format!("{}... (2 more bytes)", "v".repeat(128));
     assert_eq!(record[3], Reply::Array(["set", "k", &value].map(Reply::bulk).into()));

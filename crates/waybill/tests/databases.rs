@@ -1,10 +1,8 @@
 //! What databases do here that a comparison with Redis cannot show.
 
-mod common;
-
 use std::process::Command;
 
-use common::{TestCluster, WAYBILL, call, eventually, text};
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 use lab::Client;
 use resp::Reply;
 

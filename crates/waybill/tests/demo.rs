@@ -1,13 +1,11 @@
 //! `waybill demo`, to its end and interrupted.
 
-mod common;
-
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
-use common::WAYBILL;
+use crate::common::WAYBILL;
 use lab::local::{free_ports, port_count};
 use tempfile::TempDir;
 

@@ -1,7 +1,5 @@
 //! A cluster set up as docs/operations.md says: `init`, `form` and `node`, with TLS and passwords.
 
-mod common;
-
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -11,8 +9,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 
+use crate::common::{WAYBILL, call, eventually};
 use cluster::ShardId;
-use common::{WAYBILL, call, eventually};
 use lab::local::free_ports;
 use lab::{Authority, Client, Login};
 use resp::Reply;

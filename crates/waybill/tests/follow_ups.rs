@@ -1,11 +1,9 @@
 //! A scheduler takes the jobs that are due with one script, and pushes them one by one, while its node
 //! is stopped or killed, or its pushes fail.
 
-mod common;
-
 use std::thread;
 
-use common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, call, eventually, text};
 use lab::Client;
 use resp::Reply;
 

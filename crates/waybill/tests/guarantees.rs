@@ -1,11 +1,9 @@
 //! What `docs/promises.md` tells a stock client, one story at a time, over real sockets.
 
-mod common;
-
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, call, eventually, text};
 use lab::Client;
 use lab::local::{REGIONS, RoundTrips, key_in_shard};
 use resp::Reply;

@@ -2,15 +2,13 @@
 //!
 //! CI runs this for seconds. The real ten minutes, with its latencies, is
 //!
-//!     cargo test --release --test heal -- --ignored --nocapture
-
-mod common;
+//!     cargo test --release heal:: --ignored --nocapture
 
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use common::{TestCluster, WAYBILL, call, eventually};
+use crate::common::{TestCluster, WAYBILL, call, eventually};
 use lab::Client;
 use lab::local::{REGIONS, RoundTrips};
 use resp::Reply;

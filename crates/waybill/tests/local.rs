@@ -1,13 +1,11 @@
 //! `waybill local`'s control of processes and links, shown mostly on plain `redis-server`s.
 
-mod common;
-
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use common::{TestCluster, WAYBILL, call, eventually};
+use crate::common::{TestCluster, WAYBILL, call, eventually};
 use lab::local::{REGIONS, Server, free_ports};
 use lab::{Client, read_nodes};
 use resp::Reply;

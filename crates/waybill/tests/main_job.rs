@@ -1,10 +1,8 @@
 //! The main job on real processes: one queue, served from four regions, through kills and restarts.
 
-mod common;
-
 use std::process::Command;
 
-use common::{TestCluster, WAYBILL, call, text};
+use crate::common::{TestCluster, WAYBILL, call, text};
 use lab::bench::Class;
 use lab::local::{REGIONS, key_in_shard};
 use lab::read_nodes;

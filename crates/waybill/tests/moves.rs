@@ -1,11 +1,9 @@
 //! Slots move between the shards of a running cluster. The simulator does the same under faults.
 
-mod common;
-
 use std::collections::HashMap;
 use std::thread;
 
-use common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, call, eventually, text};
 use lab::Client;
 use resp::Reply;
 

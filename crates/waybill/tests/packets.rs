@@ -1,13 +1,11 @@
 //! Real nodes on links that lose, block, shrink and forge UDP packets.
 
-mod common;
-
 use std::fs;
 use std::io::ErrorKind;
 use std::net::UdpSocket;
 
-use common::watching::{await_status, draw_page, get, metric};
-use common::{TestCluster, call, eventually};
+use crate::common::watching::{await_status, draw_page, get, metric};
+use crate::common::{TestCluster, call, eventually};
 use lab::local::{Impairment, REGIONS};
 use resp::Reply;
 

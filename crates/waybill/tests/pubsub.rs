@@ -1,10 +1,8 @@
 //! Publish and subscribe, over real sockets and across regions.
 
-mod common;
-
 use std::io::{Read, Write};
 
-use common::{TestCluster, call, eventually};
+use crate::common::{TestCluster, call, eventually};
 use lab::Client;
 use lab::local::{REGIONS, key_in_shard};
 use resp::Reply;

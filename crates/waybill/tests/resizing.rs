@@ -1,13 +1,11 @@
 //! `waybill local resize` and `waybill rebalance`, on clusters that are in use.
 
-mod common;
-
 use std::collections::BTreeMap;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, thread};
 
-use common::{TestCluster, WAYBILL, call, eventually, text};
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 use lab::local::Fault;
 use lab::{Client, Login};
 use resp::Reply;

@@ -1,18 +1,12 @@
 //! Lua scripts on real clusters: against a real Redis, and across gateways, shards and restarts.
 
-mod common;
-#[path = "../../keyspace/tests/support/generate.rs"]
-#[allow(dead_code)]
-mod generate;
-#[path = "../../keyspace/tests/support/redis.rs"]
-#[allow(dead_code)]
-mod redis;
+use crate::generate;
+use crate::redis;
 
 use std::net::TcpStream;
 
-use ::keyspace;
+use crate::common::{TestCluster, call, eventually, text};
 use bytes::Bytes;
-use common::{TestCluster, call, eventually, text};
 use generate::Generator;
 use lab::Client;
 use lab::local::key_in_shard;
@@ -423,7 +417,7 @@ mod deadly {
         let log = File::create(&path).unwrap();
         let limited = format!("ulimit -v {} && exec \"$@\"", ADDRESS_SPACE >> 10);
         let mut node = Command::new("sh")
-            .args(["-c", &limited, "sh", common::WAYBILL, "node", "--config"])
+            .args(["-c", &limited, "sh", crate::common::WAYBILL, "node", "--config"])
             .arg(cluster.config_path())
             .args(["--name", &node_in(cluster, region).name])
             .stdin(Stdio::null())

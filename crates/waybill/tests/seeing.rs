@@ -1,14 +1,12 @@
 //! What an operator sees of a real cluster: `waybill status`, the HTTP port, `INFO` and the logs.
 
-mod common;
-
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::thread;
 
-use common::watching::{await_status, draw_page, get, metric, request, status};
-use common::{TestCluster, WAYBILL, call, eventually, text};
+use crate::common::watching::{await_status, draw_page, get, metric, request, status};
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 use lab::local::key_in_shard;
 use resp::Reply;
 use serde_json::Value;

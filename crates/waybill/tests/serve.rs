@@ -1,13 +1,11 @@
 //! `waybill serve`, from an empty folder.
 
-mod common;
-
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
-use common::{WAYBILL, call, eventually};
+use crate::common::{WAYBILL, call, eventually};
 use lab::Client;
 use lab::local::free_ports;
 use resp::Reply;

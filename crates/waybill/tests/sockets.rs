@@ -1,13 +1,11 @@
 //! What a node makes of the ways in which clients connect, read and leave.
 
-mod common;
-
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, call, eventually, text};
 use lab::Client;
 use lab::local::key_in_shard;
 use resp::Reply;

@@ -1,11 +1,9 @@
 //! A node that is stopped for 150 ms in every 200 gives up its lane, and later takes it back.
 
-mod common;
-
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use common::{TestCluster, call, eventually};
+use crate::common::{TestCluster, call, eventually};
 use lab::local::RoundTrips;
 use resp::Reply;
 

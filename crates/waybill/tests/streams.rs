@@ -1,8 +1,6 @@
 //! Following a stream with `XREAD BLOCK`, over real sockets.
 
-mod common;
-
-use common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, call, eventually, text};
 use lab::Client;
 use lab::local::key_in_shard;
 use resp::Reply;

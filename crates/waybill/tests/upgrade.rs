@@ -1,13 +1,11 @@
 //! A rolling upgrade between two real programs. `scripts/upgrade-test` builds the newer one, which
 //! has one more command: `WB.NEXT` adds one to a counter.
 
-mod common;
-
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
-use common::{TestCluster, WAYBILL, call, eventually, text};
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 use resp::Reply;
 use tempfile::TempDir;
 

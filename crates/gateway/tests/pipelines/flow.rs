@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_gateway::{ClientId, GRACE_PERIOD};
 use wire::{Outcome, Request};
 
-use crate::rig::{FIRST, NEAR, Rig, SECOND};
+use super::rig::{FIRST, NEAR, Rig, SECOND};
 
 #[test]
 fn a_pipeline_goes_on_while_replies_flow_and_fails_in_one_go_when_they_stop() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wire::{Answer, Request, Response, Time};
 
-use crate::rig::{FIRST, Rig, SECOND, open};
+use super::rig::{FIRST, Rig, SECOND, open};
 
 const ROUND_TRIP: Duration = Duration::from_millis(5);
 

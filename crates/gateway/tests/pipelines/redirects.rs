@@ -3,7 +3,7 @@
 use waybill_gateway::{ClientId, Entrance};
 use wire::{Response, Status};
 
-use crate::rig::{FIRST, NEAR, Rig, SECOND, open};
+use super::rig::{FIRST, NEAR, Rig, SECOND, open};
 
 #[test]
 fn a_pipeline_outlasts_the_time_for_which_its_socket_was_not_read() {

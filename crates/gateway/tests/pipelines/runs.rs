@@ -6,7 +6,7 @@ use cluster::ShardId;
 use waybill_gateway::{ClientId, Event, ReplicaId};
 use wire::{OpId, Outcome, Outcomes, Request, Reservation, Response, Status, Time, TimeBound};
 
-use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
+use super::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
 /// Too many changes of shard to make one by one.
 fn send_long_pipeline(rig: &mut Rig, client: ClientId) {

@@ -16,7 +16,7 @@ use wire::{
     split_ops,
 };
 
-use crate::rig::{FAR, NEAR, Rig, open};
+use super::rig::{FAR, NEAR, Rig, open};
 
 type Fallible<T = ()> = Result<T, Box<dyn Error>>;
 

@@ -6,7 +6,7 @@ use cluster::{SlotMap, SlotSet};
 use waybill_gateway::{ClientId, Entrance};
 use wire::{Holdings, Response, Status, Time};
 
-use crate::rig::{NEAR, Rig, open};
+use super::rig::{NEAR, Rig, open};
 
 /// Longer than any refusal that only waits for time to pass.
 const LONG_AFTER: u64 = 40_000;

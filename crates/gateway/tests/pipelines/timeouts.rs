@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Outcome, Response, Status, Time};
 
-use crate::rig::{NEAR, Rig};
+use super::rig::{NEAR, Rig};
 
 #[test]
 fn a_pop_whose_lease_lapses_after_its_timeout_gets_no_more_time() {

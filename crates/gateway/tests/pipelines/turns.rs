@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_gateway::{ClientId, ReplicaId};
 use wire::{Batch, Outcome, Request};
 
-use crate::rig::{FAR, FIRST, NEAR, Rig, SECOND};
+use super::rig::{FAR, FIRST, NEAR, Rig, SECOND};
 
 /// The first letters of the values that the gateway sends now.
 fn sent(rig: &mut Rig) -> String {

@@ -2,7 +2,7 @@
 
 use wire::{OpId, Outcomes, Response};
 
-use crate::rig::{FIRST, NEAR, Rig};
+use super::rig::{FIRST, NEAR, Rig};
 
 #[test]
 fn a_shard_that_is_restored_during_an_upload_takes_the_next_one() {

@@ -6,7 +6,7 @@ use waybill_sim::system::judge::overload::{check_goodput, check_recovery, check_
 use waybill_sim::system::load::{Command, Traffic};
 use waybill_sim::system::{Capacity, Plan};
 
-use crate::scene::Scene;
+use super::scene::Scene;
 
 /// Each link between regions carries this many bytes a second. Any other traffic on it changes what happens, so
 /// there is a scene with witnesses and one without.

@@ -4,8 +4,8 @@ use waybill_sim::system::history::Reads;
 use waybill_sim::system::load::{Command, Traffic};
 use waybill_sim::system::{Crash, Plan};
 
-use crate::scene::Scene;
-use crate::script::{Script, millis, raw, write};
+use super::scene::Scene;
+use super::script::{Script, millis, raw, write};
 
 const LOG_SIZE: usize = 1 << 20;
 

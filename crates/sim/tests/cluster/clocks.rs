@@ -4,7 +4,7 @@
 use waybill_sim::system::history::Clocks;
 use waybill_sim::system::{Crash, Plan, Side, World};
 
-use crate::script::{Script, barrier, millis, read, write};
+use super::script::{Script, barrier, millis, read, write};
 
 /// Writes through each node in turn, and at once reads that and writes on through the others.
 fn tour(script: &mut Script) {

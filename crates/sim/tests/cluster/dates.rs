@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::{Crash, Plan, Side, World};
 
-use crate::lives::{HOUR, Scene};
+use super::lives::{HOUR, Scene};
 
 /// Each round strikes some nodes with a write under way, and perhaps kills one. Returns the first round after which a
 /// date had moved, and what it did.

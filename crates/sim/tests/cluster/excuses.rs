@@ -10,7 +10,7 @@ use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::troubles::Trouble::{self, *};
 use waybill_sim::system::{Crash, History, Plan, Side};
 
-use crate::script::{Script, barrier, millis, read, write};
+use super::script::{Script, barrier, millis, read, write};
 
 /// A history with a flaw, and the promise that this breaks.
 struct Flawed {

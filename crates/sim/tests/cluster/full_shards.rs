@@ -3,7 +3,7 @@
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::Ask;
 
-use crate::script::{Script, write};
+use super::script::{Script, write};
 
 /// The first `OOM` used to be remembered as the id's reply, and each repeat renewed it.
 #[test]

@@ -6,8 +6,8 @@ use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::load::{Command, Span, Traffic};
 use waybill_sim::system::{Capacity, Crash, Plan};
 
-use crate::scene::Scene;
-use crate::script::millis;
+use super::scene::Scene;
+use super::script::millis;
 
 /// The regions, which are also the nodes of the hot shard.
 const EU: usize = 2;

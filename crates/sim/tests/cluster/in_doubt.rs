@@ -5,7 +5,7 @@ use replica::StepKind;
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::{Ask, CallId, ConnectionId, Reads};
 
-use crate::script::{Script, millis, write};
+use super::script::{Script, millis, write};
 
 /// The worker's node hosts shard 0, and loses touch with shard 1.
 struct Scene {

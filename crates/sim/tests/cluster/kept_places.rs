@@ -4,8 +4,8 @@ use replica::MovePhase;
 use waybill_sim::system::Crash;
 use waybill_sim::system::history::Answer;
 
-use crate::hand_overs;
-use crate::script::{Script, raw, write};
+use super::hand_overs;
+use super::script::{Script, raw, write};
 
 #[test]
 fn blocked_pops_keep_their_order_through_a_move() {
@@ -54,7 +54,7 @@ fn every_kind_of_blocked_pop_waits_for_one_that_is_slow_to_come_back() {
         let tag = script.tag(0);
         let timed = |number| pop.replace('@', &tag).replace(" 0", &format!(" 6{number}"));
         let [first, second] = give_with_two_in_line(&mut script, timed);
-        script.stall_thread(3, waybill_sim::system::Side::Gateway, crate::script::millis(350));
+        script.stall_thread(3, waybill_sim::system::Side::Gateway, super::script::millis(350));
         script.wait(1500);
         assert!(script.all_succeeded(first..first + 1), "{pop}");
         assert_eq!(script.answer(second), None, "{pop}");

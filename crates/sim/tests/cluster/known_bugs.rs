@@ -7,8 +7,8 @@ use waybill_sim::system::history::Reads;
 use waybill_sim::system::troubles::AFTERMATH;
 use waybill_sim::system::{Capacity, Features, Plan, Side, adversary};
 
-use crate::scene::Scene;
-use crate::script::{Script, millis, write};
+use super::scene::Scene;
+use super::script::{Script, millis, write};
 
 /// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.
 #[test]

@@ -11,7 +11,7 @@ use waybill_sim::require;
 use waybill_sim::system::history::{Ask, ConnectionId};
 use waybill_sim::system::{Crash, Plan, Side, Verdict, World};
 
-use crate::hand_overs::{SECOND, approach_give, ask, driver, end, found, plan, reach, send, start};
+use super::hand_overs::{SECOND, approach_give, ask, driver, end, found, plan, reach, send, start};
 
 const HAND_OVER_MAX: Duration = Duration::from_millis(500);
 

@@ -8,8 +8,8 @@ use resp::Reply;
 use waybill_sim::system::history::ConnectionId;
 use waybill_sim::system::{Crash, Plan};
 
-use crate::hand_overs::{move_from, plan, reach, start};
-use crate::script::{Script, millis, read};
+use super::hand_overs::{move_from, plan, reach, start};
+use super::script::{Script, millis, read};
 
 fn call(script: &mut Script, node: usize, command: String) -> Reply {
     let connection = script.connect_raw(node);

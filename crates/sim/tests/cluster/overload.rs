@@ -13,8 +13,8 @@ use waybill_sim::system::judge::overload::{
 use waybill_sim::system::load::{Command, Traffic};
 use waybill_sim::system::{Capacity, Crash, Plan, Verdict};
 
-use crate::scene::Scene;
-use crate::script::millis;
+use super::scene::Scene;
+use super::script::millis;
 
 /// In a region of two nodes, each is the other's only witness. So they are isolated only without witnesses.
 #[test]

@@ -5,8 +5,8 @@ use waybill_sim::route::Conditions;
 use waybill_sim::system::load::{Command, Measure, Traffic};
 use waybill_sim::system::{Capacity, Feature, Plan};
 
-use crate::scene::Scene;
-use crate::script::millis;
+use super::scene::Scene;
+use super::script::millis;
 
 /// Its pops, and the reads of a hot key beside it, from `lead` ms after `change` has struck every
 /// path and for `length` ms.

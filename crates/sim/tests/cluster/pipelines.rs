@@ -8,7 +8,7 @@ use waybill_sim::system::judge::judge;
 use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{Feature, Features, Plan, Side, World};
 
-use crate::script::{Script, millis, raw, read, write};
+use super::script::{Script, millis, raw, read, write};
 
 /// Appends to each tag in turn.
 fn appends(tags: &[String], count: usize) -> Vec<Ask> {

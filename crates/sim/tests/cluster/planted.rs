@@ -8,7 +8,7 @@ use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{History, Plan};
 
-use crate::script::{Script, barrier, millis, read, write};
+use super::script::{Script, barrier, millis, read, write};
 
 fn text(text: &str) -> Answer {
     Answer::Text(text.into())

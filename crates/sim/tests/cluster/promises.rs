@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, millis, read, write};
+use super::script::{Script, millis, read, write};
 
 #[test]
 fn a_thousand_pipelined_writes_over_all_shards_take_three_commits_at_most() {

@@ -6,8 +6,8 @@ use waybill_sim::system::judge::overload::check_lanes_stay_open;
 use waybill_sim::system::load::{Command, Measure, Span, Traffic};
 use waybill_sim::system::{Capacity, Plan, World};
 
-use crate::scene::Scene;
-use crate::script::millis;
+use super::scene::Scene;
+use super::script::millis;
 
 fn reads_run(world: &World) -> u64 {
     world.replicas().map(|(_, replica)| replica.effort().reads).sum()

@@ -9,8 +9,8 @@ use waybill_sim::system::history::{Answer, Ask, CallId, ConnectionId};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::{Crash, History, Plan};
 
-use crate::hand_overs;
-use crate::script::{Script, millis, read, write};
+use super::hand_overs;
+use super::script::{Script, millis, read, write};
 
 const HOME: usize = 3;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_sim::system::history::{Answer, Ask, Reads};
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, barrier, millis, read, write};
+use super::script::{Script, barrier, millis, read, write};
 
 #[test]
 fn a_pop_that_parks_and_is_woken_in_one_batch_leaves_nothing_behind() {

@@ -6,7 +6,7 @@ use waybill_sim::dice::Dice;
 use waybill_sim::system::load::{Load, Span, Traffic};
 use waybill_sim::system::{Plan, Side};
 
-use crate::script::{Script, millis};
+use super::script::{Script, millis};
 
 pub struct Scene {
     pub script: Script,

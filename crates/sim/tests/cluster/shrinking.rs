@@ -9,7 +9,7 @@ use resp::Reply;
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::Ask;
 
-use crate::script::{Script, millis, read, write};
+use super::script::{Script, millis, read, write};
 
 fn start() -> Script {
     let mut plan = Plan { distance: 0.1, ..Plan::new(2, 3) };

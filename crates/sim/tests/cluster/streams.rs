@@ -4,7 +4,7 @@ use waybill_sim::system::history::{Answer, CallId};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::{History, Plan};
 
-use crate::script::{Script, millis, read, write};
+use super::script::{Script, millis, read, write};
 
 fn answer(history: &mut History, call: CallId) -> &mut Answer {
     &mut history.calls[call].answer.as_mut().unwrap().1

@@ -7,7 +7,7 @@ use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::history::ConnectionId;
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, millis};
+use super::script::{Script, millis};
 
 /// Long enough for a client that has stopped reading to stay so, until the test says otherwise.
 const AN_HOUR: Duration = Duration::from_secs(3600);

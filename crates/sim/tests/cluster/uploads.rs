@@ -8,7 +8,7 @@ use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::history::{Answer, Ask, CallId, Reads};
 use waybill_sim::system::{Crash, Plan};
 
-use crate::script::{Script, millis, raw, write};
+use super::script::{Script, millis, raw, write};
 
 const HOLD: Duration = Duration::from_secs(60);
 

@@ -7,9 +7,9 @@ use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{Crash, Plan, Verdict, World};
 
-use crate::lives::Scene;
-use crate::old_disks;
-use crate::script::{Script, millis, read, write};
+use super::lives::Scene;
+use super::old_disks;
+use super::script::{Script, millis, read, write};
 
 const SECOND: Duration = Duration::from_secs(1);
 

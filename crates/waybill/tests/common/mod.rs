@@ -1,8 +1,5 @@
 //! A local cluster of real processes for one test, on free ports and in a temporary folder.
 
-// Each test program uses its own part of this module.
-#![allow(dead_code)]
-
 pub mod watching;
 
 use std::net::TcpStream;

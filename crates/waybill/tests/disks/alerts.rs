@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use super::regrouping::*;
+use super::rig::*;
 use crate::common::watching::{await_status, get};
 use crate::common::{TestCluster, eventually};
-use crate::regrouping::*;
-use crate::rig::*;
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
 

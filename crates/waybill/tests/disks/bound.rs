@@ -7,8 +7,8 @@ use std::thread;
 use lab::Client;
 use resp::Reply;
 
+use super::rig;
 use crate::common::{call, eventually, text};
-use crate::rig;
 
 const LOG_SIZE: u64 = 2 << 20;
 const ITEMS: usize = 3000;

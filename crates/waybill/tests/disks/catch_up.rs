@@ -10,10 +10,10 @@ use lab::local::{Impairment, REGIONS, free_ports};
 use resp::Reply;
 use serde_json::Value;
 
+use super::regrouping::patient;
+use super::rig::*;
 use crate::common::watching::get;
 use crate::common::{TestCluster, call, eventually};
-use crate::regrouping::patient;
-use crate::rig::*;
 
 /// The number after `field=` on the node's last line that reports an installed state.
 fn last_transfer(cluster: &TestCluster, node: &str, field: &str) -> usize {

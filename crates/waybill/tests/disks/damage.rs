@@ -8,8 +8,8 @@ use std::sync::Arc;
 use resp::Reply;
 use store::{Options, RealDisk};
 
+use super::rig::*;
 use crate::common::{TestCluster, WAYBILL, call, eventually};
-use crate::rig::*;
 
 #[test]
 fn all_nodes_come_back_from_their_checkpoints_with_a_short_log() {

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use resp::Reply;
 
+use super::rig::*;
 use crate::common::call;
-use crate::rig::*;
 
 fn old(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/disks/format-1").join(name)

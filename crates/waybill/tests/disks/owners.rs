@@ -8,9 +8,9 @@ use std::process::Command;
 use lab::Client;
 use resp::Reply;
 
+use super::regrouping::*;
+use super::rig::*;
 use crate::common::{TestCluster, WAYBILL, call, eventually};
-use crate::regrouping::*;
-use crate::rig::*;
 
 /// `{b}` is in shard 0 at first, and `{a}` in shard 1.
 const SLOT_OF_B: &str = "3300";

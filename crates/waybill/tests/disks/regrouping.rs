@@ -11,8 +11,8 @@ use lab::Client;
 use lab::local::{REGIONS, key_in_shard};
 use resp::Reply;
 
+use super::rig::*;
 use crate::common::{TestCluster, call, eventually, text};
-use crate::rig::*;
 
 /// A client whose commands wait out any slowness of the machine that runs the test.
 pub fn patient(cluster: &TestCluster, target: &str) -> Client {

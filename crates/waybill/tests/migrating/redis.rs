@@ -10,8 +10,8 @@ use lab::local::free_ports;
 use lab::{Client, Login};
 use tempfile::TempDir;
 
+use super::contents::{Contents, contents, run};
 use crate::common::{eventually, text};
-use crate::contents::{Contents, contents, run};
 
 /// That of the Redis Cluster.
 pub const PASSWORD: &str = "shared-secret";

@@ -4,8 +4,6 @@ mod alerts;
 mod backup;
 mod bound;
 mod catch_up;
-#[path = "../common/mod.rs"]
-mod common;
 mod damage;
 mod formats;
 mod foundings;

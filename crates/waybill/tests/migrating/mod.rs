@@ -1,13 +1,11 @@
 //! `waybill import` and `waybill export`, against real Redis servers and a real Redis Cluster.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod contents;
 mod redis;
 
 use std::process::{Command, Output, Stdio};
 
-use common::{TestCluster, WAYBILL, call, eventually};
+use crate::common::{TestCluster, WAYBILL, call, eventually};
 use contents::{NASTY_KEY, assert_same, contents, fill, push_numbers, run};
 use redis::{Redis, RedisCluster};
 use resp::Reply;
@@ -297,7 +295,7 @@ fn a_redis_cluster_is_copied_from_any_of_its_nodes_unless_its_slots_are_moving()
         )
     };
 
-    let taker = common::text(&run(&mut redis.nodes[1].client(), "CLUSTER MYID"));
+    let taker = crate::common::text(&run(&mut redis.nodes[1].client(), "CLUSTER MYID"));
     run(&mut redis.nodes[0].client(), &format!("CLUSTER SETSLOT 1 MIGRATING {taker}"));
     assert_says(import(""), 1, &["is moving slots"]);
     run(&mut redis.nodes[0].client(), "CLUSTER SETSLOT 1 STABLE");

@@ -1,0 +1,4 @@
+//! This crate's tests are one program, so that they are linked once and run side by side.
+
+mod proxy;
+mod tunnel;

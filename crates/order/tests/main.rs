@@ -1,0 +1,6 @@
+//! This crate's tests are one program, so that they are linked once and run side by side.
+
+mod calm;
+mod jumps;
+mod layers;
+mod pace;

@@ -1,0 +1,5 @@
+//! This crate's tests are one program, so that they are linked once and run side by side.
+
+mod floors;
+mod reads;
+mod snapshots;

@@ -1,0 +1,38 @@
+//! This crate's tests are one program, so that they are linked once and run side by side.
+
+mod bad_input;
+mod bandwidth;
+mod bench;
+mod check;
+mod cluster_address;
+mod command_line;
+mod common;
+mod compatibility;
+mod databases;
+mod demo;
+mod deploying;
+mod disks;
+mod follow_ups;
+#[path = "../../keyspace/tests/support/generate.rs"]
+mod generate;
+mod guarantees;
+mod heal;
+mod local;
+mod main_job;
+mod migrating;
+mod moves;
+mod packets;
+mod pubsub;
+#[path = "../../keyspace/tests/support/redis.rs"]
+mod redis;
+mod resizing;
+mod scripts;
+mod seeing;
+mod serve;
+mod sockets;
+mod straggler;
+mod streams;
+mod upgrade;
+
+#[allow(clippy::single_component_path_imports, reason = "`generate` looks for it here")]
+use keyspace;
