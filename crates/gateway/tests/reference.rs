@@ -6,7 +6,7 @@ use std::path::Path;
 use keyspace::{Access, KeySpec, Scope};
 use waybill_gateway::{Description, catalog};
 
-const MARKER: &str = "<!-- The rest is generated: UPDATE_DOCS=1 cargo test reference::>\n";
+const MARKER: &str = "<!-- The rest is generated: UPDATE_DOCS=1 cargo test reference:: -->\n";
 
 const GROUPS: &[(&str, &str)] = &[
     ("list", "Lists"),

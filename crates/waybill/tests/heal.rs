@@ -2,7 +2,7 @@
 //!
 //! CI runs this for seconds. The real ten minutes, with its latencies, is
 //!
-//!     cargo test --release heal:: --ignored --nocapture
+//!     cargo test --release heal:: -- --ignored --nocapture
 
 use std::process::{Command, Stdio};
 use std::thread;
