@@ -1,10 +1,16 @@
 # Sourced by the other scripts: name what is needed, then call install_needed.
+# shellcheck shell=bash
 
 missing_packages=()
 
 # need PROGRAM DEBIAN-PACKAGE
 need() {
     command -v "$1" >/dev/null || missing_packages+=("$2")
+}
+
+need_python() {
+    need python3 python3
+    python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
 }
 
 # need_rust COMPONENT CARGO-SUBCOMMAND
@@ -43,4 +49,10 @@ install_needed() {
     fi
     echo "Please install these, as Debian names them, and run this again: ${missing_packages[*]}" >&2
     exit 1
+}
+
+# step COMMAND...: says what runs, and when.
+step() {
+    printf '\n== %s (at %d s)\n' "$*" "$SECONDS"
+    "$@"
 }
