@@ -80,9 +80,11 @@ impl Confirmations {
 }
 
 pub fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
-    let shard = shards.get_mut(popped.shard);
+    let deliveries = shards.get_mut(popped.shard).deliveries();
     match fate {
-        Fate::Delivered => shard.confirm(popped.receipt),
-        Fate::InDoubt | Fate::NeverSent => shard.doubt(popped.receipt, fate == Fate::NeverSent),
+        Fate::Delivered => deliveries.confirm(popped.receipt),
+        Fate::InDoubt | Fate::NeverSent => {
+            deliveries.doubt(popped.receipt, fate == Fate::NeverSent)
+        }
     }
 }

@@ -69,22 +69,6 @@ fn the_jobs_of_a_killed_node_are_in_doubt_and_go_back_with_their_scores() {
     assert_eq!(text(&call(&mut operator, "zscore schedule job39")), "39.5");
 }
 
-#[test]
-fn jobs_are_in_doubt_if_their_pushes_go_to_another_node_which_is_killed() {
-    let cluster = TestCluster::start(1);
-    let mut pooled = patient_client(&cluster, "ap");
-    let (_scheduler, jobs) = take_due(&cluster);
-    for job in &jobs[..JOBS / 2] {
-        call(&mut pooled, &format!("rpush queue {job}"));
-    }
-    cluster.kill("ap").unwrap();
-    let mut operator = patient_client(&cluster, "us-east");
-    eventually("the jobs to be listed", || {
-        let Reply::Array(entries) = call(&mut operator, "wb.unclaimed schedule") else { panic!() };
-        (entries.len() == JOBS).then_some(())
-    });
-}
-
 /// Waits for the only entry of the schedule, and returns its job and its label.
 fn only_entry(client: &mut Client) -> [String; 2] {
     eventually("the job to be listed", || {
@@ -105,7 +89,7 @@ fn a_job_is_in_doubt_if_the_gateway_itself_rejects_its_push() {
 }
 
 #[test]
-fn a_job_that_is_returned_as_an_integer_is_awaited_though_the_strings_beside_it_are_pushed() {
+fn a_job_that_is_returned_as_an_integer_is_in_doubt_if_its_push_fails() {
     const TAKE: &str = "local id = redis.call('zrange', KEYS[1], 0, 0)[1] \
         redis.call('zrem', KEYS[1], id) return {tonumber(id), 'mail'}";
     let cluster = TestCluster::start(1);
@@ -113,5 +97,6 @@ fn a_job_that_is_returned_as_an_integer_is_awaited_though_the_strings_beside_it_
     call(&mut scheduler, "zadd schedule 1 17");
     scheduler.call(&["eval", TAKE, "1", "schedule"]).unwrap();
     call(&mut scheduler, "sadd queues mail");
+    assert!(call(&mut scheduler, "rpush queues 17").is_error());
     assert_eq!(only_entry(&mut scheduler)[0], "17");
 }

@@ -51,8 +51,8 @@ pub struct Answer {
     pub valid_until: Time,
     /// Present if the reply holds popped items, whose delivery must be settled.
     pub receipt: Option<ReceiptId>,
-    /// The [digests](wire::item_digest) of that receipt's items, if the op is a script or transaction.
-    pub removed: Option<Box<[u64]>>,
+    /// How many items that receipt has, if the op is a script or transaction.
+    pub removed: Option<u32>,
 }
 
 #[derive(Debug)]

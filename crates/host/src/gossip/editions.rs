@@ -1,14 +1,13 @@
-//! The last edition that a node knows of each node's bulletin.
+//! The latest news that a node has of whether each other node is lost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gateway::{HostId, HostSet, Mishap};
 use prost::Message;
 
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// One version of a node's bulletin.
+/// One version of the news of a node. Tags 6 and 7 are retired.
 #[derive(Clone, Message)]
 pub struct Edition {
     #[prost(uint32, tag = "1")]
@@ -24,38 +23,6 @@ pub struct Edition {
     /// In milliseconds, when the packet left. So no node's clock has to be right.
     #[prost(uint32, tag = "5")]
     pub age: u32,
-    /// The words of a [`HostSet`].
-    #[prost(uint64, repeated, tag = "6")]
-    pub connected: Vec<u64>,
-    #[prost(message, repeated, tag = "7")]
-    pub mishaps: Vec<Listed>,
-}
-
-#[derive(Clone, Copy, Message)]
-pub struct Listed {
-    /// Absent for [`Mishap::Many`].
-    #[prost(fixed32, optional, tag = "1")]
-    pub host: Option<u32>,
-    #[prost(bool, tag = "2")]
-    pub is_reset: bool,
-    /// The edition that first had it.
-    #[prost(uint64, tag = "3")]
-    pub serial: u64,
-}
-
-impl Listed {
-    pub fn new(mishap: Mishap, serial: u64) -> Listed {
-        let host = match mishap {
-            Mishap::Failed(host) | Mishap::Reset(host) => Some(host.0),
-            Mishap::Many => None,
-        };
-        Listed { host, is_reset: matches!(mishap, Mishap::Reset(_)), serial }
-    }
-
-    pub fn mishap(&self) -> Mishap {
-        let kind = if self.is_reset { Mishap::Reset } else { Mishap::Failed };
-        self.host.map_or(Mishap::Many, |host| kind(HostId(host)))
-    }
 }
 
 impl Edition {
@@ -67,10 +34,6 @@ impl Edition {
     fn fingerprint(&self) -> u64 {
         let word = self.life ^ (self.serial << 1 | u64::from(self.is_lost)).wrapping_mul(MIXER);
         (word ^ word >> 32).wrapping_mul(MIXER).rotate_left(32).wrapping_mul(MIXER)
-    }
-
-    pub fn connected(&self) -> Option<HostSet> {
-        self.connected.as_slice().try_into().ok().map(HostSet)
     }
 }
 

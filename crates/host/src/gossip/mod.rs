@@ -1,10 +1,9 @@
-//! Spreads each gateway's [`Bulletin`] to all nodes, and notices when a node is lost.
+//! Tells every node which others are away, so that its gateway need not ping them all often.
 //!
-//! It needs no packets of its own. Each clock message carries the bulletins that are fresh, so they
+//! It needs no packets of its own. Each clock message carries the *editions* that are fresh, so they
 //! cross a region and then a shard, and reach everyone in well under a second. A node that stops
-//! sending clock messages is *lost*. Whoever notices that marks its last bulletin, and the mark spreads
-//! in the same way. A stopping node marks its own once it closes connections, since a write that then
-//! goes to its address fails just as if it had crashed. So does a node whose gateway's thread has stalled.
+//! sending clock messages is *lost*. Whoever notices that marks its last edition, and the mark spreads
+//! in the same way. A node that hears of its own loss refutes it with a new edition.
 //!
 //! Each message also has a *summary* of all that its sender knows. While two nodes' summaries are equal, neither
 //! sends the other any edition, so a quiet cluster of any size spends nothing here. If they differ, each sends all
@@ -19,24 +18,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::NodeId;
-use gateway::{Bulletin, Digest, HostSet, Mishap, Others};
 use prost::Message;
 use rustc_hash::FxHashSet;
 
-use self::editions::{Edition, Editions, Known, Listed};
+use self::editions::{Edition, Editions};
 
-/// An edition is passed on for this long, and a mishap stays in its node's editions for as long.
+/// An edition is passed on for this long.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 
 /// The least time between two messages to one node that have all the editions.
 const ALL_AT_MOST_EVERY: Duration = Duration::from_secs(1);
 
-/// A lost node is forgotten after this long, which ends the doubt about its clients.
+/// A lost node is forgotten after this long.
 const LOSS_FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
-/// A stopping node renews its own mark this often.
-const REPUBLISH_AFTER: Duration = Duration::from_secs(20);
 
-/// A node is lost once a clock message, or its own gateway's bulletin, is this much overdue.
+/// A node is lost once a clock message is this much overdue.
 const LOST_AFTER: Duration = Duration::from_millis(750);
 
 /// A loss is announced for at least this long, even if its node has started again.
@@ -75,21 +71,14 @@ struct Sender {
 pub struct Gossip {
     me: NodeId,
     life: u64,
-    own: HostSet,
-    is_closing: bool,
-    /// When the gateway counts as stalled, unless another bulletin comes.
-    stalls_at: Option<Duration>,
-    is_stalled: bool,
-    own_mishaps: BTreeMap<Mishap, (u64, Duration)>,
     serial: u64,
     /// With this node's own.
     known: Editions,
     senders: BTreeMap<NodeId, Sender>,
-    /// The last digest, with the mishaps that have been heard of since.
-    digest: Digest,
-    /// The summary that it was made from, unless it rests on a loss and so changes with time.
-    digested: Option<u64>,
-    is_digest_due: bool,
+    away: Vec<NodeId>,
+    /// The summary that `away` was made from, unless it rests on a loss and so changes with time.
+    reviewed: Option<u64>,
+    has_away_changed: bool,
     next_review: Duration,
 }
 
@@ -98,38 +87,14 @@ impl Gossip {
         Gossip {
             me,
             life,
-            own: HostSet::default(),
-            is_closing: false,
-            stalls_at: None,
-            is_stalled: false,
-            own_mishaps: BTreeMap::new(),
             serial: 0,
             known: Editions::default(),
             senders: BTreeMap::new(),
-            digest: Digest::default(),
-            digested: None,
-            is_digest_due: false,
+            away: Vec::new(),
+            reviewed: None,
+            has_away_changed: false,
             next_review: Duration::ZERO,
         }
-    }
-
-    /// Takes this node's own bulletin.
-    pub fn handle_bulletin(&mut self, now: Duration, bulletin: Bulletin) {
-        let Bulletin { connected, is_closing, mishaps, next_after } = bulletin;
-        self.stalls_at = next_after.map(|it| now + it + LOST_AFTER);
-        let was_stalled = std::mem::take(&mut self.is_stalled);
-        let is_same = self.serial > 0 && (self.own, self.is_closing) == (connected, is_closing);
-        if is_same && mishaps.is_empty() && !was_stalled {
-            return;
-        }
-        (self.own, self.is_closing) = (connected, is_closing);
-        self.own_mishaps.retain(|_, (_, at)| now < *at + FRESH_FOR);
-        for mishap in mishaps {
-            self.own_mishaps.remove(&mishap);
-            let added = mishap.behind(self.own_mishaps.len());
-            self.own_mishaps.extend(added.map(|it| (it, (self.serial + 1, now))));
-        }
-        self.publish(now);
     }
 
     /// Takes what came over a clock link. Returns the clock's own message.
@@ -185,18 +150,12 @@ impl Gossip {
             }
             true
         });
-        if self.stalls_at.take_if(|at| now >= *at).is_some() {
-            self.is_stalled = true;
+        if self.serial == 0 {
             self.publish(now);
         }
-        if self.is_closing
-            && self.known.get(self.life).is_some_and(|it| it.age(now) >= REPUBLISH_AFTER)
-        {
-            self.publish(now);
-        }
-        if self.digested != Some(self.known.summary()) {
+        if self.reviewed != Some(self.known.summary()) {
             self.known.forget_losses(now, LOSS_FORGOTTEN_AFTER);
-            self.review_digest(now);
+            self.review_away(now);
         }
     }
 
@@ -210,28 +169,15 @@ impl Gossip {
         }
     }
 
-    /// What this node's gateway must be told, if anything.
-    pub fn poll_digest(&mut self) -> Option<Digest> {
-        std::mem::take(&mut self.is_digest_due).then(|| {
-            let mishaps = std::mem::take(&mut self.digest.mishaps);
-            Digest { mishaps, ..self.digest.clone() }
-        })
+    /// The nodes that are away, if they have changed.
+    pub fn poll_away(&mut self) -> Option<Vec<NodeId>> {
+        std::mem::take(&mut self.has_away_changed).then(|| self.away.clone())
     }
 
     fn publish(&mut self, now: Duration) {
         self.serial += 1;
-        self.own_mishaps.retain(|_, (_, at)| now < *at + FRESH_FOR);
-        let mishaps = self.own_mishaps.iter();
-        let edition = Edition {
-            node: self.me.0 as u32,
-            life: self.life,
-            serial: self.serial,
-            is_lost: self.is_closing || self.is_stalled,
-            age: 0,
-            connected: self.own.0.to_vec(),
-            mishaps: mishaps.map(|(&mishap, &(serial, _))| Listed::new(mishap, serial)).collect(),
-        };
-        self.known.insert(now, edition);
+        let (node, life, serial) = (self.me.0 as u32, self.life, self.serial);
+        self.known.insert(now, Edition { node, life, serial, is_lost: false, age: 0 });
     }
 
     fn learn(&mut self, now: Duration, edition: Edition) {
@@ -241,13 +187,6 @@ impl Gossip {
         } else if edition.life == self.life {
             return self.publish(now);
         }
-        // A node that has only just started has no follow-up from the time of an old mishap.
-        let is_news = |it: &&Listed| match before {
-            Some((serial, _)) => it.serial > serial,
-            None => Duration::from_millis(edition.age.into()) < FRESH_FOR,
-        };
-        let mishaps = edition.mishaps.iter().filter(is_news);
-        self.digest.mishaps.extend(mishaps.map(Listed::mishap));
         let (life, is_former_self) = (edition.life, edition.node == self.me.0 as u32);
         self.known.insert(now, edition);
         // Its peers may all have restarted too, or have forgotten the loss before everyone had heard of it.
@@ -256,29 +195,16 @@ impl Gossip {
         }
     }
 
-    fn review_digest(&mut self, now: Duration) {
-        let mut digest = Digest::default();
+    fn review_away(&mut self, now: Duration) {
         let present = self.known.iter().filter(|it| !it.edition.is_lost);
         let present = FxHashSet::from_iter(present.map(|it| it.edition.node));
-        for known in self.known.iter().filter(|it| it.edition.life != self.life) {
-            let Known { edition, .. } = known;
-            let hosts = edition.connected().unwrap_or_default();
-            if edition.is_lost {
-                let is_recent = known.age(now) < LOSS_LASTS;
-                if !is_recent && present.contains(&edition.node) {
-                    continue;
-                }
-                digest.others = Others::Away;
-                digest.away.push(NodeId(edition.node as usize));
-            } else if digest.others == Others::None {
-                digest.others = Others::Present;
-            }
-            digest.connected = digest.connected | hosts;
-        }
-        let mishaps = std::mem::take(&mut self.digest.mishaps);
-        self.is_digest_due |= digest != self.digest || !mishaps.is_empty();
-        self.digest = Digest { mishaps, ..digest };
+        let lost = self.known.iter().filter(|it| it.edition.is_lost);
+        let away =
+            lost.filter(|it| it.age(now) < LOSS_LASTS || !present.contains(&it.edition.node));
+        let away = Vec::from_iter(away.map(|it| NodeId(it.edition.node as usize)));
+        self.has_away_changed |= away != self.away;
+        self.away = away;
         let has_loss = self.known.iter().any(|it| it.edition.is_lost);
-        self.digested = (!has_loss).then_some(self.known.summary());
+        self.reviewed = (!has_loss).then_some(self.known.summary());
     }
 }

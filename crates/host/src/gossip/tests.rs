@@ -1,10 +1,8 @@
-use gateway::HostId;
-
 use super::*;
 
 const STEP: Duration = Duration::from_millis(250);
 
-/// Nodes in a line, each of which pings its neighbours at every step. Node `n` has a client on host `n`.
+/// Nodes in a line, each of which pings its neighbours at every step.
 struct Line {
     nodes: Vec<Gossip>,
     now: Duration,
@@ -17,16 +15,8 @@ impl Line {
     fn new(length: usize) -> Line {
         let nodes = (0..length).map(|node| Gossip::new(NodeId(node), node as u64)).collect();
         let mut line = Line { nodes, now: Duration::ZERO, cut: None, editions_sent: 0 };
-        (0..length).for_each(|node| line.connect(node, node as u32));
         line.run(10);
         line
-    }
-
-    /// Makes this host the node's only client.
-    fn connect(&mut self, node: usize, host: u32) {
-        let mut bulletin = Bulletin::default();
-        bulletin.connected.insert(HostId(host));
-        self.nodes[node].handle_bulletin(self.now, bulletin);
     }
 
     fn send(&mut self, from: usize, to: usize) {
@@ -47,12 +37,12 @@ impl Line {
         }
     }
 
-    fn knows_of(&self, node: usize, host: u32) -> bool {
-        self.nodes[node].digest.connected.contains(HostId(host))
+    fn away(&self, node: usize) -> &[NodeId] {
+        &self.nodes[node].away
     }
 
-    fn others(&self, node: usize) -> Others {
-        self.nodes[node].digest.others
+    fn lives_known_to(&self, node: usize) -> Vec<u64> {
+        self.nodes[node].known.iter().map(|it| it.edition.life).collect()
     }
 }
 
@@ -62,22 +52,20 @@ fn a_quiet_cluster_sends_no_edition_and_forgets_none() {
     line.editions_sent = 0;
     line.run(600);
     assert_eq!(line.editions_sent, 0);
-    assert!(line.knows_of(0, 7) && line.knows_of(7, 0));
-    assert_eq!(line.others(0), Others::Present);
+    assert!((0..8).all(|node| line.lives_known_to(node).len() == 8 && line.away(node).is_empty()));
 }
 
 #[test]
-fn what_was_published_during_a_cut_crosses_once_it_has_healed() {
+fn nobody_is_away_once_a_cut_has_healed() {
     for seconds in [3, 100] {
         let mut line = Line::new(6);
         line.cut = Some(2);
-        line.connect(0, 50);
         line.run(seconds);
-        assert!(!line.knows_of(5, 50));
         line.cut = None;
         line.run(7);
-        assert!(line.knows_of(5, 50) && !line.knows_of(5, 0));
-        assert!((0..6).all(|node| line.others(node) == Others::Present));
+        assert!(
+            (0..6).all(|node| line.lives_known_to(node).len() == 6 && line.away(node).is_empty())
+        );
     }
 }
 
@@ -86,10 +74,10 @@ fn a_lost_node_is_away_for_a_minute_and_then_forgotten() {
     let mut line = Line::new(4);
     line.cut = Some(2);
     line.run(59);
-    assert_eq!(line.others(0), Others::Away);
+    assert_eq!(line.away(0), [NodeId(3)]);
     line.run(4);
-    assert_eq!(line.others(0), Others::Present);
-    assert!(!line.knows_of(0, 3));
+    assert_eq!(line.away(0), []);
+    assert_eq!(line.lives_known_to(0), [0, 1, 2]);
 }
 
 #[test]
@@ -97,8 +85,7 @@ fn a_loss_that_no_peer_saw_is_announced_by_the_next_life() {
     let mut line = Line::new(4);
     for node in [2, 3] {
         line.nodes[node] = Gossip::new(NodeId(node), 10 + node as u64);
-        line.connect(node, 10 + node as u32);
     }
-    line.run(10);
-    assert!(line.knows_of(0, 13) && !line.knows_of(0, 3));
+    line.run(70);
+    assert_eq!(line.lives_known_to(0), [0, 1, 12, 13]);
 }

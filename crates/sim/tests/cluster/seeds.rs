@@ -5,16 +5,7 @@ use std::ops::Range;
 use waybill_sim::seeds::sweep;
 use waybill_sim::system::adversary::{self, Weather};
 use waybill_sim::system::judge::Tally;
-use waybill_sim::system::{Feature, Features, Plan, Verdict};
-
-/// Marks a seed as expected to fail by bug 13. That promise is judged last, so the seed has kept every other.
-fn expect_bug_13<T: Default>(verdict: Verdict<T>) -> Verdict<T> {
-    match verdict {
-        Ok(_) => panic!("this seed no longer shows bug 13, so take its mark off"),
-        Err(known) if known.promise == "short refusals in a polite stop" => Ok(T::default()),
-        other => other,
-    }
-}
+use waybill_sim::system::{Feature, Features, Plan};
 
 fn run(seeds: Range<u64>, weather: Weather) -> Tally {
     let mut total = Tally::default();
@@ -65,10 +56,7 @@ fn storms_break_no_promise() {
 #[test]
 fn cluster_clients_are_redirected_by_the_rules_in_any_weather() {
     let mut redirected = 0;
-    let run = |seed| {
-        let verdict = adversary::run_altered(seed, None, false, Plan::favour_redirects);
-        if seed == 2 { expect_bug_13(verdict) } else { verdict }
-    };
+    let run = |seed| adversary::run_altered(seed, None, false, Plan::favour_redirects);
     if let Err((seed, violation)) = sweep(0..20, 2, run, |tally| redirected += tally.redirected) {
         panic!("with --redirects, seed {seed} breaks {violation}");
     }
