@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let born = Time::ZERO + Duration::from_millis(seq);
         let batch = Batch { session: 1, seq, born, deadline: Time::MAX, ..Batch::default() };
         let batches = vec![Batch { ops: ops.into(), ..batch }];
-        let payload = Payload { batches, memory_limit: Some(64 << 20), ..Payload::default() };
+        let payload = Payload { batches, memory_limit: Some(64 << 20), ..Payload::empty() };
         state.apply(born, payload.encode_to_vec().into());
     }
     state.check_invariants();

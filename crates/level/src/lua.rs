@@ -5,8 +5,8 @@ table! {
 
     /// Entering and leaving the interpreter. Restoring its state is charged by size.
     call: usize = 1000;
-    /// One instruction of the interpreter. Only the stand-in for the next release has level 2.
-    step: usize = 5, from 2 = 6;
+    /// One instruction of the interpreter.
+    step: usize = 5;
     /// Calling a library function.
     function: usize = 15;
     /// Reading or making one value, in a library function.

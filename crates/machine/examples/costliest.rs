@@ -193,7 +193,7 @@ impl Shard {
         self.seq += 1;
         let (seq, ops) = (self.seq, encoded.into());
         let batch = Batch { seq, ops, received: seq - 1, deadline: Time::MAX, ..Batch::default() };
-        let payload = Payload { batches: vec![batch], ..Payload::default() }.encode_to_vec();
+        let payload = Payload { batches: vec![batch], ..Payload::empty() }.encode_to_vec();
         let payload = Bytes::from(payload);
         let start = Instant::now();
         self.state.apply(Time::from_nanos(seq), payload.clone());

@@ -32,7 +32,6 @@ mod serve;
 mod sockets;
 mod straggler;
 mod streams;
-mod upgrade;
 
 #[allow(clippy::single_component_path_imports, reason = "`generate` looks for it here")]
 use keyspace;

@@ -403,10 +403,6 @@ pub static TABLE: &[Command] = &[
         .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL_RO, for a script that was sent before."),
     Command { arity: -2, ..scripting("script", Access::Read).at(KeySpec::None) }
         .doc("<LOAD script | EXISTS sha1 [sha1 ...] | FLUSH | KILL>", "Manages the scripts of all shards."),
-
-    #[cfg(feature = "next-release")]
-    Command { level: Level::OF_THIS_BUILD, ..write(String, "wb.next", 2, |db, args| counters::add(db, &args[1], 1)) }
-        .doc("key", "Adds one to a counter."),
 ];
 
 const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };

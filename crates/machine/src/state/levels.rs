@@ -9,6 +9,8 @@ use level::Level;
 use level::fixed::format::LANES_MAX;
 use prost::Message;
 
+use crate::payload::Payload;
+
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Announcement {
     #[prost(uint32, tag = "1")]
@@ -49,7 +51,14 @@ impl Levels {
         self.announced.get(lane).map_or(Level::FIRST, |&level| Level(level))
     }
 
-    pub(super) fn hear(&mut self, Announcement { lane, lanes, level }: Announcement) {
+    /// Takes in what an envelope says about levels, before anything else in it runs.
+    pub(super) fn follow(&mut self, payload: &Payload) {
+        self.in_force = self.in_force.max(payload.level);
+        payload.announcement.inspect(|&it| self.hear(it));
+        self.assert_supported();
+    }
+
+    fn hear(&mut self, Announcement { lane, lanes, level }: Announcement) {
         self.announced.resize(lanes as usize, Level::FIRST.0);
         self.announced[lane as usize] = level;
         let lowest = self.announced.iter().copied().min();

@@ -239,7 +239,7 @@ mod tests {
             Batch { deadline: Time::from_nanos(DEADLINE), ..command(1, &["blpop", "q", "0"]) };
         let mut state = State::new(0..16384, Keyspace::new(0..16384), Tables::default());
         for (time, batch) in [(1, pop)].into_iter().chain(later) {
-            let payload = Payload { batches: vec![batch], ..Payload::default() };
+            let payload = Payload { batches: vec![batch], ..Payload::empty() };
             state.apply(Time::from_nanos(time), payload.encode_to_vec().into());
             state.tables = Tables::decode(state.tables.encode().into()).unwrap();
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::SlotSet;
+use level::Level;
 use prost::Message;
 use resp::{Args, Protocol, Reply};
 use timestamp::Time;
@@ -116,7 +117,8 @@ impl Recorder {
     /// Logs and applies an envelope. Returns the last outcome that it gave its last batch's session.
     pub fn apply(&mut self, payload: Payload) -> Option<(Outcome, Reply)> {
         let (memory_limit, outbox_limit) = (self.memory_limit, Some(self.outbox_limit));
-        let payload = Payload { memory_limit, outbox_limit, ..payload };
+        let payload =
+            Payload { memory_limit, outbox_limit, level: Level::OF_THIS_BUILD.0, ..payload };
         self.time += TICK;
         assert!(self.time > self.state.tables.stamp, "time goes back in {:?}", self.scene);
         self.log.push((self.time, payload.encode_to_vec().into()));
@@ -130,7 +132,7 @@ impl Recorder {
     }
 
     pub fn submit(&mut self, batch: Batch) -> Option<(Outcome, Reply)> {
-        self.apply(Payload { batches: vec![batch], ..Payload::default() })
+        self.apply(Payload { batches: vec![batch], ..Payload::empty() })
     }
 
     pub fn send(&mut self, session: u64, ops: &[Op]) -> Option<(Outcome, Reply)> {
@@ -152,7 +154,7 @@ impl Recorder {
     pub fn fall_silent(&mut self) {
         for _ in 0..4 {
             self.time += self.state.lifetimes().session();
-            self.apply(Payload::default());
+            self.apply(Payload::empty());
         }
         self.sessions.clear();
     }

@@ -32,7 +32,7 @@ impl Rig {
 
     pub(super) fn hear_of_cold_start(&mut self, time: Time) {
         self.time += SECOND;
-        let payload = Payload { cold_start: Some(time), ..Payload::default() };
+        let payload = Payload { cold_start: Some(time), ..Payload::empty() };
         self.state.apply(self.time, payload.encode_to_vec().into());
         self.restart();
     }
