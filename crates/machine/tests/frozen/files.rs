@@ -21,8 +21,8 @@ pub type Log = Vec<(Time, Bytes)>;
 
 pub struct Recording {
     pub log: Log,
-    /// The state at the end of the first scene.
-    pub saved: (Keyspace, Tables),
+    /// A state from the middle of the log, for a checkpoint and a backup.
+    pub saved: Option<(Keyspace, Tables)>,
 }
 
 #[derive(Message)]
@@ -35,10 +35,11 @@ struct Entry(#[prost(string, tag = "1")] String, #[prost(bytes = "bytes", tag = 
 #[derive(Message)]
 struct Frame(#[prost(oneof = "Piece", tags = "1, 2, 3, 4, 5")] Option<Piece>);
 
-pub fn write(folder: &Path, Recording { log, saved: (keyspace, tables) }: Recording) {
+pub fn write(folder: &Path, Recording { log, saved }: Recording) {
     std::fs::create_dir_all(folder).unwrap();
     pack_disk(&folder.join("log.zst"), |opened| append_all(opened, log));
 
+    let Some((keyspace, tables)) = saved else { return };
     let (cut, restated) = order::founding_at(tables.stamp, 0, 1, 1).unwrap();
     let snapshot = Snapshot { cut, keyspace, tables };
     let entry = |piece| Entry(String::new(), Frame(Some(piece)).encode_to_vec().into());
@@ -47,6 +48,14 @@ pub fn write(folder: &Path, Recording { log, saved: (keyspace, tables) }: Record
         let capture = Capture { snapshot, restated, log_position: opened.log.end() };
         opened.checkpointer.save(capture, drop).unwrap();
     });
+}
+
+pub fn has_log(folder: &Path) -> bool {
+    folder.join("log.zst").exists()
+}
+
+pub fn has_saved_state(folder: &Path) -> bool {
+    folder.join("checkpoint.zst").exists()
 }
 
 pub fn read_log(folder: &Path) -> Log {

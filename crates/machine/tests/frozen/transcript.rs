@@ -24,7 +24,7 @@ pub fn empty_state() -> State {
     State::new(SlotSet::all(), Keyspace::new(SlotSet::all()), Tables::default())
 }
 
-pub fn of_log(level: Level, folder: &Path) -> String {
+pub fn of_numbers(level: Level) -> String {
     let (prices, lua) = (level.prices().entries(), level.lua_prices().entries());
     let (limits, lifetimes) = (level.limits().entries(), level.lifetimes().entries());
     let mut text = String::new();
@@ -33,7 +33,11 @@ pub fn of_log(level: Level, folder: &Path) -> String {
     {
         entries.iter().for_each(|(name, value)| writeln!(text, "{title} {name} {value}").unwrap());
     }
-    text + &replay(empty_state(), files::read_log(folder))
+    text
+}
+
+pub fn of_log(folder: &Path) -> String {
+    replay(empty_state(), files::read_log(folder))
 }
 
 /// The end of [`of_log`], from the checkpoint's place on.
