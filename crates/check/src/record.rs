@@ -166,10 +166,8 @@ pub enum Via {
     /// By the plain address.
     #[default]
     Gateway,
-    /// By the cluster address, at the client's own choice.
+    /// By the cluster address.
     Direct,
-    /// By the cluster address, after a `MOVED` that named this node.
-    Redirect,
 }
 
 /// A reply as it is recorded.

@@ -3,7 +3,7 @@
 //! A line is one pipeline: `CLIENT[FLAG]@NODE SENT-ANSWERED COMMAND = REPLY; ...`, with times in ms.
 //! A reply that came later than the others ends in ` @TIME`.
 //! `^` marks a reconnect, `~` a new `READONLY` connection, and `!` an old one. `*` marks the
-//! cluster address, and `+` the same after a redirect. Other lines give a
+//! cluster address. Other lines give a
 //! key's `final` state, an `incident`, a `holdup`, a `move`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
 //! between the regions, or `chaos`. `%` marks a held connection, `$` a strict one, and `.` and `:`
 //! a plain and a strict pipeline that came in pieces. The pipelines after a `story` line are that story's.
@@ -131,7 +131,6 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
         mode,
         via: match &client[1..] {
             "*" => Via::Direct,
-            "+" => Via::Redirect,
             _ => Via::Gateway,
         },
         is_dripped: [".", ":"].contains(&&client[1..]),
@@ -174,16 +173,8 @@ fn plant(broken: &[Promise], script: &str) {
 }
 
 #[test]
-fn a_redirect_that_breaks_its_rules() {
-    let plant = |broken, script: &str| plant(broken, &script.replace("MOVED", "-MOVED 1 h:1"));
-    let repeated = "1* 0-1 INCR {a}counter = MOVED \n 1+ 2-3 INCR {a}counter = 1";
-    plant(&[Once], &format!("{repeated} \n final {{a}}counter <1|2>"));
-    plant(&[Errors], "1<*|> 0-1 INCR {a}counter = MOVED");
-    plant(&[Errors], "1<*|+> 0-1 INCR {a}counter = MOVED");
-    plant(&[Errors], "1* 0-1 <|WB.ONCE id >INCR {a}counter = MOVED");
-    plant(&[Errors], "1* 0-1 <GET {a}counter = MOVED; |>WB.ONCE id INCR {a}counter = MOVED");
-    plant(&[Pipelines], "1* 0-1 INCR {a}counter = MOVED; INCR <{b}|{a}>counter = 1");
-    plant(&[Pipelines], "1* 0-1 INCR <{b}|{a}>counter = -TRYAGAIN; INCR {a}counter = MOVED");
+fn any_redirect() {
+    plant(&[Errors], "1* 0-1 INCR {a}counter = <1|-MOVED 1 h:1>");
 }
 
 #[test]
@@ -482,11 +473,6 @@ fn a_repeated_pop_that_gets_another_item() {
 }
 
 #[test]
-fn a_redirected_push_that_applied() {
-    plant(&[PoppedOnce], "1* 0-1 RPUSH {a}log x = -MOVED 1 h:1 \n final {a}log [<|x>]");
-}
-
-#[test]
 fn a_strict_pipeline_with_a_hole() {
     let refused = "GET {a}counter = nil; INCR {a}counter = -TRYAGAIN";
     plant(&[Pipelines], &format!("1<%|$> 0-40000 {refused}; INCR {{b}}counter = 1"));
@@ -496,22 +482,13 @@ fn a_strict_pipeline_with_a_hole() {
 #[test]
 fn a_hole_in_a_pipeline_that_came_in_pieces() {
     let hole = "GET {a}counter = nil; INCR {a}counter = -TRYAGAIN; INCR {a}counter = 1";
-    let whole = "RPUSH {b}log x = 1; RPUSH {b}log y = 2";
-    plant(&[Pipelines], &format!("<2|1> 0-1 {whole} \n 1. 2-900 {hole}"));
-    let refused = "1 0-1 INCR {b}counter = -UNKNOWN; INCR {b}counter = -TRYAGAIN";
-    plant(&[Pipelines], &format!("{refused} \n 1. <10000-10900|9000-9900> {hole}"));
+    plant(&[Pipelines], &format!("1. 0-<260|240> {hole}"));
 }
 
 #[test]
 fn a_write_that_adds_data_behind_one_that_found_no_room() {
     let later = "<LPOP {a}queue = nil|RPUSH {a}log y = 1>";
     plant(&[Pipelines], &format!("1 0-1 RPUSH {{a}}log x = -OOM; {later}"));
-}
-
-#[test]
-fn a_first_reply_that_invites_a_resend() {
-    plant(&[Pipelines], "1 0-1 INCR {a}counter = <-UNKNOWN|-TRYAGAIN>; INCR {b}counter = 1");
-    plant(&[Pipelines], "1 0-1 GET {a}counter = <-UNKNOWN|-TRYAGAIN>; INCR {b}counter = 1");
 }
 
 #[test]
@@ -524,14 +501,11 @@ fn a_wait_that_ends_early() {
     plant(&[Hold], &format!("<stop|full-disk> 0-9 east \n 1% 0-3000 {first}"));
     let behind = format!("{first} an earlier write failed");
     let failed = format!("1% 0-40000 {first} \n");
-    plant(&[Hold], &format!("1<%|$> 0-40000 {first} \n 1<%|$> 41000-42000 {behind}"));
-    plant(&[Hold], &format!("{failed} 1% 41000-42000 <{behind}|{first}>"));
-    plant(&[Hold], &format!("{failed} <1|2>% 41000-42000 {behind}"));
+    plant(&[Hold], &format!("1<%|$> 0-40000 {first} \n 1<%|$> 39000-42000 {behind}"));
+    plant(&[Hold], &format!("{failed} 1% 39000-42000 <{behind}|{first}>"));
+    plant(&[Hold], &format!("{failed} <1|2>% 39000-42000 {behind}"));
     // One refusal does not excuse the next.
-    plant(
-        &[Hold],
-        &format!("{failed} 1% 60000-60001 {behind} \n 1% <71000-71001|73000-73001> {behind}"),
-    );
+    plant(&[Hold], &format!("{failed} 1% 39000-42000 {behind} \n 1% <39500|41000>-42001 {behind}"));
     plant(&[Linearizable], "1 0-<500|100> BLPOP {a}queue 0.5 = nil");
 }
 
@@ -615,11 +589,8 @@ fn a_scan_that_repeats_or_misses_a_key() {
     };
     plant(1, "1 2-3 SCAN 0 = [7 [j]] \n 1 4-5 SCAN 7 = [0 [k <|j>]]");
     plant(1, "1 2-3 SCAN 0 = [7 [j]] \n 1 4-5 SCAN 7 = [0 [<k|>]]");
-    plant(2, "1* 2-3 SCAN 0 = [0 [j]] \n 1* 4-5 SCAN 0 = <-ERR|[0 []]>");
-    plant(
-        2,
-        "1* 2-3 SCAN 0 = [0 [j k]] \n 1* 4-5 SCAN 0 = <-CLUSTERDOWN|[0 [k]]> \n stop 0-9 west",
-    );
+    plant(2, "1* 2-3 SCAN 0 = [0 [j]] \n 1*@west 4-5 SCAN 0 = [0 [<k|>]]");
+    plant(2, "1* 2-3 SCAN 0 = [0 [j k]] \n 1*@west 4-5 SCAN 0 = [0 [k <|k>]]");
 }
 
 #[test]

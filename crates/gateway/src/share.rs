@@ -1,75 +1,73 @@
-//! Confines a command that names no key to one node's share of the shards.
+//! Confines a command that names no key to one node's share of the slots.
 //!
-//! A cluster client sends `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` to every node, and adds up the answers.
+//! A cluster client sends such a command to every master in its list, which may be old. `SCAN` and `KEYS` may
+//! repeat a key, so they cover every slot for which any list may rely on this node. `DBSIZE` must count no key twice,
+//! and `FLUSHALL` must spare the other masters, so they and the rest cover the shards that are advertised here now.
 
 use bytes::Bytes;
-use cluster::{Database, SLOTS, ShardId, SlotMap, SlotSet, slot_of};
-use keyspace::Merge;
-use resp::{Protocol, Reply};
+use cluster::{ShardId, SlotSet, slot_of};
+use keyspace::Scope;
+use resp::Reply;
 use wire::Op;
 
-use crate::plan::{DataCommand, Finish, Plan, Planned, Planner, Redirection, Work};
+use crate::plan::{DataCommand, Planned, Planner, Share, Work};
+use crate::topology::Topology;
 use crate::words::is;
 
-const SHARE_CHANGED: &str =
-    "ERR this node's slots have changed since the scan began; start it again";
-
-/// A cursor has a slot and a position in its low 46 bits. The next seven tell which share it was made
-/// for, and it then still fits a JavaScript number.
-const TAG_SHIFT: u32 = 46;
+/// A cursor has its slot above this many bits of position.
 const SLOT_SHIFT: u32 = 32;
 
-pub struct Share<'a> {
-    pub map: &'a SlotMap,
-    pub protocol: Protocol,
-    /// The node's shards, in ascending order.
-    pub shards: Vec<ShardId>,
+/// An `Err` is the whole reply, and need not be an error.
+pub fn plan(
+    planner: &Planner,
+    topology: &Topology,
+    command: DataCommand,
+) -> Result<Planned, Reply> {
+    let listed = || {
+        let covered = topology.covered_slots();
+        match slot_of_pattern(command.args()) {
+            Some(slot) => covered.intersection(&SlotSet::from(slot..slot + 1)),
+            None => covered,
+        }
+    };
+    match command.scope() {
+        Scope::Cursor => scan(&listed(), command),
+        Scope::AllShards(merge) => {
+            let share = if is(&command.args()[0], "keys") {
+                Share::OwnersOf(listed())
+            } else {
+                // A shard that is divided among stand-ins counts where its first slot is.
+                let (own, map) = (topology.own_slots(), planner.map);
+                let is_own =
+                    |&it: &ShardId| map.slots(it).first().is_some_and(|it| own.contains(it));
+                Share::Shards(map.shards().filter(is_own).collect())
+            };
+            let mut plan = planner.everywhere(command, merge);
+            if let Work::Everywhere { within, .. } = &mut plan.work {
+                *within = Some(Box::new(share));
+            }
+            let is_empty = plan.work.shards(planner.map).next().is_none();
+            if is_empty { Err(merge.merge(Vec::new(), 0)) } else { Ok(Planned::Other(plan)) }
+        }
+        _ => planner.command(command),
+    }
 }
 
-impl Share<'_> {
-    /// An `Err` is the whole reply, and need not be an error.
-    pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Result<Planned, Reply> {
-        if self.shards.is_empty() {
-            return Err(merge.merge(Vec::new(), 0));
-        }
-        let mut plan = Planner { map: self.map, database: Database::ZERO, protocol: self.protocol }
-            .everywhere(command, merge);
-        if let Work::Everywhere { skipped, .. } = &mut plan.work {
-            *skipped = self.map.shards().filter(|it| !self.shards.contains(it)).collect();
-        }
-        Ok(Planned::Other(plan))
+/// Moves the cursor on to the next of these slots.
+fn scan(slots: &SlotSet, command: DataCommand) -> Result<Planned, Reply> {
+    let mut args = command.into_args();
+    let reached = keyspace::cursor_slot(&args)?;
+    let Some(slot) = slots.range_from(reached).map(|range| range.start) else {
+        return Err(Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())]));
+    };
+    if slot != reached {
+        args[1] = (u64::from(slot) << SLOT_SHIFT).to_string().into();
     }
-
-    pub fn scan(&self, command: DataCommand) -> Result<Planned, Reply> {
-        let mut args = command.into_args();
-        let slot = keyspace::cursor_slot(&args)?;
-        let cursor = parse_cursor(&args[1]).expect("it has a slot");
-        if cursor != 0 && cursor >> TAG_SHIFT != self.tag() {
-            return Err(Reply::error(SHARE_CHANGED));
-        }
-        let next = self.slots().range_from(slot).map(|range| range.start);
-        let Some(first_slot) = next.filter(|&next| usize::from(next) < SLOTS) else {
-            return Err(Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())]));
-        };
-        if first_slot != slot {
-            args[1] = (u64::from(first_slot) << SLOT_SHIFT).to_string().into();
-        }
-        let plan = Plan::read(first_slot, Op::Command(args).encode(self.protocol))
-            .finishing(Finish::List { listing: None, cursor_tag: Some(self.tag()) });
-        Ok(Planned::Other(Plan { redirection: Redirection::Barred, ..plan }))
-    }
-
-    fn slots(&self) -> SlotSet {
-        self.shards.iter().flat_map(|&shard| self.map.slots(shard).ranges()).collect()
-    }
-
-    fn tag(&self) -> u64 {
-        u64::from(wire::fingerprint(self.slots().to_string().as_bytes()) % 128)
-    }
+    Ok(Planned::Read { slot, op: Op::Command(args) })
 }
 
 /// The slot of every key that a `KEYS` or `SCAN` can find, if its pattern spells out a `{tag}`.
-pub fn slot_of_pattern(args: &[Bytes]) -> Option<u16> {
+fn slot_of_pattern(args: &[Bytes]) -> Option<u16> {
     let pattern = match args {
         [name, pattern] if is(name, "keys") => pattern,
         [name, _, options @ ..] if is(name, "scan") => {
@@ -81,19 +79,6 @@ pub fn slot_of_pattern(args: &[Bytes]) -> Option<u16> {
     let after_brace = literal.splitn(2, |&byte| byte == b'{').nth(1)?;
     let tag_length = after_brace.iter().position(|&byte| byte == b'}')?;
     (tag_length > 0).then(|| slot_of(literal))
-}
-
-/// Marks the cursor in a shard's reply to `SCAN`. Returns `None` if the reply needs no change.
-pub fn tag_cursor(reply: &Bytes, tag: u64) -> Option<Reply> {
-    let (Reply::Array(mut page), _) = Reply::decode(reply).ok()?? else { return None };
-    let Reply::Bulk(text) = page.first_mut()? else { return None };
-    let cursor = parse_cursor(text).filter(|&cursor| cursor != 0)?;
-    *text = (cursor | tag << TAG_SHIFT).to_string().into();
-    Some(Reply::Array(page))
-}
-
-fn parse_cursor(text: &[u8]) -> Option<u64> {
-    str::from_utf8(text).ok()?.parse().ok()
 }
 
 #[cfg(test)]

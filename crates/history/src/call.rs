@@ -195,23 +195,12 @@ impl Answer {
         }
     }
 
-    /// The first word of an error. A disguised refusal must keep every promise of `TRYAGAIN`.
+    /// The first word of an error.
     pub fn code(&self) -> Option<&str> {
         match self {
-            _ if self.is_disguised_refusal() => Some("TRYAGAIN"),
             Answer::Error(text) => text.split([' ', '\t']).next(),
             _ => None,
         }
-    }
-
-    /// The `slot host:port` of a `MOVED` error.
-    pub fn redirect(&self) -> Option<&str> {
-        if let Answer::Error(text) = self { text.strip_prefix("MOVED ") } else { None }
-    }
-
-    /// A refusal that says `UNKNOWN`, so that no client sends its whole pipeline again.
-    pub fn is_disguised_refusal(&self) -> bool {
-        matches!(self, Answer::Error(text) if text.starts_with("UNKNOWN this command failed"))
     }
 
     pub fn items(&self) -> &[Answer] {

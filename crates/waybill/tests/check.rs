@@ -95,7 +95,7 @@ fn so_it_does_for_clients_on_both_routes() {
         check.faults = Some(vec![Kill, Pause, Stop, Stutter, CutRegion]);
     });
     assert!(report.passed);
-    assert!(report.to_string().contains(" redirects"));
+    assert!(report.to_string().contains(" on the direct route"));
 }
 
 #[test]

@@ -54,15 +54,6 @@ fn await_slots(client: &mut Client, expected: &[(i64, u16)]) {
     eventually("the slots to be advertised", || (slots(client) == expected).then_some(()));
 }
 
-/// A lane may have opened only after the first cluster client came. A connection from before that
-/// would be refused once more.
-fn await_settled(cluster: &TestCluster, names: &[&str]) {
-    for name in names {
-        let mut client = connect(cluster, name);
-        eventually("a count", || client.call(&["DBSIZE"]).ok().filter(|it| !it.is_error()));
-    }
-}
-
 /// Returns the next cursor.
 fn scan_once(client: &mut Client, cursor: &str, pattern: &str, found: &mut Vec<String>) -> String {
     let mut page = items(call(client, &format!("SCAN {cursor} MATCH {pattern} COUNT 7")));
@@ -80,13 +71,11 @@ fn scan(client: &mut Client, pattern: &str) -> Vec<String> {
 }
 
 #[test]
-fn a_key_is_served_at_its_home_and_redirected_elsewhere() {
-    let (cluster, mut client, homes) = start();
+fn a_key_is_served_at_any_node() {
+    let (cluster, mut client, _) = start();
     assert_eq!(call(&mut client, &format!("INCR {}", KEYS[0])), Reply::Integer(1));
-    let moved = Reply::error(format!("MOVED 15495 127.0.0.1:{}", homes[2].1));
-    assert_eq!(call(&mut client, "INCR a"), moved);
-    assert_eq!(call(&mut client, "GET a"), moved);
-    assert_eq!(call(&mut connect(&cluster, "eu-2"), "INCR a"), Reply::Integer(1));
+    assert_eq!(call(&mut client, "INCR a"), Reply::Integer(1));
+    assert_eq!(call(&mut connect(&cluster, "eu-2"), "GET a"), Reply::bulk("1"));
 
     let mut plain = cluster.client("eu-0");
     assert_eq!(call(&mut plain, "INCR a"), Reply::Integer(2));
@@ -117,7 +106,7 @@ fn a_connection_is_not_redirected_while_it_watches_a_key() {
         assert!(!call(&mut client, command).is_error());
     }
     assert_eq!(call(&mut client, "EXEC"), Reply::Array(vec![Reply::Integer(1)]));
-    assert!(call(&mut client, "GET a").is_error());
+    assert_eq!(call(&mut client, "GET a"), Reply::bulk("1"));
 }
 
 #[test]
@@ -128,18 +117,16 @@ fn a_node_counts_the_commands_of_cluster_clients_that_it_forwards() {
         call(&mut client, command);
     }
     let stats = text(&call(&mut client, "INFO stats"));
-    assert!(stats.contains("\nforwarded_cluster_commands:1\r"), "{stats}");
-    assert!(stats.contains("\nredirected_commands:1\r"), "{stats}");
+    assert!(stats.contains("\nforwarded_cluster_commands:2\r"), "{stats}");
 }
 
 /// Jedis sends such a scan only to the node of the tag's slot, and other clients send it to all.
 #[test]
-fn a_tagged_pattern_is_answered_by_the_one_node_that_has_its_slot() {
+fn a_tagged_pattern_is_answered_by_the_node_that_has_its_slot_and_by_its_stand_ins() {
     let (cluster, ..) = start();
     // In slot 9842, which is in shard 1.
     let key = "{1}:job";
     assert_eq!(call(&mut cluster.client("us-east"), &format!("SET {key} 1")), Reply::OK);
-    await_settled(&cluster, &NAMES);
     let [mut client, mut other] = ["eu-0", "eu-1"].map(|name| connect(&cluster, name));
     let found = |client: &mut Client, pattern: &str| {
         let listed = items(call(client, &format!("KEYS {pattern}"))).len();
@@ -147,80 +134,76 @@ fn a_tagged_pattern_is_answered_by_the_one_node_that_has_its_slot() {
         assert_eq!(listed, scanned);
         listed
     };
-    assert_eq!([found(&mut client, "{1}*"), found(&mut other, "{1}*")], [0, 1]);
-    assert_eq!([found(&mut client, "*{1}*"), found(&mut other, "*{1}*")], [0, 1]);
+    assert_eq!([found(&mut client, "{1}*"), found(&mut other, "{1}*")], [1, 1]);
+    assert_eq!([found(&mut client, "*{1}*"), found(&mut other, "*{1}*")], [1, 1]);
 }
 
 #[test]
 fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
     let (cluster, mut client, homes) = start();
     cluster.pause("eu-1").unwrap();
-    await_slots(&mut client, &[(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]]);
+    await_slots(&mut client, &[homes[0], (8193, homes[2].1)]);
     let increment = format!("INCR {}", KEYS[1]);
     assert_eq!(call(&mut client, "WB.HOLD 60000"), Reply::OK);
     assert_eq!(call(&mut client, &increment), Reply::Integer(1));
 
     cluster.resume("eu-1").unwrap();
     await_slots(&mut client, &homes);
-    assert_eq!(
-        call(&mut client, &increment),
-        Reply::error(format!("MOVED 7365 127.0.0.1:{}", homes[1].1))
-    );
+    assert_eq!(call(&mut client, &increment), Reply::Integer(2));
 }
 
-#[test]
-fn the_nodes_answers_about_all_keys_add_up_or_are_refused() {
-    let (cluster, _, homes) = start();
+fn fill(cluster: &TestCluster) -> BTreeSet<String> {
     let mut plain = cluster.client("us-east");
     let all = BTreeSet::from_iter((0..100).map(|number| format!("key:{number}")));
     all.iter().for_each(|key| plain.queue(&["SET", key, "1"]));
     plain.flush().unwrap();
     all.iter().for_each(|_| assert_eq!(plain.receive().unwrap(), Reply::OK));
-    await_settled(&cluster, &NAMES);
-    let (mut scanned, mut listed, mut counted) = (Vec::new(), Vec::new(), 0);
-    for name in NAMES {
-        let client = &mut connect(&cluster, name);
-        scanned.extend(scan(client, "*"));
-        listed.extend(items(call(client, "KEYS *")).iter().map(text));
-        let Reply::Integer(count) = call(client, "DBSIZE") else { panic!("no count") };
-        counted += count;
-    }
-    assert_eq!([scanned.len(), listed.len(), counted as usize], [all.len(); 3]);
-    assert_eq!([scanned, listed].map(BTreeSet::from_iter), [all.clone(), all]);
-
-    let mut client = connect(&cluster, "eu-0");
-    let Reply::Integer(own) = call(&mut client, "DBSIZE") else { panic!("no count") };
-    assert_eq!(call(&mut client, "FLUSHALL"), Reply::OK);
-    assert_eq!(call(&mut plain, "DBSIZE"), Reply::Integer(100 - own));
-
-    let mut stand_in = connect(&cluster, "eu-2");
-    let cursor = scan_once(&mut stand_in, "0", "*", &mut Vec::new());
-    cluster.kill("eu-1").unwrap();
-    let shared = [(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]];
-    await_slots(&mut stand_in, &shared);
-    assert!(call(&mut stand_in, &format!("SCAN {cursor}")).is_error());
+    all
 }
 
-/// A client that learnt of the masters during the outage would leave out the shard of eu-1.
-#[test]
-fn commands_about_all_keys_are_refused_just_after_a_node_fails_or_returns() {
-    let (cluster, mut client, homes) = start();
-    await_settled(&cluster, &NAMES);
-    let mut plain = cluster.client("us-east");
-    assert_eq!(call(&mut plain, &format!("SET {} 1", KEYS[0])), Reply::OK);
-    let assert_refused = |client: &mut Client| {
-        for command in ["SCAN 0", "KEYS *", "KEYS {1}*", "DBSIZE", "FLUSHALL"] {
-            let reply = call(client, command);
-            assert!(matches!(&reply, Reply::Error(it) if it.contains("add up")), "{reply:?}");
-        }
+/// The keys that a client finds if these are its masters. `SCAN` and `KEYS` must agree.
+fn keys_at(cluster: &TestCluster, masters: &[&str]) -> BTreeSet<String> {
+    let (mut scanned, mut listed) = (BTreeSet::new(), BTreeSet::new());
+    for name in masters {
+        let client = &mut connect(cluster, name);
+        scanned.extend(scan(client, "*"));
+        listed.extend(items(call(client, "KEYS *")).iter().map(text));
+    }
+    assert_eq!(scanned, listed);
+    scanned
+}
+
+fn count_at(cluster: &TestCluster, masters: &[&str]) -> i64 {
+    let count = |name: &&str| match call(&mut connect(cluster, name), "DBSIZE") {
+        Reply::Integer(count) => count,
+        other => panic!("no count: {other:?}"),
     };
+    masters.iter().map(count).sum()
+}
+
+#[test]
+fn the_masters_counts_add_up_and_each_flushes_only_its_own_keys() {
+    let (cluster, mut client, _) = start();
+    let all = fill(&cluster);
+    assert_eq!((keys_at(&cluster, &NAMES), count_at(&cluster, &NAMES)), (all, 100));
+    let others = count_at(&cluster, &NAMES[1..]);
+    assert!((1..100).contains(&others));
+    assert_eq!(call(&mut client, "FLUSHALL"), Reply::OK);
+    assert_eq!(call(&mut cluster.client("us-east"), "DBSIZE"), Reply::Integer(others));
+}
+
+#[test]
+fn a_list_of_masters_from_an_outage_finds_every_key_then_and_later() {
+    let (cluster, mut client, homes) = start();
+    let (all, masters) = (fill(&cluster), ["eu-0", "eu-2"]);
     cluster.pause("eu-1").unwrap();
-    await_slots(&mut client, &[(0, homes[0].1), (5462, homes[2].1), (8193, homes[0].1), homes[2]]);
-    assert_refused(&mut client);
+    for name in masters {
+        await_slots(&mut connect(&cluster, name), &[homes[0], (8193, homes[2].1)]);
+    }
+    assert_eq!((&keys_at(&cluster, &masters), count_at(&cluster, &masters)), (&all, 100));
     cluster.resume("eu-1").unwrap();
     await_slots(&mut client, &homes);
-    assert_refused(&mut client);
-    assert_eq!(call(&mut plain, "DBSIZE"), Reply::Integer(1));
+    assert_eq!(keys_at(&cluster, &masters), all);
 }
 
 #[test]

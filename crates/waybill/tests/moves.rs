@@ -90,8 +90,7 @@ fn a_slow_move_can_be_cancelled_and_cluster_clients_follow_one_that_is_not() {
     let nodes = cluster.nodes().unwrap();
     let address = |name| nodes.iter().find(|node| node.name == name).unwrap().cluster_addr.unwrap();
     let mut client = Client::connect(address("eu-0")).unwrap();
-    let moved = Reply::error(format!("MOVED 3300 {}", address("eu-1")));
-    eventually("a redirect", || (call(&mut client, "STRLEN b") == moved).then_some(()));
+    assert_eq!(call(&mut client, "STRLEN b"), Reply::Integer(1 << 20));
     let is_one_range = |reply| matches!(reply, Reply::Array(ranges) if ranges.len() == 1);
     eventually("one range", || is_one_range(call(&mut client, "CLUSTER SLOTS")).then_some(()));
     assert_eq!(call(&mut admin, "STRLEN b"), Reply::Integer(1 << 20));

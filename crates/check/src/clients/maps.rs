@@ -48,11 +48,6 @@ impl RegionMap {
         self.nodes[self.slots.owner_of(key.as_bytes())]
     }
 
-    /// Takes in the `slot host:port` of a `MOVED` error. Fails if that is not a node of this region.
-    pub fn follow(&self, redirect: &str) -> Result<usize> {
-        Ok(self.nodes[self.slots.follow(redirect)?])
-    }
-
     pub fn refresh_soon(&self) {
         self.slots.doubt();
     }

@@ -72,18 +72,17 @@ struct Connection {
 /// The commands of a pipeline that go to one node.
 struct Part {
     node: usize,
-    via: Via,
     positions: Vec<usize>,
 }
 
 impl Part {
     /// Takes each command's position and node.
-    fn divide(via: Via, commands: impl IntoIterator<Item = (usize, usize)>) -> VecDeque<Part> {
+    fn divide(commands: impl IntoIterator<Item = (usize, usize)>) -> VecDeque<Part> {
         let mut parts: VecDeque<Part> = VecDeque::new();
         for (position, node) in commands {
             match parts.iter_mut().find(|part| part.node == node) {
                 Some(part) => part.positions.push(position),
-                None => parts.push_back(Part { node, via, positions: vec![position] }),
+                None => parts.push_back(Part { node, positions: vec![position] }),
             }
         }
         parts
@@ -205,24 +204,17 @@ impl<'a> Session<'a> {
     /// A command that could not be sent counts as lost.
     fn route_by_slot(&mut self, asks: &[Ask], waits: bool) -> Vec<Answer> {
         let map = self.choose_region();
-        // What follows a WATCH must share its connection, so the caller starts again after a MOVED.
+        // What follows a WATCH must share its connection.
         let is_watch = matches!(asks[0], Ask::Watch(_));
         let astray = self.one_in(ASTRAY_ONE_IN).then(|| map.any_node(&mut self.random));
         let pinned = astray.or_else(|| is_watch.then(|| map.node_for(&asks[0])));
         let nodes = asks.iter().map(|ask| pinned.unwrap_or_else(|| map.node_for(ask)));
-        let mut parts = Part::divide(Via::Direct, nodes.enumerate());
         let mut replies = vec![Answer::Lost; asks.len()];
-        while let Some(part) = parts.pop_front() {
+        for part in Part::divide(nodes.enumerate()) {
             let answers = self.send_part(map, &part, asks, waits);
-            let mut moved = Vec::new();
             for (&position, got) in part.positions.iter().zip(answers) {
-                // The judge reports a second redirect, so there is no need to follow it.
-                if part.via == Via::Direct && !is_watch {
-                    moved.extend(self.follow(map, &got).map(|node| (position, node)));
-                }
                 replies[position] = got;
             }
-            parts.extend(Part::divide(Via::Redirect, moved));
         }
         if waits && replies.iter().any(|got| !got.is_success()) {
             map.refresh_soon();
@@ -252,21 +244,16 @@ impl<'a> Session<'a> {
         waits: bool,
     ) -> Vec<Answer> {
         let neighbour = map.any_node(&mut self.random);
-        let is_connected = self.switch_to(part.node).is_some()
-            || (part.via == Via::Direct && self.switch_to(neighbour).is_some());
+        let is_connected =
+            self.switch_to(part.node).is_some() || self.switch_to(neighbour).is_some();
         if !is_connected {
             self.disconnect();
         }
-        self.exchange(part.positions.iter().map(|&it| asks[it].clone()).collect(), part.via, waits)
-    }
-
-    /// The node to which a reply sends the client, if it does.
-    fn follow(&self, map: &RegionMap, got: &Answer) -> Option<usize> {
-        let report = |error| {
-            let text = format!("client {} cannot follow {got}: {error:#}", self.client);
-            self.stage.load.recorder.add(&Entry::Incident(text));
-        };
-        map.follow(got.redirect()?).map_err(report).ok()
+        self.exchange(
+            part.positions.iter().map(|&it| asks[it].clone()).collect(),
+            Via::Direct,
+            waits,
+        )
     }
 
     fn choose_connection(&mut self) {

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Access, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Answer, Ask, Batch, Call, Micros, Tie, Via};
+use crate::record::{Answer, Ask, Batch, Call, Tie, Via};
 
 /// What carries over from one batch to a later one.
 #[derive(Default)]
@@ -19,8 +19,6 @@ pub(super) struct Memory {
     fuses: FxHashMap<u32, FxHashSet<KeyId>>,
     /// By id: the operation, its command, and its first answer.
     once: FxHashMap<String, (OpId, String, Option<Answer>)>,
-    /// The connections that have got a `MOVED`.
-    pub(super) redirected: FxHashSet<(u32, u32, Micros)>,
 }
 
 fn parse(text: &str) -> Result<Command<'_>> {
@@ -46,11 +44,7 @@ impl History {
         if batch.tie == Tie::Fresh {
             self.memory.fuses.remove(&batch.client);
         }
-        self.judge_redirects(batch, line, watched.is_some());
         for (place, call) in batch.calls.iter().enumerate() {
-            if call.1.redirect().is_some() {
-                continue;
-            }
             self.direct_calls += usize::from(batch.via != Via::Gateway);
             match &call.0 {
                 Ask::Transaction { commands, .. } => {
@@ -63,9 +57,6 @@ impl History {
                     self.close_op(op, line, call, &commands, std::slice::from_ref(&call.1));
                     let silence = batch.silences.iter().rfind(|it| it.call <= place);
                     self.ops[op].least_wait = silence.map_or(0, |it| it.until - it.flushed);
-                    self.ops[op].invites_resend = place == 0
-                        && call.1.code() == Some("TRYAGAIN")
-                        && !call.1.is_disguised_refusal();
                     if matches!(batch.calls[0].0, Ask::Watch(_)) && self.ops[op].is_done() {
                         self.memory.watched.insert(batch.client, op);
                     }
@@ -212,12 +203,10 @@ impl History {
             item,
             most: commands[0].count,
             timeout_micros: commands[0].timeout.map_or(0, |it| it.as_micros() as u32),
-            invites_resend: false,
             is_alone: batch.calls.len() == 1,
             is_once: false,
             got_no_reply: false,
             is_behind_failure: false,
-            is_behind_redirect: false,
             least_wait: 0,
         });
         op
@@ -235,9 +224,8 @@ impl History {
         self.ops[op].outcome = self.judge_error(call, line);
         self.ops[op].answered = call.2;
         self.ops[op].got_no_reply |= call.1 == Answer::Lost;
-        let says = |words| matches!(&call.1, Answer::Error(text) if text.contains(words));
-        self.ops[op].is_behind_failure = says("an earlier write");
-        self.ops[op].is_behind_redirect = says("that got MOVED");
+        self.ops[op].is_behind_failure =
+            matches!(&call.1, Answer::Error(text) if text.contains("an earlier write"));
         if !self.ops[op].is_done() {
             return;
         }

@@ -1,7 +1,6 @@
 //! The record, boiled down to numbered operations, versions and items for the judge.
 
 mod interpret;
-mod redirects;
 
 use std::path::PathBuf;
 
@@ -61,14 +60,11 @@ pub struct Op {
     pub most: u8,
     /// How long it may block, or zero.
     pub timeout_micros: u32,
-    /// Whether it opens its pipeline and got `TRYAGAIN`, on which go-redis sends it all again.
-    pub invites_resend: bool,
     pub is_alone: bool,
     pub is_once: bool,
     pub got_no_reply: bool,
     /// Its error says that it was refused only because of an earlier command of its connection.
     pub is_behind_failure: bool,
-    pub is_behind_redirect: bool,
     /// Its reply certainly came this long after it was sent. Zero if the wait was short.
     pub least_wait: Micros,
 }
@@ -125,8 +121,6 @@ pub enum Oddity {
     /// Twins that differ, or a transaction that ran although its watched key had changed.
     Transaction,
     Once,
-    /// A redirect that would put a pipeline out of order, or leave a hole in it.
-    Pipeline,
     /// A key that was set, and is gone without a `DEL` or an expiry.
     Vanished,
     /// An id in a ledger that named two items.
@@ -170,7 +164,6 @@ pub struct History {
     pub watches_passed: usize,
     pub once_repeats: usize,
     pub direct_calls: usize,
-    pub redirects: usize,
     pub final_reads: usize,
     key_ids: FxHashMap<String, KeyId>,
     item_ids: FxHashMap<String, ItemId>,

@@ -112,7 +112,6 @@ impl Judge<'_> {
                 Oddity::Reply => Promise::Errors,
                 Oddity::Transaction => Promise::Atomic,
                 Oddity::Once => Promise::Once,
-                Oddity::Pipeline => Promise::Pipelines,
                 Oddity::Vanished => Promise::Saved,
                 Oddity::Ledger => Promise::Ledger,
                 Oddity::Incident => Promise::Recovery,
@@ -139,8 +138,6 @@ impl Judge<'_> {
                 "calls on the direct route",
                 1,
             );
-            let needed = usize::from(history.shards() > 1);
-            self.verdicts.saw(Promise::Errors, history.redirects, "redirects", needed);
         }
         let with =
             |outcome| self.count(|op| op.writes() && op.verb != "MULTI" && op.outcome == outcome);

@@ -55,7 +55,7 @@ impl<'a> Step<'a> {
     }
 
     pub fn is_refused(&self) -> bool {
-        self.got.is_refusal() || self.got.redirect().is_some()
+        self.got.is_refusal()
     }
 
     fn is_revoked(&self) -> bool {
@@ -196,12 +196,16 @@ impl Judge<'_> {
         {
             *returned.entry(key).or_default() += 1;
         }
-        let is_wrong = |set: &&Step| returned.get(&set.words[1]) != Some(&1);
+        // On the cluster address, a key comes from its home and from each of that node's stand-ins.
+        let masters =
+            pages.iter().filter(|it| it.batch.via != Via::Gateway).map(|it| it.batch.node);
+        let most = std::collections::BTreeSet::from_iter(masters).len().max(1);
+        let is_wrong = |set: &&Step| returned.get(&set.words[1]).is_none_or(|&times| times > most);
         let wrong = steps.iter().filter(|it| it.is("SET") && it.is_done()).filter(is_wrong).count();
         found.test(
             wrong > 0,
             Promise::Scan,
-            format!("{wrong} keys were not returned exactly once"),
+            format!("{wrong} keys were missed, or returned too often"),
         );
     }
 }
@@ -210,16 +214,12 @@ fn errors(steps: &[Step], found: &mut Findings) {
     let may_have_settled =
         |it: &Step| settles(it) && !it.is_refused() && *it.got != Answer::Number(0);
     for step in steps {
-        let is_direct = step.batch.via != Via::Gateway;
         let adds_nothing =
             !step.is_once && ["POP", "DEL"].iter().any(|it| step.words[0].ends_with(it));
         let is_allowed = match step.got.outcome() {
             Some(outcome) => outcome != Outcome::Full || !adds_nothing,
             None if step.is_revoked() => steps.iter().any(may_have_settled),
-            None if matches!(step.got.code(), Some("ERR" | "CLUSTERDOWN")) => {
-                is_direct && step.is("SCAN")
-            }
-            None => is_direct && step.got.redirect().is_some(),
+            None => false,
         };
         found.test(
             !is_allowed,

@@ -6,28 +6,30 @@ use super::timing::ANSWER_LIMIT;
 use super::{Judge, Promise, ROUNDING};
 use crate::Kind;
 use crate::history::{Op, Outcome};
-use crate::record::{HOLD, MILLISECOND, Micros, Mode, SECOND, Via, Window};
+use crate::record::{HOLD, MILLISECOND, Micros, Mode, Window};
 
 /// A write that could not be sent until this long before the end of its hold is refused.
 const LAST_COMMIT: Micros = 400 * MILLISECOND;
-
-/// Refusals behind a failed write end this long after its error at the latest.
-const REFUSALS_END: Micros = 32 * SECOND;
 
 /// The faults under which a node may refuse a held write: it is stopping.
 const ENDS_HOLDS: [Kind; 3] = [Kind::Stop, Kind::StopRegion, Kind::Replace];
 
 impl Judge<'_> {
-    pub(super) fn blocking_pops(&mut self) {
-        let history = self.history;
-        let jumps = |op: &Op, fault: &Window| {
-            fault.nodes.contains(history.node(op))
+    /// Whether a fault may have made its node's timers fire early.
+    pub(super) fn has_jumped_during(&self, op: &Op) -> bool {
+        let jumps = |fault: &Window| {
+            fault.nodes.contains(self.history.node(op))
                 && [Kind::ClockMonotonic, Kind::ClockNudge].iter().any(|it| it.name() == fault.kind)
         };
+        self.overlaps(op.sent, op.answered, jumps)
+    }
+
+    pub(super) fn blocking_pops(&mut self) {
+        let history = self.history;
         for (id, op) in history.ops.iter().enumerate() {
             let is_nil = op.is_done() && op.value == 0 && !op.is_once;
             let is_early = op.answered + ROUNDING < op.sent + Micros::from(op.timeout_micros);
-            if is_nil && is_early && !self.overlaps(op.sent, op.answered, |it| jumps(op, it)) {
+            if is_nil && is_early && !self.has_jumped_during(op) {
                 let describe = || format!("{} did not wait for its timeout", history.describe(id));
                 self.verdicts.breach(Promise::Linearizable, describe);
             }
@@ -50,13 +52,12 @@ impl Judge<'_> {
             let has_failed = |op: &Op| op.writes() && !op.is_done();
             let own = ops.iter().filter(|op| has_failed(op) && !op.is_behind_failure);
             causes.extend(own.map(|op| (place(op), op.answered)));
-            // Such a refusal keeps a pipeline from having a hole, or from changing its order.
+            // Such a refusal keeps a pipeline from having a hole.
             let is_consequence = |op: &Op| {
-                let is_recent = |cause: &Micros| op.sent < cause + REFUSALS_END;
+                let is_recent = |cause: &Micros| op.sent <= *cause;
                 op.mode == Mode::Held
                     && op.is_behind_failure
                     && causes.get(&place(op)).is_some_and(is_recent)
-                    || op.is_behind_redirect && op.via != Via::Gateway
             };
             let failure = ops.iter().position(|op| has_failed(op) && !is_consequence(op));
             let must_wait = match first.mode {

@@ -28,8 +28,8 @@ pub fn readwrite(call: &mut Call, _: &[Bytes]) -> Handled {
 
 pub fn writes(call: &mut Call, args: &[Bytes]) -> Handled {
     call.profile.is_strict = match &args[1] {
-        word if is(word, "overlapped") => false,
-        word if is(word, "strict") => true,
+        word if is(word, "overlapped") => Some(false),
+        word if is(word, "strict") => Some(true),
         _ => return Err(Reply::error("ERR WB.WRITES takes OVERLAPPED or STRICT")),
     };
     Ok(Action::BeginPipeline(Reply::OK))

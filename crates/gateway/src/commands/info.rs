@@ -82,7 +82,6 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("evicted_keys", &0),
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
-            ("redirected_commands", &stats.redirected),
             ("forwarded_cluster_commands", &stats.forwarded),
             ("batch_resends", &stats.resends),
         ],

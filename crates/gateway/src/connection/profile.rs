@@ -58,8 +58,8 @@ pub struct Profile {
     pub allows_stale_reads: bool,
     /// `WB.HOLD` sets this. Until then the user's hold applies.
     pub hold: Option<Duration>,
-    /// `WB.WRITES STRICT` sets this.
-    pub is_strict: bool,
+    /// `WB.WRITES` sets this. Until then the user's `strict_writes` applies.
+    pub is_strict: Option<bool>,
     /// `CLIENT REPLY OFF` sets this.
     pub is_muted: bool,
     pub transaction: Transaction,
@@ -92,7 +92,7 @@ impl Profile {
             writes_lower_case: false,
             allows_stale_reads: false,
             hold: None,
-            is_strict: false,
+            is_strict: None,
             is_muted: false,
             transaction: Transaction::default(),
         }
@@ -102,19 +102,9 @@ impl Profile {
         self.library.starts_with("go-redis")
     }
 
+    /// go-redis may give no name, but it spells its commands in lower case, which few others do.
     pub fn may_be_go_redis(&self) -> bool {
-        self.is_go_redis() || self.may_hide_its_library()
-    }
-
-    /// Whether its library may give one connection to many callers at once.
-    pub fn may_be_shared(&self) -> bool {
-        let is_named = |name: &&str| self.library.starts_with(name);
-        ["ioredis", "node-redis", "Lettuce"].iter().any(is_named) || self.may_hide_its_library()
-    }
-
-    /// go-redis and ioredis may give no name, but they spell their commands in lower case, which few others do.
-    fn may_hide_its_library(&self) -> bool {
-        self.library.is_empty() && self.writes_lower_case
+        self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
     }
 
     pub fn user_name(&self) -> &[u8] {

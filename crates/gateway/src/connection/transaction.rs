@@ -46,10 +46,6 @@ impl Transaction {
         self.queued.is_some()
     }
 
-    pub fn is_watching(&self) -> bool {
-        !self.watches.is_empty()
-    }
-
     /// The number of commands since `MULTI`.
     pub fn len(&self) -> Option<usize> {
         self.queued.as_ref().map(|queued| queued.commands.len() + queued.splice.len())

@@ -37,20 +37,6 @@ fn a_stopping_node_goes_on_with_a_pipeline_until_its_grace_period_ends() {
     assert_eq!(replies, [vec![":1"; turns + 1], vec!["-TRYAGAIN"]].concat());
 }
 
-#[test]
-fn a_reply_behind_a_failed_write_gives_the_next_write_no_more_time() {
-    let mut rig = Rig::new();
-    let client = rig.client();
-    rig.set_full(NEAR[0], true);
-    rig.send(client, "INCR bar\r\nINCR foo\r\n");
-    assert_eq!(rig.wait(client, 10).len(), 0);
-    rig.increment(client, SECOND);
-    rig.increment(client, FIRST);
-    assert_eq!(rig.wait(client, 1000), ["-OOM"]);
-    rig.count(NEAR[1], 1);
-    assert_eq!(rig.wait(client, 490), [":1", "-UNKNOWN", "-OOM"]);
-}
-
 /// A write in doubt must not take effect after its client's next one.
 #[test]
 fn a_write_that_leaves_late_runs_out_before_its_client_is_told_unknown() {
@@ -152,7 +138,7 @@ fn a_read_between_two_writes_is_not_called_an_unknown_write_when_its_batch_is_gi
     let first = wire::OpId { seq: 2, index: 0 };
     let restart = wire::Outcomes { number: 1 << 32, first, is_restart: true, ..Default::default() };
     rig.respond(NEAR[0], wire::Response::Outcomes(restart));
-    assert_eq!(rig.wait(client, 100), ["-UNKNOWN", "-TRYAGAIN", "-UNKNOWN"]);
+    assert_eq!(rig.wait(client, 350), ["-UNKNOWN", "-TRYAGAIN", "-UNKNOWN"]);
 }
 
 #[test]

@@ -1,17 +1,17 @@
 //! A gateway's pipelines, with the replicas played by hand.
 
 mod cuts;
+mod fences;
 mod flow;
 mod full_ledger;
 mod holds;
 mod hot_reads;
 mod leaving;
 mod long_gaps;
-mod redirects;
+mod retries;
 mod rig;
 mod runs;
 mod scripts;
-mod sums;
 mod timeouts;
 mod turns;
 mod uploads;

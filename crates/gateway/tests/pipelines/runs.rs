@@ -210,7 +210,7 @@ fn known_bug_57_a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
     let holdings = wire::Holdings { as_of: Time::from_nanos(30), owned, ..Default::default() };
     rig.respond(NEAR[1], Response::Holdings(holdings));
     succeed(&mut rig, NEAR[1], 2, 20);
-    let replies = rig.wait(client, 100);
+    let replies = rig.wait(client, 350);
     assert_eq!(replies.len(), 1);
     assert_eq!(replies, ["+OK"], "bug 57: every slot was flushed");
 }

@@ -112,7 +112,7 @@ fn a_write_from_before_a_leap_of_the_clocks_stays_before_the_next_one() {
         ..Status::default()
     };
     rig.respond(NEAR[0], Response::Status(leapt));
-    assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
+    assert_eq!(rig.wait(client, 350), ["-UNKNOWN"]);
     rig.increment(client, "foo");
     rig.wait(client, 1);
     let [.., (_, copy), (_, next_write)] = &rig.submits[..] else { panic!("nothing was sent") };
@@ -139,5 +139,5 @@ fn a_void_write_is_not_sent_again_behind_a_pop_that_its_client_has_left() {
     rig.wait(client, 1);
     rig.gateway.handle_eof(rig.now, client);
     rig.tell(NEAR[0], 1, 1, Outcome::Void);
-    assert_eq!(rig.wait(client, 100), ["-UNKNOWN"]);
+    assert_eq!(rig.wait(client, 350), ["-TRYAGAIN"]);
 }

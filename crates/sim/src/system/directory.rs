@@ -14,12 +14,6 @@ pub fn address(node: usize, port: u16) -> Address {
     format!("n{node}:{port}").try_into().expect("it has a host and a port")
 }
 
-/// The slot and the node that the call's `MOVED` names, if it got one.
-pub fn redirect_of(call: &Call) -> Option<(u16, usize)> {
-    let (slot, address) = call.answer.as_ref()?.1.redirect()?.split_once(' ')?;
-    Some((slot.parse().ok()?, node_named(address.strip_suffix(&format!(":{PORT}"))?)?))
-}
-
 /// The slots and nodes in the call's answer, if that is a well-formed one to `CLUSTER SLOTS`.
 pub fn ranges_of(call: &Call) -> Option<Vec<(Range<u16>, usize)>> {
     let range = |entry: &Answer| {

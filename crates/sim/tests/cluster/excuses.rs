@@ -121,8 +121,8 @@ fn a_refusal_behind_a_failed_write_is_named_in_another_slot_or_long_after_it() {
         let (flawed, sent) = failures(&[("{0}a", 0, "UNKNOWN"), behind]);
         flawed.is_excused_by(&[Everywhere], sent)
     };
-    assert!(is_excused("{0}b", 40_000));
-    assert!(!is_excused("{0}b", 42_000) && !is_excused("{2}a", 10_000));
+    assert!(is_excused("{0}b", 0));
+    assert!(!is_excused("{0}b", 4000) && !is_excused("{2}a", 4000));
 }
 
 /// The call's answer comes 4 s late. Checks that only a fault in that time explains it.

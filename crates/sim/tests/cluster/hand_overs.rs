@@ -190,9 +190,9 @@ pub fn confirmation_after_a_move_back(plan: Plan) -> Verdict {
     end(world)
 }
 
-/// A cluster client is sent away, and the slot then moves to its node's own shard. The read behind
+/// A cluster client's write is forwarded, and the slot then moves to its node's own shard. The read behind
 /// it has waited for a blocking pop, so it finds the connection idle.
-pub fn local_read_behind_a_redirect(plan: Plan) -> Verdict {
+pub fn local_read_behind_a_forwarded_write(plan: Plan) -> Verdict {
     let (mut world, tag) = found(plan)?;
     let own = world.plan().tags(1).next().unwrap();
     let client = world.connect_to_cluster(4, Duration::ZERO);
@@ -206,7 +206,7 @@ pub fn local_read_behind_a_redirect(plan: Plan) -> Verdict {
     ];
     let first = world.send(client, asks).start;
     world.run_for(2 * SECOND)?;
-    assert!(world.history.calls[first].is_redirected());
+    assert!(world.history.calls[first].success().is_some());
     end(world)
 }
 
@@ -304,7 +304,7 @@ fn no_scene_breaks_a_promise() {
         pop_in_doubt,
         once_pop_in_doubt,
         confirmation_after_a_move_back,
-        local_read_behind_a_redirect,
+        local_read_behind_a_forwarded_write,
         write_behind_one_that_is_turned_away,
         |plan| read_as_a_replica_wakes(plan, 20),
         cancel_while_the_taker_is_down,

@@ -4,6 +4,7 @@
 mod admission;
 mod backlogs;
 mod clocks;
+mod cluster_address;
 mod dates;
 mod due_keys;
 mod excuses;
@@ -32,7 +33,6 @@ mod planted;
 mod promises;
 mod pubsub;
 mod read_load;
-mod redirects;
 mod regressions;
 pub mod resized_feeds;
 mod scene;

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use cluster::ReadProof;
-use waybill_sim::system::history::{Answer, Ask, Reads};
+use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::judge::judge;
-use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{Feature, Features, Plan, Side, World};
 
 use super::script::{Script, millis, raw, read, write};
@@ -93,55 +92,25 @@ fn a_pipeline_that_is_larger_than_its_nodes_queue_is_not_refused() {
     script.end();
 }
 
-/// Seed 7040, and the judge's own mistake. On a connection that never pauses, a cut ends 21 s after
-/// its cause. The judge took one of Redis's own errors for a new cause.
+/// Each refusal waits behind a write to the other shard, so one is always on its way.
 #[test]
-fn only_a_failure_renews_the_cut_of_a_connection_that_never_pauses() {
+fn a_connection_that_never_pauses_is_served_within_a_second_of_a_heal() {
     let mut script = Script::new(Plan::new(2, 3));
-    let [near, far] = [0, 1].map(|shard| script.tag(shard));
-
-    // A repeat of this pop gets `ERR`, since its item is dropped from the ledger.
-    let pop = Ask::Once(format!("{near}1"), format!("LMPOP 2 {near}q {near}2 LEFT COUNT 1"));
-    let (worker, client) = (script.client(1), script.client(0));
-    script.ask(client, write(format!("RPUSH {near}q i1")));
-    script.send(worker, vec![pop.clone()]);
-    script.wait(20);
-    script.hang_up(worker, true);
-    script.wait(2000);
-    let listing = script.send(client, vec![Ask::Unclaimed(format!("{near}q"))]);
-    script.finish(listing.clone());
-    let entry = script.answer(listing.start).unwrap().items()[0].items()[0].to_string();
-    script.ask(client, Ask::Once(format!("{near}3"), format!("WB.DROP {near}q {entry}")));
-
+    let (client, tags) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
     (3..6).for_each(|node| script.cut(0, node));
-    let mut numbers = 0..;
-    let mut append = |tag| write(format!("APPEND {tag}a {},", numbers.next().unwrap()));
-    let first = script.send(client, vec![append(&far)]).start;
-    while script.answer(first).is_none() {
-        script.send(client, vec![append(&far)]);
+    let mut rounds = Vec::new();
+    for round in 0..500 {
+        if round == 200 {
+            script.heal();
+        }
+        let asks = tags.iter().map(|tag| write(format!("APPEND {tag}a {round},")));
+        rounds.push(script.send(client, asks.collect()));
         script.wait(10);
     }
-    script.heal();
-    // Each refusal now waits behind a write to the other shard, so one is always on its way.
-    let mut stream = |script: &mut Script, turns| {
-        for _ in 0..turns {
-            script.send(client, vec![append(&near), append(&far)]);
-            script.wait(10);
-        }
-    };
-    stream(&mut script, 1000);
-    let repeat = script.send(client, vec![pop]).start;
-    stream(&mut script, 1300);
-    script.wind_down().unwrap();
-    assert_eq!(script.history.calls[repeat].error_code(), Some("ERR"));
-    judge(&script).unwrap();
-
-    // The same place in the stream, and the slot that is cut.
-    let (at, answer) = script.history.calls[repeat + 2].answer.as_mut().unwrap();
-    *answer = Answer::Error("UNKNOWN".into());
-    let fault = *at..*at;
-    script.history.troubles.note(Trouble::Everywhere, fault);
-    assert_eq!(judge(&script).unwrap_err().promise, "no holes");
+    let after_heal = rounds[300].start..rounds[499].end;
+    script.finish(after_heal.clone());
+    assert!(!script.all_succeeded(rounds[0].clone()) && script.all_succeeded(after_heal));
+    script.end();
 }
 
 /// The last write waits in the socket, and its time must run from its arrival all the same.
@@ -205,15 +174,15 @@ fn known_bug_57_a_pipeline_across_shards_is_not_refused_for_its_own_costly_comma
     assert!(script.all_succeeded(calls), "bug 57: nothing failed");
 }
 
-/// Seed 228 with `--only --clocks`. The jump used up most of the time for which a cut lasts.
 #[test]
-fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
+fn a_strict_pipeline_stays_cut_if_its_nodes_clock_jumps() {
     let mut script = Script::new(Plan::new(2, 3));
     let (client, [healthy, cut]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+    script.ask(client, Ask::begin_strict_pipeline());
     (3..6).for_each(|node| script.stall_disk(node, millis(1450)));
     let cause = script.send(client, vec![write(format!("APPEND {cut}a 1000,"))]).start;
     script.wait(1380);
-    // The connection never pauses, and each refusal waits behind a commit of the healthy shard.
+    // The connection never pauses.
     let mut behind = Vec::new();
     for round in 0..2300 {
         script.wait(10);
@@ -225,9 +194,7 @@ fn a_cut_lapses_no_sooner_if_its_nodes_clock_jumps() {
     }
     script.wait(1000);
     let calls = &script.history.calls;
-    let mut from_cut = behind.iter().map(|&it| calls[it].success()).skip_while(Option::is_some);
-    let (passed, _) = from_cut.find_map(|success| success).unwrap();
-    assert!(calls[cause].success().is_none() && passed >= calls[cause].answered() + millis(20_000));
+    assert!(behind.into_iter().chain([cause]).all(|it| calls[it].success().is_none()));
     script.end();
 }
 
@@ -259,14 +226,11 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
     run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        // After so long a stall, any one of four rules keeps the pipeline whole.
-        use gateway::Rule::{CrossingInputIsPipelined, ErrorsLookForInput, SkipsAreNoPause};
-        const OTHERS: [gateway::Rule; 3] =
-            [CrossingInputIsPipelined, ErrorsLookForInput, SkipsAreNoPause];
-        run(|| switch::take_out(OTHERS)).unwrap();
-        let take_all_out =
-            || switch::take_out(OTHERS.into_iter().chain([gateway::Rule::UnreadInputIsNoPause]));
-        let broken = run(take_all_out).unwrap_err();
+        // After so long a stall, either rule keeps the pipeline whole.
+        use gateway::Rule::{ErrorsLookForInput, UnreadInputIsNoPause};
+        run(|| switch::take_out([ErrorsLookForInput])).unwrap();
+        let broken =
+            run(|| switch::take_out([ErrorsLookForInput, UnreadInputIsNoPause])).unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
@@ -315,12 +279,7 @@ fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
     run_all(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        // Either rule is enough here. The second also sees a freeze just after the first has looked.
-        use gateway::Rule::{CrossingInputIsPipelined, ErrorsLookForInput};
-        run_all(|| switch::take_out([ErrorsLookForInput])).unwrap();
-        run_all(|| switch::take_out([CrossingInputIsPipelined])).unwrap();
-        let broken = run_all(|| switch::take_out([ErrorsLookForInput, CrossingInputIsPipelined]))
-            .unwrap_err();
+        let broken = run_all(|| switch::take_out([gateway::Rule::ErrorsLookForInput])).unwrap_err();
         assert_eq!(broken.promise, "no holes");
     }
 }
@@ -339,12 +298,13 @@ fn a_job_whose_reply_left_in_a_write_that_failed_is_not_called_undelivered() {
     script.end();
 }
 
-/// The clock's jump passes for a pause, so the error leaves while the rest of its pipeline is on its way.
+/// The error leaves while the rest of its pipeline is on its way.
 #[test]
-fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
+fn a_strict_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
     let begin = |reads, jump| {
         let mut script = Script::new(Plan { reads, ..Plan::new(1, 3) });
         let (client, tag) = (script.client(0), script.tag(0));
+        script.ask(client, Ask::begin_strict_pipeline());
         script.cut_off(0);
         script.wait(2000);
         let failed = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]);
@@ -352,14 +312,13 @@ fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
         script.jump_monotonic(0, millis(jump));
         (script, client, tag, failed)
     };
-    let last_reply = |reads, jump, take_rules_out: fn()| {
+    let last_reply = |reads, jump| {
         let (mut script, _, _, failed) = begin(reads, jump);
         script.finish(failed.clone());
         let error_arrives = script.history.calls[failed.start].answered();
 
         let (mut script, client, tag, _) = begin(reads, jump);
-        take_rules_out();
-        let wait = error_arrives - Duration::from_micros(100) - script.now();
+        let wait = error_arrives.saturating_sub(Duration::from_micros(100) + script.now());
         script.run_for(wait).unwrap();
         script.send(client, vec![write(format!("APPEND {tag}a 2,"))]);
         script.wait(10);
@@ -371,16 +330,9 @@ fn a_write_that_crosses_the_error_of_the_one_before_it_is_refused() {
     };
     for jump in [25, 60, 110] {
         for reads in [ReadProof::default(), ReadProof::Local] {
-            assert_eq!(last_reply(reads, jump, || {}), "TRYAGAIN");
+            assert_eq!(last_reply(reads, jump), "TRYAGAIN");
         }
     }
-    #[cfg(feature = "mutations")]
-    assert_eq!(
-        last_reply(ReadProof::Local, 60, || switch::take_out([
-            gateway::Rule::CrossingInputIsPipelined
-        ])),
-        "2"
-    );
 }
 
 /// The writes are in flight at the jump, or wait for a cut to heal. A pop has parked.

@@ -356,14 +356,10 @@ fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'sta
 const BEHIND: &str = "UNKNOWN an earlier write failed";
 
 #[test]
-fn a_hole_is_excused_only_once_its_cut_has_lapsed() {
-    let after = |other_key, pause| {
-        let other = (other_key, 25_000, "UNKNOWN");
-        judge_failures(0, &[("{0}a", 0, "UNKNOWN"), other, ("{0}a", pause, BEHIND)])
-    };
-    assert_eq!(after("{2}a", 1100), Ok(()));
-    assert_eq!(after("{2}a", 500), Err("no holes"));
-    assert_eq!(after("{0}b", 1100), Err("no holes"));
+fn a_write_may_pass_a_refusal_but_not_the_failure_that_caused_it() {
+    let behind = |error| judge_failures(0, &[("{0}a", 0, "UNKNOWN"), ("{0}a", 0, error)]);
+    assert_eq!(behind(BEHIND), Ok(()));
+    assert_eq!(behind("UNKNOWN"), Err("no holes"));
 }
 
 #[test]
@@ -381,10 +377,10 @@ fn judge_race(command: &str, later: &str) -> Result<(), &'static str> {
     let [first, second] = [0, 1].map(|node| script.client(node));
     let attempt = || vec![Ask::Once("id".into(), command.into())];
     let taken_over = script.send(first, attempt()).start;
+    let behind = script.send(first, vec![barrier()]);
     script.wait(500);
     let calls = script.send(second, attempt());
     script.finish(calls);
-    let behind = script.send(first, vec![barrier()]);
     script.finish(behind.clone());
     script.wind_down().unwrap();
     let mut history = script.history.clone();

@@ -54,13 +54,11 @@ fn storms_break_no_promise() {
 }
 
 #[test]
-fn cluster_clients_are_redirected_by_the_rules_in_any_weather() {
-    let mut redirected = 0;
+fn cluster_clients_with_old_maps_are_served_in_any_weather() {
     let run = |seed| adversary::run_altered(seed, None, false, Plan::favour_redirects);
-    if let Err((seed, violation)) = sweep(0..20, 2, run, |tally| redirected += tally.redirected) {
+    if let Err((seed, violation)) = sweep(0..20, 2, run, drop) {
         panic!("with --redirects, seed {seed} breaks {violation}");
     }
-    assert!(redirected > 1000, "only {redirected} redirects");
 }
 
 #[test]

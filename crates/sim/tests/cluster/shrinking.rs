@@ -41,7 +41,7 @@ fn remove(script: &mut Script) {
 
 /// Default seed 5011664: with one shard left, an `MGET` is no longer split by slot.
 #[test]
-fn a_read_does_not_pass_a_write_that_was_redirected_to_a_shard_that_has_since_gone() {
+fn a_read_does_not_pass_a_write_that_was_forwarded_to_a_shard_that_has_since_gone() {
     let mut script = start();
     let client = script.connect_to_cluster(0, Duration::ZERO);
     script.wait(4000);
@@ -51,8 +51,10 @@ fn a_read_does_not_pass_a_write_that_was_redirected_to_a_shard_that_has_since_go
     remove(&mut script);
     assert!(script.answer(calls.end - 1).is_none());
     script.finish(calls.clone());
+    let last = calls.end - 1;
     let codes = Vec::from_iter(calls.map(|it| script.history.calls[it].error_code()));
-    assert_eq!(codes, [Some("MOVED"), None, Some("TRYAGAIN")]);
+    assert_eq!(codes, [None; 3]);
+    assert_eq!(script.answer(last).unwrap().to_string(), "[nil 1,]");
 }
 
 /// Default seed 5015139: the script waited until its deadline for the shard to answer.

@@ -1,5 +1,5 @@
-//! Redis Cluster clients. Each stays in one region, divides its pipelines among that region's nodes,
-//! and repeats a command where a `MOVED` says. Their slot maps are often stale, or ignored.
+//! Redis Cluster clients. Each stays in one region, divides its pipelines among that region's nodes.
+//! Their slot maps are often stale, or ignored.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,7 +35,7 @@ struct Habits {
     is_strict: bool,
     /// The share of its pipelines that go whole to a node picked at random.
     astray: f64,
-    /// The share of redirects and errors after which it corrects its map.
+    /// The share of errors after which it corrects its map.
     learning: f64,
 }
 
@@ -86,15 +86,11 @@ impl Workload {
     }
 
     fn take_answers(&mut self, router: &mut Router, over: &[CallId], world: &mut World) {
-        let mut repeats: BTreeMap<usize, Vec<Ask>> = BTreeMap::new();
         let mut has_trouble = false;
         for &id in over {
             let call = &world.history.calls[id];
             has_trouble |= call.success().is_none();
-            if let Some((slot, node)) = directory::redirect_of(call) {
-                repeats.entry(node).or_default().push(call.ask.clone());
-                router.map.extend(self.dice.chance(router.habits.learning).then_some((slot, node)));
-            } else if let Some(ranges) = directory::ranges_of(call) {
+            if let Some(ranges) = directory::ranges_of(call) {
                 for slot in self.keys.tags.iter().map(|tag| cluster::slot_of(tag.as_bytes())) {
                     let range = ranges.iter().find(|(slots, _)| slots.contains(&slot));
                     router.map.extend(range.map(|&(_, node)| (slot, node)));
@@ -103,7 +99,6 @@ impl Workload {
                 router.retries.push(call.ask.clone());
             }
         }
-        repeats.into_iter().for_each(|(node, asks)| self.send_part(router, node, asks, world));
         // A node that is down refuses at once, and this must not become a busy loop.
         if has_trouble && self.dice.chance(router.habits.learning / 2.0) {
             self.ask_for_map(router, world);

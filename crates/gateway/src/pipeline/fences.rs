@@ -1,0 +1,156 @@
+//! Refuses the writes that stand behind a failed one.
+//!
+//! The protocol does not mark where a pipeline ends, so the rule names only what a node can observe. When a write
+//! fails, so does every later write to its slot that reaches the node before that error leaves. The error waits
+//! for [`ERROR_WAITS`], so a pipeline that arrives within that time has no hole.
+//!
+//! A refusal raises no fence of its own, so a connection is served again once the error has left, however busy it is.
+//! A strict connection says where its pipelines end, and until then all its writes are refused.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::failure::Failure;
+use crate::plan::Change;
+
+/// The least time from a write's arrival to its error. It is more than TCP needs to send a lost segment again.
+pub const ERROR_WAITS: Duration = Duration::from_millis(250);
+
+/// How far a connection's two byte streams have got, in bytes since it opened.
+#[derive(Clone, Copy)]
+pub struct Traffic {
+    /// The input that has reached the machine. It is unknown while some waits in the socket.
+    pub arrived: Option<u64>,
+    /// The input whose commands have been taken up.
+    pub taken_up: u64,
+    /// The output that has been produced, and the part of it that the socket has taken.
+    pub produced: u64,
+    pub written: u64,
+}
+
+/// Pops and deletes must still pass a write that was refused for lack of memory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stops {
+    All,
+    Growth,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fence {
+    stops: Stops,
+    /// `None` stands for all slots.
+    slot: Option<u16>,
+    /// The number of the write that failed.
+    cause: u64,
+}
+
+/// One connection's fences. Each passes through the four queues in turn.
+#[derive(Default)]
+pub struct Fences {
+    /// Every fence, with the number of the first command that passes it, once that is known.
+    ends: BTreeMap<Fence, Option<u64>>,
+    /// Those whose errors are still in the pipeline, by their causes.
+    queued: BTreeMap<u64, Fence>,
+    /// Those whose errors are in the output, before this position.
+    in_output: VecDeque<(u64, Fence)>,
+    /// Those whose errors have left. They stop the commands that begin before this position of the input.
+    told: VecDeque<(u64, Fence)>,
+    /// Those that stop only commands below this number, some of which are still queued.
+    ended: VecDeque<(u64, Fence)>,
+    /// The first failed write of a strict pipeline.
+    strict_from: Option<u64>,
+}
+
+impl Fences {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// Whether some fence would stop a write that has yet to be taken up.
+    #[inline]
+    pub fn is_any_open(&self) -> bool {
+        self.ends.len() > self.ended.len()
+    }
+
+    /// Whether this write's error must wait for the rest of its pipeline.
+    pub fn awaits_tail_of(&self, number: u64) -> bool {
+        self.queued.contains_key(&number) && self.strict_from.is_none()
+    }
+
+    /// Why this write must be refused, if it must.
+    pub fn stops(&self, number: u64, change: &Change) -> Option<Failure> {
+        if self.strict_from.is_some_and(|first| first <= number) {
+            Some(Failure::BehindStrictWrite)
+        } else if self.is_empty() {
+            None
+        } else if self.covers(Stops::All, change.slot, number) {
+            Some(Failure::BehindFailedWrite)
+        } else {
+            (change.growth.needs_room() && self.covers(Stops::Growth, change.slot, number))
+                .then_some(Failure::Full)
+        }
+    }
+
+    /// A write has failed, or has been refused behind one that did.
+    pub fn note_failure(
+        &mut self,
+        number: u64,
+        change: &Change,
+        failure: Failure,
+        is_strict: bool,
+    ) {
+        if is_strict {
+            self.strict_from = Some(self.strict_from.map_or(number, |first| first.min(number)));
+        }
+        let stops = if failure == Failure::Full { Stops::Growth } else { Stops::All };
+        // A write to all slots that is refused for one of them must stop the writes to the others too.
+        let is_fenced = [None, change.slot].into_iter().any(|it| self.is_behind(stops, it, number));
+        let is_refusal = is_fenced && self.stops(number, change) == Some(failure);
+        if is_refusal || failure == Failure::BehindStrictWrite {
+            return;
+        }
+        let fence = Fence { stops, slot: change.slot, cause: number };
+        if let Some(former) = self.queued.insert(number, fence) {
+            self.ends.remove(&former);
+        }
+        self.ends.insert(fence, None);
+    }
+
+    /// Moves each fence on as far as the traffic allows. The commands from `head` to `tail` are queued.
+    pub fn review(&mut self, traffic: Traffic, head: u64, tail: u64) {
+        while let Some(first) = self.queued.first_entry().filter(|it| *it.key() < head) {
+            self.in_output.push_back((traffic.produced, first.remove()));
+        }
+        if let Some(arrived) = traffic.arrived {
+            self.told.extend(reached(&mut self.in_output, traffic.written).map(|it| (arrived, it)));
+        }
+        for fence in reached(&mut self.told, traffic.taken_up) {
+            self.ends.insert(fence, Some(tail));
+            self.ended.push_back((tail, fence));
+        }
+        for fence in reached(&mut self.ended, head) {
+            self.ends.remove(&fence);
+        }
+    }
+
+    /// Errors leave in order, so the latest fence of a kind ends last.
+    fn is_behind(&self, stops: Stops, slot: Option<u16>, number: u64) -> bool {
+        let fence = |cause| Fence { stops, slot, cause };
+        let latest = self.ends.range(fence(0)..=fence(number)).next_back();
+        latest.is_some_and(|(_, end)| end.is_none_or(|end| number < end))
+    }
+
+    fn covers(&self, stops: Stops, slot: Option<u16>, number: u64) -> bool {
+        match slot {
+            Some(_) => [slot, None].into_iter().any(|it| self.is_behind(stops, it, number)),
+            None => self.ends.keys().any(|it| self.is_behind(stops, it.slot, number)),
+        }
+    }
+}
+
+/// Takes the fences that wait for no more than `position`.
+fn reached(queue: &mut VecDeque<(u64, Fence)>, position: u64) -> impl Iterator<Item = Fence> {
+    let count = queue.partition_point(|&(awaited, _)| awaited <= position);
+    queue.drain(..count).map(|(_, fence)| fence)
+}

@@ -1,0 +1,49 @@
+//! go-redis sends a whole pipeline again, with its applied writes, if the first reply is `TRYAGAIN` and a space.
+
+use waybill_gateway::Entrance;
+
+use super::rig::{FAR, NEAR, Rig};
+
+/// The replies while the first shard is out, on a connection that has given this name, if any.
+fn refusal(entrance: Entrance, library: Option<&str>, command: &str) -> String {
+    let mut rig = Rig::in_cluster();
+    [NEAR[0], FAR].into_iter().for_each(|it| rig.gateway.handle_link_down(rig.now, it));
+    let client = rig.client_at(entrance);
+    if let Some(library) = library {
+        rig.send(client, &format!("client setinfo lib-name {library}\r\n"));
+        assert_eq!(rig.wait(client, 1), ["+OK"]);
+    }
+    rig.send(client, &format!("{command}\r\n"));
+    rig.listen(client, 2000)
+}
+
+/// An old ioredis looks the same, and on the cluster address it must still find the code by splitting at spaces.
+#[test]
+fn go_redis_is_kept_from_repeating_a_pipeline_though_it_hides_its_name() {
+    for command in ["incr bar", "get bar"] {
+        assert!(refusal(Entrance::Plain, None, command).starts_with("-TRYAGAIN\tno"));
+        assert_eq!(refusal(Entrance::Cluster, None, command), "-TRYAGAIN\r\n");
+    }
+}
+
+#[test]
+fn a_client_that_cannot_be_go_redis_gets_a_space_behind_the_code() {
+    for entrance in [Entrance::Plain, Entrance::Cluster] {
+        for (library, command) in [(None, "INCR bar"), (Some("ioredis"), "incr bar")] {
+            assert!(refusal(entrance, library, command).starts_with("-TRYAGAIN not applied"));
+        }
+    }
+}
+
+#[test]
+fn go_redis_is_kept_from_repeating_a_pipeline_however_much_of_it_has_come() {
+    for entrance in [Entrance::Plain, Entrance::Cluster] {
+        for first in ["INCR bar", "GET bar"] {
+            for rest in ["", "\r\nINCR bar", "\r\nGET bar"] {
+                let reply = |name| refusal(entrance, Some(name), &format!("{first}{rest}"));
+                assert!(reply("go-redis(,go1.23)").starts_with("-TRYAGAIN\t"));
+                assert!(reply("redis-py").starts_with("-TRYAGAIN "));
+            }
+        }
+    }
+}

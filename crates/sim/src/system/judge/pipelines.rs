@@ -1,0 +1,140 @@
+//! Which writes must be refused behind a failed one, and which may be.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use super::contract::{ahead_of, says};
+use super::model::{Model, grows};
+use super::ownership::believed_owners;
+use crate::system::history::{Answer, Ask, Call, CallId, UNDECIDED};
+use crate::system::{History, Plan, Verdict, promise};
+
+/// Bytes sent this long before an error arrived had reached the node before the error left it.
+const CROSSING: Duration = Duration::from_millis(12);
+
+pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
+    check_holes(history, model, plan)?;
+    check_strict_pipelines(history, model)
+}
+
+/// Whether it is refused for an earlier write of its connection, whose own error is judged by itself.
+pub fn is_cut(history: &History, model: &Model, id: CallId) -> bool {
+    let call = &history.calls[id];
+    let is_strict = says(call, "WB.WRITES STRICT to go on");
+    let slot = |it: &Call| only_slot(model, it);
+    let is_akin = |it: &Call| slot(it).zip(slot(call)).is_none_or(|(a, b)| a == b);
+    let is_cause = |it: &Call| {
+        matches!(it.error_code(), Some("TRYAGAIN" | "UNKNOWN" | "OOM"))
+            && !it.ask.writes().is_empty()
+            && (!says(it, "an earlier write") || !is_strict && is_unconfined(model, it))
+            && (is_strict || is_akin(it) && call.sent < it.answered())
+    };
+    let ahead = ahead_of(history, id).map(|it| &history.calls[it]);
+    says(call, "an earlier write")
+        && ahead.take_while(|it| !it.ask.begins_strict_pipeline()).any(is_cause)
+}
+
+/// After a write that did not apply, no later one of its pipeline does in the same slot.
+fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
+    let mut failed: HashMap<(usize, u16), Vec<CallId>> = HashMap::new();
+    for (id, call) in history.calls.iter().enumerate() {
+        if call.ask.begins_strict_pipeline() {
+            failed.retain(|&(connection, _), _| connection != call.connection);
+        }
+        // A part of a `FLUSHALL` that never ran has the slots that its gateway meant it for.
+        let is_flushed = |shard: usize, tag: &String| match model.effect_of(id) {
+            Some((_, it)) => model.ownership.at(shard, it.stamp).contains(plan.slot_of(tag)),
+            None => believed_owners(history, model, call, tag, call.answered()) == [shard].into(),
+        };
+        let flushed = model.flush_shards.get(&id).into_iter();
+        let tags =
+            flushed.flat_map(|&shard| plan.used_tags().filter(move |it| is_flushed(shard, it)));
+        for key in tags.chain(call.ask.key().map(String::from)) {
+            // A pipeline has no hole anywhere in an undivided database.
+            let database = plan.database_of(&key);
+            let slot =
+                if database.is_undivided() { database.slots().start } else { plan.slot_of(&key) };
+            let failed = failed.entry((call.connection, slot)).or_default();
+            if model.effect_of(id).is_none() {
+                failed.extend(call.success().is_none().then_some(id));
+            } else if model.is_sole(id) {
+                failed
+                    .drain(..)
+                    .try_for_each(|earlier| check_passing(history, model, earlier, id))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// `id` was applied, and `earlier_id`, in the same slot, was not.
+fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallId) -> Verdict {
+    let (earlier, call) = (&history.calls[earlier_id], &history.calls[id]);
+    let is_aborted = model.effect_of(id).is_some_and(|(_, it)| match &it.answer {
+        Answer::Error(text) => text.starts_with(UNDECIDED),
+        answer => *answer == Answer::Nil,
+    });
+    let grows = !is_aborted && call.ask.writes().iter().any(|command| grows(command));
+    // An error that was never read may have been an OOM, or have left long before.
+    let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
+    let was_full =
+        matches!(earlier.error_code(), Some("OOM") | None) || model.is_starved(earlier_id);
+    let may_pass = !grows && was_full;
+    let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
+    let is_fine = !is_pipelined(earlier, call)
+        || is_unsure
+        || may_pass
+        || raises_no_fence(history, model, earlier_id);
+    promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
+    Ok(())
+}
+
+/// Whether `later` reached the node before the answer to `earlier` can have left it.
+fn is_pipelined(earlier: &Call, later: &Call) -> bool {
+    earlier.pipeline == later.pipeline || later.sent + CROSSING < earlier.answered()
+}
+
+/// A write that is only refused behind another stops nothing, unless it is for all slots and the other is not.
+fn raises_no_fence(history: &History, model: &Model, refused: CallId) -> bool {
+    let call = &history.calls[refused];
+    // An OOM that is a cause looks like one that is a consequence.
+    let is_oom = |it: &Call| it.error_code() == Some("OOM");
+    let is_cause = |it: &Call| {
+        (says(call, "an earlier write") && it.error_code().is_some() || is_oom(call) && is_oom(it))
+            && call.sent <= it.answered()
+            && (is_unconfined(model, it) || !matches!(call.ask, Ask::Flush { .. }))
+    };
+    ahead_of(history, refused).any(|it| is_cause(&history.calls[it]))
+}
+
+/// Whether it may write to any slot.
+fn is_unconfined(model: &Model, call: &Call) -> bool {
+    call.ask.key().is_none() || model.is_script(&call.ask)
+}
+
+/// The id of a `WB.ONCE` may be in any slot too.
+fn only_slot(model: &Model, call: &Call) -> Option<u16> {
+    let is_confined = !is_unconfined(model, call) && !matches!(call.ask, Ask::Once(..));
+    call.ask.key().filter(|_| is_confined).map(|key| model.slot_of(key))
+}
+
+/// After a write that did not apply, no later one of a strict pipeline does, in any shard.
+fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
+    let mut first_missing: HashMap<usize, Option<CallId>> = HashMap::new();
+    for (id, call) in history.calls.iter().enumerate() {
+        if call.ask.begins_strict_pipeline() {
+            first_missing.insert(call.connection, None);
+        }
+        let Some(missing) = first_missing.get_mut(&call.connection) else { continue };
+        if model.effect_of(id).is_none() {
+            let is_missing = !call.ask.writes().is_empty()
+                && call.success().is_none()
+                && !model.is_left_out(history, id);
+            *missing = missing.or(is_missing.then_some(id));
+        } else if let Some(missing) = missing.filter(|_| model.is_sole(id)) {
+            let (first, second) = (history.describe(missing), history.describe(id));
+            promise!("strict pipelines", false, "{first} was skipped, but not {second}");
+        }
+    }
+    Ok(())
+}
