@@ -12,12 +12,27 @@ use crate::validate::Mistake;
 pub const MAX_HOLD: Duration = Duration::from_secs(30 * 60);
 
 /// The cluster file's `[clients]` table.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Clients {
     /// The hold of every user who has none of their own, and of a cluster without users.
     #[serde(with = "humantime_serde")]
     pub hold: Duration,
+    /// A pop's reply is late after this long, unless its client's library is known to wait for less.
+    #[serde(with = "humantime_serde")]
+    pub late_after: Duration,
+    /// The same for the libraries whose names begin with each key, whatever is known of them.
+    pub library_late_after: BTreeMap<String, humantime_serde::Serde<Duration>>,
+}
+
+impl Default for Clients {
+    fn default() -> Clients {
+        Clients {
+            hold: Duration::ZERO,
+            late_after: crate::LATE_AFTER,
+            library_late_after: BTreeMap::new(),
+        }
+    }
 }
 
 /// Each user's hold. The default gives nobody one.

@@ -75,6 +75,23 @@ fn a_user_has_the_clusters_hold_or_their_own() {
 }
 
 #[test]
+fn a_reply_is_late_by_the_library_unless_the_file_names_that() {
+    let parse = |lines: &str| Config::parse(&format!("{FILE}[clients]\n{lines}\n"));
+    let millis = |lines| {
+        let clients = parse(lines).unwrap().clients;
+        ["", "GlidePy", "GlideJS", "redis-rs"].map(|it| clients.patience_of(it).reply.as_millis())
+    };
+    assert_eq!(millis(""), [2000, 220, 220, 450]);
+    assert_eq!(millis("late_after = '5s'"), [5000, 220, 220, 450]);
+    assert_eq!(millis("late_after = '300ms'"), [300, 220, 220, 300]);
+    let named = "library_late_after = { GLIDE = '1s', GlidePy = '3s' }";
+    assert_eq!(millis(named), [2000, 3000, 1000, 450]);
+    for wrong in ["late_after = '0s'", "library_late_after.glide = '1h'"] {
+        assert!(parse(wrong).unwrap_err().to_string().contains("at most 30 minutes"));
+    }
+}
+
+#[test]
 fn a_mistake_names_its_line_and_fix() {
     for (right, wrong, line, advice) in [
         ("data = \"b\"", "dta = \"b\"", 14, "expected one of"),

@@ -52,7 +52,7 @@ impl Reception {
             gateway.handle_closed(now, id);
             return Err(error);
         }
-        clients.add(id, socket);
+        clients.add(now, id, socket);
         Ok(())
     }
 }

@@ -6,27 +6,45 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::pipeline::LATE_AFTER;
+use cluster::{LATE_AFTER, Patience};
 
 /// Input that arrives within this long shares one mark, and so counts as slightly older than it is.
-const MARK_SPACING: Duration = Duration::from_millis(100);
-const MARKS_MAX: usize = 1024;
+const MARK_SPACING: Duration = Duration::from_millis(10);
+const MARKS_MAX: usize = 8192;
 
-/// The last time at which a client is sure to be still waiting for a command's reply.
-///
-/// - `sent` is the earliest time at which the command may have arrived.
-/// - `hold` is the connection's `WB.HOLD`.
-/// - `blocks_for` is a blocking pop's own timeout: zero for other commands, and `MAX` for none.
-/// - `followed` is when the client last sent something behind the command, if it has.
-pub fn late_after(
-    sent: Duration,
-    hold: Duration,
-    blocks_for: Duration,
-    followed: Option<Duration>,
-) -> Duration {
-    let usual = sent + hold + LATE_AFTER;
-    // A client that sends more, long after it blocked, may have given the pop up and moved on.
-    if followed > Some(usual) { usual } else { usual.saturating_add(blocks_for) }
+/// A commit alone can outlast a blocking timeout that is shorter. A client that gave up so soon would get no job
+/// at all, so it is taken to do that only if it is seen to move on.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// What decides how long one command's client waits.
+#[derive(Clone, Copy, Default)]
+pub struct Timing {
+    /// The earliest time at which the command may have arrived.
+    pub sent: Duration,
+    /// The connection's `WB.HOLD`.
+    pub hold: Duration,
+    /// When a blocking pop's own timeout began, and its length, which is `MAX` for none.
+    pub blocking: Option<(Duration, Duration)>,
+    /// When the client last sent something behind the command, if it has.
+    pub followed: Option<Duration>,
+}
+
+impl Timing {
+    /// The last time at which the client is sure to be still waiting for the reply.
+    pub fn late_after(self, Patience { reply, past_timeout }: Patience) -> Duration {
+        let since = self.sent + self.hold;
+        let Some((began, timeout)) = self.blocking else { return since + reply };
+        // A client that sends more, long after it blocked, may have given the pop up and moved on.
+        let doubtful = since + timeout.saturating_add(past_timeout).min(reply.max(LATE_AFTER));
+        let latest = timeout.saturating_add(since + reply.max(past_timeout));
+        if self.followed > Some(doubtful) {
+            doubtful
+        } else if timeout < SHORT_TIMEOUT {
+            latest
+        } else {
+            latest.min(timeout.saturating_add(began + self.hold + past_timeout))
+        }
+    }
 }
 
 /// Remembers the earliest time at which each part of a connection's unparsed input may have arrived.
@@ -69,23 +87,37 @@ impl Arrivals {
 mod tests {
     use super::*;
 
-    const NONE: Duration = Duration::ZERO;
-
     fn seconds(count: u64) -> Duration {
         Duration::from_secs(count)
     }
 
     #[test]
     fn a_client_waits_longer_only_if_it_asked_to_and_has_stayed_silent() {
-        let sent = seconds(10);
-        assert_eq!(late_after(sent, NONE, NONE, None), sent + LATE_AFTER);
-        assert_eq!(
-            late_after(sent, seconds(60), NONE, Some(seconds(30))),
-            seconds(70) + LATE_AFTER
-        );
-        assert_eq!(late_after(sent, NONE, seconds(5), Some(seconds(11))), seconds(15) + LATE_AFTER);
-        assert_eq!(late_after(sent, NONE, Duration::MAX, None), Duration::MAX);
-        assert_eq!(late_after(sent, NONE, Duration::MAX, Some(seconds(15))), sent + LATE_AFTER);
+        let usual = Patience { reply: seconds(2), past_timeout: seconds(2) };
+        let pop = Timing { sent: seconds(10), ..Timing::default() };
+        let blocking =
+            |timeout, followed| Timing { blocking: Some((pop.sent, timeout)), followed, ..pop };
+        assert_eq!(pop.late_after(usual), seconds(12));
+        let held = Timing { hold: seconds(60), followed: Some(seconds(30)), ..pop };
+        assert_eq!(held.late_after(usual), seconds(72));
+        assert_eq!(blocking(seconds(5), Some(seconds(11))).late_after(usual), seconds(17));
+        assert_eq!(blocking(Duration::MAX, None).late_after(usual), Duration::MAX);
+        assert_eq!(blocking(Duration::MAX, Some(seconds(15))).late_after(usual), seconds(12));
+    }
+
+    #[test]
+    fn a_library_may_give_up_just_after_a_blocking_timeout() {
+        let millis = Duration::from_millis;
+        let late_after = |began, timeout, followed: Option<u64>| {
+            let (blocking, followed) =
+                (Some((millis(began), millis(timeout))), followed.map(millis));
+            let patience = Patience { reply: seconds(2), past_timeout: millis(50) };
+            Timing { blocking, followed, ..Timing::default() }.late_after(patience).as_millis()
+        };
+        assert_eq!(late_after(0, 1000, None), 1050);
+        // These could not have been answered in time, so they are late only if the client has moved on.
+        assert_eq!([late_after(0, 10, None), late_after(0, 10, Some(110))], [2010, 60]);
+        assert_eq!([late_after(900, 1000, None), late_after(900, 1000, Some(1100))], [1950, 1050]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ mod transaction;
 mod vouching;
 
 pub use input::Input;
-pub use lateness::late_after;
+pub use lateness::Timing;
 pub use output::{Output, SHARED_BYTES_MIN};
 pub use profile::{Login, PasswordCheck, Profile, Verdict};
 pub use transaction::{Exec, Transaction};

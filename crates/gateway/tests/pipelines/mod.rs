@@ -6,6 +6,7 @@ mod flow;
 mod full_ledger;
 mod holds;
 mod hot_reads;
+mod late_replies;
 mod leaving;
 mod long_gaps;
 mod retries;

@@ -178,7 +178,7 @@ impl Sockets {
     ) {
         if let Up::Connect(address, entrance) = up {
             let client = gateway.handle_connect(now, address, entrance);
-            self.accept(connection, client, Dice::new(net.dice.bits()));
+            self.accept(now, connection, client, Dice::new(net.dice.bits()));
         }
         let Some(&Polled { client, .. }) = self.open.get(&connection) else { return };
         let Some(socket) = self.clients.socket_mut(client) else { return };
@@ -207,7 +207,7 @@ impl Sockets {
         }
     }
 
-    fn accept(&mut self, connection: usize, client: ClientId, dice: Dice) {
+    fn accept(&mut self, now: Duration, connection: usize, client: ClientId, dice: Dice) {
         let socket = Socket {
             connection,
             unread: Vec::new(),
@@ -221,7 +221,7 @@ impl Sockets {
             wire: self.wire.clone(),
             calls: self.calls.clone(),
         };
-        self.clients.add(client, socket);
+        self.clients.add(now, client, socket);
         self.open.insert(connection, Polled { client, is_full: false });
     }
 

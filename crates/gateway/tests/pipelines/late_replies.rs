@@ -1,0 +1,117 @@
+//! A job must reach its client before that gives up, or else be put in doubt.
+
+use std::time::Duration;
+
+use waybill_gateway::ClientId;
+use wire::{OpId, Outcome, Outcomes, Response, Time};
+
+use super::rig::{NEAR, Rig};
+
+const JOB: &str = "$3\r\njob\r\n";
+
+/// Gives the first op its outcome with this number.
+fn answer(rig: &mut Rig, number: u64, outcome: Outcome, reply: &'static str) {
+    let outcomes = Outcomes {
+        number,
+        first: OpId { seq: 1, index: 0 },
+        time: Time::from_nanos(1),
+        codes: vec![outcome.code(reply.len())],
+        replies: reply.into(),
+        ..Outcomes::default()
+    };
+    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+}
+
+fn has_cancelled(rig: &Rig) -> bool {
+    rig.submits.iter().any(|(_, it)| it.batch.cancels.iter().any(|it| it.timed_out))
+}
+
+/// Commits take 150 ms, and the timeout is 1 s. Returns at 950 ms, when the shard has answered nil.
+fn time_out(pop: &str) -> (Rig, ClientId) {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, &format!("{pop}\r\n"));
+    rig.wait(client, 150);
+    answer(&mut rig, 1, Outcome::Parked, "");
+    rig.wait(client, 550);
+    assert!(!has_cancelled(&rig), "{pop}");
+    rig.wait(client, 100);
+    assert!(has_cancelled(&rig), "{pop}");
+    answer(&mut rig, 2, Outcome::Replied, "*-1\r\n");
+    assert_eq!(rig.listen(client, 150), "", "{pop}");
+    (rig, client)
+}
+
+#[test]
+fn a_blocking_pop_leaves_its_line_a_commit_before_its_timeout_and_answers_nil_at_it() {
+    let pops = [
+        "BLPOP bar 1",
+        "BRPOP bar 1",
+        "BLMOVE bar {bar}2 LEFT LEFT 1",
+        "BRPOPLPUSH bar {bar}2 1",
+        "BLMPOP 1 1 bar LEFT",
+        "BZPOPMIN bar 1",
+        "BZPOPMAX bar 1",
+        "BZMPOP 1 1 bar MIN",
+        "WB.ONCE {bar}id BLPOP bar 1",
+    ];
+    for pop in pops {
+        let (mut rig, client) = time_out(pop);
+        assert_eq!(rig.listen(client, 50), "", "{pop}");
+        assert_eq!(rig.wait(client, 2), ["*-1"], "{pop}");
+    }
+}
+
+#[test]
+fn a_pop_that_keeps_its_nil_is_still_blocked() {
+    for (how, reply) in [("ERROR", "-UNBLOCKED"), ("TIMEOUT", "*-1")] {
+        let (mut rig, client) = time_out("BLPOP bar 1");
+        let other = rig.client();
+        rig.send(other, &format!("CLIENT UNBLOCK {client} {how}\r\n"));
+        assert_eq!(rig.wait(client, 5), [reply]);
+    }
+    let (mut rig, client) = time_out("BLPOP bar 1");
+    rig.gateway.leave(rig.now);
+    assert_eq!(rig.listen(client, 100), "");
+}
+
+/// Whether a job is put in doubt that reaches a client of this library after so many milliseconds.
+fn is_doubted(mut rig: Rig, library: &str, pop: &str, millis: u64) -> bool {
+    let client = rig.client();
+    rig.send(client, &format!("CLIENT SETINFO LIB-NAME {library}\r\n{pop}\r\n"));
+    rig.wait(client, millis);
+    answer(&mut rig, 1, Outcome::Took, JOB);
+    assert_eq!(rig.listen(client, 1), JOB);
+    rig.gateway.handle_delivered(client, ("+OK\r\n".len() + JOB.len()) as u64);
+    rig.wait(client, 600);
+    let mut settlements = rig.submits.iter().filter_map(|(_, it)| it.batch.settlement.as_ref());
+    settlements.any(|it| !it.doubts.is_empty())
+}
+
+#[test]
+fn a_reply_is_late_once_its_library_would_have_given_up() {
+    for (library, pop, in_time, late) in [
+        ("GlidePy", "LPOP bar", 190, 250),
+        ("GlideJava(tag)", "BLPOP bar 0.5", 900, 1000),
+        ("redis-rs", "LPOP bar", 400, 500),
+        ("ioredis", "BLPOP bar 1", 1010, 1100),
+    ] {
+        assert!(!is_doubted(Rig::new(), library, pop, in_time), "{library} {pop}");
+        assert!(is_doubted(Rig::new(), library, pop, late), "{library} {pop}");
+        assert!(!is_doubted(Rig::new(), "redis-py", pop, late), "{pop}");
+    }
+}
+
+#[test]
+fn the_cluster_file_can_say_how_long_clients_wait() {
+    let rig = || {
+        let mut clients =
+            cluster::Clients { late_after: Duration::from_millis(300), ..Default::default() };
+        clients.library_late_after.insert("glide".into(), Duration::from_secs(5).into());
+        let mut rig = Rig::new();
+        rig.gateway.set_clients(clients);
+        rig
+    };
+    assert!(!is_doubted(rig(), "GlidePy", "LPOP bar", 400));
+    assert!(is_doubted(rig(), "redis-py", "LPOP bar", 400));
+}
