@@ -6,6 +6,7 @@ use cluster::ShardId;
 use wire::ReceiptId;
 
 /// The popped items in one reply.
+#[derive(Clone, Copy)]
 pub struct Popped {
     pub shard: ShardId,
     pub receipt: ReceiptId,

@@ -14,6 +14,8 @@ pub mod size {
     /// The least that an `unseen` entry takes of their room. That bounds their number, which matters
     /// because a move hands all those of its slots over in one step.
     pub const UNSEEN_ENTRY_MIN: usize = 2 << 10;
+    /// The most receipts that one message of outcomes carries to its gateway.
+    pub const SENT_RECEIPTS_MAX: usize = 8 << 20;
     pub const ONCE_RECORD: usize = 16;
     pub const ONCE_LARGE_REPLY: usize = 112;
     pub const SCRIPT: usize = 256;

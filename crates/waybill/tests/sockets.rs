@@ -65,6 +65,36 @@ fn a_pop_is_in_doubt_exactly_if_its_client_left_the_reply_unread() {
 }
 
 #[test]
+fn a_worker_that_hangs_and_then_dies_leaves_its_unread_jobs_in_doubt() {
+    for tls in [false, true] {
+        let cluster = TestCluster::start_with(1, |options| options.tls = tls);
+        let [mut operator, mut hung, mut sound] = [(); 3].map(|()| cluster.client("eu"));
+        for client in [&mut operator, &mut hung, &mut sound] {
+            call(client, "WB.HOLD 60000");
+        }
+        call(&mut operator, "RPUSH jobs read first second shut-down");
+        call(&mut sound, "LPOP jobs");
+        send(&mut hung, "LPOP jobs 2");
+        let is_taken = |it: &mut Client| call(it, "LLEN jobs") == Reply::Integer(1);
+        eventually("the pop", || is_taken(&mut operator).then_some(()));
+        let shut_down = (!tls).then(|| ask(&cluster, "LPOP jobs\r\n"));
+        // By then the node has confirmed all those replies.
+        call(&mut operator, "BLPOP empty 2");
+        drop((sound, hung));
+        shut_down.into_iter().for_each(|it| it.shutdown(Shutdown::Both).unwrap());
+
+        let expected = &["first", "second", "shut-down"][..if tls { 2 } else { 3 }];
+        let is_listed = |it: &mut Client| unclaimed(it, "jobs").len() >= expected.len();
+        eventually("the jobs to be listed", || is_listed(&mut operator).then_some(()));
+        cluster.stop("eu").unwrap();
+        let mut listed =
+            Vec::from_iter(unclaimed(&mut cluster.client("ap"), "jobs").iter().map(text));
+        listed.sort();
+        assert_eq!(listed, expected);
+    }
+}
+
+#[test]
 fn a_client_that_half_closes_still_gets_every_reply() {
     let cluster = TestCluster::start(1);
     let mut socket = cluster.socket("eu");

@@ -62,7 +62,8 @@ impl Arrivals {
         self.backdated.get_or_insert(since);
     }
 
-    pub fn receive(&mut self, now: Duration, bytes: usize) {
+    /// Returns the earliest time at which these bytes may have arrived.
+    pub fn receive(&mut self, now: Duration, bytes: usize) -> Duration {
         let since = self.backdated.take().unwrap_or(now);
         self.received += bytes as u64;
         let is_full = self.marks.len() >= MARKS_MAX;
@@ -73,6 +74,7 @@ impl Arrivals {
             }
             _ => self.marks.push_back((self.received, since)),
         }
+        since
     }
 
     /// The time of the oldest of the last `unparsed` bytes. Forgets all bytes before those.

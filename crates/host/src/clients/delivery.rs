@@ -56,6 +56,12 @@ impl Delivery {
         self.awaited = end;
     }
 
+    /// Has the last pop's delivery wait for one more look. A client that shuts its socket down and then closes it
+    /// with input unread sends its reset just behind an orderly end.
+    pub fn look_again(&mut self) {
+        self.confirmed = self.confirmed.min(self.awaited.saturating_sub(1));
+    }
+
     pub fn is_pending(&self) -> bool {
         self.confirmed < self.awaited
     }

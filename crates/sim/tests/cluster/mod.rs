@@ -45,5 +45,6 @@ mod streams;
 mod subscribers;
 mod suspensions;
 mod timekeeping;
+mod unread;
 mod uploads;
 mod watches;

@@ -3,6 +3,9 @@
 //! Every envelope that this build appends names a higher level. So nothing here ever runs for a
 //! client that is still connected, and no gateway or replica has to play its part in it.
 
+pub mod digests;
+pub mod unseen;
+
 use super::State;
 
 /// Turns a state of level 1 into one of level 2. It runs once in each shard, when the first envelope

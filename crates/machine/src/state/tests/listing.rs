@@ -12,6 +12,10 @@ fn unseen(rank: UnseenRank, kind: u32) -> Option<Unseen> {
 }
 
 impl Rig {
+    fn at_level_1() -> Rig {
+        Rig { is_at_level_1: true, ..Rig::new() }
+    }
+
     /// Pushes so many items and takes them in a transaction. Returns its receipt.
     fn take(&mut self, key: &str, items: usize) -> ReceiptId {
         self.run(&format!("rpush {key}{}", numbered("job", items)));
@@ -43,7 +47,7 @@ impl Rig {
 
 #[test]
 fn a_flood_pushes_out_only_unseen_entries_of_its_own_sort() {
-    let mut rigs = [Rig::limited_to(LIMIT), Rig::limited_to(LIMIT)];
+    let mut rigs = [(); 2].map(|()| Rig { is_at_level_1: true, ..Rig::limited_to(LIMIT) });
     for (rig, restarts) in rigs.iter_mut().zip([false, true]) {
         rig.list("events", 5000, None);
         rig.list("due", 50, unseen(UnseenRank::Plain, 1));
@@ -74,7 +78,7 @@ fn a_flood_pushes_out_only_unseen_entries_of_its_own_sort() {
 /// One rank's fair share of a single room would be half of it.
 #[test]
 fn no_flood_in_calm_pushes_out_an_entry_that_a_fault_was_near() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::at_level_1();
     for _ in 0..10 {
         rig.list("due", 1500, unseen(UnseenRank::Spared, 1));
         rig.list("due", 1500, unseen(UnseenRank::Troubled, 1));
@@ -84,19 +88,23 @@ fn no_flood_in_calm_pushes_out_an_entry_that_a_fault_was_near() {
     assert_eq!(rig.state.stats().unseen, 30_000 + 32_768);
 }
 
-/// A consumer that has used the first job sends just what a scheduler does whose first push has reached no node.
 #[test]
-#[should_panic(expected = "bug 02")]
-fn known_bug_02_a_lost_job_outlasts_a_flood_of_its_own_sort() {
-    let mut rig = Rig::new();
+fn the_entries_of_level_1_all_outlast_it() {
+    let mut rig = Rig::at_level_1();
     rig.list("due", 1, unseen(UnseenRank::Plain, 1));
+    rig.list("due", 1, None);
+    rig.is_at_level_1 = false;
     (0..17).for_each(|_| rig.list("due", 2000, unseen(UnseenRank::Plain, 1)));
-    assert!(rig.state.ledger().iter().any(|it| it.id == 1), "bug 02");
+    rig.restart();
+    assert_eq!(rig.state.stats().unseen, 34_001);
+    assert_eq!(rig.labels("due")[..2], ["unseen", "in-doubt"].map(Reply::bulk));
+    assert_eq!(rig.run("wb.requeue due 1"), Reply::Integer(1));
+    assert_eq!(rig.run("lpop due"), Reply::bulk("job0"));
 }
 
 #[test]
 fn a_receipt_that_was_spared_is_unseen_if_its_gateway_falls_silent() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::at_level_1();
     let [spared, other] = ["a", "b"].map(|key| rig.take(key, 1));
     let (through, renewed) = (other.number, vec![spared.number, other.number]);
     let settlement = Settlement { through, renewed, spared: vec![spared], ..Settlement::default() };
@@ -117,7 +125,7 @@ fn a_known_failure_outranks_unseen_in_either_order() {
         for (labels, expected) in
             [([plain, None], "in-doubt"), ([None, plain], "in-doubt"), ([plain, plain], "unseen")]
         {
-            let mut rig = Rig::new();
+            let mut rig = Rig::at_level_1();
             let receipt = rig.take("q", 1);
             rig.wait(2, if is_overdue { 6 * SECOND } else { SECOND });
             rig.label(receipt, &labels);
@@ -128,11 +136,11 @@ fn a_known_failure_outranks_unseen_in_either_order() {
 }
 
 #[test]
-fn a_full_ledger_lets_nothing_be_taken_until_entries_are_settled() {
+fn a_full_ledger_stops_the_key_that_has_filled_it_until_entries_are_settled() {
     let mut rig = Rig::limited_to(LIMIT);
+    rig.list("q", 4200, None);
+    rig.send(2, &[command("blpop q 0")]);
     rig.run("rpush q a b c");
-    rig.send(2, &[command("blpop empty 0")]);
-    rig.list("lost", 8100, None);
     let pops = [command("lpop q"), multi(["lrange q 0 0", "ltrim q 1 -1"]), once("id", "lpop q")];
     for pop in &pops {
         assert_eq!(rig.run_op(pop.clone()), LEDGER_FULL);
@@ -140,15 +148,59 @@ fn a_full_ledger_lets_nothing_be_taken_until_entries_are_settled() {
     assert_eq!(rig.run("lmove q empty left left"), Reply::bulk("a"));
     assert_eq!([rig.read("llen q"), rig.read("llen empty")], [2, 1].map(Reply::Integer));
     for id in 1..=400 {
-        assert_eq!(rig.run(&format!("wb.requeue lost {id}")), Reply::Integer(1));
+        assert_eq!(rig.run(&format!("wb.drop q {id}")), Reply::Integer(1));
     }
     assert_eq!(rig.run_op(pops[2].clone()), Reply::bulk("b"));
+}
+
+#[test]
+fn a_full_ledger_stops_no_other_key_though_that_has_more_entries() {
+    let mut rig = Rig::limited_to(LIMIT);
+    rig.list("small", 100, None);
+    rig.run("rpush large x:1000000 x:1000000");
+    rig.run("lpop large 2");
+    rig.label(ReceiptId { number: rig.received(1), position: 0 }, &[None]);
+    for (key, popped) in
+        [("large", LEDGER_FULL), ("small", Reply::bulk("a")), ("new", Reply::bulk("a"))]
+    {
+        assert_eq!(rig.run(&format!("rpush {key} a x:300000")), Reply::Integer(2));
+        assert_eq!(rig.run(&format!("lpop {key}")), popped);
+    }
+    assert!(rig.state.stats().is_ledger_full && rig.state.used_bytes() < LIMIT / 2);
+}
+
+#[test]
+fn ever_new_keys_cannot_make_the_ledger_grow_without_bound() {
+    let mut rig = Rig::limited_to(LIMIT);
+    let is_refused = |key: &usize| {
+        rig.run(&format!("rpush q{key} x:2000000"));
+        let reply = rig.run(&format!("lpop q{key}"));
+        rig.label(ReceiptId { number: rig.received(1), position: 0 }, &[None]);
+        reply == LEDGER_FULL
+    };
+    assert!((0..100).find(is_refused).is_some_and(|key| key > 1));
+}
+
+#[test]
+fn a_recalled_item_is_listed_once_however_often_it_is_sent() {
+    let mut rig = Rig::new();
+    let receipt = wire::Receipt { key: "q".into(), item: "twin".into(), ..Default::default() };
+    for numbers in [1..=1, 1..=2, 2..=3, 1..=2] {
+        let item =
+            |number| wire::Recalled { number, popped_at: rig.time, receipt: receipt.clone() };
+        let recalled = numbers.map(item).collect();
+        let settlement = Some(Settlement { recalled, ..Settlement::default() });
+        let batch = Batch { settlement, ..rig.batch(1, &[]) };
+        rig.apply(1, vec![batch]);
+        rig.restart();
+    }
+    assert_eq!(rig.labels("q"), vec![Reply::bulk("in-doubt"); 3]);
 }
 
 /// The pops are all made before any is known to be lost. Each entry has a copy of the key.
 #[test]
 fn open_receipts_count_towards_the_ledgers_bound() {
-    let bound = LIMIT + Level::FIRST.limits().open_receipts_bytes();
+    let bound = LIMIT / 2 + Level::FIRST.limits().open_receipts_bytes();
     let mut rig = Rig::limited_to(LIMIT);
     rig.run(&format!("rpush x:4000{}", " 7".repeat(100_000)));
     let mut pop = || rig.run("lpop x:4000 500");

@@ -1,14 +1,27 @@
-//! How a removed item is known again when its client pushes it.
+//! The hashes of removed items that outcomes carried. Uncollected outcomes are part of the state.
 
+use keyspace::Origin;
 use memchr::memmem;
+use wire::{Outcome, Outcomes};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::state::receipts::Receipts;
 
 /// Sidekiq sets this field of a job as it queues it. The job's id stays.
 const SIDEKIQ_TIME: &[u8] = br#","enqueued_at":"#;
 const SIDEKIQ_ID: &[u8] = br#""jid":""#;
 
+/// Gives outcomes the digests of what scripts and transactions removed, in place of their receipts.
+pub fn replace_receipts(outcomes: &mut Outcomes, receipts: &Receipts) {
+    let kinds = Vec::from_iter(outcomes.iter().map(|(_, outcome, _)| outcome));
+    let removed = receipts.iter().filter(|it| kinds[it.position as usize] == Outcome::Removed);
+    outcomes.digests =
+        removed.map(|it| item_digest(Origin::from_code(it.origin).value(&it.item))).collect();
+    outcomes.receipts.clear();
+}
+
 /// A hash of exactly these bytes, but for the time at which a job of Sidekiq's was queued.
-pub fn item_digest(item: &[u8]) -> u64 {
+fn item_digest(item: &[u8]) -> u64 {
     let is_sidekiqs = item.starts_with(b"{") && memmem::find(item, SIDEKIQ_ID).is_some();
     let field = is_sidekiqs.then(|| memmem::find_iter(item, SIDEKIQ_TIME).last()).flatten();
     let Some(field) = field else { return xxh3_64(item) };

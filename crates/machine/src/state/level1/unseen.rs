@@ -6,20 +6,71 @@
 //! is found from the top: the [rank](wire::UnseenRank) that holds
 //! most, in that the kind of request that holds most, in that the key, and of that the oldest entry.
 //!
+//! No later level makes such entries or drops them. Those that are left stay until a client requeues or drops them.
+//!
 //! All this follows from the entries, so it is neither saved nor moved.
 
 use bytes::Bytes;
 use imbl::{OrdMap, OrdSet};
+use level::Level;
 use level::fixed::size;
-use wire::Unseen;
+use wire::{Unseen, UnseenRank};
 
-use super::ledger::Unclaimed;
+use crate::state::budget::Budget;
+use crate::state::ledger::{Ledger, Unclaimed};
+use crate::state::receipts::{Receipt, Receipts};
 
 /// A rank, a kind of request, and a key's fingerprint. A group's has zeros below its depth.
 type Path = [u32; 3];
 
+impl Unclaimed {
+    /// The entry for one of these receipts, if its gateway has not settled it in time.
+    pub fn unsettled(receipt: &Receipt, receipts: &Receipts, node: &Bytes) -> Unclaimed {
+        let is_spared = receipts.spared.binary_search(&receipt.position).is_ok();
+        let unseen = is_spared.then_some(Unseen { rank: UnseenRank::Spared as i32, kind: 0 });
+        Unclaimed { unseen, ..Unclaimed::new(receipt, receipts.time, node) }
+    }
+}
+
+impl Ledger {
+    /// Drops one `unseen` entry if a room is overfull, and says whether it did.
+    pub fn shed_unseen(&mut self, budget: &mut Budget) -> bool {
+        let room =
+            self.unseen.0.iter().find(|it| it.bytes() > budget.level().limits().unseen_bytes());
+        let Some(room) = room.filter(|_| budget.level() == Level::FIRST) else { return false };
+        let (key, id) = room.most_dispensable().expect("some take room");
+        self.remove(&key, id).expect("it is in the index");
+        self.unseen_dropped += 1;
+        budget.charge(budget.prices().ledger_entry() + key.len());
+        true
+    }
+}
+
+/// The two rooms: for calm, and for entries that a fault was near.
 #[derive(Clone, Default)]
-pub struct Shares {
+pub struct Rooms([Shares; 2]);
+
+impl Rooms {
+    pub fn insert(&mut self, unseen: Unseen, entry: &Unclaimed) {
+        self.0[usize::from(unseen.is_near_fault())].insert(unseen, entry);
+    }
+
+    pub fn remove(&mut self, unseen: Unseen, entry: &Unclaimed) {
+        self.0[usize::from(unseen.is_near_fault())].remove(unseen, entry);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(Shares::len).sum()
+    }
+
+    pub fn check_invariants<'a>(&self, entries: impl Iterator<Item = &'a Unclaimed>) {
+        let taken: usize = self.0.iter().map(Shares::bytes).sum();
+        assert_eq!(taken, entries.filter(|it| it.unseen.is_some()).map(weight).sum());
+    }
+}
+
+#[derive(Clone, Default)]
+struct Shares {
     /// Each entry's path, id and key. After a move or a restore, entries can share the first two.
     keys: OrdSet<(Path, u64, Bytes)>,
     /// The bytes of each group, by its depth, its parent and its name.
@@ -30,20 +81,20 @@ pub struct Shares {
 }
 
 impl Shares {
-    pub fn insert(&mut self, unseen: Unseen, entry: &Unclaimed) {
+    fn insert(&mut self, unseen: Unseen, entry: &Unclaimed) {
         let path = path_of(unseen, entry);
         self.keys.insert((path, entry.id, entry.key.clone()));
         self.resize(path, |bytes| bytes + weight(entry));
     }
 
-    pub fn remove(&mut self, unseen: Unseen, entry: &Unclaimed) {
+    fn remove(&mut self, unseen: Unseen, entry: &Unclaimed) {
         let path = path_of(unseen, entry);
         self.keys.remove(&(path, entry.id, entry.key.clone()));
         self.resize(path, |bytes| bytes - weight(entry));
     }
 
     /// The key and id of the entry to drop next.
-    pub fn most_dispensable(&self) -> Option<(Bytes, u64)> {
+    fn most_dispensable(&self) -> Option<(Bytes, u64)> {
         let mut path = Path::default();
         for depth in 0..path.len() {
             path[depth] = self.by_size.get_prev(&(depth, path, usize::MAX, u32::MAX))?.3;
@@ -51,11 +102,11 @@ impl Shares {
         self.keys.get_next(&(path, 0, Bytes::new())).map(|(_, id, key)| (key.clone(), *id))
     }
 
-    pub fn len(&self) -> usize {
+    fn len(&self) -> usize {
         self.keys.len()
     }
 
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         self.bytes
     }
 
@@ -75,7 +126,7 @@ impl Shares {
 }
 
 /// What an entry takes of the room.
-pub fn weight(entry: &Unclaimed) -> usize {
+fn weight(entry: &Unclaimed) -> usize {
     entry.bytes().max(size::UNSEEN_ENTRY_MIN)
 }
 

@@ -1,0 +1,101 @@
+//! A worker's host takes its replies, and the worker hangs. Much later its connection breaks.
+
+use waybill_sim::system::history::{Ask, ConnectionId};
+use waybill_sim::system::workload::scripted;
+use waybill_sim::system::{Crash, Plan};
+
+use super::script::{Script, millis, read, write};
+
+/// A worker at node 0, which has queued four jobs and has been given the first.
+fn start(plan: Plan) -> (Script, ConnectionId) {
+    let mut script = Script::new(plan);
+    let worker = script.client(0);
+    for job in 1..=4 {
+        script.ask(worker, write(format!("RPUSH {{0}}q i{job}")));
+    }
+    assert_eq!(script.ask(worker, write("LPOP {0}q")), "i1");
+    script.wait(1000);
+    (script, worker)
+}
+
+/// The worker asks for the other three, reads no more, and dies after so many milliseconds.
+fn hang(plan: Plan, length: u64) -> Script {
+    let (mut script, worker) = start(plan);
+    let removal = Ask::from(scripted::removal("LMPOP", "{0}q", 1, 2));
+    script.send(worker, vec![write("LMPOP 2 {0}q {0}2 LEFT COUNT 1"), removal]);
+    script.wait(5);
+    script.die_slowly(worker, millis(length));
+    script
+}
+
+#[test]
+fn the_jobs_since_its_last_command_are_listed_once_whenever_it_dies() {
+    for length in [200, 400, 500, 600, 800, 1500, 3000, 100_000] {
+        let mut script = hang(Plan::new(1, 3), length);
+        script.wait(length + 4000);
+        assert_eq!(script.end().unclaimed, 3, "after {length} ms");
+    }
+    #[cfg(feature = "mutations")]
+    {
+        let gateway_without = Some(gateway::Rule::BreaksRecallPops);
+        let mut script = hang(Plan { gateway_without, ..Plan::new(1, 3) }, 3000);
+        script.wait(7000);
+        assert_eq!(script.unclaimed(0), 0);
+    }
+}
+
+#[test]
+fn jobs_that_came_late_are_not_listed_again() {
+    let mut script = hang(Plan::new(1, 3), 8000);
+    script.stall_clients(0, millis(3000));
+    script.wait(12_000);
+    assert_eq!(script.end().unclaimed, 3);
+}
+
+#[test]
+fn they_are_listed_after_an_outage_in_which_it_died() {
+    let mut script = hang(Plan::new(1, 3), 8000);
+    script.wait(5000);
+    script.cut_off(0);
+    script.wait(15_000);
+    script.heal();
+    script.wait(6000);
+    assert_eq!(script.end().unclaimed, 3);
+}
+
+#[test]
+fn they_are_listed_by_the_shard_to_which_their_key_has_moved() {
+    let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+    let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+    let mut script = hang(plan, 15_000);
+    script.wait(1000);
+    let operator = script.client(1);
+    script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
+    script.wait(18_000);
+    assert_eq!(script.freshest(1 - giver).unwrap().stats().unclaimed, 3);
+    assert_eq!(script.end().unclaimed, 3);
+}
+
+#[test]
+fn a_job_is_not_in_doubt_if_its_worker_says_goodbye_or_only_its_node_goes() {
+    let endings: [fn(&mut Script, ConnectionId); 3] = [
+        |script, worker| script.hang_up(worker, false),
+        |script, _| script.leave(0),
+        |script, _| script.crash(0, Crash::Kill),
+    ];
+    for ending in endings {
+        let (mut script, worker) = start(Plan::new(1, 3));
+        ending(&mut script, worker);
+        script.wait(8000);
+        assert_eq!(script.end().unclaimed, 0);
+    }
+}
+
+#[test]
+fn any_later_command_shows_that_a_job_was_read() {
+    let (mut script, worker) = start(Plan::new(1, 3));
+    script.ask(worker, read("GET {0}a"));
+    script.hang_up(worker, true);
+    script.wait(3000);
+    assert_eq!(script.end().unclaimed, 0);
+}
