@@ -7,10 +7,13 @@ use std::time::Duration;
 use cluster::ShardId;
 
 use super::node::Process;
-use super::{Side, World};
+use super::{Side, World, cluster_file};
 
 /// For how long after its end a fault may still be felt, by docs/edge-cases.md.
 pub const AFTERMATH: Duration = Duration::from_secs(3);
+
+/// With a greater error, commits wait so long for the clock that writes run out of time.
+const USABLE_CLOCK_ERROR: Duration = Duration::from_millis(250);
 
 pub type Span = Range<Duration>;
 
@@ -26,6 +29,8 @@ pub enum Trouble {
     Lag(usize),
     /// One of its clocks steps, drifts or stands still.
     Clock(usize),
+    /// A shard turns its gateway's batches away, until it has collected its replies.
+    Outbox(usize),
     /// What the first node sends to the second is lost or damaged.
     Path(usize, usize),
     /// It strikes all nodes alike.
@@ -40,7 +45,7 @@ impl Trouble {
             | Trouble::Links(it)
             | Trouble::Lag(it)
             | Trouble::Clock(it) => it == node,
-            Trouble::Path(..) => false,
+            Trouble::Path(..) | Trouble::Outbox(_) => false,
             Trouble::Everywhere => true,
         }
     }
@@ -72,17 +77,44 @@ impl Troubles {
 
     /// When any fault was in force or just over.
     pub fn anywhere(&self) -> Spells {
-        self.spells(|felt| !felt.is_empty())
+        self.felt_anywhere(|_| AFTERMATH)
+    }
+
+    /// The same, if each fault is felt for so long after its end.
+    pub fn felt_anywhere(&self, aftermath: fn(Trouble) -> Duration) -> Spells {
+        self.spells(aftermath, |felt| !felt.is_empty())
+    }
+
+    /// When a fault struck one of these nodes or a path between two of them, or was just over.
+    pub fn among(&self, nodes: &[usize]) -> Spells {
+        let concerns = |trouble: &Trouble| match *trouble {
+            Trouble::Path(from, to) => nodes.contains(&from) && nodes.contains(&to),
+            _ => nodes.iter().any(|&node| trouble.strikes(node)),
+        };
+        self.spells(|_| AFTERMATH, |felt| felt.iter().any(concerns))
     }
 
     /// When a fault struck the node itself, or left it without a sound majority of some shard.
     pub fn at(&self, node: usize) -> Spells {
-        self.spells(|felt| !self.is_served(node, felt))
+        self.felt_at(node, |_| AFTERMATH)
+    }
+
+    /// The same, if each fault is felt for so long after its end.
+    pub fn felt_at(&self, node: usize, aftermath: fn(Trouble) -> Duration) -> Spells {
+        self.spells(aftermath, |felt| !self.is_served(node, felt))
+    }
+
+    /// When each fault was in force.
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.spans.values().flatten().cloned()
     }
 
     /// When no node had a sound majority of every shard.
     pub fn of_majorities(&self) -> Spells {
-        self.spells(|felt| !self.shards.iter().flatten().any(|&node| self.is_served(node, felt)))
+        self.spells(
+            |_| AFTERMATH,
+            |felt| !self.shards.iter().flatten().any(|&node| self.is_served(node, felt)),
+        )
     }
 
     pub fn last_end(&self) -> Duration {
@@ -107,15 +139,21 @@ impl Troubles {
                 },
             )
         };
-        is_sound(node) && self.shards.iter().all(has_majority)
+        is_sound(node)
+            && !felt.contains(&Trouble::Outbox(node))
+            && self.shards.iter().all(has_majority)
     }
 
-    fn spells(&self, is_excused: impl Fn(&BTreeSet<Trouble>) -> bool) -> Spells {
+    fn spells(
+        &self,
+        aftermath: fn(Trouble) -> Duration,
+        is_excused: impl Fn(&BTreeSet<Trouble>) -> bool,
+    ) -> Spells {
         let mut changes: BTreeMap<Duration, Vec<Trouble>> = BTreeMap::new();
         for (&trouble, spans) in &self.spans {
             let mut felt = Vec::new();
             for span in spans {
-                add(&mut felt, span.start..span.end.saturating_add(AFTERMATH));
+                add(&mut felt, span.start..span.end.saturating_add(aftermath(trouble)));
             }
             for time in felt.into_iter().flat_map(|it| [it.start, it.end]) {
                 changes.entry(time).or_default().push(trouble);
@@ -143,6 +181,24 @@ fn add(spans: &mut Vec<Span>, span: Span) {
     }
 }
 
+impl FromIterator<Span> for Spells {
+    fn from_iter<T: IntoIterator<Item = Span>>(spans: T) -> Spells {
+        let (mut all, mut spells) = (Vec::from_iter(spans), Vec::new());
+        all.sort_by_key(|it| it.start);
+        all.into_iter().for_each(|span| add(&mut spells, span));
+        Spells(spells)
+    }
+}
+
+impl IntoIterator for Spells {
+    type Item = Span;
+    type IntoIter = std::vec::IntoIter<Span>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
 impl Spells {
     pub fn touch(&self, during: Span) -> bool {
         self.0.iter().any(|it| it.start <= during.end && during.start <= it.end)
@@ -156,10 +212,7 @@ impl Spells {
                 self.0.iter().filter(move |it| it.start <= span.end && span.start <= it.end);
             touched.map(move |it| it.start..it.end.saturating_add(most).min(span.end))
         });
-        let (mut all, mut spells) = (Vec::from_iter(by.chain(self.0.clone())), Vec::new());
-        all.sort_by_key(|it| it.start);
-        all.into_iter().for_each(|span| add(&mut spells, span));
-        Spells(spells)
+        by.chain(self.0.clone()).collect()
     }
 
     /// How much of this time they take up.
@@ -198,17 +251,46 @@ impl World {
         found.extend(replaced.map(|it| Trouble::Away(it.id.node)));
         let drifting = self.drifts.iter().filter(|(_, (ppm, _))| *ppm != 0);
         found.extend(drifting.map(|(&node, _)| Trouble::Clock(node)));
-        // A replica with so small an outbox turns batches away at any load.
-        let is_tight = self.plan().max_outbox_bytes < usize::MAX;
+        found.extend(self.nodes_with_full_outboxes().into_iter().map(Trouble::Outbox));
         // Once half of the clocks have been wrong, nodes may wait for long to agree on the time.
-        let lacks_time = self.have_most_clocks_been_wrong() && !self.is_whole();
-        if is_tight || lacks_time || !self.net.clock_lag.is_zero() || self.awaits_unstarted_shard()
-        {
+        if self.have_most_clocks_been_wrong() {
+            found.extend(
+                (0..self.plan().nodes()).filter(|&it| self.lacks_time(it)).map(Trouble::Clock),
+            );
+        }
+        if !self.net.clock_lag.is_zero() || self.awaits_unstarted_shard() {
             found.push(Trouble::Everywhere);
         }
         for trouble in found {
             self.history.troubles.note(trouble, self.net.now..until);
         }
+    }
+
+    /// Only a plan with tiny outboxes can fill one.
+    fn nodes_with_full_outboxes(&self) -> BTreeSet<usize> {
+        let (limit, mut nodes) = (self.plan().max_outbox_bytes, BTreeSet::new());
+        for (_, replica) in self.replicas().filter(|_| limit < usize::MAX) {
+            let tables = replica.snapshot().tables;
+            let full = tables.outboxes().filter(|&(_, bytes)| bytes > limit);
+            let is_named = |node, name| cluster_file::name_of(node).as_bytes() == name;
+            nodes.extend(
+                full.filter_map(|(name, _)| {
+                    (0..self.plan().nodes()).find(|&it| is_named(it, name))
+                }),
+            );
+        }
+        nodes
+    }
+
+    /// Whether the node runs, but has no time that it can use.
+    fn lacks_time(&self, node: usize) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|it| {
+            let time = it.replica_side.now(it.clocks(&self.net).mono).cluster_time;
+            let mut saved =
+                it.replica_side.hosted().iter().filter_map(|it| it.replica.saved_time());
+            it.replica_side.clock_status().error.is_none_or(|error| error > USABLE_CLOCK_ERROR)
+                || saved.any(|(saved, _)| saved > time + AFTERMATH)
+        })
     }
 
     /// Whether the node has restarted, and too few peers are in its reach to tell one of its replicas what that may have

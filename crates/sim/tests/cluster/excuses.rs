@@ -81,6 +81,29 @@ fn a_refusal_is_named_at_a_sound_node_that_has_a_sound_majority() {
     assert!(!is_excused(&[Away(1)]) && !is_excused(&[Path(1, 0), Path(1, 2), Path(3, 1)]));
 }
 
+#[test]
+fn a_tiny_outbox_excuses_only_the_node_that_has_filled_it() {
+    let mut script = Script::new(Plan { max_outbox_bytes: 30, ..Plan::new(1, 3) });
+    script.wait(5000);
+    script.history.has_faults = true;
+    let (client, sent) = (script.client(0), script.now());
+    script.send(client, (0..20).map(|it| write(format!("APPEND {{0}}a {it},"))).collect());
+    script.run_until(millis(10_000), |_| false).unwrap();
+    let is_excused = |node| script.history.troubles.at(node).touch(sent..script.now());
+    assert!(is_excused(0) && !is_excused(1));
+}
+
+#[test]
+fn clocks_that_were_once_wrong_excuse_nothing_at_a_node_that_knows_the_time() {
+    let mut script = calm_script();
+    script.step_all_walls(2000);
+    script.wait(5000);
+    let crashed = script.now();
+    script.crash(3, Crash::Kill);
+    script.run_until(millis(5000), |_| false).unwrap();
+    assert!(!script.history.troubles.at(0).touch(crashed..script.now()));
+}
+
 /// Cluster seeds 18100001 and 18100292.
 #[test]
 fn a_node_that_restarts_while_a_peer_is_stalled_is_excused_only_if_it_needs_that_peer() {

@@ -431,13 +431,18 @@ fn a_stale_read_long_after_the_last_fault_is_named() {
     assert_eq!(with_fault(5000, 4900), Err("serial order"));
 }
 
+/// Shard 1 has the key, and is on the nodes from 3 on.
 #[test]
-#[should_panic(expected = "bug 56")]
-fn known_bug_56_a_stale_read_is_named_if_the_only_fault_has_struck_another_shard() {
-    let (mut history, plan) = sound_history();
-    allow_stale_reads(&mut history, "MGET {0}b");
-    miss_an_old_write(&mut history);
-    history.has_faults = true;
-    history.troubles.note(Trouble::Slow(0), Duration::ZERO..Duration::MAX);
-    assert!(judge_history(&history, &plan).is_err(), "bug 56: any fault excuses a stale read");
+fn a_stale_read_is_named_if_the_only_fault_has_struck_another_shard() {
+    let (mut stale, plan) = sound_history();
+    allow_stale_reads(&mut stale, "MGET {0}b");
+    miss_an_old_write(&mut stale);
+    let is_excused_by = |trouble| {
+        let mut history = History { has_faults: true, ..stale.clone() };
+        history.troubles.note(trouble, Duration::ZERO..Duration::MAX);
+        judge_history(&history, &plan).is_ok()
+    };
+    assert!(!is_excused_by(Trouble::Slow(0)) && !is_excused_by(Trouble::Path(0, 1)));
+    assert!(!is_excused_by(Trouble::Outbox(4)));
+    assert!(is_excused_by(Trouble::Slow(3)) && is_excused_by(Trouble::Path(3, 4)));
 }

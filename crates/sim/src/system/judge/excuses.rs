@@ -3,21 +3,29 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use crate::system::History;
-use crate::system::history::{Call, Reads};
+use history::Command;
+
+use super::model::Model;
+use crate::system::history::{Ask, Call, Reads};
 use crate::system::troubles::{Span, Spells};
+use crate::system::{History, Plan};
 
 pub struct Excuses<'a> {
     history: &'a History,
     by_node: Vec<OnceCell<Spells>>,
-    unhealed: Spells,
+    /// For each shard, when one of its replicas may have been out of touch.
+    by_shard: Vec<Spells>,
 }
 
 impl Excuses<'_> {
-    pub fn of(history: &History) -> Excuses<'_> {
+    pub fn of<'a>(history: &'a History, plan: &Plan) -> Excuses<'a> {
         let nodes = history.connections.iter().map(|it| it.node + 1).max().unwrap_or(0);
         let by_node = (0..nodes).map(|_| OnceCell::new()).collect();
-        Excuses { history, by_node, unhealed: history.unhealed(|_| true, Duration::MAX) }
+        let of_shard = |shard| {
+            let struck = history.troubles.among(&plan.hosts(shard));
+            struck.prolonged(history.closures_of(|it| it == shard), Duration::MAX)
+        };
+        Excuses { history, by_node, by_shard: (0..history.trails.len()).map(of_shard).collect() }
     }
 
     pub fn at(&self, node: usize) -> &Spells {
@@ -30,11 +38,21 @@ impl Excuses<'_> {
             && self.at(self.history.node_of(call)).touch(call.sent..call.answered())
     }
 
-    /// Whether its connection allows stale reads, and some replica may have been out of touch before its answer.
-    pub fn allow_stale(&self, call: &Call) -> bool {
+    /// Whether its connection allows stale reads, and a replica of its keys may have been out of touch before its answer.
+    pub fn allow_stale(&self, call: &Call, model: &Model) -> bool {
+        let is_out_of_touch = || {
+            let command = if let Ask::Read(text) = &call.ask { Command::parse(text) } else { None };
+            let is_asked = |shard| {
+                let has = |key: &&str| model.ownership.has_owned(shard, model.slot_of(key));
+                command.as_ref().is_none_or(|it| it.keys.iter().any(has))
+            };
+            let mut shards = self.by_shard.iter().enumerate();
+            shards
+                .any(|(shard, spells)| is_asked(shard) && spells.touch(call.sent..call.answered()))
+        };
         self.history.connections[call.connection].reads == Reads::ReadOnly
             && self.history.had_faults_by(call.answered())
-            && self.unhealed.touch(call.sent..call.answered())
+            && is_out_of_touch()
     }
 
     /// The longest part of a wait for the call in which its node was in no trouble.
