@@ -90,9 +90,10 @@ fn a_cut_lasts_until_its_error_has_left_the_node_and_no_longer() {
         let (mut script, client) = full_shard();
         let other = script.client(0);
         let refused = script.send(client, vec![write("RPUSH {0}q i1")]).start;
-        script.wait(1);
+        // The pop must not make room before the node has decided to refuse the push.
+        script.wait(5);
         script.send(other, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 1")]);
-        script.wait(15);
+        script.wait(11);
         script.pause(0, steps, millis(300));
         script.wait(100);
         let is_told = script.answer(refused).is_some();
