@@ -75,6 +75,9 @@ pub struct Config {
     /// If there are no users, every client is an admin and needs no password.
     #[serde(default, rename = "user")]
     pub users: Vec<User>,
+    /// The schedulers whose lost jobs raise an alarm.
+    #[serde(default)]
+    pub lost: Vec<crate::LostAlarm>,
     #[serde(default)]
     pub(crate) round_trips: BTreeMap<String, BTreeMap<String, u32>>,
     #[serde(default)]
@@ -196,6 +199,10 @@ impl Config {
     /// The lowest number that no shard has ever had.
     pub fn next_shard(&self) -> ShardId {
         ShardId(self.hosts.len())
+    }
+
+    pub fn has_removed_shards(&self) -> bool {
+        !self.removed_shards.is_empty()
     }
 
     pub fn has_shard(&self, shard: ShardId) -> bool {

@@ -60,6 +60,7 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     crate::security::check(config)?;
     crate::holds::check(config)?;
     crate::patience::check(config)?;
+    crate::lost::check(config)?;
     let hosts = place_shards(config)?;
     check_revision(config, hosts.len())?;
     crate::stopped_scripts::check(config, hosts.len())?;

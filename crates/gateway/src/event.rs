@@ -1,6 +1,7 @@
 //! The names by which a gateway and its caller refer to things, and what the gateway asks for.
 
-use cluster::{Lane, ShardId};
+use bytes::Bytes;
+use cluster::{Lane, Permissions, ShardId};
 
 pub type ClientId = u64;
 
@@ -47,4 +48,13 @@ pub enum Event {
     Dial(ReplicaId),
     /// Close the link. The gateway already counts it as down.
     HangUp(ReplicaId),
+}
+
+/// A search for the gateway's caller to make.
+pub struct Search {
+    pub client: ClientId,
+    pub shard: ShardId,
+    pub query: Bytes,
+    /// Absent if the user may see everything.
+    pub permissions: Option<Permissions>,
 }

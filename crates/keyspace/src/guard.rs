@@ -90,6 +90,14 @@ impl<'a> Guard<'a> {
         is_fine.then_some(()).ok_or(NO_KEY)
     }
 
+    /// Succeeds if the user may access every key that fits the pattern.
+    pub fn check_key_pattern(self, pattern: &[u8]) -> Result<(), Reply> {
+        let allowed = &self.permissions.keys;
+        let is_fine = allowed.iter().any(|allowed| covers(allowed.as_bytes(), pattern))
+            || glob::is_literal(pattern) && self.fits(allowed, pattern);
+        is_fine.then_some(()).ok_or(NO_KEY)
+    }
+
     /// A pattern is allowed if the user has it too, or has a prefix and a `*` that cover it.
     pub fn check_topics(self, kind: TopicKind, names: &[Bytes]) -> Result<(), Reply> {
         let allowed = &self.permissions.channels;
@@ -134,7 +142,7 @@ impl<'a> Guard<'a> {
 }
 
 fn covers(allowed: &[u8], pattern: &[u8]) -> bool {
-    let prefix = allowed.strip_suffix(b"*").filter(|it| !it.iter().any(|it| b"*?[\\".contains(it)));
+    let prefix = allowed.strip_suffix(b"*").filter(|it| glob::is_literal(it));
     allowed == pattern || prefix.is_some_and(|prefix| pattern.starts_with(prefix))
 }
 

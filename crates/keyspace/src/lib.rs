@@ -27,6 +27,7 @@ mod commands;
 mod demand;
 pub mod errors;
 mod guard;
+pub mod history;
 mod keyspace;
 mod listing;
 mod meter;
@@ -49,7 +50,7 @@ pub use command::{
     lookup_at,
 };
 pub use commands::streams::Resumption;
-pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, parse_database};
+pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal, parse_database};
 pub use guard::{Guard, Listing};
 pub use keyspace::{KeyCounts, Keyspace, Lineage};
 pub use level::Level;

@@ -21,6 +21,7 @@
 mod clocks;
 mod findings;
 pub mod histogram;
+mod history;
 mod hot_slots;
 pub mod info;
 pub mod load;

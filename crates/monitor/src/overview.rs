@@ -8,6 +8,7 @@ use serde::Serialize;
 use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
 use crate::histogram::Histogram;
+use crate::history::Reach;
 use crate::load::Load;
 use crate::packets::Packets;
 use crate::report::{Move, Peer, Replica, Report, UnclaimedList};
@@ -34,6 +35,8 @@ pub struct Overview {
     pub unclaimed: u64,
     /// A few lists of each shard that has unclaimed jobs, oldest first.
     pub unclaimed_lists: Vec<UnclaimedList>,
+    /// `None` if no replica has answered.
+    pub history: Option<Reach>,
     pub clocks: Clocks,
     pub load: Load,
     pub moves: Vec<Move>,
@@ -132,6 +135,7 @@ impl Overview {
             links: links(config, &shards),
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),
             findings,
+            history: Reach::new(&shards),
             clocks: Clocks::new(answers),
             load: Load::sum(answers).abridged(),
             moves: shards.iter().filter_map(|shard| shard.freshest()?.giving).collect(),

@@ -1,7 +1,9 @@
 //! The options with which a subcommand logs in to a node, as a client would.
 
+use std::ffi::OsStr;
 use std::path::PathBuf;
 
+use cluster::{Config, NodeId};
 use node::redis_client::Credentials;
 
 #[derive(clap::Args)]
@@ -29,4 +31,23 @@ impl LoginArgs {
         let certificate = self.cert.clone().zip(self.key.clone());
         Credentials { login, certificate, authority: self.cacert.clone() }
     }
+
+    /// `waybill history` takes this for the name of a key in the cluster.
+    pub fn key_without_certificate(&self) -> Option<&OsStr> {
+        self.key.as_ref().filter(|_| self.cert.is_none()).map(|key| key.as_os_str())
+    }
+}
+
+/// The node of this name, or else two of each region, taking the regions in turn. Any node can answer for all shards.
+pub fn nodes_to_try(config: &Config, name: Option<&str>) -> anyhow::Result<Vec<NodeId>> {
+    if let Some(name) = name {
+        return Ok(vec![config.node_id(name)?]);
+    }
+    let nth_of = |region: &str, nth| {
+        config.node_ids().filter(|&node| config.nodes[node].region == region).nth(nth)
+    };
+    let regions = config.regions();
+    Ok((0..2)
+        .flat_map(|nth| regions.iter().filter_map(move |region| nth_of(region, nth)))
+        .collect())
 }

@@ -14,6 +14,7 @@ mod data;
 #[cfg(feature = "lab")]
 mod demo;
 mod export;
+mod history;
 mod import;
 mod init;
 #[cfg(feature = "lab")]
@@ -67,6 +68,10 @@ enum Command {
     Adopt(rebalance::adopt::Args),
     /// List the jobs whose pops may not have reached a worker, across the cluster
     Unclaimed(unclaimed::Args),
+    /// Say when, how and through which node items left their lists, sets and sorted sets
+    History(history::Args),
+    /// Find the jobs that a scheduler took from its schedule, and that reached no queue
+    Lost(history::lost::Args),
     /// Write a cluster file, certificates and first passwords for a list of regions and hosts
     Init(init::Init),
     /// Add empty shards to a cluster file, on new hosts or on its nodes
@@ -124,6 +129,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(export) => export.run()?,
         Command::Import(import) => return import.run(),
         Command::Unclaimed(unclaimed) => unclaimed.run()?,
+        Command::History(history) => return history.run(),
+        Command::Lost(lost) => return Ok(lost.run()),
         Command::Init(init) => init.run()?,
         Command::AddShards(add) => add.run()?,
         Command::RemoveShards(remove) => remove.run()?,

@@ -6,12 +6,13 @@ use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use client::Client;
-use cluster::{Config, Database, NodeId};
+use cluster::{Config, Database};
 use node::redis_client;
 use resp::Reply;
 
-use crate::login::LoginArgs;
+use crate::login::{LoginArgs, nodes_to_try};
 use crate::status::ClusterFile;
 
 /// How many jobs to ask for at once. The node may send fewer.
@@ -40,10 +41,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let config = Config::load(&self.cluster.path())?;
-        let nodes = match &self.node {
-            Some(name) => vec![config.node_id(name)?],
-            None => nodes_to_try(&config),
-        };
+        let nodes = nodes_to_try(&config, self.node.as_deref())?;
         let credentials = self.login.credentials();
 
         let mut problems = Vec::new();
@@ -65,21 +63,12 @@ impl Args {
             Some(list) => {
                 select(&mut client, self.db)?;
                 let heading = row(["id", "state", "popped at", "through"], "job");
-                (heading, jobs(&mut client, list.as_bytes())?)
+                (heading, entries(&mut client, list.as_bytes())?.iter().map(describe).collect())
             }
         };
         lines.insert(0, if lines.is_empty() { "No job is unclaimed.".into() } else { heading });
         Ok(lines)
     }
-}
-
-/// Two nodes of each region, taking the regions in turn. Any node can answer for all shards.
-fn nodes_to_try(config: &Config) -> Vec<NodeId> {
-    let nth_of = |region: &str, nth| {
-        config.node_ids().filter(|&node| config.nodes[node].region == region).nth(nth)
-    };
-    let regions = config.regions();
-    (0..2).flat_map(|nth| regions.iter().filter_map(move |region| nth_of(region, nth))).collect()
 }
 
 fn select(client: &mut Client, database: u8) -> Result<()> {
@@ -111,14 +100,24 @@ fn lists(client: &mut Client) -> Result<Vec<String>> {
     Ok(lists.iter().map(line).collect())
 }
 
-fn jobs(client: &mut Client, list: &[u8]) -> Result<Vec<String>> {
+pub struct Entry {
+    pub id: i64,
+    pub job: Bytes,
+    pub popped_ms: u64,
+    node: Bytes,
+    state: Bytes,
+    origin: Vec<Reply>,
+}
+
+/// All that the ledger has for one key of the client's database.
+pub fn entries(client: &mut Client, list: &[u8]) -> Result<Vec<Entry>> {
     use Reply::{Bulk, Integer};
-    let mut lines = Vec::new();
-    let mut last_id = "0".to_owned();
+    let mut entries = Vec::<Entry>::new();
     loop {
+        let last_id = entries.last().map_or(0, |it| it.id).to_string();
         let page = client.call_ok(&[b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()])?;
         if elements(&page)?.is_empty() {
-            return Ok(lines);
+            return Ok(entries);
         }
         for entry in elements(&page)? {
             let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state), origin @ ..] =
@@ -126,22 +125,24 @@ fn jobs(client: &mut Client, list: &[u8]) -> Result<Vec<String>> {
             else {
                 bail!("unexpected entry {entry:?}");
             };
-            last_id = id.to_string();
-            let popped = SystemTime::UNIX_EPOCH + Duration::from_millis(popped_ms.unsigned_abs());
-            let popped = humantime::format_rfc3339_seconds(popped).to_string();
-            let [state, node, job] = [state, node, job].map(|it| it.escape_ascii().to_string());
-            let place = match origin {
-                [Bulk(kind), Bulk(name)] if kind == "hash" => {
-                    format!("  (field {})", name.escape_ascii())
-                }
-                [_, Bulk(score) | Reply::Double(score)] => {
-                    format!("  (score {})", score.escape_ascii())
-                }
-                _ => String::new(),
-            };
-            lines.push(row([&last_id, &state, &popped, &node], &(job + &place)));
+            let [job, node, state] = [job, node, state].map(Bytes::clone);
+            let (id, popped_ms, origin) = (*id, popped_ms.unsigned_abs(), origin.to_vec());
+            entries.push(Entry { id, job, popped_ms, node, state, origin });
         }
     }
+}
+
+fn describe(Entry { id, job, popped_ms, node, state, origin }: &Entry) -> String {
+    use Reply::Bulk;
+    let popped = SystemTime::UNIX_EPOCH + Duration::from_millis(*popped_ms);
+    let popped = humantime::format_rfc3339_seconds(popped).to_string();
+    let [state, node, job] = [state, node, job].map(|it| it.escape_ascii().to_string());
+    let place = match &origin[..] {
+        [Bulk(kind), Bulk(name)] if kind == "hash" => format!("  (field {})", name.escape_ascii()),
+        [_, Bulk(score) | Reply::Double(score)] => format!("  (score {})", score.escape_ascii()),
+        _ => String::new(),
+    };
+    row([&id.to_string(), &state, &popped, &node], &(job + &place))
 }
 
 fn row([id, state, popped, node]: [&str; 4], job: &str) -> String {

@@ -17,6 +17,7 @@ mod follow_ups;
 mod generate;
 mod guarantees;
 mod heal;
+mod history;
 mod local;
 mod main_job;
 mod migrating;

@@ -309,6 +309,24 @@ impl<'a> OpDecoder<'a> {
 }
 
 impl Once {
+    const SETTLING: &str = "wb.history:";
+
+    /// The id under which a record of the history is settled. All users share such ids.
+    pub fn id_to_settle(record: u64) -> String {
+        format!("{}{record:016x}", Once::SETTLING)
+    }
+
+    /// The inverse of [`Once::id_to_settle`].
+    pub fn record_settled_by(id: &[u8]) -> Option<u64> {
+        let digits = id.strip_prefix(Once::SETTLING.as_bytes())?;
+        u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    }
+
+    /// The record of the history that its command settles, if any.
+    pub fn settled_record(&self) -> Option<u64> {
+        Once::record_settled_by(Database::of_qualified(&self.id).1.strip_prefix(b"\0")?)
+    }
+
     /// The slot whose shard sees every use of the id.
     pub fn home_slot(&self) -> u16 {
         let (database, with_user) = Database::of_qualified(&self.id);

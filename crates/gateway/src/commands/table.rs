@@ -111,6 +111,8 @@ pub const COMMANDS: &[LocalCommand] = &[
              Does nothing on the cluster address."),
     row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
         .doc("", "Ends READONLY."),
+    row(OURS, "wb.history", 3, Refused, super::history::search).alone()
+        .doc("shard query", "Searches a shard's history of removed items, for `waybill history` and `waybill lost`."),
     row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
         .doc("ms", "Lets writes wait this long through an outage. 0 turns it off."),
     row(OURS, "wb.hotkeys", 1, Refused, hot_keys).needs(Some(Role::Admin))

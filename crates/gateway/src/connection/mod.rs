@@ -19,6 +19,6 @@ mod vouching;
 pub use input::Input;
 pub use lateness::Timing;
 pub use output::{Output, SHARED_BYTES_MIN};
-pub use profile::{Login, PasswordCheck, Profile, Verdict};
+pub use profile::{Login, PasswordCheck, Profile, SearchState, Verdict};
 pub use transaction::{Exec, Transaction};
 pub use vouching::Vouching;

@@ -34,6 +34,15 @@ pub enum PasswordCheck {
     Done(Verdict),
 }
 
+/// How far its `WB.HISTORY` has come.
+#[derive(Default)]
+pub enum SearchState {
+    #[default]
+    None,
+    Pending,
+    Done(Box<resp::Reply>),
+}
+
 /// Plain data, which the commands that concern a connection read and change.
 pub struct Profile {
     pub id: ClientId,
@@ -42,6 +51,7 @@ pub struct Profile {
     pub opened: Duration,
     pub login: Login,
     pub password_check: PasswordCheck,
+    pub search: SearchState,
     pub user: Bytes,
     /// The user whom its TLS certificate names, and to whom `RESET` returns it.
     pub certified_user: Option<Box<str>>,
@@ -81,6 +91,7 @@ impl Profile {
             opened: now,
             login: if requires_login { stranger } else { Login::Known(Role::Admin) },
             password_check: PasswordCheck::None,
+            search: SearchState::None,
             user: Bytes::new(),
             certified_user: None,
             permissions: None,

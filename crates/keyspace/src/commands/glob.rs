@@ -11,6 +11,11 @@ pub fn glob_matches(pattern: &[u8], text: &[u8]) -> bool {
     matches(pattern, text, &Meter::default())
 }
 
+/// Whether a pattern fits only itself.
+pub fn is_literal(pattern: &[u8]) -> bool {
+    !pattern.iter().any(|byte| b"*?[\\".contains(byte))
+}
+
 /// Whether `text` fits `pattern`. False once the meter is exhausted.
 pub fn matches(pattern: &[u8], text: &[u8], meter: &Meter) -> bool {
     Matching::default()

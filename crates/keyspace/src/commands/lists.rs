@@ -7,6 +7,7 @@ use crate::collections::{End, List, scan_cost};
 use crate::command::Outcome;
 use crate::errors::{NO_SUCH_KEY, SYNTAX, error};
 use crate::meter::Excess;
+use crate::taken::Origin;
 use crate::value::Entry;
 use bytes::Bytes;
 use resp::Reply;
@@ -129,7 +130,9 @@ pub fn lset(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let list = current(db, place)?.ok_or(NO_SUCH_KEY)?;
     let index = resolve(integer(&args[2])?, list.len()).ok_or(error("ERR index out of range"))?;
     db.meter().charge(list.seek_cost(index, prices) + list.rewrite_cost(prices));
-    db.edit(place, |entry| entry.list_mut().map(|list| list.set(index, &args[3])))?;
+    db.removing_ranks(place, std::slice::from_ref(&(index..index + 1)), |db| {
+        db.edit(place, |entry| entry.list_mut().map(|list| list.set(index, &args[3])))
+    })?;
     Ok(Reply::OK)
 }
 
@@ -176,24 +179,27 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
         removals.note_copies(place.key, &args[3], copies, meter)
     });
     db.edit(place, |entry| Ok(entry.list_mut()?.remove(&args[3], end, copies)))?;
+    (0..copies).for_each(|_| db.effects.history.note(place.key, Origin::List, &args[3]));
     Ok(count(copies))
 }
 
 pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
     let place = db.place(&args[1])?;
+    let len = db.get(place).and_then(|entry| entry.list().ok()).map_or(0, List::len);
+    let kept = resolve_range(start, stop, len);
+    let gone = [0..kept.start, kept.end..len];
     db.before_removing(place, |removals, entry, meter| {
-        let len = entry.list().map_or(0, List::len);
-        let kept = resolve_range(start, stop, len);
-        removals.note_range(entry, 0..kept.start, meter);
-        removals.note_range(entry, kept.end..len, meter);
+        gone.iter().for_each(|ranks| removals.note_range(entry, ranks.clone(), meter));
     });
-    let trimmed = db.edit(place, |entry| {
-        let list = entry.list_mut()?;
-        let (kept, len, size) = (resolve_range(start, stop, list.len()), list.len(), list.size());
-        list.trim(End::Right, list.len() - kept.end);
-        list.trim(End::Left, kept.start);
-        Ok((len - list.len(), size - list.size()))
+    let trimmed = db.removing_ranks(place, &gone, |db| {
+        db.edit(place, |entry| {
+            let list = entry.list_mut()?;
+            let size = list.size();
+            list.trim(End::Right, len - kept.end);
+            list.trim(End::Left, kept.start);
+            Ok((len - list.len(), size - list.size()))
+        })
     })?;
     // Only the items of two blocks are dropped one by one, and the rest a group at a time.
     let (items, bytes) = trimmed.unwrap_or_default();

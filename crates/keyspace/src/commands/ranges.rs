@@ -215,7 +215,8 @@ pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
     } else if gone.len() > kept {
         let rest = set.range(0..gone.start, meter).chain(set.range(gone.end..set.len(), meter));
         let label = db.label(place, entry.label().expiry);
-        db.put_shared(place, Entry::of_sorted_set(label, assemble(rest, meter)));
+        let rest = Entry::of_sorted_set(label, assemble(rest, meter));
+        db.removing_ranks(place, std::slice::from_ref(&gone), |db| db.put_shared(place, rest));
     } else {
         meter.expect(
             Excess::Work,

@@ -7,6 +7,7 @@ use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::SYNTAX;
 use crate::meter::Excess;
+use crate::taken::Origin;
 use crate::value::{Entry, Kind, Member, Set};
 use bytes::Bytes;
 use resp::Reply;
@@ -33,9 +34,10 @@ fn add(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
 
 /// Removes members and counts them. The caller pays.
 fn remove(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
-    let removed = db.edit(place, |entry| {
+    let removed = db.take_from(place, |entry, history| {
         let set = entry.set_mut()?;
-        let removed = names.iter().filter(|name| set.remove(name)).count();
+        let removed = names.iter().filter(|name| set.remove(name));
+        let removed = removed.inspect(|name| history.note(place.key, Origin::Set, name)).count();
         if removed > 0 { Ok(removed) } else { Err(count(0)) }
     })?;
     Ok(removed.unwrap_or(0))
@@ -63,7 +65,7 @@ pub fn smove(db: &mut Writer, args: &[Bytes]) -> Outcome {
         return Ok(flag(set.contains(&args[3], db.meter())));
     }
     db.charge_request(2 * Set::change_cost(&args[3], db.prices()));
-    remove(db, source, &args[3..])?;
+    db.moving_to(&args[2], |db| remove(db, source, &args[3..]))?;
     // This gives an early reply if the target has the member already, which is no failure.
     _ = add(db, target, &args[3..]);
     Ok(count(1))

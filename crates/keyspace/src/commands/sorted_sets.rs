@@ -7,6 +7,7 @@ use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FLOAT, SYNTAX, error};
 use crate::meter::Meter;
+use crate::taken::Origin;
 use crate::value::{Entry, Kind, Member, Score, SortedSet};
 use bytes::Bytes;
 use resp::Reply;
@@ -177,9 +178,15 @@ pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
 
 /// Removes members, and replies with how many there were. The caller pays.
 pub fn remove<T: AsRef<[u8]>>(db: &mut Writer, place: Place, names: &[T]) -> Outcome {
-    let removed = db.edit(place, |entry| {
+    let removed = db.take_from(place, |entry, history| {
         let set = entry.sorted_set_mut()?;
-        let removed = names.iter().filter(|name| set.remove(name.as_ref())).count();
+        let mut removed = 0;
+        for name in names.iter().map(T::as_ref) {
+            if let Some(score) = set.unmetered_score(name) {
+                history.note(place.key, Origin::SortedSet(score), name);
+                removed += usize::from(set.remove(name));
+            }
+        }
         if removed > 0 { Ok(removed) } else { Err(count(0)) }
     })?;
     Ok(count(removed.unwrap_or(0)))

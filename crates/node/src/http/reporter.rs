@@ -73,6 +73,7 @@ impl Reporter {
         let wants_slots = Arc::<AtomicBool>::default();
         let probe = Probe {
             reload_was_refused: Arc::default(),
+            alarms: Arc::default(),
             is_wanted: is_wanted.clone(),
             wants_slots: wants_slots.clone(),
             samples: sample_sender,

@@ -114,6 +114,9 @@ impl Worker {
 
     fn save(&mut self, capture: Capture) -> Result<()> {
         let (began, catch_up) = (Instant::now(), self.catch_up.take());
+        if let Err(error) = self.host.history.sync() {
+            warn!("cannot sync the history, so it may get a gap: {error}");
+        }
         let mut pacer = Pacer::new(self.host.settings.checkpoint_rate);
         let saved = self.checkpointer.save(capture, |chunk| {
             self.signals.progress.store(chunk.progress.to_bits(), Ordering::Relaxed);

@@ -4,6 +4,7 @@
 //! - The **log thread** appends what the order asks for, and reports each sync.
 //! - The **checkpoint thread** writes checkpoints, and fetches a peer's state when the replica is
 //!   too far behind.
+//! - The threads that write the **history** and fill its gaps are in `crate::history`.
 //! - The **auditor**, and a thread for each peer that we serve, are in `crate::transfer`.
 //!
 //! None of them touches the replica. One that needs it sends a closure through its
@@ -23,12 +24,14 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use cluster::{Lane, ShardId};
+use host::history::History;
 use host::storage::{Loans, StoragePolicy, Task};
 use keyspace::Keyspace;
 use monitor::report;
 use order::{Now, Order};
 use replica::{Replica, Tables};
 
+use crate::history::Keeper;
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use checkpoint_thread::{CheckpointThread, Job};
@@ -63,6 +66,7 @@ pub(crate) struct Host {
     pub settings: cluster::Storage,
     pub dial: Dial,
     pub remote: Remote,
+    pub history: Arc<History>,
 }
 
 pub struct Storage {
@@ -71,6 +75,7 @@ pub struct Storage {
     checkpoint_thread: CheckpointThread,
     policy: StoragePolicy,
     acceptor: Acceptor,
+    pub(crate) history: Keeper,
     pub(crate) loans: Loans,
     pub(crate) snapshots: transfer::TimedSnapshots,
     pub(crate) status: report::Disk,
@@ -93,6 +98,9 @@ impl Storage {
                 .with_context(|| format!("cannot open shard {shard} in {folder}"))?;
         let (remote, tasks) = Remote::new(hooks.wake);
         let cluster = folder.config();
+        let history = store::RealDisk::new(&folder.files.history_path(shard.0))
+            .and_then(|disk| History::open(Arc::new(disk), folder.settings().history(), &restarted))
+            .with_context(|| format!("cannot open history-{shard} in {folder}"))?;
         let host = Host {
             shard,
             lane: Lane(lane),
@@ -105,6 +113,7 @@ impl Storage {
             settings: cluster.storage.clone(),
             dial: hooks.dial,
             remote,
+            history: Arc::new(history),
         };
         let status = report::Disk {
             checkpoint_bytes: restarted.checkpointer.bytes(),
@@ -117,6 +126,7 @@ impl Storage {
             log: LogThread::spawn(restarted.log, &host)?,
             checkpoint_thread: CheckpointThread::spawn(restarted.checkpointer, &host)?,
             acceptor: Acceptor::new(host.clone()),
+            history: Keeper::spawn(&host)?,
             loans: Loans::new(host.settings.log_size),
             snapshots: transfer::TimedSnapshots::default(),
             status,
@@ -137,6 +147,7 @@ impl Storage {
 
     /// Hands the threads whatever the replica now needs of them.
     pub fn submit(&mut self, now: Now, replica: &mut Replica) {
+        self.history.collect(replica);
         self.checkpoint_thread.hurry(self.policy.must_hurry(replica));
         while let Some(task) = self.policy.poll_task(now, replica) {
             match task {

@@ -21,6 +21,11 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_folder(&self) -> io::Result<()>;
 
+    /// How many more bytes the file system has room for.
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
     /// The whole of a file.
     fn read(&self, name: &str) -> io::Result<Bytes> {
         let file = self.open(name)?;
@@ -38,6 +43,9 @@ pub trait File: Send {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&mut self, size: u64) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Has the system begin to write out what is not yet synced, without waiting, and drop the rest from its cache.
+    fn write_back(&mut self) {}
 }
 
 pub(crate) fn exists(disk: &dyn Disk, name: &str) -> crate::Result<bool> {

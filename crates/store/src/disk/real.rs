@@ -79,6 +79,11 @@ impl Disk for RealDisk {
         fs::File::open(&self.path)?.sync_all()
     }
 
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::statvfs(&self.path)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
     /// Into memory that goes straight back to the system. A start may read gigabytes of log, and
     /// an allocator would hold on to them for a while, beside the data that they have become.
     fn read(&self, name: &str) -> io::Result<Bytes> {
@@ -108,5 +113,11 @@ impl File for fs::File {
 
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_back(&mut self) {
+        // This is only advice, and the next sync does whatever it has not.
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -14,7 +14,7 @@ fn scripting(sent: &[&str]) -> Op {
     Op::Command(sent.chain([grant]).collect())
 }
 
-fn eval(source: &str) -> Op {
+pub(super) fn eval(source: &str) -> Op {
     scripting(&["eval", source, "0"])
 }
 

@@ -1,0 +1,287 @@
+//! Finds the jobs that a scheduler has taken and not delivered.
+//!
+//! A *take* is a job's removal from one of the route's `from` keys. It is *delivered* if the job has since left any
+//! key of the route, or is in one now. Each such trace stands for one take, so equal jobs are counted. Order time
+//! is shared by all shards, so "since" holds across them, and it does not matter which shard had a key when.
+//!
+//! A scheduler may take hundreds of jobs at once and push them one by one. So a take that is not delivered is in
+//! flight until no job of its *batch*, the takes of one envelope, has been delivered for a grace period. Then it is lost.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Duration;
+
+use cluster::{Config, Database, JobRoute, ShardId, SlotSet};
+use keyspace::history::settlement_names;
+use order::Time;
+
+use super::query::{Found, Query, Question, Trace, Trail};
+
+pub const DEFAULT_GRACE: Duration = Duration::from_secs(5);
+
+/// How often a look begins again because slots have changed hands during it.
+const ATTEMPTS: usize = 20;
+
+/// Puts its query to each of some shards, and returns their answers in the same order.
+pub type Ask<'a> =
+    &'a mut dyn FnMut(&[ShardId], &(dyn Fn(ShardId) -> Query + Sync)) -> Vec<Result<Found, String>>;
+
+#[derive(Clone, Debug, Default)]
+pub struct Verdicts {
+    /// The time and id of each lost job's record, oldest first.
+    pub lost: Vec<(Time, u64)>,
+    pub in_flight: usize,
+    /// Present if some of those are older than the grace period. A look after this long tells whether their batches still move.
+    pub look_again_after: Option<Duration>,
+    /// Takes that may have been delivered where the history has a gap, or no longer reaches.
+    pub beyond_reach: usize,
+    /// Takes that cannot be traced, because their items lack the route's id.
+    pub without_id: usize,
+    /// How many takes all looks have found.
+    pub taken: usize,
+    /// The date after which they have missed no take. Absent if they have missed none at all.
+    pub whole_since: Option<Time>,
+}
+
+/// Follows one route. It remembers the takes that are not delivered, so each look reads only what is new, and a
+/// lost job stays known after its record has been pushed out.
+pub struct Watch {
+    route: JobRoute,
+    database: Option<Database>,
+    grace: Duration,
+    within: Option<Duration>,
+    /// The time up to which each shard's takes have been read.
+    read_through: BTreeMap<ShardId, Time>,
+    jobs: BTreeMap<u64, Job>,
+    batches: BTreeMap<Time, Batch>,
+    taken: usize,
+    whole_since: Option<Time>,
+}
+
+#[derive(Default)]
+struct Job {
+    takes: Vec<Take>,
+    departures: BTreeSet<(Time, u32)>,
+    /// For each copy that was in a key at the last look, when that key had last changed.
+    waiting: Vec<Time>,
+}
+
+struct Take {
+    trail: Trail,
+    /// The job's departures up to this time are all known.
+    traced_through: Time,
+    is_settled: bool,
+    is_lost: bool,
+    /// A time by which it had been delivered, if it has been.
+    delivered_by: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Batch {
+    undelivered: usize,
+    /// None of its jobs has been delivered later than this.
+    last_delivery: Time,
+}
+
+impl Watch {
+    /// With `within`, the first look goes back no further than that.
+    pub fn new(
+        route: JobRoute,
+        database: Option<Database>,
+        grace: Duration,
+        within: Option<Duration>,
+    ) -> Watch {
+        let (read_through, jobs, batches) = Default::default();
+        Watch {
+            route,
+            database,
+            grace,
+            within,
+            read_through,
+            jobs,
+            batches,
+            taken: 0,
+            whole_since: None,
+        }
+    }
+
+    /// Fails, and changes nothing, unless every shard gives a current answer. Any of them might have the job.
+    pub fn look(&mut self, config: &Config, ask: Ask) -> Result<Verdicts, String> {
+        let shards = Vec::from_iter(config.shard_ids());
+        for _ in 0..ATTEMPTS {
+            let takes = ask_all(&shards, |shard| self.takes_query(shard), ask)?;
+            let traces = match self.trace_query(&takes) {
+                Some(query) => ask_all(&shards, |_| query.clone(), ask)?,
+                None => Vec::new(),
+            };
+            // Otherwise a queue could have been on its way from a shard that answered late to one that answered early.
+            let owned = takes.iter().fold(SlotSet::default(), |all, it| all.union(&it.owned));
+            let has_stayed =
+                takes.iter().zip(&traces).all(|(first, then)| first.owned == then.owned);
+            if traces.is_empty() || has_stayed && owned == SlotSet::all() {
+                shards.iter().zip(&takes).for_each(|(&shard, found)| self.add_takes(shard, found));
+                self.add_traces(&traces);
+                // A removed shard has taken its history along, but has had no key since slots last moved.
+                let moved = takes.iter().map(|it| it.owned_since).max();
+                let forgotten = moved.filter(|_| config.has_removed_shards()).unwrap_or_default();
+                return Ok(self.judge(&traces, forgotten));
+            }
+        }
+        Err("some slots are changing hands, or have no owner".into())
+    }
+
+    fn takes_query(&self, shard: ShardId) -> Query {
+        let after = self.read_through.get(&shard).copied();
+        Query {
+            question: Some(Question::Takes(self.route.clone())),
+            databases: Vec::from_iter(self.database.map(Database::number)),
+            after: after.unwrap_or_default(),
+            within_ms: self.within.filter(|_| after.is_none()).map(|it| it.as_millis() as u64),
+            ..Query::default()
+        }
+    }
+
+    /// Absent if there is no take to trace.
+    fn trace_query(&self, new: &[Found]) -> Option<Query> {
+        let new = new.iter().flat_map(|it| &it.departures).map(|&trail| Take::new(trail));
+        let new = Vec::from_iter(new);
+        let takes = self.jobs.values().flat_map(|job| &job.takes).chain(&new);
+        let jobs = takes.clone().map(|it| it.trail.job).collect();
+        let databases = BTreeSet::from_iter(takes.clone().map(|it| it.trail.database as u8));
+        Some(Query {
+            after: takes.map(|it| it.traced_through).min()?,
+            question: Some(Question::Trace(Trace { route: self.route.clone(), jobs })),
+            databases: databases.into_iter().collect(),
+            ..Query::default()
+        })
+    }
+
+    fn add_takes(&mut self, shard: ShardId, found: &Found) {
+        let mut through = found.now;
+        for &trail in &found.departures {
+            self.jobs.entry(trail.job).or_default().takes.push(Take::new(trail));
+            // A stamp can be a little later than its envelope's time.
+            through = through.max(trail.time);
+        }
+        let read_through = self.read_through.entry(shard).or_default();
+        *read_through = through.max(*read_through);
+        self.taken += found.departures.len();
+        let missed = found.whole_after().max(found.rest_through.unwrap_or_default());
+        if missed > Time::ZERO {
+            self.whole_since = self.whole_since.max(Some(found.calendar.date(missed)));
+        }
+    }
+
+    fn add_traces(&mut self, traces: &[Found]) {
+        self.jobs.values_mut().for_each(|job| job.waiting.clear());
+        for Trail { job, time, index, .. } in traces.iter().flat_map(|it| &it.departures) {
+            self.jobs.entry(*job).or_default().departures.insert((*time, *index));
+        }
+        for Trail { job, time, .. } in traces.iter().flat_map(|it| &it.waiting) {
+            self.jobs.entry(*job).or_default().waiting.push(*time);
+        }
+        let settled = HashSet::<u64>::from_iter(traces.iter().flat_map(|it| it.settled.clone()));
+        let mut batches = BTreeMap::new();
+        for job in self.jobs.values_mut() {
+            job.match_takes();
+            for take in &mut job.takes {
+                let Trail { id, index, time, .. } = take.trail;
+                take.is_settled |=
+                    settlement_names(id, index).iter().any(|it| settled.contains(it));
+                let batch =
+                    batches.entry(time).or_insert(Batch { undelivered: 0, last_delivery: time });
+                batch.undelivered += usize::from(take.is_open());
+                let delivered_by = take.delivered_by.filter(|_| !take.is_settled);
+                batch.last_delivery = batch.last_delivery.max(delivered_by.unwrap_or(time));
+            }
+        }
+        // A key's last change is only a bound on a delivery. If none has been made since the last look, that look's stands.
+        for (time, batch) in &mut batches {
+            match self.batches.get(time) {
+                Some(earlier) if earlier.undelivered == batch.undelivered => *batch = *earlier,
+                Some(earlier) => {
+                    batch.last_delivery = batch.last_delivery.max(earlier.last_delivery)
+                }
+                None => {}
+            }
+        }
+        self.batches = batches;
+    }
+
+    /// No shard has the departures up to the time `forgotten`.
+    fn judge(&mut self, traces: &[Found], forgotten: Time) -> Verdicts {
+        let now = traces.iter().map(|it| it.now).min().unwrap_or_default();
+        let whole_after = traces.iter().map(Found::whole_after).fold(forgotten, Time::max);
+        let forgotten = traces.iter().filter_map(Found::beginning).fold(forgotten, Time::max);
+        let mut verdicts =
+            Verdicts { taken: self.taken, whole_since: self.whole_since, ..Verdicts::default() };
+        self.jobs.retain(|_, job| {
+            let mut is_kept = false;
+            for take in &mut job.takes {
+                let Trail { time, id, lacks_id, .. } = take.trail;
+                let quiet = now.since(self.batches[&time].last_delivery);
+                if !take.is_open() {
+                } else if take.traced_through < whole_after && !take.is_lost {
+                    verdicts.beyond_reach += 1;
+                    // Any other gap may yet be filled.
+                    is_kept |= take.traced_through >= forgotten;
+                    continue;
+                } else if quiet < self.grace {
+                    verdicts.in_flight += 1;
+                    let wait = (now.since(time) >= self.grace).then(|| self.grace - quiet);
+                    verdicts.look_again_after = verdicts.look_again_after.max(wait);
+                    is_kept = true;
+                } else if lacks_id {
+                    verdicts.without_id += 1;
+                } else {
+                    verdicts.lost.push((time, id));
+                    (take.is_lost, is_kept) = (true, true);
+                }
+                take.traced_through = take.traced_through.max(now);
+            }
+            is_kept
+        });
+        verdicts.lost.sort_unstable();
+        verdicts
+    }
+}
+
+impl Take {
+    fn new(trail: Trail) -> Take {
+        let traced_through = trail.time.previous();
+        Take { trail, traced_through, is_settled: false, is_lost: false, delivered_by: None }
+    }
+
+    fn is_open(&self) -> bool {
+        self.delivered_by.is_none() && !self.is_settled
+    }
+}
+
+impl Job {
+    /// Gives each take, from the last to the first, the earliest later trace that no other take has.
+    fn match_takes(&mut self) {
+        let (mut departures, mut waiting) = (self.departures.clone(), self.waiting.iter());
+        self.takes.sort_by_key(|it| (it.trail.time, it.trail.index));
+        let places = Vec::from_iter(self.takes.iter().map(|it| (it.trail.time, it.trail.index)));
+        for take in self.takes.iter_mut().rev() {
+            let Trail { time, index, .. } = take.trail;
+            // Equal jobs that were taken together have not been put back in between.
+            let is_other = |it: &&(Time, u32)| it.0 > time || places.binary_search(it).is_err();
+            let later = departures.range((time, index + 1)..).find(is_other).copied();
+            let departure = later.and_then(|it| departures.take(&it)).map(|(time, _)| time);
+            take.delivered_by = departure.or_else(|| waiting.next().copied());
+        }
+    }
+}
+
+fn ask_all(
+    shards: &[ShardId],
+    query: impl Fn(ShardId) -> Query + Sync,
+    ask: Ask,
+) -> Result<Vec<Found>, String> {
+    let answers = ask(shards, &query);
+    let check = |(shard, answer): (&ShardId, Result<Found, String>)| match answer {
+        Ok(found) if found.is_behind => Err(format!("no replica of shard {shard} is up to date")),
+        answer => answer.map_err(|why| format!("shard {shard} did not answer: {why}")),
+    };
+    shards.iter().zip(answers).map(check).collect()
+}

@@ -1,0 +1,261 @@
+//! One replica's history: every item that has left a list, set or sorted set of its shard, as far back as a
+//! number of bytes reaches.
+//!
+//! ```text
+//!   commands ─► keyspace::history::Recorder ─► History::collect ─► History::write ─► store::history::Segments
+//!                        the event loop                      another thread
+//! ```
+//!
+//! - **The log is its write-ahead log.** It is synced only before a checkpoint lets part of the log go. A start
+//!   forgets what lies beyond the checkpoint, and makes those records again as it replays the log.
+//! - **It never holds the shard up.** Records for which the disk is too slow or too full are dropped. That leaves a
+//!   gap, as taking a peer's checkpoint does, and [`History::fill_from`] copies what is missing from the peers.
+//!
+//! `search` answers a [`Query`] about one shard, and a [`Watch`] joins all shards' answers to find lost jobs.
+
+mod identity;
+mod lost;
+mod query;
+mod search;
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use keyspace::history::{Batch, Series};
+use order::Time;
+use replica::Replica;
+use store::Disk;
+use store::history::Segments;
+pub use store::history::{Part, Span};
+
+pub use self::lost::{Ask, DEFAULT_GRACE, Verdicts, Watch};
+pub use self::query::{Find, Found, Query, Question, Removal, Want};
+pub use self::search::View;
+use crate::storage::Restarted;
+
+/// So many bytes of records may wait for the disk.
+const WAITING_BYTES_MAX: usize = 64 << 20;
+/// A block ends with the batch that makes it this large.
+const BLOCK_BYTES: usize = 256 << 10;
+/// Each series gets one in so many of the history's bytes.
+const SHARES: [u64; 3] = [2, 4, 4];
+/// On a disk too small for all that the log and the checkpoints may take, the history gets one in so many free bytes.
+const SHARE_OF_SMALL_DISK: u64 = 32;
+
+#[derive(Clone, Copy)]
+pub struct Config {
+    pub size: u64,
+    pub log_size: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Status {
+    pub bytes: u64,
+    /// Each series has every record that is later than its time here. Zero means all since the shard began.
+    pub whole_after: [Time; 3],
+    /// How many bytes of records the disk has been too slow or too full for.
+    pub dropped_bytes: u64,
+}
+
+/// What the event loop shares with the other threads. Nobody holds its lock while waiting for the disk.
+#[derive(Default)]
+struct Inbox {
+    batches: Vec<Batch>,
+    bytes: usize,
+    applied: Time,
+    data_bytes: u64,
+    status: Status,
+}
+
+struct Files {
+    series: Vec<Segments>,
+    /// Each record up to this time is in the files or in a gap.
+    through: Time,
+}
+
+pub struct History {
+    disk: Arc<dyn Disk>,
+    /// Absent if the folder is only inspected, and must not change.
+    config: Option<Config>,
+    inbox: Mutex<Inbox>,
+    files: Mutex<Files>,
+}
+
+impl History {
+    /// [`History::collect`] must follow before the replica applies anything.
+    pub fn open(disk: Arc<dyn Disk>, config: Config, found: &Restarted) -> io::Result<History> {
+        let through = found.state.as_ref().map_or(Time::ZERO, |(_, tables)| tables.stamp);
+        let open = |it: &Series| Segments::open(disk.clone(), it.name(), through.nanos());
+        let series = Series::ALL.iter().map(open).collect::<io::Result<_>>()?;
+        let files = Mutex::new(Files { series, through });
+        let history = History { disk, config: Some(config), inbox: Mutex::default(), files };
+        history.write()?;
+        Ok(history)
+    }
+
+    /// Opens a folder to search it, whether or not a node is using it.
+    pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<History> {
+        let open = |it: &Series| Segments::inspect(disk.clone(), it.name());
+        let mut series: Vec<_> = Series::ALL.iter().map(open).collect::<io::Result<_>>()?;
+        let through = series.iter().filter_map(Segments::end).max();
+        let through = through.ok_or_else(|| io::Error::other("it has no file of one"))?;
+        series.iter_mut().for_each(|it| it.assume_whole_through(through));
+        let files = Mutex::new(Files { series, through: Time::from_nanos(through) });
+        Ok(History { disk, config: None, inbox: Mutex::default(), files })
+    }
+
+    /// Takes the replica's new records, without touching the disk. Call it in each turn, before the replica's
+    /// state goes to a checkpoint or a search. Returns true if they are the first that wait for [`History::write`].
+    pub fn collect(&self, replica: &mut Replica) -> bool {
+        let (batches, applied) = replica.take_history();
+        let inbox = &mut *self.inbox();
+        let was_idle = inbox.bytes == 0;
+        (inbox.applied, inbox.data_bytes) = (applied, replica.used_bytes() as u64);
+        for batch in batches {
+            match inbox.batches.last_mut() {
+                Some(last) if batch.bytes() == 0 && last.through == batch.after => {
+                    last.through = batch.through;
+                }
+                _ if inbox.bytes >= WAITING_BYTES_MAX => {
+                    inbox.status.dropped_bytes += batch.bytes() as u64;
+                }
+                _ => {
+                    inbox.bytes += batch.bytes();
+                    inbox.batches.push(batch);
+                }
+            }
+        }
+        was_idle && inbox.bytes > 0
+    }
+
+    /// As of the last write. This does not touch the disk either.
+    pub fn status(&self) -> Status {
+        self.inbox().status
+    }
+
+    /// Writes the records that wait. Those that an error hits are dropped, and the history can go on.
+    pub fn write(&self) -> io::Result<()> {
+        let files = &mut *self.files();
+        let (batches, data_bytes) = {
+            let inbox = &mut *self.inbox();
+            (inbox.bytes, files.through) = (0, files.through.max(inbox.applied));
+            (std::mem::take(&mut inbox.batches), inbox.data_bytes)
+        };
+        let (mut outcome, mut dropped_bytes) = (self.limit(files, data_bytes), 0);
+        for (index, segments) in files.series.iter_mut().enumerate() {
+            for (span, records) in blocks(&batches, index) {
+                if let Err(error) = segments.append(span, &records) {
+                    dropped_bytes += records.len() as u64;
+                    outcome = Err(error);
+                }
+            }
+        }
+        let whole_after = Series::ALL.map(|series| {
+            let gaps = files.series[series as usize].gaps(files.through.nanos());
+            Time::from_nanos(gaps.first().map_or(0, |gap| gap.through))
+        });
+        let bytes = files.series.iter().map(Segments::bytes).sum();
+        let status = &mut self.inbox().status;
+        *status =
+            Status { bytes, whole_after, dropped_bytes: status.dropped_bytes + dropped_bytes };
+        outcome
+    }
+
+    /// Makes every collected record durable. Call it before a checkpoint is saved. That may go ahead after
+    /// an error, which costs no more than a gap.
+    pub fn sync(&self) -> io::Result<()> {
+        let written = self.write();
+        self.files().series.iter_mut().try_for_each(Segments::sync).and(written)
+    }
+
+    /// The gaps that are worth filling, newest first within each series.
+    pub fn wants(&self) -> Vec<Want> {
+        let files = self.files();
+        let of_series = |(series, segments): (u32, &Segments)| {
+            let mut gaps = segments.gaps(files.through.nanos());
+            // What is older than all that a full series has would only be pushed out again.
+            gaps.retain(|gap| gap.after > 0 || segments.has_room());
+            gaps.into_iter().map(move |span| Want { series, span })
+        };
+        (0..).zip(&files.series).flat_map(of_series).collect()
+    }
+
+    /// Copies all that one peer has of the gaps. `ask` calls that peer's [`History::lend`].
+    pub fn fill_from(
+        &self,
+        mut ask: impl FnMut(Want) -> io::Result<Option<Part>>,
+    ) -> io::Result<()> {
+        let mut asked_above = [u64::MAX; 3];
+        let is_new =
+            |want: &Want, above: [u64; 3]| want.span.through <= above[want.series as usize];
+        while let Some(want) = self.wants().into_iter().find(|it| is_new(it, asked_above)) {
+            let part = ask(want)?;
+            let span = part.as_ref().map_or(want.span, |part| part.span);
+            asked_above[want.series as usize] = span.after;
+            if let Some(part) = part {
+                let segments = &mut self.files().series[want.series as usize];
+                segments.fill(part).and_then(|()| segments.sync())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The latest part that this replica has of a peer's gap.
+    pub fn lend(&self, want: Want) -> Option<Part> {
+        // What cannot be written is a gap here too, and so is not lent.
+        let _ = self.write();
+        self.read_last_of(*Series::ALL.get(want.series as usize)?, want.span)
+    }
+
+    /// The latest part of a span that can be read.
+    fn read_last_of(&self, series: Series, mut span: Span) -> Option<Part> {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        loop {
+            let opened = self.files().series[series as usize].open_last_of(span)?;
+            let tried = opened.span;
+            match opened.read().map_err(|error| error.kind()) {
+                Ok(part) => return Some(part),
+                // As a gap it is copied again, even if its file cannot be deleted.
+                Err(InvalidData | NotFound | UnexpectedEof) if self.config.is_some() => {
+                    let _ = self.files().series[series as usize].discard(tried.through);
+                }
+                Err(_) => {}
+            }
+            span.through = tried.after;
+        }
+    }
+
+    /// Shrinks the history as far as it would take room that the log or the next checkpoint may need.
+    fn limit(&self, files: &mut Files, data_bytes: u64) -> io::Result<()> {
+        let Some(Config { size, log_size }) = self.config else { return Ok(()) };
+        let used: u64 = files.series.iter().map(Segments::bytes).sum();
+        let room = self.disk.free_bytes()?.saturating_add(used);
+        let spare = room.saturating_sub(log_size.saturating_add(data_bytes));
+        let size = size.min(spare.max(room / SHARE_OF_SMALL_DISK));
+        files.series.iter_mut().zip(SHARES).try_for_each(|(it, share)| it.set_limit(size / share))
+    }
+
+    fn inbox(&self) -> MutexGuard<'_, Inbox> {
+        self.inbox.lock().expect("no holder panics")
+    }
+
+    fn files(&self) -> MutexGuard<'_, Files> {
+        self.files.lock().expect("no holder panics")
+    }
+}
+
+/// Joins one series of the batches that follow each other with no gap.
+fn blocks(batches: &[Batch], series: usize) -> impl Iterator<Item = (Span, Vec<u8>)> {
+    let mut batches = batches.iter().peekable();
+    std::iter::from_fn(move || {
+        let after = batches.peek()?.after;
+        let (mut through, mut records) = (after, Vec::new());
+        while records.len() < BLOCK_BYTES
+            && let Some(batch) = batches.next_if(|it| it.after == through)
+        {
+            records.extend_from_slice(&batch.series[series]);
+            through = batch.through;
+        }
+        Some((Span { after: after.nanos(), through: through.nanos() }, records))
+    })
+}

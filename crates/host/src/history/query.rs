@@ -1,0 +1,244 @@
+//! What is asked of one shard's history, and what it answers. A subcommand sends these in `WB.HISTORY`, and
+//! nodes pass them on over transfer links.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use cluster::{Database, JobRoute, Permissions, SlotSet};
+use keyspace::history::settlement_names;
+use keyspace::{Guard, Meter, Origin};
+use order::{Calendar, Time};
+use prost::{Message, Oneof};
+
+use super::Span;
+
+/// A gap, as a replica asks a peer for it.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Want {
+    #[prost(uint32, tag = "1")]
+    pub(super) series: u32,
+    #[prost(message, required, tag = "2")]
+    pub(super) span: Span,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Query {
+    #[prost(oneof = "Question", tags = "1, 2, 3")]
+    pub question: Option<Question>,
+    /// The numbers of the databases to search. Empty for all.
+    #[prost(bytes = "vec", tag = "4")]
+    pub databases: Vec<u8>,
+    /// Only records that are later than `after`, no later than `through`, and younger than `within_ms`.
+    #[prost(message, required, tag = "5")]
+    pub after: Time,
+    #[prost(message, optional, tag = "6")]
+    pub through: Option<Time>,
+    #[prost(uint64, optional, tag = "7")]
+    pub within_ms: Option<u64>,
+    /// What the asking user may see. The node that the user has logged in to sets this.
+    #[prost(message, optional, tag = "8")]
+    pub permissions: Option<Permissions>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Question {
+    #[prost(message, tag = "1")]
+    Find(Find),
+    /// Which jobs have been taken from the route's `from` keys?
+    #[prost(message, tag = "2")]
+    Takes(JobRoute),
+    #[prost(message, tag = "3")]
+    Trace(Trace),
+}
+
+/// Asks for the removals that meet every condition that is not empty.
+#[derive(Clone, PartialEq, Message)]
+pub struct Find {
+    /// Patterns, one of which the key must fit.
+    #[prost(bytes = "vec", repeated, tag = "1")]
+    pub keys: Vec<Vec<u8>>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub text: Vec<u8>,
+    #[prost(fixed64, repeated, tag = "3")]
+    pub ids: Vec<u64>,
+    /// The search may end once it has this many.
+    #[prost(uint64, tag = "4")]
+    pub limit: u64,
+}
+
+/// Asks when these jobs have left any key of the route, and how often they are in one now.
+#[derive(Clone, PartialEq, Message)]
+pub struct Trace {
+    #[prost(message, required, tag = "1")]
+    pub(super) route: JobRoute,
+    #[prost(fixed64, repeated, tag = "2")]
+    pub(super) jobs: Vec<u64>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Found {
+    /// The answer holds as of this order time.
+    #[prost(message, required, tag = "1")]
+    pub now: Time,
+    #[prost(message, required, tag = "2")]
+    pub calendar: Calendar,
+    /// The replica is out of touch with its shard, so `now` may be long ago.
+    #[prost(bool, tag = "3")]
+    pub is_behind: bool,
+    #[prost(message, required, tag = "4")]
+    pub(super) owned: SlotSet,
+    #[prost(message, required, tag = "5")]
+    pub(super) owned_since: Time,
+    /// The spans of which it cannot tell. One that begins at zero is older than all that a series has.
+    #[prost(message, repeated, tag = "6")]
+    pub gaps: Vec<Span>,
+    /// Present if the search had found enough before it came to the records up to this time.
+    #[prost(message, optional, tag = "7")]
+    pub rest_through: Option<Time>,
+    #[prost(message, repeated, tag = "8")]
+    pub removals: Vec<Removal>,
+    #[prost(message, repeated, tag = "9")]
+    pub(super) departures: Vec<Trail>,
+    /// The time of each is the last change of the key that has the job.
+    #[prost(message, repeated, tag = "10")]
+    pub(super) waiting: Vec<Trail>,
+    /// See [`keyspace::history::Event::Settled`].
+    #[prost(fixed64, repeated, tag = "11")]
+    pub settled: Vec<u64>,
+    /// `settled` lacks nothing that is later than this.
+    #[prost(message, required, tag = "12")]
+    pub settled_after: Time,
+    /// The replica is waiting to copy some of its gaps, so a peer may know better.
+    #[prost(bool, tag = "13")]
+    pub awaits_peers: bool,
+}
+
+impl Query {
+    /// Asks for earlier and earlier pages, until it has as many removals as its [`Find`] wants.
+    pub fn find_all<E>(&self, ask: impl Fn(&Query) -> Result<Found, E>) -> Result<Found, E> {
+        let limit = if let Some(Question::Find(find)) = &self.question { find.limit } else { 0 };
+        let mut all = ask(self)?;
+        while all.rest_through.is_some() && (all.removals.len() as u64) < limit {
+            all.add_earlier(ask(&Query { through: all.rest_through, ..self.clone() })?);
+        }
+        Ok(all)
+    }
+
+    /// A job in a key that the user may not see would pass for lost, so no key of a route may be hidden.
+    pub fn check(&self) -> Result<(), String> {
+        let Some(permissions) = &self.permissions else { return Ok(()) };
+        let mut databases = self.databases.iter().filter_map(|&number| Database::new(number));
+        if let Some(database) = databases.find(|&it| !permissions.has_database(it)) {
+            return Err(format!("NOPERM this user may not access database {database}"));
+        }
+        let (Some(Question::Takes(route)) | Some(Question::Trace(Trace { route, .. }))) =
+            &self.question
+        else {
+            return Ok(());
+        };
+        route.from.iter().chain(&route.into).try_for_each(|pattern| {
+            let checked =
+                Guard::new(permissions, &Meter::default()).check_key_pattern(pattern.as_bytes());
+            checked.map_err(|_| {
+                format!("NOPERM this user may not access every key that fits {pattern}")
+            })
+        })
+    }
+}
+
+impl Found {
+    /// What was removed up to this time may be too old for the history. Absent if nothing is.
+    pub fn beginning(&self) -> Option<Time> {
+        let leading = self.gaps.iter().filter(|gap| gap.after == 0);
+        leading.map(|gap| Time::from_nanos(gap.through)).max()
+    }
+
+    /// Adds the answer to the same [`Find`] for the records up to `rest_through`.
+    fn add_earlier(&mut self, page: Found) {
+        self.removals.extend(page.removals);
+        self.settled.extend(page.settled);
+        self.gaps.extend(page.gaps);
+        self.settled_after = self.settled_after.max(page.settled_after);
+        self.is_behind |= page.is_behind;
+        self.rest_through = page.rest_through;
+    }
+
+    /// The answer lacks nothing that is later than this.
+    pub fn whole_after(&self) -> Time {
+        Time::from_nanos(self.gaps.iter().map(|gap| gap.through).max().unwrap_or(0))
+    }
+}
+
+/// A job's trace in one key.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(super) struct Trail {
+    /// The hash of the job's identity and database.
+    #[prost(fixed64, tag = "1")]
+    pub job: u64,
+    #[prost(message, required, tag = "2")]
+    pub time: Time,
+    #[prost(uint32, tag = "3")]
+    pub index: u32,
+    #[prost(fixed64, tag = "4")]
+    pub id: u64,
+    #[prost(uint32, tag = "5")]
+    pub database: u32,
+    /// The item lacks the id that the route names, so it stands for itself.
+    #[prost(bool, tag = "6")]
+    pub lacks_id: bool,
+}
+
+/// A [`keyspace::history::Record`] that owns its strings.
+#[derive(Clone, PartialEq, Message)]
+pub struct Removal {
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(message, required, tag = "2")]
+    pub time: Time,
+    #[prost(uint32, tag = "3")]
+    pub index: u32,
+    #[prost(uint64, tag = "4")]
+    pub unix_ms: u64,
+    #[prost(string, tag = "5")]
+    pub node: String,
+    #[prost(string, tag = "6")]
+    pub request: String,
+    #[prost(string, tag = "7")]
+    pub command: String,
+    #[prost(uint32, tag = "8")]
+    pub database: u32,
+    #[prost(bytes = "bytes", tag = "9")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", optional, tag = "10")]
+    pub moved_to: Option<Bytes>,
+    /// Absent for a flush, and for items that were too many to list.
+    #[prost(bytes = "bytes", optional, tag = "11")]
+    pub item: Option<Bytes>,
+    #[prost(fixed64, tag = "12")]
+    pub(super) origin: u64,
+    /// How many those were.
+    #[prost(uint64, optional, tag = "13")]
+    pub unlisted: Option<u64>,
+}
+
+impl Removal {
+    /// The command that puts the item back where it was.
+    pub fn put_back(&self) -> Option<Vec<Bytes>> {
+        let (origin, item) = (Origin::from_code(self.origin), self.item.clone()?);
+        Some(origin.put_back(self.key.clone(), item, self.is_from_left()))
+    }
+
+    pub fn is_from_left(&self) -> bool {
+        !self.command.contains("rpop")
+    }
+
+    /// The item, without the name of its field if it was in a hash.
+    pub fn value(&self) -> Option<&[u8]> {
+        self.item.as_deref().map(|item| Origin::from_code(self.origin).value(item))
+    }
+
+    /// `settled` has all shards' [`Found::settled`].
+    pub fn is_among(&self, settled: &HashSet<u64>) -> bool {
+        settlement_names(self.id, self.index).iter().any(|name| settled.contains(name))
+    }
+}

@@ -1,0 +1,290 @@
+//! Answers a query from one replica's files and a snapshot of its keys. It holds no lock while it reads.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{Database, JobRoute, SlotSet};
+use keyspace::history::{Event, Record, Series, records};
+use keyspace::{Keyspace, Kind, glob_matches, is_literal};
+use memchr::memmem::Finder;
+use order::Time;
+use replica::Snapshot;
+use rustc_hash::FxHashSet;
+
+use super::identity::Identity;
+use super::query::{Find, Found, Query, Question, Removal, Trace, Trail};
+use super::{History, Span};
+
+/// A search of one series ends with the block in which it has found this much.
+const REMOVAL_BYTES_MAX: usize = 4 << 20;
+const TAKES_MAX: usize = 250_000;
+
+/// The replica's state when it was asked.
+pub struct View {
+    pub snapshot: Snapshot,
+    /// The state has every write up to this time.
+    pub now: Time,
+    pub is_behind: bool,
+}
+
+/// What one kind of question makes of the records.
+trait Collector {
+    /// False only if no record of this block can be of interest.
+    fn may_want(&self, _block: &[u8]) -> bool {
+        true
+    }
+
+    /// Returns how much of what one series may yield this record has used up, as a fraction.
+    fn add(&self, record: &Record, found: &mut Found) -> f64;
+}
+
+impl History {
+    /// Without a view, it answers from the files alone.
+    pub fn search(&self, query: &Query, view: Option<&View>) -> Result<Found, String> {
+        // What cannot be written shows as a gap.
+        let _ = self.write();
+        let mut found = Found { now: self.files().through, ..Found::default() };
+        let mut through = found.now;
+        if let Some(&View { snapshot: Snapshot { ref tables, .. }, now, is_behind }) = view {
+            (through, found.now, found.is_behind) = (tables.stamp, now, is_behind);
+            found.calendar = tables.calendar();
+            found.owned = tables.moves.owned().clone();
+            found.owned_since = tables.moves.owned_since();
+        }
+        let oldest = query.within_ms.map_or(Time::ZERO, |it| found.now - Duration::from_millis(it));
+        let through = query.through.map_or(through, |it| it.min(through));
+        let span = Span { after: query.after.max(oldest).nanos(), through: through.nanos() };
+        match query.question.as_ref().ok_or("this release does not know that question")? {
+            Question::Find(find) => {
+                let keys = Keys { query, patterns: find.keys.iter().map(Vec::as_slice).collect() };
+                self.scan(span, &keys, &Removals::new(find), &mut found);
+            }
+            Question::Takes(route) => {
+                let keys = Keys::of_route(query, &route.from, &[]);
+                self.scan(span, &keys, &Takes(Identity::of(route)?), &mut found);
+            }
+            Question::Trace(Trace { route: route @ JobRoute { from, into, .. }, jobs }) => {
+                let keys = Keys::of_route(query, from, into);
+                let jobs = jobs.iter().copied().collect();
+                let traces = Traces { identity: Identity::of(route)?, jobs };
+                self.scan(span, &keys, &traces, &mut found);
+                view.inspect(|view| traces.add_waiting(&view.snapshot.keyspace, &keys, &mut found));
+            }
+        }
+        found.awaits_peers = !found.gaps.is_empty() && !self.wants().is_empty();
+        Ok(found)
+    }
+
+    /// Once one series has yielded enough, the answer ends at that time in all of them.
+    fn scan(&self, mut span: Span, keys: &Keys, collector: &impl Collector, found: &mut Found) {
+        for series in Series::ALL {
+            if let Some(rest) = self.scan_series(series, span, keys, collector, found) {
+                span.after = rest;
+                found.rest_through = Some(Time::from_nanos(rest));
+            }
+        }
+        found.removals.retain(|it| span.contains(it.time.nanos()));
+        found.departures.retain(|it| span.contains(it.time.nanos()));
+        found.gaps.retain(|gap| gap.through > span.after);
+    }
+
+    /// Goes from the newest block to the oldest. Returns the time up to which it has not looked, if it ends early.
+    fn scan_series(
+        &self,
+        series: Series,
+        mut span: Span,
+        keys: &Keys,
+        collector: &impl Collector,
+        found: &mut Found,
+    ) -> Option<u64> {
+        let note_gap = |gap: Span, found: &mut Found| {
+            found.gaps.extend(Some(gap).filter(|gap| !gap.is_empty()));
+            if series == Series::Schedules && !gap.is_empty() {
+                found.settled_after = found.settled_after.max(Time::from_nanos(gap.through));
+            }
+        };
+        let mut used = 0.0;
+        while !span.is_empty() {
+            let part = self.read_last_of(series, span).unwrap_or_default();
+            note_gap(Span { after: part.span.through, ..span }, found);
+            for block in Vec::from_iter(part.blocks()).iter().rev() {
+                let within = block.span.intersection(part.span);
+                if used >= 1.0 {
+                    return Some(within.through);
+                }
+                match block.records() {
+                    Ok(block) if series == Series::Schedules || collector.may_want(&block) => {
+                        used += scan_block(&block, within, keys, collector, found);
+                    }
+                    Ok(_) => {}
+                    Err(_) => note_gap(within, found),
+                }
+            }
+            span.through = part.span.after;
+        }
+        None
+    }
+}
+
+fn scan_block(
+    block: &[u8],
+    span: Span,
+    keys: &Keys,
+    collector: &impl Collector,
+    found: &mut Found,
+) -> f64 {
+    let (mut last_key, mut is_wanted, mut used) = (None, false, 0.0);
+    for record in records(block).filter(|it| span.contains(it.time.nanos())) {
+        if last_key != Some((record.database, record.key)) {
+            last_key = Some((record.database, record.key));
+            is_wanted = keys.has_database(record.database) && keys.has(record.key);
+        }
+        match record.event {
+            Event::Settled(name) if is_wanted => found.settled.push(name),
+            Event::Flushed if keys.has_database(record.database) => {
+                used += collector.add(&record, found);
+            }
+            _ if is_wanted => used += collector.add(&record, found),
+            _ => {}
+        }
+    }
+    used
+}
+
+/// The keys that a query asks about, and that its user may see.
+struct Keys<'a> {
+    query: &'a Query,
+    /// Empty for all.
+    patterns: Vec<&'a [u8]>,
+}
+
+impl<'a> Keys<'a> {
+    fn of_route(query: &'a Query, from: &'a [String], into: &'a [String]) -> Self {
+        Keys { query, patterns: from.iter().chain(into).map(String::as_bytes).collect() }
+    }
+
+    fn has_database(&self, database: Database) -> bool {
+        let Query { databases, permissions, .. } = self.query;
+        (databases.is_empty() || databases.contains(&database.number()))
+            && permissions.iter().all(|it| it.has_database(database))
+    }
+
+    fn has(&self, key: &[u8]) -> bool {
+        let fits = |pattern: &[u8]| glob_matches(pattern, key);
+        (self.patterns.is_empty() || self.patterns.iter().any(|it| *it == key || fits(it)))
+            && self.query.permissions.iter().all(|it| it.keys.iter().any(|it| fits(it.as_bytes())))
+    }
+
+    /// The slots in which such keys can be.
+    fn slots(&self) -> SlotSet {
+        let slots_in = |database: Database| {
+            self.patterns.iter().map(move |pattern| match database.slot_of(pattern) {
+                slot if is_literal(pattern) => slot..slot + 1,
+                _ => database.slots(),
+            })
+        };
+        Database::all().filter(|&it| self.has_database(it)).flat_map(slots_in).collect()
+    }
+}
+
+struct Removals<'a> {
+    text: Finder<'a>,
+    ids: FxHashSet<u64>,
+    limit: u64,
+}
+
+impl Removals<'_> {
+    fn new(find: &Find) -> Removals<'_> {
+        let ids = find.ids.iter().copied().collect();
+        Removals { text: Finder::new(&find.text), ids, limit: find.limit.max(1) }
+    }
+}
+
+impl Collector for Removals<'_> {
+    fn may_want(&self, block: &[u8]) -> bool {
+        self.text.find(block).is_some()
+    }
+
+    fn add(&self, record: &Record, found: &mut Found) -> f64 {
+        let (origin, item) = match record.event {
+            Event::Removed(origin, item) => (origin.code(), Some(item)),
+            _ => (0, None),
+        };
+        let has_text = self.text.find(item.unwrap_or_default()).is_some();
+        if !has_text || !self.ids.is_empty() && !self.ids.contains(&record.id()) {
+            return 0.0;
+        }
+        let removal = Removal {
+            id: record.id(),
+            time: record.time,
+            index: record.index,
+            unix_ms: record.unix_ms,
+            node: String::from_utf8_lossy(record.node).into(),
+            request: record.request.name().into(),
+            command: String::from_utf8_lossy(record.command).into(),
+            database: record.database.number().into(),
+            key: Bytes::copy_from_slice(record.key),
+            moved_to: record.moved_to.map(Bytes::copy_from_slice),
+            item: item.map(Bytes::copy_from_slice),
+            origin,
+            unlisted: if let Event::Unlisted(count) = record.event { Some(count) } else { None },
+        };
+        let bytes = prost::Message::encoded_len(&removal);
+        found.removals.push(removal);
+        (bytes as f64 / REMOVAL_BYTES_MAX as f64).max(1.0 / self.limit as f64)
+    }
+}
+
+/// The record's trail, if it has an item. If it stands for items that are not listed, any job may be among them,
+/// so nothing can be told of those that were taken before.
+fn trail_of(identity: &Identity, record: &Record, found: &mut Found) -> Option<Trail> {
+    let Event::Removed(origin, item) = record.event else {
+        found.gaps.push(Span { after: 0, through: record.time.nanos() });
+        return None;
+    };
+    let trail = identity.trail(record.database, origin.value(item));
+    Some(Trail { time: record.time, index: record.index, ..trail })
+}
+
+struct Takes(Identity);
+
+impl Collector for Takes {
+    fn add(&self, record: &Record, found: &mut Found) -> f64 {
+        // An item that one command moves is never in a client's hands alone.
+        if record.moved_to.is_none() {
+            let take = trail_of(&self.0, record, found).map(|it| Trail { id: record.id(), ..it });
+            found.departures.extend(take);
+        }
+        1.0 / TAKES_MAX as f64
+    }
+}
+
+struct Traces {
+    identity: Identity,
+    jobs: FxHashSet<u64>,
+}
+
+impl Collector for Traces {
+    fn add(&self, record: &Record, found: &mut Found) -> f64 {
+        let trail = trail_of(&self.identity, record, found);
+        found.departures.extend(trail.filter(|it| self.jobs.contains(&it.job)));
+        0.0
+    }
+}
+
+impl Traces {
+    fn add_waiting(&self, keyspace: &Keyspace, keys: &Keys, found: &mut Found) {
+        for slot in keys.slots().intersection(keyspace.owned()).iter() {
+            for holder in keyspace.holders(slot).filter(|it| keys.has(it.key())) {
+                // The history does not follow jobs into a stream.
+                if holder.kind() == Kind::Stream {
+                    found.gaps.push(Span { after: 0, through: holder.changed().nanos() });
+                }
+                let trails =
+                    holder.items().map(|it| self.identity.trail(Database::of_slot(slot), it));
+                let wanted = trails.filter(|it| self.jobs.contains(&it.job));
+                found.waiting.extend(wanted.map(|it| Trail { time: holder.changed(), ..it }));
+            }
+        }
+    }
+}

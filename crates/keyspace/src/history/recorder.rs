@@ -1,0 +1,237 @@
+//! Packs the records of the envelopes as they are applied.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cluster::Database;
+use timestamp::Time;
+
+use super::{EXPIRED, Event, Record, Request, Series, format, item_count, items_from};
+use crate::Origin;
+use crate::value::Entry;
+
+/// Dropping a key or a range takes no time, however many items it has, but listing them does. So one envelope
+/// lists only this much of such items, each of which counts for its length and [`ITEM_COST`].
+const BULK_BYTES: usize = 16 << 20;
+const ITEM_COST: usize = 32;
+
+/// All the records of the envelopes whose stamps are above `after`, up to and including `through`.
+#[derive(Default)]
+pub struct Batch {
+    pub after: Time,
+    pub through: Time,
+    /// The packed records of each [`Series`].
+    pub series: [Vec<u8>; 3],
+}
+
+impl Batch {
+    pub fn bytes(&self) -> usize {
+        self.series.iter().map(Vec::len).sum()
+    }
+}
+
+/// It records nothing until [`Recorder::take`] has been called, so a state whose history nobody keeps needs no care.
+#[derive(Default)]
+pub struct Recorder(Option<Box<Recording>>);
+
+/// How much had been recorded when a request began.
+#[derive(Clone, Copy, Default)]
+pub struct Mark {
+    lengths: [usize; 3],
+    is_dated: [bool; 3],
+    index: u32,
+}
+
+#[derive(Default)]
+struct Recording {
+    /// The batches that ended when the replica skipped part of the log.
+    closed: Vec<Batch>,
+    open: Batch,
+    unix_ms: u64,
+    /// Which series have the frame of the present envelope.
+    is_dated: [bool; 3],
+    next_index: u32,
+    bulk_bytes_left: usize,
+    session: Option<u64>,
+    node: Bytes,
+    request: Request,
+    database: Database,
+    command: &'static str,
+    target: Option<Bytes>,
+    /// The series and command of the last record, if the next may share its context. Its key is `last_key`.
+    last: Option<(Series, &'static str)>,
+    last_key: Vec<u8>,
+}
+
+impl Recorder {
+    /// What has been recorded since the last call. Call it between envelopes.
+    pub fn take(&mut self) -> Vec<Batch> {
+        let recording = self.0.get_or_insert_default();
+        recording.close_batch(recording.open.through);
+        std::mem::take(&mut recording.closed)
+    }
+
+    /// `previous` is the stamp of the envelope before this one in the log.
+    pub fn begin_envelope(&mut self, previous: Time, stamp: Time, date: Time) {
+        let Some(it) = &mut self.0 else { return };
+        if it.open.through != previous {
+            it.close_batch(previous);
+        }
+        it.open.through = stamp;
+        it.unix_ms = date.nanos() / 1_000_000;
+        it.is_dated = [false; 3];
+        it.next_index = 0;
+        it.bulk_bytes_left = BULK_BYTES;
+        it.last = None;
+    }
+
+    /// `node` gives the name of the session's node.
+    #[inline]
+    pub fn begin_op(
+        &mut self,
+        request: Request,
+        database: Database,
+        session: u64,
+        node: impl FnOnce() -> Bytes,
+    ) {
+        let Some(it) = &mut self.0 else { return };
+        if (it.request, it.database, it.session) != (request, database, Some(session)) {
+            (it.request, it.database, it.session) = (request, database, Some(session));
+            it.node = node();
+            it.last = None;
+        }
+    }
+
+    #[inline]
+    pub fn begin_command(&mut self, name: &'static str) {
+        self.0.iter_mut().for_each(|it| it.command = name);
+    }
+
+    /// Says into which key the items go that are removed from now on.
+    pub(crate) fn set_target(&mut self, target: Option<&Bytes>) {
+        let Some(it) = &mut self.0 else { return };
+        it.target = target.cloned();
+        it.last = None;
+    }
+
+    #[inline]
+    pub fn note(&mut self, key: &[u8], origin: Origin, item: &[u8]) {
+        self.0.iter_mut().for_each(|it| it.add(key, Event::Removed(origin, item)));
+    }
+
+    /// Call this before the items of these ranks are removed.
+    pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>) {
+        self.0.iter_mut().for_each(|it| it.add_range(entry, ranks.clone()));
+    }
+
+    /// Call this when a command removes or overwrites a whole key, of any type.
+    #[inline]
+    pub(crate) fn note_key(&mut self, entry: &Entry) {
+        if let count @ 1.. = item_count(entry) {
+            self.note_range(entry, 0..count);
+        }
+    }
+
+    /// Call this when a key is freed that has expired.
+    #[inline]
+    pub(crate) fn note_expired(&mut self, database: Database, entry: &Entry) {
+        let (Some(it), count @ 1..) = (&mut self.0, item_count(entry)) else { return };
+        // No client has done this, though a write to the key may be what frees it.
+        let op = (std::mem::take(&mut it.node), it.request, it.command);
+        (it.request, it.command) = (Request::Command, EXPIRED);
+        it.in_database(database, |it| it.add_range(entry, 0..count));
+        (it.node, it.request, it.command) = op;
+    }
+
+    pub(crate) fn note_flush(&mut self, database: Database) {
+        let Some(it) = &mut self.0 else { return };
+        it.in_database(database, |it| it.add(b"", Event::Flushed));
+    }
+
+    /// See [`Event::Settled`].
+    pub fn note_settled(&mut self, key: &[u8], name: u64) {
+        self.0.iter_mut().for_each(|it| it.add(key, Event::Settled(name)));
+    }
+
+    #[inline]
+    pub fn mark(&self) -> Mark {
+        self.0.as_ref().map_or_else(Mark::default, |it| Mark {
+            lengths: it.open.series.each_ref().map(Vec::len),
+            is_dated: it.is_dated,
+            index: it.next_index,
+        })
+    }
+
+    /// Forgets the records of a request that has changed nothing after all.
+    pub fn roll_back(&mut self, mark: Mark) {
+        let Some(it) = &mut self.0 else { return };
+        it.open.series.iter_mut().zip(mark.lengths).for_each(|(it, length)| it.truncate(length));
+        (it.is_dated, it.next_index) = (mark.is_dated, mark.index);
+        it.last = None;
+    }
+}
+
+impl Recording {
+    fn close_batch(&mut self, next_after: Time) {
+        let next = Batch { after: next_after, through: next_after, ..Batch::default() };
+        let batch = std::mem::replace(&mut self.open, next);
+        self.closed.extend(Some(batch).filter(|it| it.after < it.through));
+    }
+
+    fn in_database(&mut self, database: Database, add: impl FnOnce(&mut Self)) {
+        let of_op = std::mem::replace(&mut self.database, database);
+        self.last = None;
+        add(self);
+        self.database = of_op;
+        self.last = None;
+    }
+
+    fn add_range(&mut self, entry: &Entry, ranks: Range<usize>) {
+        if ranks.is_empty() {
+            return;
+        }
+        let key = entry.label().key;
+        for (rank, (origin, item)) in ranks.clone().zip(items_from(entry, ranks.start)) {
+            let Some(left) = self.bulk_bytes_left.checked_sub(item.len() + ITEM_COST) else {
+                return self.add(key, Event::Unlisted((ranks.end - rank) as u64));
+            };
+            self.bulk_bytes_left = left;
+            self.add(key, Event::Removed(origin, item));
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, key: &[u8], event: Event) {
+        let series = match (self.request, event) {
+            (_, Event::Settled(_)) => Series::Schedules,
+            (Request::Command, _) => Series::Commands,
+            (_, Event::Removed(Origin::SortedSet(_), _)) => Series::Schedules,
+            _ => Series::Scripts,
+        };
+        if self.last != Some((series, self.command)) || self.last_key != key {
+            self.add_context(series, key);
+        }
+        format::put_event(event, &mut self.open.series[series as usize]);
+        self.next_index += 1;
+    }
+
+    fn add_context(&mut self, series: Series, key: &[u8]) {
+        let out = &mut self.open.series[series as usize];
+        if !std::mem::replace(&mut self.is_dated[series as usize], true) {
+            format::put_envelope(self.open.through, self.unix_ms, out);
+        }
+        let context = Record {
+            index: self.next_index,
+            node: &self.node,
+            request: self.request,
+            command: self.command.as_bytes(),
+            database: self.database,
+            key,
+            moved_to: self.target.as_deref(),
+            ..Record::default()
+        };
+        format::put_context(&context, out);
+        self.last = Some((series, self.command));
+        key.clone_into(&mut self.last_key);
+    }
+}

@@ -1,0 +1,68 @@
+//! How far back the history of removed items reaches, and what the alarms for lost jobs say.
+
+use cluster::{Config, NodeId, ShardId};
+use serde::Serialize;
+
+use crate::findings::Kind;
+use crate::overview::Answer;
+use crate::report::{History, LostAlarm};
+use crate::shard::Shard;
+use crate::words;
+
+/// A look fails whenever a shard is away for a moment, which other findings tell better.
+const FAILED_LOOKS_MAX: u64 = 6;
+
+/// The reach of the shard whose history is the shortest. A shard's is that of its best replica.
+#[derive(Debug, Serialize)]
+pub struct Reach {
+    pub shard: ShardId,
+    #[serde(flatten)]
+    pub history: History,
+}
+
+impl Reach {
+    pub(crate) fn new(shards: &[Shard]) -> Option<Reach> {
+        let seconds = |it: &Reach| it.history.reach_s.unwrap_or(f64::INFINITY);
+        let by_reach = |a: &Reach, b: &Reach| seconds(a).total_cmp(&seconds(b));
+        let best = |shard: &Shard| {
+            shard
+                .replicas()
+                .map(|it| Reach { shard: shard.id, history: it.history })
+                .max_by(by_reach)
+        };
+        shards.iter().filter_map(best).min_by(by_reach)
+    }
+
+    pub(crate) fn describe(&self) -> String {
+        match self.history.reach_s {
+            Some(seconds) => format!("{} in shard {}", words::span(1e3 * seconds), self.shard),
+            None => "to the beginning".into(),
+        }
+    }
+}
+
+/// Several nodes keep the same watch, so each table is judged by one whose last look has succeeded, if any has.
+pub(crate) fn check_alarms(config: &Config, answers: &[Answer]) -> Vec<(Kind, NodeId, String)> {
+    let best = |table: usize| {
+        let of_node = |node: NodeId| Some((node, answers[node].as_ref().ok()?.lost.get(table)?));
+        config.node_ids().filter_map(of_node).max_by_key(|(_, it)| (it.failed_looks == 0, it.lost))
+    };
+    let mut cases = Vec::new();
+    for (node, LostAlarm { from, lost, without_id, failed_looks, problem }) in (0..).map_while(best)
+    {
+        let jobs = |count: &u64| words::counted(*count as usize, "job");
+        if *lost > 0 {
+            cases.push((Kind::LostJobs, node, format!("{} from {from}", jobs(lost))));
+        }
+        if let Some(problem) = problem.as_ref().filter(|_| *failed_looks > FAILED_LOOKS_MAX) {
+            cases.push((Kind::BlindAlarm, node, format!("{from}: {problem}")));
+        } else if *without_id > 0 {
+            cases.push((
+                Kind::BlindAlarm,
+                node,
+                format!("{} from {from} had no id", jobs(without_id)),
+            ));
+        }
+    }
+    cases
+}

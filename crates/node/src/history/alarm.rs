@@ -1,0 +1,87 @@
+//! Keeps a [`Watch`] for each `[[lost]]` table of the cluster file, and puts its verdicts in the node's reports.
+//!
+//! Each watch asks every shard, so only the hosts of the first shard keep them. That is one node in each region.
+
+use std::io;
+use std::sync::{Arc, Mutex, RwLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use cluster::LostAlarm;
+use host::history::{DEFAULT_GRACE, Watch};
+use monitor::report;
+use tracing::error;
+
+use super::searches::ask_shard;
+use crate::backup::in_parallel;
+use crate::net::hello::Identity;
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+/// A look can mean reading long queues, so the shards rest this many times as long as it took, up to a limit.
+const REST_FACTOR: u32 = 10;
+const REST_MAX: Duration = Duration::from_secs(60);
+
+pub(crate) type Alarms = Arc<Mutex<Vec<report::LostAlarm>>>;
+
+struct Alarm {
+    table: LostAlarm,
+    watch: Watch,
+    report: report::LostAlarm,
+}
+
+pub(crate) fn spawn_alarms(
+    identity: Arc<RwLock<Arc<Identity>>>,
+    reports: Alarms,
+) -> io::Result<()> {
+    let mut alarms = Vec::new();
+    let work = move || {
+        loop {
+            let (began, identity) =
+                (Instant::now(), identity.read().expect("no holder panics").clone());
+            follow_cluster_file(&mut alarms, &identity);
+            alarms.iter_mut().for_each(|alarm| alarm.look(&identity));
+            *reports.lock().expect("no holder panics") =
+                alarms.iter().map(|it| it.report.clone()).collect();
+            thread::sleep((REST_FACTOR * began.elapsed()).clamp(LOOK_INTERVAL, REST_MAX));
+        }
+    };
+    thread::Builder::new().name("lost".into()).spawn(work).map(drop)
+}
+
+fn follow_cluster_file(alarms: &mut Vec<Alarm>, Identity { config, me, .. }: &Identity) {
+    let is_keeper = config.shard_ids().take(1).any(|shard| config.hosts(shard).contains(me));
+    let mut earlier = std::mem::take(alarms);
+    for table in config.lost.iter().filter(|_| is_keeper) {
+        let unchanged = earlier.iter().position(|it| it.table == *table);
+        alarms.push(unchanged.map_or_else(|| Alarm::new(table), |at| earlier.swap_remove(at)));
+    }
+}
+
+impl Alarm {
+    fn new(table: &LostAlarm) -> Alarm {
+        let (route, grace) = (table.route(), table.grace.unwrap_or(DEFAULT_GRACE));
+        let report = report::LostAlarm { from: route.from.join(", "), ..Default::default() };
+        Alarm {
+            table: table.clone(),
+            watch: Watch::new(route, table.database(), grace, None),
+            report,
+        }
+    }
+
+    fn look(&mut self, identity: &Arc<Identity>) {
+        let looked = self.watch.look(&identity.config, &mut |shards, query| {
+            let ask =
+                |shard| ask_shard(identity, shard, &query(shard)).map_err(|it| format!("{it:#}"));
+            in_parallel(shards.iter().copied(), ask).into_iter().map(|(_, it)| it).collect()
+        });
+        let report = &mut self.report;
+        report.problem = looked.as_ref().err().cloned();
+        let Ok(verdicts) = looked else { return report.failed_looks += 1 };
+        let lost = verdicts.lost.len() as u64;
+        if lost > report.lost {
+            error!(from = report.from, lost, "a scheduler has lost jobs; run `waybill lost`");
+        }
+        (report.lost, report.failed_looks) = (lost, 0);
+        report.without_id += verdicts.without_id as u64;
+    }
+}

@@ -1,0 +1,101 @@
+//! The two threads that keep one replica's history whole: one writes it, and one fills its gaps.
+
+use std::io::{self, BufReader};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use cluster::Lane;
+use host::history::{History, Part, Want};
+use monitor::report;
+use order::Time;
+use prost::Message;
+use replica::Replica;
+use tracing::{debug, info, warn};
+
+use crate::storage::Host;
+use crate::transfer::message::{self, Ask};
+
+/// Records gather for this long, since larger blocks take fewer writes and compress better.
+const WRITE_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon a new gap is noticed, and how soon the peers are asked again for one that none of them could fill.
+const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const GAP_RETRY_MAX: Duration = Duration::from_secs(60);
+
+/// The loop's handle on the threads. They end when it is dropped.
+pub(crate) struct Keeper {
+    history: Arc<History>,
+    wake_writer: mpsc::Sender<()>,
+    _stop_filler: mpsc::Sender<()>,
+}
+
+impl Keeper {
+    pub fn spawn(host: &Host) -> io::Result<Keeper> {
+        let ((wake_writer, wakes), (_stop_filler, stop)) = (mpsc::channel(), mpsc::channel());
+        let (history, filler) = (host.history.clone(), host.clone());
+        host.spawn_background("history", move || write(&history, wakes))?;
+        host.spawn_background("gaps", move || fill_gaps(&filler, stop))?;
+        Ok(Keeper { history: host.history.clone(), wake_writer, _stop_filler })
+    }
+
+    pub fn collect(&self, replica: &mut Replica) {
+        if self.history.collect(replica) {
+            self.wake_writer.send(()).expect("the writer outlives this handle");
+        }
+    }
+
+    /// `now` is an order time.
+    pub fn status(&self, now: Time) -> report::History {
+        let status = self.history.status();
+        let age = |time: Time| (time > Time::ZERO).then(|| now.since(time).as_secs_f64());
+        let [commands, scripts, schedules] = status.whole_after;
+        report::History {
+            bytes: status.bytes,
+            reach_s: age(commands.max(scripts).max(schedules)),
+            schedules_reach_s: age(schedules),
+            dropped_bytes: status.dropped_bytes,
+        }
+    }
+}
+
+fn write(history: &History, wakes: mpsc::Receiver<()>) {
+    let mut is_failing = false;
+    // Without any record, it still has to notice a gap, and to give way on a disk that others are filling.
+    while wakes.recv_timeout(GAP_CHECK_INTERVAL) != Err(RecvTimeoutError::Disconnected) {
+        std::thread::sleep(WRITE_INTERVAL);
+        let written = history.write();
+        if let (Err(error), false) = (&written, is_failing) {
+            warn!("the history has a gap, until the peers can fill it: {error}");
+        }
+        is_failing = written.is_err();
+    }
+}
+
+fn fill_gaps(host: &Host, stop: mpsc::Receiver<()>) {
+    let (mut unfilled, mut last_try, mut pause) = (Vec::new(), Instant::now(), Duration::ZERO);
+    while stop.recv_timeout(GAP_CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        let wants = host.history.wants();
+        if wants.is_empty() || wants == unfilled && last_try.elapsed() < pause {
+            continue;
+        }
+        for peer in Lane::all(host.names.len()).filter(|&peer| peer != host.lane) {
+            let (from, mut bytes) = (&host.names[peer], 0);
+            let ask = |want| borrow(host, peer, want, &mut bytes).map_err(io::Error::other);
+            match host.history.fill_from(ask) {
+                Ok(()) if bytes == 0 => {}
+                Ok(()) => info!(from, bytes, "filled a gap in the history"),
+                Err(error) => debug!(from, "cannot fill a gap in the history: {error}"),
+            }
+        }
+        pause = if wants == unfilled { GAP_RETRY_MAX.min(2 * pause) } else { GAP_CHECK_INTERVAL };
+        (unfilled, last_try) = (host.history.wants(), Instant::now());
+    }
+}
+
+fn borrow(host: &Host, peer: Lane, want: Want, bytes: &mut usize) -> anyhow::Result<Option<Part>> {
+    let mut link = (host.dial)(host.shard, peer)?;
+    message::ask(&mut link, Ask::HistoryPart(want))?;
+    let encoded = message::read_slices(&mut BufReader::new(link))?;
+    *bytes += encoded.len();
+    Ok((!encoded.is_empty()).then(|| Part::decode(encoded)).transpose()?)
+}

@@ -1,0 +1,117 @@
+//! Puts queries to the shards' histories, away from the gateway's loop.
+
+use std::io::{self, BufReader};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use cluster::{NodeId, ShardId};
+use gateway::{ClientId, Search};
+use host::history::{Found, Query};
+use prost::Message;
+use resp::Reply;
+
+use crate::Wake;
+use crate::net::hello::Identity;
+use crate::net::{Stream, dial_transfer};
+use crate::transfer::message::{self, Ask};
+
+/// Each has a thread and a socket.
+const SEARCHES_MAX: usize = 32;
+/// The next replica is dialled too if one has not answered the hello in this time.
+const DIAL_PATIENCE: Duration = Duration::from_millis(500);
+
+pub(crate) struct Searches {
+    running: usize,
+    sender: mpsc::Sender<(ClientId, Reply)>,
+    replies: mpsc::Receiver<(ClientId, Reply)>,
+    wake: Wake,
+}
+
+impl Searches {
+    pub fn new(wake: Wake) -> Searches {
+        let (sender, replies) = mpsc::channel();
+        Searches { running: 0, sender, replies, wake }
+    }
+
+    /// Its reply comes from [`Searches::poll`].
+    pub fn begin(&mut self, identity: Arc<Identity>, search: Search) {
+        let (sender, wake, client) = (self.sender.clone(), self.wake.clone(), search.client);
+        let finish = move |found: Result<Found>| {
+            let refusal = |why| Reply::error(format!("ERR {why:#}").replace(['\r', '\n'], " "));
+            let reply = found.map_or_else(refusal, |it| Reply::Bulk(it.encode_to_vec().into()));
+            if sender.send((client, reply)).is_ok() {
+                wake();
+            }
+        };
+        self.running += 1;
+        if self.running > SEARCHES_MAX {
+            return finish(Err(anyhow!("this node is busy with other searches")));
+        }
+        let on_thread = finish.clone();
+        let work = move || on_thread(run(&identity, search));
+        if let Err(error) = thread::Builder::new().name("search".into()).spawn(work) {
+            finish(Err(error.into()));
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<(ClientId, Reply)> {
+        self.replies.try_recv().ok().inspect(|_| self.running -= 1)
+    }
+}
+
+fn run(
+    identity: &Arc<Identity>,
+    Search { shard, query, permissions, .. }: Search,
+) -> Result<Found> {
+    let query = Query::decode(query).ok().filter(|it| it.question.is_some());
+    let query = query.context("that is no query; use `waybill history` or `waybill lost`")?;
+    let query = Query { permissions, ..query };
+    query.check().map_err(anyhow::Error::msg)?;
+    ask_shard(identity, shard, &query)
+}
+
+/// Asks the shard's replicas, nearest first, until one is current and lacks nothing that its peers may have.
+/// If none is, it returns the best answer.
+pub(super) fn ask_shard(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Result<Found> {
+    let config = &identity.config;
+    ensure!(config.has_shard(shard), "the node's cluster file has no shard {shard}");
+    let (mut answers, mut problems) = (Vec::new(), Vec::new());
+    for (node, link) in links(identity, shard) {
+        match link.map_err(Into::into).and_then(|link| ask_replica(link, query)) {
+            Ok(found) if !found.is_behind && !found.awaits_peers => return Ok(found),
+            Ok(found) => answers.push(found),
+            Err(why) => problems.push(format!("{}: {why:#}", config.nodes[node].name)),
+        }
+    }
+    let best = answers.into_iter().min_by_key(|it| (it.is_behind, it.whole_after()));
+    best.with_context(|| problems.join("; "))
+}
+
+/// Dials a shard's replicas as they are needed, nearest first. One that is slow to answer does not hold up the next.
+fn links(
+    identity: &Arc<Identity>,
+    shard: ShardId,
+) -> impl Iterator<Item = (NodeId, io::Result<Stream>)> {
+    let (sender, dialled) = mpsc::channel();
+    let lanes = identity.config.nearest_lanes(identity.me).swap_remove(shard.0);
+    let hosts = identity.config.hosts(shard);
+    let mut undialled =
+        Vec::from_iter(lanes.into_iter().map(|lane| (hosts[lane], sender.clone()))).into_iter();
+    std::iter::from_fn(move || {
+        for (node, sender) in undialled.by_ref() {
+            let identity = identity.clone();
+            thread::spawn(move || drop(sender.send((node, dial_transfer(&identity, node, shard)))));
+            if let Ok(link) = dialled.recv_timeout(DIAL_PATIENCE) {
+                return Some(link);
+            }
+        }
+        dialled.recv().ok()
+    })
+}
+
+fn ask_replica(mut link: Stream, query: &Query) -> Result<Found> {
+    message::ask(&mut link, Ask::History(Box::new(query.clone())))?;
+    Ok(Found::decode(message::read_slices(&mut BufReader::new(link))?)?)
+}

@@ -1,0 +1,177 @@
+//! `waybill lost`: the jobs that a scheduler has taken from its schedule, and that have reached no queue.
+
+use std::collections::HashSet;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anstream::{eprintln, println};
+use anyhow::{Context, Error, Result};
+use cluster::JobRoute;
+use host::history::{DEFAULT_GRACE, Query, Removal, Verdicts, Watch};
+use serde_json::json;
+
+use super::settle::{self, Settled, Settlement};
+use super::shards::{Shards, each_of};
+use super::{Scope, print};
+use crate::status::CANNOT_TELL;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "For Sidekiq: waybill lost --from schedule --from retry --into 'queue:*' --id jid\n\n\
+    Exits with 0 if no job is lost or all have now been settled, with 1 if some are lost, and with 3 if it \
+    cannot tell. A [[lost]] table in the cluster file, with the same keys, makes this an alarm."
+)]
+pub struct Args {
+    /// The key from which the scheduler takes jobs, or a pattern. May be repeated
+    #[arg(long, value_name = "KEY", required = true)]
+    from: Vec<String>,
+    /// The list, set or sorted set to which it then adds them, or a pattern. May be repeated
+    #[arg(long, value_name = "KEY", required = true)]
+    into: Vec<String>,
+    /// The field of a job's JSON that identifies it, such as jid or headers.id [default: the whole job]
+    #[arg(long, value_name = "FIELD")]
+    id: Option<String>,
+    /// For jobs that are not JSON: a regular expression whose first match, or its first group, identifies one
+    #[arg(long, value_name = "REGEX", conflicts_with = "id")]
+    id_pattern: Option<String>,
+    /// How long a scheduler may hold jobs without delivering any of them
+    #[arg(long, value_name = "TIME", default_value_t = DEFAULT_GRACE.into())]
+    grace: humantime::Duration,
+    /// Put the lost jobs back where they were taken from. Each goes back only once
+    #[arg(long)]
+    put_back: bool,
+    /// Give the lost jobs up, so that they are named no more
+    #[arg(long, conflicts_with = "put_back")]
+    dismiss: bool,
+    #[command(flatten)]
+    scope: Scope,
+}
+
+struct Outcome {
+    verdicts: Verdicts,
+    lost: Vec<Removal>,
+    /// Why there may be more.
+    doubts: Vec<String>,
+    settled: Option<Settled>,
+}
+
+impl Args {
+    pub fn run(self) -> ExitCode {
+        let outcome = match self.examine() {
+            Ok(outcome) => outcome,
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                return CANNOT_TELL.into();
+            }
+        };
+        if self.scope.json {
+            outcome.print_json()
+        } else {
+            outcome.print(&self.from.join(" or "))
+        }
+        if !outcome.verdicts.lost.is_empty() && outcome.settled.is_none() {
+            ExitCode::FAILURE
+        } else if outcome.doubts.is_empty() {
+            ExitCode::SUCCESS
+        } else {
+            CANNOT_TELL.into()
+        }
+    }
+
+    fn examine(&self) -> Result<Outcome> {
+        let (from, into) = (self.from.clone(), self.into.clone());
+        let route =
+            JobRoute { from, into, id: self.id.clone(), id_pattern: self.id_pattern.clone() };
+        route.id_regex().context("--id-pattern is no regular expression")?;
+        let shards = Shards::connect(&self.scope)?;
+        let verdicts = self.judge(route, &shards).context("cannot tell which jobs are lost")?;
+        let (mut lost, mut settled) = (Vec::new(), None);
+        if let Some((oldest, _)) = verdicts.lost.first() {
+            let ids = Vec::from_iter(verdicts.lost.iter().map(|&(_, id)| id));
+            let scope = Query { after: oldest.previous(), ..Query::default() };
+            lost = settle::records(&shards, &ids, scope.clone())?.0;
+            let how = self.put_back.then_some(Settlement::PutBack);
+            let how = how.or(self.dismiss.then_some(Settlement::Dismiss));
+            settled = how.map(|how| settle::settle(&shards, &ids, scope, how)).transpose()?;
+        }
+        Ok(Outcome { doubts: self.doubts(&verdicts), verdicts, lost, settled })
+    }
+
+    fn judge(&self, route: JobRoute, shards: &Shards) -> Result<Verdicts> {
+        let grace: Duration = self.grace.into();
+        let mut watch = Watch::new(route, self.scope.db, grace, self.scope.since);
+        let mut look = || {
+            let looked = watch.look(&shards.config, &mut |all, query| {
+                each_of(all, |it| shards.ask(it, &query(it)).map_err(|why| format!("{why:#}")))
+            });
+            looked.map_err(Error::msg)
+        };
+        let first = look()?;
+        let Some(wait) = first.look_again_after else { return Ok(first) };
+        std::thread::sleep(wait);
+        look()
+    }
+
+    fn doubts(&self, verdicts: &Verdicts) -> Vec<String> {
+        let Verdicts { beyond_reach, without_id, whole_since, .. } = *verdicts;
+        let mut doubts = Vec::new();
+        if beyond_reach > 0 {
+            doubts.push(format!(
+                "The history cannot tell what became of {}: it lacks some of what the queues have held since. \
+                 Ask about a shorter time with --since, or raise storage.history_size.",
+                jobs(beyond_reach)
+            ));
+        } else if whole_since.is_some() && (self.scope.since.is_some() || verdicts.taken == 0) {
+            doubts.push("The history cannot tell of jobs that were taken before that.".into());
+        }
+        if without_id > 0 {
+            let id = self.id.as_ref().or(self.id_pattern.as_ref()).map_or("", String::as_str);
+            let jobs = jobs(without_id);
+            doubts.push(format!("The history cannot tell what became of {jobs} without \"{id}\"."));
+        }
+        doubts
+    }
+}
+
+impl Outcome {
+    fn print(&self, from: &str) {
+        let Verdicts { ref lost, in_flight, taken, whole_since, .. } = self.verdicts;
+        if !self.lost.is_empty() {
+            print::table(&Vec::from_iter(&self.lost), &HashSet::new());
+        }
+        let since = whole_since.map(|it| format!(" since {}", print::date(it))).unwrap_or_default();
+        match taken {
+            0 => println!("No job has left {from}{since}."),
+            _ => println!(
+                "{} left {from}{since}: {} lost, {in_flight} in flight.",
+                jobs(taken),
+                lost.len()
+            ),
+        }
+        self.doubts.iter().for_each(|doubt| println!("{doubt}"));
+        match &self.settled {
+            Some(settled) => settled.print(false),
+            None if lost.is_empty() => {}
+            None => println!("Add --put-back to return them, or --dismiss to give them up."),
+        }
+    }
+
+    fn print_json(&self) {
+        let Verdicts { in_flight, beyond_reach, without_id, taken, whole_since, .. } =
+            self.verdicts;
+        let outcome = json!({
+            "lost": Vec::from_iter(self.lost.iter().map(|it| print::json(it, &HashSet::new()))),
+            "taken": taken,
+            "in_flight": in_flight,
+            "cannot_tell": beyond_reach + without_id,
+            "doubts": self.doubts,
+            "since": whole_since.map(print::date),
+            "settled": self.settled.as_ref().map(|it| it.now),
+        });
+        println!("{outcome:#}");
+    }
+}
+
+fn jobs(count: usize) -> String {
+    format!("{count} job{}", if count == 1 { "" } else { "s" })
+}

@@ -1,0 +1,165 @@
+//! `waybill history`: where did a job go? And `waybill lost`: which jobs has a scheduler dropped?
+
+pub mod lost;
+mod print;
+mod settle;
+mod shards;
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anstream::eprintln;
+use anyhow::{Context, Result, ensure};
+use cluster::Database;
+use host::history::{Find, Found, History, Query, Question};
+
+use self::settle::Settlement;
+use self::shards::Shards;
+use crate::login::LoginArgs;
+use crate::status::{CANNOT_TELL, ClusterFile};
+
+const TABLE_ROWS: u64 = 100;
+const JSON_ROWS: u64 = 1_000_000;
+
+/// The options that both commands have.
+#[derive(clap::Args)]
+struct Scope {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Only this database [default: all]
+    #[arg(long, value_name = "N", value_parser = database)]
+    db: Option<Database>,
+    /// Only what was removed within this time, such as 10m
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    since: Option<Duration>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// The node to ask [default: the first that can answer]
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    #[command(flatten)]
+    login: LoginArgs,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Any role may search, and sees the keys that it may read. Exits with 3 if a shard is missing or \
+    behind, or if its history has a gap.",
+    mut_arg("config", |it| it.required_unless_present("folders")),
+    mut_arg("key", |it| it.requires(clap::builder::Resettable::Reset).value_name("KEY")
+        .help("That certificate's private key. Without --cert, the same as --from"))
+)]
+pub struct Args {
+    /// Only the items that contain this text, such as a job's id
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    find: Option<OsString>,
+    /// Only what has left this key, or the keys that fit this pattern. May be repeated
+    #[arg(long, value_name = "KEY")]
+    from: Vec<OsString>,
+    /// Show only the latest so many [default: 100, or a million as JSON]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
+    /// Put the items with these ids back where they were. Each goes back only once, whoever asks and however often
+    #[arg(long, value_name = "ID", num_args = 1.., value_parser = record_id)]
+    #[arg(conflicts_with_all = ["find", "from", "limit", "folders"])]
+    put_back: Vec<u64>,
+    #[command(flatten)]
+    scope: Scope,
+    /// Ask no cluster, but read these history-N folders, one for each shard, and print JSON
+    #[arg(value_name = "FOLDER", conflicts_with_all = ["config", "dir", "node"])]
+    folders: Vec<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let Scope { db, since, json, ref login, .. } = self.scope;
+        if !self.put_back.is_empty() {
+            let shards = Shards::connect(&self.scope)?;
+            settle::settle(&shards, &self.put_back, Query::default(), Settlement::PutBack)?
+                .print(json);
+            return Ok(ExitCode::SUCCESS);
+        }
+        let is_json = json || !self.folders.is_empty();
+        let keys = self.from.iter().map(OsString::as_os_str).chain(login.key_without_certificate());
+        let find = Find {
+            keys: keys.map(|key| key.as_bytes().into()).collect(),
+            text: self.find.as_deref().unwrap_or_default().as_bytes().into(),
+            ids: Vec::new(),
+            limit: self.limit.unwrap_or(if is_json { JSON_ROWS } else { TABLE_ROWS }),
+        };
+        let query = Query {
+            question: Some(Question::Find(find.clone())),
+            databases: Vec::from_iter(db.map(Database::number)),
+            within_ms: since.map(|it| it.as_millis() as u64),
+            ..Query::default()
+        };
+        let answers = match &self.folders[..] {
+            [] => Shards::connect(&self.scope)?.find(&query),
+            folders => folders.iter().map(|it| read_folder(it, &query)).collect::<Result<_>>()?,
+        };
+        Ok(show(&answers, find.limit as usize, is_json))
+    }
+}
+
+fn read_folder(folder: &Path, query: &Query) -> Result<(String, Result<Found>)> {
+    let name = folder.display().to_string();
+    ensure!(folder.is_dir(), "{name} is no folder; to search for a text, use --find");
+    let history = History::inspect(Arc::new(store::RealDisk::new(folder)?));
+    let history = history.with_context(|| format!("cannot read a history in {name}"))?;
+    Ok((name, query.find_all(|query| history.search(query, None).map_err(anyhow::Error::msg))))
+}
+
+/// Each answer comes with the name of its shard or folder.
+fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) -> ExitCode {
+    let all = || answers.iter().filter_map(|(_, found)| found.as_ref().ok());
+    let settled = HashSet::from_iter(all().flat_map(|it| &it.settled).copied());
+    let mut removals = Vec::from_iter(all().flat_map(|it| &it.removals));
+    removals.sort_by_key(|it| (it.time, it.index));
+    let shown = &removals[removals.len().saturating_sub(limit)..];
+    match is_json {
+        true => print::json_lines(shown, &settled),
+        false if shown.is_empty() => anstream::println!("The history has no such item."),
+        false => print::table(shown, &settled),
+    }
+    if shown.len() < removals.len() || all().any(|it| it.rest_through.is_some()) {
+        eprintln!("These are the latest {limit}. For more, raise --limit.");
+    }
+    let beginnings = all().flat_map(|it| it.beginning().map(|time| it.calendar.date(time)));
+    if let Some(date) = beginnings.max().filter(|_| !is_json || shown.is_empty()) {
+        eprintln!("What was removed before {} may be missing.", print::date(date));
+    }
+    let doubts = Vec::from_iter(answers.iter().filter_map(|(name, found)| doubt(name, found)));
+    doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
+    if doubts.is_empty() { ExitCode::SUCCESS } else { CANNOT_TELL.into() }
+}
+
+/// Why an answer may lack items, other than that they are too old.
+fn doubt(name: &str, found: &Result<Found>) -> Option<String> {
+    let found = match found {
+        Ok(found) => found,
+        Err(why) => {
+            return Some(format!("{name} did not answer, so its items are missing: {why:#}"));
+        }
+    };
+    let date = |time| print::date(found.calendar.date(time));
+    if found.is_behind {
+        return Some(format!("{name} is not up to date, so its latest items may be missing"));
+    }
+    (found.whole_after() > found.beginning().unwrap_or_default())
+        .then(|| format!("the history of {name} has a gap before {}", date(found.whole_after())))
+}
+
+fn database(text: &str) -> Result<Database> {
+    text.parse::<u8>().ok().and_then(Database::new).context("the databases are 0 to 15")
+}
+
+fn record_id(text: &str) -> Result<u64> {
+    let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+    id.context("an id has 16 digits, as in the first column of `waybill history`")
+}

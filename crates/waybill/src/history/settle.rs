@@ -1,0 +1,138 @@
+//! Puts items of the history back, or dismisses them, each only once.
+//!
+//! The write goes under a `WB.ONCE` id that names the record, and the shard notes that in its history. So an earlier
+//! attempt shows in the search that comes first, and one that overlaps this is stopped by `WB.ONCE`.
+
+use std::collections::{HashMap, HashSet};
+use std::time::SystemTime;
+
+use anstream::println;
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use client::Client;
+use host::history::{Find, Query, Question, Removal};
+use resp::Reply;
+use wire::{ONCE_WINDOW, Once};
+
+use super::shards::Shards;
+use crate::unclaimed;
+
+/// So many writes are sent together.
+const PIPELINE: usize = 100;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Settlement {
+    PutBack,
+    Dismiss,
+}
+
+pub struct Settled {
+    how: Settlement,
+    pub now: usize,
+    pub before: usize,
+}
+
+impl Settled {
+    pub fn print(&self, is_json: bool) {
+        let Settled { now, before, .. } = self;
+        if is_json {
+            return println!("{}", serde_json::json!({ "settled": now, "settled_before": before }));
+        }
+        println!(
+            "{}: {now}.",
+            if self.how == Settlement::PutBack { "Put back" } else { "Dismissed" }
+        );
+        if *before > 0 {
+            println!("Left alone, since they were put back or dismissed before: {before}.");
+        }
+    }
+}
+
+/// The records with these ids, oldest first, and the names of the settled ones. `scope` may narrow the search.
+pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Removal>, HashSet<u64>)> {
+    let find = Find { ids: ids.into(), limit: u64::MAX, ..Find::default() };
+    let (mut removals, mut settled, mut unknown) = (Vec::new(), HashSet::new(), Default::default());
+    for (name, found) in shards.find(&Query { question: Some(Question::Find(find)), ..scope }) {
+        let found = found.with_context(|| format!("{name} did not answer"))?;
+        ensure!(!found.is_behind, "no replica of {name} is up to date");
+        removals.extend(found.removals);
+        settled.extend(found.settled);
+        unknown = found.settled_after.max(unknown);
+    }
+    removals.sort_by_key(|it| (it.time, it.index));
+    if let Some(Removal { id, .. }) = removals.first().filter(|it| it.time <= unknown) {
+        bail!("the history no longer tells whether {id:016x} has been put back");
+    }
+    Ok((removals, settled))
+}
+
+pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Result<Settled> {
+    let began = SystemTime::now();
+    let (mut removals, settled) = records(shards, ids, scope)?;
+    let found = HashSet::<u64>::from_iter(removals.iter().map(|it| it.id));
+    if let Some(id) = ids.iter().find(|id| !found.contains(id)) {
+        bail!("the history has no item with the id {id:016x}; nothing was changed");
+    }
+    removals.retain(|it| !it.is_among(&settled));
+    // The last to leave a list goes back first, so that they are in their old order.
+    removals.reverse();
+    removals.sort_by_key(|it| (it.database, it.key.clone()));
+    let mut client = shards.client()?;
+    for of_key in removals.chunk_by(|a, b| (a.database, &a.key) == (b.database, &b.key)) {
+        client.call_ok(&["SELECT", &of_key[0].database.to_string()])?;
+        let mut ledger = Ledger::read(&mut client, &of_key[0].key)?;
+        for some in of_key.chunks(PIPELINE) {
+            let is_fresh = began.elapsed().is_ok_and(|age| age < ONCE_WINDOW / 2);
+            ensure!(is_fresh, "this takes too long to be safe; run it again for the rest");
+            write(&mut client, some, how, &mut ledger)
+                .context("not all were settled; it is safe to run this again")?;
+        }
+    }
+    Ok(Settled { how, now: removals.len(), before: found.len() - removals.len() })
+}
+
+fn write(
+    client: &mut Client,
+    removals: &[Removal],
+    how: Settlement,
+    ledger: &mut Ledger,
+) -> Result<()> {
+    for removal in removals {
+        let once = ["WB.ONCE".into(), Once::id_to_settle(removal.id).into()];
+        client.queue(&[&once[..], &command(removal, how, ledger.take(removal))?].concat());
+    }
+    client.flush()?;
+    removals.iter().try_for_each(|Removal { id, .. }| match client.receive()? {
+        Reply::Error(why) => bail!("{id:016x}: {why}"),
+        _ => Ok(()),
+    })
+}
+
+/// An item that the ledger has too is settled there, so that nobody requeues it a second time.
+fn command(removal: &Removal, how: Settlement, entry: Option<i64>) -> Result<Vec<Bytes>> {
+    let (key, end) = (removal.key.clone(), if removal.is_from_left() { "LEFT" } else { "RIGHT" });
+    Ok(match (how, entry.map(|id| Bytes::from(id.to_string()))) {
+        (Settlement::PutBack, Some(id)) => vec!["WB.REQUEUE".into(), key, id, end.into()],
+        (Settlement::PutBack, None) => removal.put_back().context("that record has no item")?,
+        (Settlement::Dismiss, Some(id)) => vec!["WB.DROP".into(), key, id],
+        // This write changes nothing, since no key's expiry is earlier.
+        (Settlement::Dismiss, None) => vec!["PEXPIREAT".into(), key, "0".into(), "GT".into()],
+    })
+}
+
+/// The ids of one key's entries in the ledger, by their items and the times of their pops.
+struct Ledger(HashMap<(Bytes, u64), Vec<i64>>);
+
+impl Ledger {
+    fn read(client: &mut Client, key: &[u8]) -> Result<Ledger> {
+        let mut ids = HashMap::<_, Vec<_>>::new();
+        for unclaimed::Entry { id, job, popped_ms, .. } in unclaimed::entries(client, key)? {
+            ids.entry((job, popped_ms)).or_default().push(id);
+        }
+        Ok(Ledger(ids))
+    }
+
+    fn take(&mut self, removal: &Removal) -> Option<i64> {
+        self.0.get_mut(&(Bytes::copy_from_slice(removal.value()?), removal.unix_ms))?.pop()
+    }
+}

@@ -1,0 +1,171 @@
+//! `waybill lost` names exactly the jobs that a scheduler has taken and not pushed, whatever kept it from that.
+
+use resp::Reply;
+use serde_json::Value;
+
+use super::{LOST, enqueued, flood, job, jobs, lost_by, patient_client, take, waybill};
+use crate::common::watching::{await_status, get, metric, status};
+use crate::common::{TestCluster, call, eventually, text};
+
+#[test]
+fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_back_once() {
+    let cluster = TestCluster::start(2);
+    let mut scheduler = patient_client(&cluster, "eu");
+    // This one has been through a queue before it was scheduled.
+    call(&mut scheduler, &format!("rpush queue:a {}", job(5)));
+    call(&mut scheduler, "lpop queue:a");
+    take(&mut scheduler, &jobs(0..8));
+    for command in [
+        format!("rpush queue:a {} {}", enqueued(0), enqueued(1)),
+        "brpop queue:a 1".into(),
+        format!("zadd schedule 9999 {}", enqueued(2)),
+        format!("zadd queue:priorities 1 {}", enqueued(3)),
+        format!("rpush log {}", job(6)),
+    ] {
+        call(&mut scheduler, &command);
+    }
+    take(&mut scheduler, &jobs([4]));
+    for command in [
+        &format!("rpush queue:b {}", enqueued(4)),
+        "del queue:b",
+        "select 2",
+        &format!("rpush queue:a {}", enqueued(7)),
+    ] {
+        call(&mut scheduler, command);
+    }
+    take(&mut scheduler, &jobs(8..10));
+    call(&mut scheduler, &format!("rpush queue:a {}", enqueued(9)));
+    assert_eq!(lost_by(&cluster, LOST), jobs(5..9));
+    assert_eq!(lost_by(&cluster, &format!("{LOST} --db 2")), jobs([8]));
+
+    let patient = waybill(&cluster, &format!("{} --json", LOST.replace("0s", "1h")));
+    let in_flight = &serde_json::from_str::<Value>(&patient.output).unwrap()["in_flight"];
+    assert_eq!((patient.code, in_flight.as_u64()), (0, Some(4)));
+    let mistyped = waybill(&cluster, &LOST.replace("jid", "id"));
+    assert!(mistyped.code == 3 && mistyped.output.contains(r#"jobs without "id""#));
+
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    assert_eq!(lost_by(&cluster, LOST), jobs(5..9));
+    for settlement in ["--db 2 --dismiss", "--put-back"] {
+        eventually(settlement, || {
+            (waybill(&cluster, &format!("{LOST} {settlement}")).code == 0).then_some(())
+        });
+    }
+    assert_eq!(lost_by(&cluster, LOST), jobs([]));
+    let mut operator = cluster.client("ap");
+    assert_eq!(call(&mut operator, "zcard schedule"), Reply::Integer(4));
+    assert_eq!(text(&call(&mut operator, &format!("zscore schedule {}", job(6)))), "7.5");
+}
+
+#[test]
+fn a_push_that_stored_nothing_delivers_no_job() {
+    let cluster = TestCluster::start(2);
+    let mut scheduler = patient_client(&cluster, "eu");
+    call(&mut scheduler, "set queue:string 1");
+    let pushes: [&[&str]; 7] = [
+        &["lpush queue:string JOB"],
+        &["zadd queue:a JOB"],
+        &["multi", "sadd queues a", "lpush queue:a JOB", "exec"],
+        &["set queue:string JOB nx"],
+        &["lpushx queue:a JOB"],
+        &["watch {queue:a}w", "incr {queue:a}w", "multi", "lpush queue:a JOB", "exec"],
+        &["multi", "lpush queue:a JOB", "lpop queue:a", "evalsha 0 0", "exec"],
+    ];
+    for (number, commands) in pushes.into_iter().enumerate() {
+        take(&mut scheduler, &jobs([number]));
+        for command in commands {
+            call(&mut scheduler, &command.replace("JOB", &job(number)));
+        }
+    }
+    assert_eq!(lost_by(&cluster, LOST), jobs(0..pushes.len()));
+}
+
+#[test]
+fn jobs_without_ids_are_compared_whole_and_equal_ones_are_counted() {
+    let cluster = TestCluster::start(1);
+    let (mut scheduler, mut producer) = (patient_client(&cluster, "eu"), cluster.client("eu"));
+    let [follow, credit] = [r#"{"who":17,"whom":42}"#, "credit:DE89370400440532013000"];
+    for job in [follow, credit] {
+        take(&mut scheduler, &[job.into()]);
+    }
+    call(&mut producer, r#"lpush queue {"who":42,"whom":17} credit:DE89370400440532013001"#);
+    for command in ["rpush due twin twin twin", "lpop due 3", "rpush queue twin twin", "rpop queue"]
+    {
+        call(&mut scheduler, command);
+    }
+    let command = "lost --from schedule --from due --into queue --grace 0s";
+    assert_eq!(lost_by(&cluster, command), [credit, "twin", follow]);
+}
+
+#[test]
+fn jobs_are_named_whose_pushes_met_a_node_that_was_dead_cut_off_or_blocked() {
+    let cluster = TestCluster::start(1);
+    let (mut scheduler, mut pooled) = (patient_client(&cluster, "eu"), cluster.client("ap"));
+    take(&mut scheduler, &jobs(0..400));
+    call(&mut pooled, &format!("rpush queue:a {}", jobs(0..80).join(" ")));
+    cluster.cut("ap", None).unwrap();
+    let mut is_refused = |command: &[&str]| matches!(pooled.call(command).unwrap(), Reply::Error(it) if it.starts_with("TRYAGAIN"));
+    eventually("ap to refuse writes", || is_refused(&["incr", "probe"]).then_some(()));
+    assert!(is_refused(&["rpush", "queue:a", &job(80)]));
+    assert_eq!(waybill(&cluster, &format!("{LOST} --node ap-0")).code, 3);
+    assert_eq!(lost_by(&cluster, LOST), jobs(80..400));
+    cluster.heal().unwrap();
+
+    take(&mut scheduler, &jobs([400]));
+    scheduler.queue(&["brpop", "other", "0"]);
+    scheduler.queue(&["rpush", "queue:a", &job(400)]);
+    scheduler.flush().unwrap();
+    cluster.kill("eu").unwrap();
+    assert_eq!(lost_by(&cluster, LOST), jobs(80..=400));
+}
+
+#[test]
+fn the_verdict_stays_through_floods_and_moves_of_the_schedule_and_the_queue() {
+    let cluster = TestCluster::start(2);
+    let mut client = patient_client(&cluster, "eu");
+    for (round, key) in ["schedule", "queue:a", "schedule"].into_iter().enumerate() {
+        take(&mut client, &jobs([round, 10 + round, 20 + round]));
+        call(
+            &mut client,
+            &format!("rpush queue:a {} {}", enqueued(10 + round), enqueued(20 + round)),
+        );
+        call(&mut client, "rpop queue:a");
+        let slot = cluster::slot_of(key.as_bytes());
+        let giver = (cluster::shard_of(slot, 2).0 + round / 2) % 2;
+        eventually("the move to start", || {
+            let start = format!("wb.move start {giver} {} {slot}", 1 - giver);
+            (call(&mut client, &start) == Reply::OK).then_some(())
+        });
+        flood(&mut client, 32, &["multi", "del {schedule}events", "exec"]);
+        eventually("the move to end", || {
+            assert_eq!(lost_by(&cluster, LOST), jobs(0..=round));
+            format!("{:?}", call(&mut client, &format!("wb.move status {giver}")))
+                .contains("done")
+                .then_some(())
+        });
+        assert_eq!(lost_by(&cluster, LOST), jobs(0..=round));
+    }
+}
+
+#[test]
+fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
+    let line = "lost = [{ from = 'schedule', into = 'queue:*', id = 'jid', grace = '1s' }]";
+    let cluster = TestCluster::start_with(1, |options| options.settings = line.into());
+    let mut client = patient_client(&cluster, "eu");
+    take(&mut client, &jobs(0..3));
+    call(&mut client, &format!("rpush queue:a {} {}", enqueued(0), enqueued(1)));
+    // A consumer that keeps what it takes is no scheduler.
+    flood(
+        &mut client,
+        8,
+        &["multi", "lrange {schedule}events 0 -1", "del {schedule}events", "exec"],
+    );
+    await_status(&cluster, 1, &["A scheduler has lost jobs", "1 job from schedule"]);
+    let gauge = || metric(&get(&cluster, "ap-0", "/metrics").1, "lost_jobs", r#"from="schedule""#);
+    eventually("the metric", || (gauge() == 1.0).then_some(()));
+    assert!(waybill(&cluster, &format!("{LOST} --put-back")).output.contains("Put back: 1."));
+    eventually("the alarm to end", || {
+        (!status(&cluster, &[]).1.contains("has lost")).then_some(())
+    });
+}
