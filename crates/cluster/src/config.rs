@@ -53,6 +53,11 @@ pub struct Config {
     /// Of two files with other nodes or shards, the later has the higher number.
     #[serde(default)]
     pub revision: u32,
+    /// The level of the release that the file is written for. An earlier one skips some settings that it lacks.
+    pub level: Option<u32>,
+    /// The settings that this release has skipped for that reason.
+    #[serde(skip)]
+    pub ignored_settings: Vec<String>,
     pub(crate) founding_shards: Option<usize>,
     /// Their numbers are never used again.
     #[serde(default)]
@@ -173,7 +178,7 @@ impl Config {
             line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
             message,
         };
-        let mut config: Config = toml::from_str(text).map_err(|error| {
+        let mut config = crate::later_settings::parse(text).map_err(|error| {
             invalid(error.span().map_or(0, |span| span.start), error.message().to_owned())
         })?;
         config.hosts = validate::check(&config)

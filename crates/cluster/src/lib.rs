@@ -9,6 +9,7 @@ mod database;
 mod directory;
 mod holds;
 mod ids;
+mod later_settings;
 mod lost;
 mod patience;
 mod permissions;

@@ -24,6 +24,9 @@ pub fn load(
     running: Option<&Identity>,
 ) -> Result<(Identity, Option<ClientTls>)> {
     let config = load_cluster_file(path)?;
+    for setting in &config.ignored_settings {
+        tracing::warn!(setting, "this release lacks a setting of the cluster file, and ignores it");
+    }
     let me = config.node_id(name)?;
     let client_tls = ClientTls::load(&config, me)?;
     let identity = Identity::new(config, me)?;
