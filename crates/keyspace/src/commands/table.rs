@@ -443,6 +443,7 @@ const fn row(
         key_spec: ONE,
         group,
         level: Level::FIRST,
+        later_options: &[],
         syntax: "",
         summary: "",
         handler,
