@@ -53,7 +53,7 @@ pub use commands::streams::Resumption;
 pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal, parse_database};
 pub use guard::{Guard, Listing};
 pub use keyspace::{KeyCounts, Keyspace, Lineage};
-pub use level::Level;
+pub use level::{LaterLevel, Level};
 pub use listing::{Contents, Elements, Listed};
 pub use meter::{Excess, Meter};
 pub use patch::{Patch, SlotChunks};

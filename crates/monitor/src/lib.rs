@@ -10,6 +10,7 @@
 //! metrics, info       that report, for Prometheus and for INFO
 //! shard               the state of each replica, from its own word and its peers'
 //! clocks              the clock error, and the wall clocks' offsets
+//! levels              how far an upgrade has got
 //! load                commands by shard, and the hottest slots and keys
 //! hot_slots           a slot that is filling its shard's nodes
 //! overview            regions, links and shards, side by side
@@ -24,6 +25,7 @@ pub mod histogram;
 mod history;
 mod hot_slots;
 pub mod info;
+mod levels;
 pub mod load;
 pub mod metrics;
 mod overview;
@@ -37,6 +39,7 @@ pub mod traffic;
 pub mod words;
 
 pub use findings::{Finding, Kind, Severity};
+pub use levels::Levels;
 pub use overview::{Answer, Overview};
 pub use report::Report;
 pub use shard::State;

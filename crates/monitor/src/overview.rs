@@ -9,6 +9,7 @@ use crate::clocks::Clocks;
 use crate::findings::{self, Finding, Severity};
 use crate::histogram::Histogram;
 use crate::history::Reach;
+use crate::levels::Levels;
 use crate::load::Load;
 use crate::packets::Packets;
 use crate::report::{Move, Peer, Replica, Report, UnclaimedList};
@@ -38,6 +39,7 @@ pub struct Overview {
     /// `None` if no replica has answered.
     pub history: Option<Reach>,
     pub clocks: Clocks,
+    pub levels: Levels,
     pub load: Load,
     pub moves: Vec<Move>,
     pub regions: Vec<Region>,
@@ -137,6 +139,7 @@ impl Overview {
             findings,
             history: Reach::new(&shards),
             clocks: Clocks::new(answers),
+            levels: Levels::new(config, answers),
             load: Load::sum(answers).abridged(),
             moves: shards.iter().filter_map(|shard| shard.freshest()?.giving).collect(),
         }

@@ -488,3 +488,21 @@ fn a_slot_that_fills_a_node_is_named_with_its_cure_until_it_has_a_shard_to_itsel
     (0..4).for_each(|region| fleet.replica(region, 7).ownership.owned = (2000..2001).into());
     fleet.expect(&[]);
 }
+
+#[test]
+fn an_upgrade_can_be_finished_only_once_every_node_answers_with_the_new_program() {
+    let mut fleet = Fleet::new();
+    for report in fleet.answers.iter_mut().flatten() {
+        (report.level, report.replicas[0].level) = (Some(3), Some(2));
+    }
+    fleet.replica(1, 0).level = Some(3);
+    let levels = fleet.overview().levels;
+    assert_eq!((levels.unfinished().len(), levels.obstacle), (SHARDS - 1, None));
+    let line = "Runs at level 2, until `waybill upgrade --finish` raises it to 3.";
+    assert!(fleet.overview().screen(false).contains(line));
+
+    fleet.kill(3, 9);
+    assert_eq!(fleet.overview().levels.obstacle.unwrap(), "there is no answer from ap-9");
+    fleet.report(2, 7).level = Some(2);
+    assert_eq!(fleet.overview().levels.obstacle.unwrap(), "an older release runs on eu-7");
+}

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cluster::{ALL_SLOTS, SlotSet};
-use keyspace::{Keyspace, Slot, SlotBuilder};
+use keyspace::{Keyspace, LaterLevel, Level, Slot, SlotBuilder};
 use order::{Cut, Time};
 use prost::{Message, Oneof};
 
@@ -51,12 +51,15 @@ struct Run {
     since: Option<Time>,
 }
 
-/// A stream is `Begin`, then `Chunk* Digest` until all slots are covered, then `Tables* End`.
+/// A stream is `Begin Level`, then `Chunk* Digest` until all slots are covered, then `Tables* End`.
 #[derive(Clone, PartialEq, Oneof)]
 pub enum Piece {
     /// The snapshot's cut.
     #[prost(bytes = "bytes", tag = "1")]
     Begin(Bytes),
+    /// The level of the state, ahead of all that depends on it. Backups of formats 2 and 3 lack it.
+    #[prost(uint32, tag = "6")]
+    Level(u32),
     /// Part of the contents of the first slot that is not yet covered.
     #[prost(bytes = "bytes", tag = "2")]
     Chunk(Bytes),
@@ -86,6 +89,8 @@ pub enum Error {
     Malformed(String),
     #[error("slot {0}, or one just after, does not match the sender's digest")]
     Mismatch(u16),
+    #[error(transparent)]
+    LaterLevel(#[from] LaterLevel),
 }
 
 /// A digest of the contents of `slots`. It reads all their data.
@@ -95,9 +100,10 @@ pub fn digest(keyspace: &Keyspace, slots: impl Iterator<Item = u16>) -> u64 {
 
 /// The stream for a receiver whose [`Receiver::since`] is `since`. An empty `since` asks for all.
 pub fn pieces<'a>(snapshot: &'a Snapshot, since: &[Time]) -> impl Iterator<Item = Piece> + use<'a> {
-    let Snapshot { cut, keyspace, tables } = snapshot;
+    let Snapshot { keyspace, tables, .. } = snapshot;
     let runs = plan(snapshot, Stripe::WHOLE, since).into_iter();
-    once(Piece::Begin(cut.encode()))
+    first_pieces(snapshot)
+        .into_iter()
         .chain(runs.flat_map(|run| slot_pieces(keyspace, run)))
         .chain(once(tables).flat_map(last_pieces))
 }
@@ -111,7 +117,7 @@ pub fn send<E>(
     since: &[Time],
     mut emit: impl FnMut(Piece) -> Result<(), E>,
 ) -> Result<(), E> {
-    emit(Piece::Begin(snapshot.cut.encode()))?;
+    first_pieces(&snapshot).into_iter().try_for_each(&mut emit)?;
     for run in plan(&snapshot, stripe, since) {
         let has_keys = |slot: &u16| snapshot.keyspace.slot_bytes(*slot) > 0;
         let filled = Vec::from_iter(run.slots.iter().copied().filter(has_keys));
@@ -122,6 +128,10 @@ pub fn send<E>(
         snapshot.tables = Tables::default();
     }
     last_pieces(&snapshot.tables).into_iter().try_for_each(emit)
+}
+
+fn first_pieces(snapshot: &Snapshot) -> [Piece; 2] {
+    [Piece::Begin(snapshot.cut.encode()), Piece::Level(snapshot.tables.levels.in_force().0)]
 }
 
 fn slot_pieces(keyspace: &Keyspace, Run { slots, since }: Run) -> impl Iterator<Item = Piece> {
@@ -169,6 +179,7 @@ pub struct Receiver {
     unwanted: SlotSet,
     since: Vec<Time>,
     stream: Option<Stream>,
+    build: Level,
 }
 
 struct Stream {
@@ -188,7 +199,12 @@ impl Receiver {
     pub fn of_stripe(stripe: Stripe) -> Receiver {
         let keyspace = Keyspace::new(SlotSet::all());
         let (since, unwanted) = (vec![Time::ZERO; ALL_SLOTS], SlotSet::default());
-        Receiver { since, keyspace, stripe, unwanted, stream: None }
+        Receiver { since, keyspace, stripe, unwanted, stream: None, build: Level::OF_THIS_BUILD }
+    }
+
+    /// Makes it take what a build of this level would.
+    pub fn in_build(self, build: Level) -> Receiver {
+        Receiver { build, ..self }
     }
 
     /// A receiver of a whole stream that leaves all but `slots` empty.
@@ -222,6 +238,10 @@ impl Receiver {
             (Piece::Begin(cut), _) => {
                 let (cut, uncovered) = (Cut::decode(cut).map_err(malformed)?, self.stripe.slots());
                 Stream { cut, uncovered, builder: None, tables: Vec::new() }
+            }
+            (Piece::Level(level), Some(stream)) => {
+                self.build.check_reads(Level(level))?;
+                stream
             }
             (Piece::Chunk(chunk), Some(mut stream)) => {
                 let slot = stream.uncovered.clone().next().ok_or(Error::OutOfPlace)?;

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use store::{Options, SimulatedDisk};
 use waybill_replica::checkpoint::{self, Capture, Recovered};
 use waybill_replica::transfer::{self, Error, Piece, Receiver};
-use waybill_replica::{Snapshot, Tables};
+use waybill_replica::{Level, Payload, Snapshot, State, Tables};
 
 const SLOTS: Range<u16> = 0..16384;
 
@@ -240,4 +240,17 @@ fn a_mangled_stream_never_yields_another_state() {
             assert_eq!(digest(&built.keyspace), digest(&snapshot.keyspace));
         }
     }
+}
+
+#[test]
+fn a_state_of_a_later_level_is_refused_before_any_of_its_keys() {
+    let later = Level(Level::OF_THIS_BUILD.0 + 1);
+    let mut state = State::new(SLOTS, Keyspace::new(SLOTS), Tables::default()).in_build(later);
+    let rise = Payload { level: later.0, ..Payload::empty() };
+    state.apply(Time::from_nanos(1), prost::Message::encode_to_vec(&rise).into());
+    let snapshot = Snapshot { tables: state.tables, ..History::new(0).advance(20) };
+    let mut receiver = Receiver::empty();
+    let mut heading = transfer::pieces(&snapshot, &[]).take(2);
+    let refusal = heading.find_map(|piece| receiver.add(piece).err());
+    assert!(matches!(refusal, Some(Error::LaterLevel(_))), "{refusal:?}");
 }

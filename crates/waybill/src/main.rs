@@ -27,6 +27,7 @@ mod serve;
 mod shards;
 mod status;
 mod unclaimed;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -62,6 +63,8 @@ enum Command {
     Node(node::Args),
     /// Say what is wrong with a cluster, or whether a node can be stopped
     Status(status::Args),
+    /// Say how far an upgrade has got, or finish it once every node runs the new release
+    Upgrade(upgrade::Args),
     /// Even out the shards' size and load, or drain some of them, by moving slots
     Rebalance(rebalance::Args),
     /// Serve, without their keys, the slots that a shard has forgotten
@@ -125,6 +128,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(node) => return Ok(node.run()),
         Command::Status(status) => return Ok(status.run()),
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Upgrade(upgrade) => upgrade.run()?,
         Command::Adopt(adopt) => adopt.run()?,
         Command::Export(export) => export.run()?,
         Command::Import(import) => return import.run(),

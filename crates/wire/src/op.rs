@@ -36,6 +36,8 @@ pub enum Op {
     Move(Box<MoveCommand>),
     /// A step of a move, which only replicas make and read.
     MoveStep(Bytes),
+    /// `WB.UPGRADE`: brings this level into force.
+    Upgrade(level::Level),
     Fragment(Box<crate::Fragment>),
     /// Stands for the op that has been sent in fragments.
     Uploaded(crate::UploadId),
@@ -94,6 +96,7 @@ const FRAGMENT: u8 = 12;
 const UPLOADED: u8 = 13;
 const MOVE: u8 = 16;
 const MOVE_STEP: u8 = 17;
+const UPGRADE: u8 = 27;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -142,6 +145,10 @@ impl Op {
                 let mut encoded = Vec::new();
                 command.encode(&mut encoded);
                 put_string(&encoded, &mut out);
+            }
+            Op::Upgrade(level) => {
+                out.push(version | UPGRADE);
+                encode_varint(level.0.into(), &mut out);
             }
             Op::MoveStep(step) => {
                 out.push(version | MOVE_STEP);
@@ -248,6 +255,10 @@ impl Op {
             BIND => Op::Bind(Once::get(input)?),
             MOVE => Op::Move(Box::new(MoveCommand::decode(get_string(input)?)?)),
             MOVE_STEP => Op::MoveStep(get_string(input)?),
+            UPGRADE => {
+                let level = decode_varint(input)?.try_into().map(level::Level);
+                Op::Upgrade(level.or(Err(Malformed::Content("a level that cannot exist")))?)
+            }
             FRAGMENT => Op::Fragment(prost::Message::decode(get_string(input)?)?),
             UPLOADED => Op::Uploaded(prost::Message::decode(get_string(input)?)?),
             STAMP => Op::Stamp(get_string(input)?),
@@ -433,6 +444,7 @@ mod tests {
             Op::Bind(once),
             Op::Move(Box::new(MoveCommand::Cancel(()))),
             Op::MoveStep("step".into()),
+            Op::Upgrade(level::Level(300)),
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),
             Op::Uploaded(crate::UploadId { client: 1, command: u64::MAX }),
             Op::Stamp("key".into()),

@@ -1,4 +1,4 @@
-//! `WB.MOVE`, by which an operator moves slots between shards.
+//! What an operator tells a shard: `WB.MOVE` to move slots, and `WB.UPGRADE` to finish an upgrade.
 
 use bytes::Bytes;
 use cluster::{ShardId, SlotSet};
@@ -21,10 +21,7 @@ const VERBS: &[&str] = &[
 
 pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
     let map = call.shards.map();
-    let shard = |word: &Bytes| {
-        let known = number(word).ok().map(|it| ShardId(it as usize)).filter(|&it| map.has(it));
-        known.ok_or(Reply::error("ERR this node knows no such shard"))
-    };
+    let shard = |word: &Bytes| known_shard(call, word);
     let (shard, command) = match &args[1..] {
         [verb, from, to, slots, options @ ..] if is(verb, "start") => {
             let pace = match options {
@@ -56,6 +53,21 @@ pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
     let change = (command != MoveCommand::Describe(())).then(Change::default);
     let op = Op::Move(Box::new(command)).encode(call.profile.protocol);
     Ok(Plan { work: Work::At { shard, op }, change, ..Plan::default() }.into())
+}
+
+pub fn upgrade(call: &mut Call, args: &[Bytes]) -> Handled {
+    let shard = known_shard(call, &args[1])?;
+    let level = number(&args[2])?.try_into().or(Err(keyspace::errors::NOT_INTEGER))?;
+    let op = Op::Upgrade(level::Level(level)).encode(call.profile.protocol);
+    Ok(Plan { work: Work::At { shard, op }, change: Some(Change::default()), ..Plan::default() }
+        .into())
+}
+
+fn known_shard(call: &Call, word: &[u8]) -> Result<ShardId, Reply> {
+    let shard = number(word).ok().map(|it| ShardId(it as usize));
+    shard
+        .filter(|&it| call.shards.map().has(it))
+        .ok_or(Reply::error("ERR this node knows no such shard"))
 }
 
 fn number(word: &[u8]) -> Result<u64, Reply> {

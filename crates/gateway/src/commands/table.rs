@@ -121,6 +121,8 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
         .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | OWNERS>",
              "Moves slots from one shard to another."),
+    row(OURS, "wb.upgrade", 3, Refused, moves::upgrade).alone().needs(Some(Role::Admin))
+        .doc("shard level", "Raises a shard's level for good. `waybill upgrade --finish` checks the nodes, and sends it."),
     row(OURS, "wb.once", -3, Refused, guarantees::once).keys(3, 3).needs(Some(Role::ReadWrite))
         .doc("id command [argument ...]", "Runs a write once, however often it is sent."),
     row(OURS, "wb.writes", 2, Refused, guarantees::writes).alone()

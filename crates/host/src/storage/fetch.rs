@@ -3,6 +3,7 @@
 use cluster::Lane;
 use order::{Cut, Time};
 use prost::Message;
+use replica::Level;
 use replica::Snapshot;
 use replica::transfer::{Error, Piece, Receiver, Stripe};
 
@@ -46,17 +47,18 @@ pub struct Fetch {
     cut: Cut,
     receiver: Receiver,
     base: Base,
+    build: Level,
 }
 
 impl Fetch {
-    pub(super) fn new(lane: Lane, own: Snapshot, partial: Option<Receiver>) -> Fetch {
+    pub(super) fn new(lane: Lane, own: Snapshot, partial: Option<Receiver>, build: Level) -> Fetch {
         let cut = own.cut.clone();
         let (base, receiver) = match partial {
             Some(receiver) => (Base::Partial, receiver),
             None if own.keyspace.key_count() == 0 => (Base::Empty, Receiver::on_top_of(own)),
             None => (Base::Own, Receiver::on_top_of(own)),
         };
-        Fetch { lane, cut, receiver, base }
+        Fetch { lane, cut, receiver: receiver.in_build(build), base, build }
     }
 
     /// The lane of the peer to ask.
@@ -96,7 +98,9 @@ impl Fetch {
     /// makes what it holds suspect, so the next fetch copies everything.
     pub fn add(&mut self, piece: Piece) -> Result<Option<Snapshot>, Error> {
         self.note_received();
-        self.receiver.add(piece).inspect_err(|_| self.receiver = Receiver::empty())
+        self.receiver
+            .add(piece)
+            .inspect_err(|_| self.receiver = Receiver::empty().in_build(self.build))
     }
 
     pub(super) fn repeated(self, cut: Cut) -> Fetch {

@@ -1,13 +1,14 @@
-//! Keeps a new command out of a shard until every replica can run it.
+//! Keeps what a new release computes out of a shard until an operator finishes the upgrade.
 //!
-//! Each replica announces its build's [`Level`] in its own lane. The lowest of those comes into
-//! force at one place in the order, and until then a newer build treats its new commands as
-//! unknown, exactly as an older one does. The level in force never falls, since the log and the
-//! data may depend on it.
+//! Each replica announces its build's [`Level`] in its own lane. The operator can then raise the level
+//! in force as far as the lowest of those, at one place in the order. Until then a newer build computes
+//! exactly what an older one does, so any node can go back. The level in force never falls, since the
+//! log and the data may depend on it.
 
 use level::Level;
 use level::fixed::format::LANES_MAX;
 use prost::Message;
+use resp::Reply;
 
 use crate::payload::Payload;
 
@@ -39,6 +40,9 @@ pub struct Levels {
     announced: Vec<u32>,
     #[prost(uint32, tag = "2")]
     in_force: u32,
+    /// The level that comes into force with the next envelope, so that each runs at a single one.
+    #[prost(uint32, tag = "3")]
+    next: u32,
 }
 
 impl Levels {
@@ -53,44 +57,38 @@ impl Levels {
 
     /// Takes in what an envelope says about levels, before anything else in it runs.
     pub(super) fn follow(&mut self, payload: &Payload) {
-        self.in_force = self.in_force.max(payload.level);
-        payload.announcement.inspect(|&it| self.hear(it));
-        self.assert_supported();
-    }
-
-    fn hear(&mut self, Announcement { lane, lanes, level }: Announcement) {
-        self.announced.resize(lanes as usize, Level::FIRST.0);
-        self.announced[lane as usize] = level;
-        let lowest = self.announced.iter().copied().min();
-        self.in_force = self.in_force.max(lowest.unwrap_or_default());
-    }
-
-    /// Stops the node rather than let it apply what it would misread.
-    pub(super) fn assert_supported(&self) {
-        assert!(
-            self.in_force() <= Level::OF_THIS_BUILD,
-            "this shard has been upgraded past this release; install the newer one again"
-        );
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn after(announcements: &[(usize, u32)]) -> Levels {
-        let mut levels = Levels::default();
-        for &(lane, level) in announcements {
-            levels.hear(Announcement::new(lane, 3, Level(level)));
+        self.in_force = self.in_force.max(payload.level).max(std::mem::take(&mut self.next));
+        if let Some(Announcement { lane, lanes, level }) = payload.announcement {
+            self.announced.resize(lanes as usize, Level::FIRST.0);
+            self.announced[lane as usize] = level;
+            self.in_force = self.in_force().0;
         }
-        levels
     }
 
-    #[test]
-    fn a_level_needs_every_lane_at_once_and_then_stays() {
-        assert_eq!(after(&[(0, 2), (1, 2)]).in_force(), Level(1));
-        assert_eq!(after(&[(0, 2), (1, 2), (0, 1), (2, 2)]).in_force(), Level(1));
-        assert_eq!(after(&[(0, 3), (1, 2), (2, 3)]).in_force(), Level(2));
-        assert_eq!(after(&[(0, 2), (1, 2), (2, 2), (0, 1)]).in_force(), Level(2));
+    /// Brings a level into force if every replica can run it. Returns whether the next envelope has it.
+    pub(super) fn raise_to(&mut self, level: Level) -> bool {
+        if self.announced.iter().min().is_some_and(|&lowest| level.0 <= lowest) {
+            self.next = self.next.max(level.0);
+        }
+        level <= self.in_force().max(Level(self.next))
+    }
+
+    /// Whether a level waits for an envelope to bring it into force.
+    pub fn is_rising(&self) -> bool {
+        self.next > self.in_force
+    }
+
+    /// Runs `WB.UPGRADE`.
+    pub(super) fn finish_upgrade(&mut self, level: Level) -> Reply {
+        if self.raise_to(level) {
+            return Reply::OK;
+        }
+        Reply::error(format!("ERR not every replica of this shard runs a release of level {level}"))
+    }
+
+    /// Stops the node rather than let it apply what a `build` of its level would misread.
+    #[inline]
+    pub(super) fn assert_supported_by(&self, build: Level) {
+        build.check_reads(self.in_force()).unwrap_or_else(|refusal| panic!("{refusal}"));
     }
 }

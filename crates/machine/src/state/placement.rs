@@ -43,7 +43,7 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
         }
         Op::Bind(once) => reach.add_slot(once.home_slot()),
         Op::Stamp(key) => reach.add_key(database, key),
-        Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) => {}
+        Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) | Op::Upgrade(_) => {}
         Op::Fragment(_) | Op::Uploaded(_) => {}
     }
     reach

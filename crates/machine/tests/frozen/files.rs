@@ -33,7 +33,7 @@ struct Archive(#[prost(message, repeated, tag = "1")] Vec<Entry>);
 struct Entry(#[prost(string, tag = "1")] String, #[prost(bytes = "bytes", tag = "2")] Bytes);
 
 #[derive(Message)]
-struct Frame(#[prost(oneof = "Piece", tags = "1, 2, 3, 4, 5")] Option<Piece>);
+struct Frame(#[prost(oneof = "Piece", tags = "1, 2, 3, 4, 5, 6")] Option<Piece>);
 
 pub fn write(folder: &Path, Recording { log, saved }: Recording) {
     std::fs::create_dir_all(folder).unwrap();

@@ -122,7 +122,8 @@ impl Reporter {
         self.past().complete(&mut report);
         let Report { cluster, node, region, version, .. } = self.blank.clone();
         let uptime_s = self.clock.mono().as_secs_f64();
-        Report { cluster, node, region, version, uptime_s, ..report }
+        let level = Some(keyspace::Level::OF_THIS_BUILD.0);
+        Report { cluster, node, region, version, level, uptime_s, ..report }
     }
 
     /// The node's report, with the size of every slot.

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::bail;
 use cluster::ShardId;
 use host::storage::Restarted;
-use keyspace::Keyspace;
+use keyspace::{Keyspace, Level};
 use order::Now;
 use replica::Tables;
 use replica::checkpoint::Checkpointer;
@@ -78,6 +78,10 @@ pub(crate) fn read(
 
 /// Builds the slots on several threads, which is most of the time that a large restart takes.
 fn load(checkpointer: &Checkpointer) -> store::Result<(Keyspace, Tables)> {
+    // The tables come first, since the slots of a later level would look like nonsense.
+    let tables = checkpointer.load_tables()?;
+    let readable = Level::OF_THIS_BUILD.check_reads(tables.levels.in_force());
+    readable.map_err(|why| store::Error::unintelligible("the checkpoint", why))?;
     let mut keyspace = checkpointer.empty_keyspace();
     let waiting = Mutex::new(checkpointer.saved_slots().collect::<Vec<_>>().into_iter());
     let next = || waiting.lock().expect("no panic under the lock").next();
@@ -94,5 +98,5 @@ fn load(checkpointer: &Checkpointer) -> store::Result<(Keyspace, Tables)> {
     for (slot, contents) in built?.into_iter().flatten() {
         keyspace.set_slot(slot, contents);
     }
-    Ok((keyspace, checkpointer.load_tables()?))
+    Ok((keyspace, tables))
 }

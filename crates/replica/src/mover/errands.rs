@@ -41,7 +41,7 @@ impl Errands {
         };
         let stops_reads = matches!(action, Action::Give(_)) && Rule::GiveStopsReads.is_kept();
         let (id, giver, restarts) = (departure.id, departure.giver, view.restarts);
-        let step = Step { id, giver, restarts, action: Some(action) };
+        let step = Step { id, giver, restarts, level: view.state.level().0, action: Some(action) };
         let op = Op::MoveStep(step.encode_to_vec().into()).encode(Protocol::Resp2);
         let id = self.ids.end;
         self.ids.end += 1;

@@ -4,7 +4,7 @@
 //! get into a [`History`]. The [`judge`] holds that against the promises. Worlds are driven by
 //! the [`adversary`], which draws a [`workload`] and faults from a seed, by the [`operator`], who
 //! founds a shard anew, and by the scripts in `tests/cluster`. The adversary has
-//! operators of its own, in `rebalancer`, `resizer` and `restorer`.
+//! operators of its own, in `rebalancer`, `resizer`, `restorer` and `upgrader`.
 //!
 //! Only sockets, threads and disks are modelled, in `node`, `sockets` and `storage`. Everything
 //! that decides, from the `host` crate down, is the code that ships.
@@ -40,6 +40,7 @@ mod sockets;
 mod storage;
 mod timekeeping;
 pub mod troubles;
+mod upgrader;
 mod wind_down;
 pub mod workload;
 mod world;

@@ -350,7 +350,7 @@ impl Operator {
 
 /// The state as it comes out of a backup's file.
 fn through_a_file(snapshot: &Snapshot) -> Snapshot {
-    let mut receiver = Receiver::empty();
+    let mut receiver = Receiver::empty().in_build(super::upgrader::LATER);
     let mut pieces = transfer::pieces(snapshot, &[]);
     pieces.find_map(|piece| receiver.add(piece).expect("it is sound")).expect("it has an end")
 }

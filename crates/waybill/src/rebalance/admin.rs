@@ -1,4 +1,4 @@
-//! `WB.MOVE`, through whichever node answers.
+//! `WB.MOVE` and `WB.UPGRADE`, through whichever node answers.
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -65,19 +65,23 @@ impl<'a> Admin<'a> {
     /// For a move that is running, this only changes the pace.
     pub fn start(&mut self, it: &Move, bytes_per_second: u64) -> Result<()> {
         let (from, to, slots) = (it.from, it.to, &it.slots);
-        self.call(&format!("START {from} {to} {slots} PACE {bytes_per_second}")).map(drop)
+        self.call(&format!("WB.MOVE START {from} {to} {slots} PACE {bytes_per_second}")).map(drop)
     }
 
     pub fn cancel(&mut self, shard: ShardId) -> Result<()> {
-        self.call(&format!("CANCEL {shard}")).map(drop)
+        self.call(&format!("WB.MOVE CANCEL {shard}")).map(drop)
     }
 
     pub fn close(&mut self, shard: ShardId) -> Result<()> {
-        self.call(&format!("CLOSE {shard}")).map(drop)
+        self.call(&format!("WB.MOVE CLOSE {shard}")).map(drop)
     }
 
     pub fn adopt(&mut self, shard: ShardId, slots: &SlotSet) -> Result<()> {
-        self.call(&format!("ADOPT {shard} {slots}")).map(drop)
+        self.call(&format!("WB.MOVE ADOPT {shard} {slots}")).map(drop)
+    }
+
+    pub fn upgrade(&mut self, shard: ShardId, level: u32) -> Result<()> {
+        self.call(&format!("WB.UPGRADE {shard} {level}")).map(drop)
     }
 
     pub fn status(&mut self, shard: ShardId) -> Result<Status> {
@@ -93,7 +97,7 @@ impl<'a> Admin<'a> {
     }
 
     fn status_within(&mut self, shard: ShardId, patience: Duration) -> Result<Status> {
-        let reply = self.call_within(&format!("STATUS {shard}"), patience)?;
+        let reply = self.call_within(&format!("WB.MOVE STATUS {shard}"), patience)?;
         parse_status(shard, &reply).with_context(|| format!("WB.MOVE STATUS gave {reply:?}"))
     }
 
@@ -101,9 +105,9 @@ impl<'a> Admin<'a> {
         self.call_within(words, PATIENCE)
     }
 
-    /// Every `WB.MOVE` command may be sent twice.
+    /// Each of these commands may be sent twice.
     fn call_within(&mut self, words: &str, patience: Duration) -> Result<Reply> {
-        let command = Vec::from_iter(["WB.MOVE"].into_iter().chain(words.split(' ')));
+        let command = Vec::from_iter(words.split(' '));
         let deadline = Instant::now() + patience;
         loop {
             let problem = match self.connect().and_then(|client| client.call_ok(&command)) {
@@ -111,8 +115,8 @@ impl<'a> Admin<'a> {
                 Err(problem) => problem,
             };
             if is_final(problem.as_ref()) || Instant::now() > deadline {
-                let (verb, node) = (command[1], &self.config.nodes[self.nodes[0]].name);
-                return Err(problem.context(format!("WB.MOVE {verb} failed on {node}")));
+                let (verb, node) = (command[..2].join(" "), &self.config.nodes[self.nodes[0]].name);
+                return Err(problem.context(format!("{verb} failed on {node}")));
             }
             self.client = None;
             self.nodes.rotate_left(1);

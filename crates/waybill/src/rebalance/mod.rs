@@ -12,7 +12,7 @@
 //! adopt       `waybill adopt`, for slots that have no owner
 //! ```
 
-mod admin;
+pub mod admin;
 pub mod adopt;
 mod cancelling;
 mod closing;

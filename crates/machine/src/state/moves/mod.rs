@@ -19,7 +19,7 @@ mod taker;
 
 use bytes::Bytes;
 use cluster::{ShardId, SlotSet};
-use level::Lifetimes;
+use level::{Level, Lifetimes};
 use prost::Message;
 use resp::Reply;
 use timestamp::Time;
@@ -187,7 +187,8 @@ impl Moves {
 impl State {
     /// Runs a step of a move. A step for a taker is answered with its [`Standing`].
     pub(super) fn run_move_step(&mut self, encoded: &Bytes) -> Reply {
-        let Ok(Step { id, giver, restarts, action: Some(action) }) = Step::decode(encoded.clone())
+        let Ok(Step { id, giver, restarts, level, action: Some(action) }) =
+            Step::decode(encoded.clone())
         else {
             return Reply::error("ERR a malformed step of a move");
         };
@@ -201,6 +202,14 @@ impl State {
             return Reply::error("ERR a shard has restarted since this step of a move was made");
         }
         let standing = match action {
+            // The giver's slots may hold what this shard cannot read. Its level shows that an operator has
+            // finished the upgrade, so this shard follows if it can, and the giver then sends the step again.
+            Action::Open(_) | Action::Parcel(_) if Level(level) > self.level() => {
+                if self.tables.levels.raise_to(Level(level)) {
+                    return Reply::error("ERR this shard is only now rising to the giver's level");
+                }
+                self.refuse_arrival(giver, id)
+            }
             Action::Open(slots) if slots.is_sound() => self.open_arrival(giver, id, slots),
             Action::Decline(it) if it.slots.is_sound() => self.decline_arrival(giver, id, it),
             Action::Open(_) | Action::Decline(_) => Standing::default(),
