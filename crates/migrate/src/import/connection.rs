@@ -12,6 +12,9 @@ const TIMEOUT: Duration = Duration::from_secs(45);
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
+/// A reply, or the text of an error reply.
+pub type Answer = std::result::Result<Reply, String>;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     /// The same work may succeed on new connections.
@@ -67,9 +70,26 @@ impl Connection {
 
     /// The reply to a command that the server may lack or forbid. `None` for any error reply.
     pub fn probe(&mut self, args: &[&[u8]]) -> Result<Option<Reply>> {
+        Ok(self.ask(args)?.ok())
+    }
+
+    /// As [`Connection::probe`], with the text of an error reply.
+    pub fn ask(&mut self, args: &[&[u8]]) -> Result<Answer> {
         self.send(args);
-        let reply = self.client.receive().map_err(|error| self.broken(error))?;
-        Ok(Some(reply).filter(|reply| !reply.is_error()))
+        self.answer()
+    }
+
+    /// The next reply, whatever error it may be.
+    pub fn answer(&mut self) -> Result<Answer> {
+        Ok(match self.client.receive().map_err(|error| self.broken(error))? {
+            Reply::Error(refusal) => Err(refusal.into()),
+            reply => Ok(reply),
+        })
+    }
+
+    /// A section of `INFO`, which is empty if the server refuses it.
+    pub fn info(&mut self, section: &str) -> Result<String> {
+        self.probe(&[b"INFO", section.as_bytes()])?.map_or(Ok(String::new()), text)
     }
 
     /// Turns an error reply into a failure, unless it concerns its command alone.

@@ -237,12 +237,43 @@ fn an_import_fails_if_a_database_gets_its_first_keys_meanwhile() {
     let mut source = redis.client();
     run(&mut source, "RPUSH jobs early");
     run(&mut source, "SELECT 3");
-    let port = redis.intercept("SCAN", move || {
+    let port = redis.intercept("TYPE", move || {
         run(&mut source, "RPUSH jobs late");
         None
     });
     assert_says(import(&cluster, port, ""), 1, &["database 3 got its first keys"]);
     assert_says(import(&cluster, port, ""), 0, &["Copied 1 key"]);
+}
+
+#[test]
+fn each_database_is_asked_and_what_cannot_be_asked_is_named() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| "--databases 40".into()));
+    let mut source = redis.client();
+    for database in [0, 5, 33] {
+        run(&mut source, &format!("SELECT {database}"));
+        run(&mut source, "RPUSH jobs job");
+    }
+    let mut import_without = |commands: &str| {
+        run(&mut source, &format!("ACL SETUSER reader on >secret ~* +@all {commands}"));
+        import(&cluster, redis.port, "--from-user reader --from-password secret")
+    };
+    let said = ["Copied 2 keys", "Left out: database 33, with 1 keys", "Left out: 1."];
+    assert_says(import_without("-info -config -dbsize -cluster"), 3, &said);
+    assert_says(import_without("-select"), 3, &["database 5, with 1", "database 33, with 1"]);
+    let said = ["any keys in databases 1, 2,", "any function libraries"];
+    assert_says(import_without("-select -info -function"), 3, &said);
+}
+
+#[test]
+fn a_node_of_a_redis_cluster_never_passes_for_a_lone_redis() {
+    let (cluster, redis) = (TestCluster::start(1), RedisCluster::start());
+    run(&mut redis.nodes[0].client(), "SET a elsewhere");
+    let seed = &redis.nodes[1];
+    let import = || import(&cluster, seed.port, &format!("--from-password {}", redis::PASSWORD));
+    run(&mut seed.client(), "ACL SETUSER default -info");
+    assert_says(import(), 0, &["Copied 1 keys"]);
+    run(&mut seed.client(), "ACL SETUSER default -cluster");
+    assert_says(import(), 1, &["does not name its other masters"]);
 }
 
 /// Redis answers `INFO` meanwhile, and lists only the databases of which it has loaded a whole key.
