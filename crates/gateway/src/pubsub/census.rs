@@ -1,5 +1,6 @@
 //! Counts this node's subscribers, and tells every shard, so that `PUBLISH` and `PUBSUB` can count
-//! those of the whole cluster. No message depends on this.
+//! those of the whole cluster. No message depends on the counts, but the end of a subscription takes
+//! its place in the order from the commits of the reports that follow it.
 //!
 //! A report has the counts that have changed. If one may have been lost, the next starts over.
 //! Reports share a session with the clients' writes, and go first, so they take at most half of its window.
@@ -10,7 +11,7 @@ use std::time::Duration;
 use cluster::ShardId;
 use keyspace::Topic;
 use resp::Protocol;
-use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, TopicCount};
+use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, Time, TopicCount};
 
 use crate::shards::{Handle, Shard, ShardResult, Shards, Ticket, Write};
 
@@ -31,6 +32,8 @@ struct Sent {
     bytes: usize,
     /// With this report, the shard has every change up to this one.
     version: Version,
+    /// The census's version when it was sent, though it may lack some of those changes.
+    follows: Version,
 }
 
 /// What one shard has been told.
@@ -47,6 +50,8 @@ struct Told {
     sent: VecDeque<Sent>,
     last_sent: Duration,
     confirmed: Version,
+    /// It has committed a report that was sent after this version was made.
+    committed: Version,
 }
 
 #[derive(Default)]
@@ -59,6 +64,11 @@ pub struct Census {
     reports: u64,
     /// The version at the last call to [`Census::report`].
     reported: Version,
+    /// Reports go on until every shard has committed one that follows this version.
+    awaited: Version,
+    /// Every shard has committed a report that follows this version, none later than `last_commit`.
+    committed: Version,
+    last_commit: Time,
 }
 
 impl Census {
@@ -66,6 +76,23 @@ impl Census {
     pub fn confirmed(&self) -> Version {
         let least = self.shards.values().map(|told| told.confirmed).min();
         if self.is_idle() { self.version } else { least.unwrap_or(0) }
+    }
+
+    /// Has every shard commit a report, even if the topic is not counted. Returns the version to
+    /// pass to [`Census::committed_at`].
+    pub fn await_commits(&mut self, topic: &Topic) -> Version {
+        self.awaited = self.note_change(topic);
+        self.awaited
+    }
+
+    pub fn await_nothing(&mut self) {
+        self.awaited = 0;
+    }
+
+    /// A time after all that any shard had acknowledged when this version was made. It comes from the
+    /// logs, so it holds whatever this region's clocks have missed.
+    pub fn committed_at(&self, version: Version) -> Option<Time> {
+        (self.committed >= version).then_some(self.last_commit)
     }
 
     /// The memory that a shard needs for these counts.
@@ -82,10 +109,10 @@ impl Census {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.counts.is_empty() && self.shards.is_empty()
+        self.counts.is_empty() && self.shards.is_empty() && self.awaited <= self.committed
     }
 
-    /// Returns the version that has the change, as does [`Census::remove`].
+    /// Returns the version that has the change.
     pub fn add(&mut self, topic: &Topic) -> Version {
         let count = self.counts.entry(topic.clone()).or_default();
         *count += 1;
@@ -93,14 +120,14 @@ impl Census {
         self.note_change(topic)
     }
 
-    pub fn remove(&mut self, topic: &Topic) -> Version {
+    pub fn remove(&mut self, topic: &Topic) {
         let count = self.counts.get_mut(topic).expect("it was added");
         *count -= 1;
         if *count == 0 {
             self.counts.remove(topic);
             self.bytes -= topic.bytes();
         }
-        self.note_change(topic)
+        self.note_change(topic);
     }
 
     /// Sends the reports that are due, to the shards that can take them.
@@ -129,11 +156,15 @@ impl Census {
             }
             self.shards.insert(shard, told);
         }
+        self.count_commits();
         // A shard that cannot be told that the last subscriber has gone will forget by itself.
         let has_ended = |told: &Told| {
             told.sent.is_empty() && (!self.is_due(now, told) || now >= told.last_sent + CENSUS_LIFE)
         };
-        if self.counts.is_empty() && self.shards.values().all(has_ended) {
+        if self.counts.is_empty()
+            && self.awaited <= self.committed
+            && self.shards.values().all(has_ended)
+        {
             self.shards.clear();
         }
     }
@@ -151,12 +182,24 @@ impl Census {
         };
         let sent = told.sent.remove(position).expect("it was just found");
         told.in_flight_bytes -= sent.bytes;
+        if let ShardResult::Answered(answer) = &result
+            && answer.reply.starts_with(b":")
+        {
+            told.committed = told.committed.max(sent.follows);
+            self.last_commit = self.last_commit.max(answer.time);
+        }
         match result {
             ShardResult::Answered(answer) if answer.reply == ":1\r\n" => {
                 told.confirmed = told.confirmed.max(sent.version);
             }
             _ => told.start_over(id, shards),
         }
+        self.count_commits();
+    }
+
+    fn count_commits(&mut self) {
+        let least = self.shards.values().map(|told| told.committed).min();
+        self.committed = self.committed.max(least.unwrap_or(0));
     }
 
     fn is_due(&self, now: Duration, told: &Told) -> bool {
@@ -183,7 +226,14 @@ impl Census {
         let op = shards.write(now, shard, Write::keyless(ticket, &op));
         told.in_flight_bytes += bytes;
         let version = if told.changed.is_empty() { self.version } else { 0 };
-        told.sent.push_back(Sent { number: self.reports, op, at: now, bytes, version });
+        told.sent.push_back(Sent {
+            number: self.reports,
+            op,
+            at: now,
+            bytes,
+            version,
+            follows: self.version,
+        });
         told.last_sent = now;
     }
 
