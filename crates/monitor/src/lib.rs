@@ -32,6 +32,7 @@ mod overview;
 pub mod packets;
 pub mod report;
 mod screen;
+pub mod settings;
 mod shard;
 mod slots;
 mod stop;

@@ -33,6 +33,8 @@ pub struct Overview {
     pub keys: u64,
     /// The size of one copy of the data.
     pub used_bytes: u64,
+    /// The keys of `[limits]`, each with the lowest value that any node has in force.
+    pub limits: BTreeMap<String, u64>,
     pub unclaimed: u64,
     /// A few lists of each shard that has unclaimed jobs, oldest first.
     pub unclaimed_lists: Vec<UnclaimedList>,
@@ -131,6 +133,7 @@ impl Overview {
             nodes_answering: answers.iter().flatten().count(),
             keys: data().map(|data| data.keys).sum(),
             used_bytes: data().map(|data| data.used_bytes).sum(),
+            limits: limits(answers),
             unclaimed: data().map(|data| data.unclaimed).sum(),
             unclaimed_lists: unclaimed_lists(&shards),
             regions: regions.map(|name| region(config, name, answers, &shards)).collect(),
@@ -144,6 +147,15 @@ impl Overview {
             moves: shards.iter().filter_map(|shard| shard.freshest()?.giving).collect(),
         }
     }
+}
+
+fn limits(answers: &[Answer]) -> BTreeMap<String, u64> {
+    let mut lowest = BTreeMap::new();
+    for (name, value) in answers.iter().flatten().flat_map(|report| report.settings.limits()) {
+        let known = lowest.entry(name.to_owned()).or_insert(value);
+        *known = value.min(*known);
+    }
+    lowest
 }
 
 fn unclaimed_lists(shards: &[Shard]) -> Vec<UnclaimedList> {

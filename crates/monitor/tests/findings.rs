@@ -7,6 +7,7 @@ use waybill_monitor::report::{
     Activity, Busy, Carrier, Clock, ClockWait, Data, LaneState, Need, Peer, Phase, Replica, Slots,
     Transfer,
 };
+use waybill_monitor::settings::StartSettings;
 use waybill_monitor::{Answer, Kind, Overview, Report, Severity, StopVerdict};
 
 const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
@@ -505,4 +506,27 @@ fn an_upgrade_can_be_finished_only_once_every_node_answers_with_the_new_program(
     assert_eq!(fleet.overview().levels.obstacle.unwrap(), "there is no answer from ap-9");
     fleet.report(2, 7).level = Some(2);
     assert_eq!(fleet.overview().levels.obstacle.unwrap(), "an older release runs on eu-7");
+}
+
+#[test]
+fn the_limits_in_force_are_shown_and_a_setting_that_awaits_a_restart_is_named() {
+    let mut fleet = Fleet::new();
+    let old = Config::parse(&format!("limits.max_memory = 1000\n{}", fleet.file)).unwrap();
+    fleet.report(0, 3).settings = StartSettings::of(&old);
+    fleet.report(0, 3).awaits_restart = vec!["tuning.reads".into()];
+    fleet.report(0, 4).settings = StartSettings::of(&fleet.config);
+    fleet.expect(&[(Kind::AwaitsRestart, "us-east-3: limits.max_memory, tuning.reads")]);
+    assert_eq!(fleet.overview().limits["max_memory"], 1000);
+}
+
+#[test]
+fn a_node_that_refuses_every_write_is_never_healthy() {
+    let kinds_after = |change: fn(&mut Report)| {
+        let mut fleet = Fleet::new();
+        change(fleet.report(1, 3));
+        Vec::from_iter(fleet.overview().findings.iter().map(|it| it.kind))
+    };
+    assert_eq!(kinds_after(|it| it.replicas[0].data.max_bytes = 400), [Kind::MemoryFull]);
+    assert_eq!(kinds_after(|it| it.gateway.max_clients = Some(0)), [Kind::ClientsFull]);
+    assert_eq!(kinds_after(|it| it.gateway.shards = 60), [Kind::NoWrites]);
 }

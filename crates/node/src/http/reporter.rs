@@ -11,6 +11,7 @@ use cluster::{Lane, ShardId};
 use monitor::info::{self, Sections};
 use monitor::packets::Packets;
 use monitor::report::{Activity, Busy, Process, Report};
+use monitor::settings::StartSettings;
 use monitor::traffic::Traffic;
 use rustix::param::{clock_ticks_per_second, page_size};
 use tikv_jemalloc_ctl::{epoch, stats};
@@ -21,6 +22,7 @@ use super::Probe;
 use super::busyness::Busyness;
 use crate::clock::Clock;
 use crate::net::hello::Identity;
+use crate::reload::Standing;
 
 /// How often `INFO` is refreshed, and the counters are saved as a base for rates.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -71,9 +73,11 @@ impl Reporter {
         let (sample_sender, samples) = watch::channel(None);
         let (info, info_receiver) = watch::channel(Sections::new());
         let wants_slots = Arc::<AtomicBool>::default();
+        let in_force = StartSettings::of(&identity.config);
         let probe = Probe {
-            reload_was_refused: Arc::default(),
             alarms: Arc::default(),
+            standing: Arc::new(Mutex::new(Standing { in_force, ..Standing::default() })),
+            max_clients: identity.config.limits.max_clients,
             is_wanted: is_wanted.clone(),
             wants_slots: wants_slots.clone(),
             samples: sample_sender,

@@ -1,0 +1,42 @@
+//! The settings that a node reads only as it starts, so that the file's may not be those in force.
+
+use std::collections::BTreeMap;
+
+use cluster::Config;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+/// Each value, by its name in the cluster file, such as `limits.max_memory`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StartSettings(BTreeMap<String, Value>);
+
+impl StartSettings {
+    pub fn of(config: &Config) -> StartSettings {
+        let tables = [
+            ("limits", json!(config.limits)),
+            ("storage", json!(config.storage)),
+            ("tuning", json!(config.tuning)),
+            (
+                "links",
+                json!({ "transport": config.links.transport, "parity": config.links.parity }),
+            ),
+        ];
+        let settings = tables.iter().flat_map(|(table, values)| {
+            let values = values.as_object().into_iter().flatten();
+            values.map(move |(key, value)| (format!("{table}.{key}"), value.clone()))
+        });
+        StartSettings(settings.collect())
+    }
+
+    /// The names of those that differ. One that only one side knows is of another version.
+    pub fn changed_in(&self, file: &StartSettings) -> Vec<String> {
+        let differs =
+            |&(name, value): &(&String, &Value)| file.0.get(name).is_some_and(|it| it != value);
+        self.0.iter().filter(differs).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// The keys of `[limits]`, with their values.
+    pub fn limits(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.0.iter().filter_map(|(name, value)| name.strip_prefix("limits.").zip(value.as_u64()))
+    }
+}
