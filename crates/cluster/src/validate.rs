@@ -156,6 +156,9 @@ fn check_settings(config: &Config) -> Result<(), Mistake> {
         let message = "nodes could not pass such a request on; write at most \"256 MiB\"";
         return Err(Mistake::new(&["limits", "max_request"], message));
     }
+    if !(0.05..=10.0).contains(&limits.max_work.as_secs_f64()) {
+        return Err(Mistake::new(&["limits", "max_work"], "write a time from \"50ms\" to \"10s\""));
+    }
     if limits.max_value > limits.max_request {
         let message = "max_value is above max_request; raise max_request too";
         return Err(Mistake::new(&["limits", "max_value"], message));

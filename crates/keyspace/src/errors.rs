@@ -24,6 +24,11 @@ pub const TOO_COSTLY: Reply = error(
 );
 pub const SCRIPT_TOO_COSTLY: Reply =
     error("ERR the script took too many steps or too much memory, so it changed nothing");
+/// From level 2 on, those three have this code, since some clients hide errors that begin with `ERR`.
+pub const TOO_COSTLY_CODE: &str = "TOOCOSTLY";
+/// A gateway says this, whatever the level of the shards that it has asked.
+pub const MERGED_REPLY_TOO_LARGE: Reply =
+    error("TOOCOSTLY reply is too large, ask for less at a time");
 pub const NO_ROOM: Reply = error("OOM command not allowed when it would exceed 'maxmemory'");
 pub const LEDGER_FULL: Reply = error(
     "OOM the shard's unclaimed ledger is full, so nothing was taken; list it with WB.UNCLAIMED, \
@@ -39,6 +44,10 @@ pub const OTHER_DATABASE: Reply = error(
 );
 pub const OTHER_SHARD: Reply =
     error("CROSSSLOT Keys in request don't hash to the same slot; give them a common {tag}");
+
+pub fn is_too_costly(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with(TOO_COSTLY_CODE))
+}
 
 pub fn arity(command: &str) -> Reply {
     Reply::error(format!("ERR wrong number of arguments for '{command}' command"))

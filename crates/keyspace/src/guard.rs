@@ -124,7 +124,7 @@ impl<'a> Guard<'a> {
             matches!(name, Some(Reply::Bulk(name)) if self.fits(self.patterns(listing), name))
         });
         if let Err(excess) = self.meter.check() {
-            *reply = excess.reply();
+            *reply = self.meter.reply_for(excess);
         }
     }
 

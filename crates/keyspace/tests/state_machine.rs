@@ -130,7 +130,11 @@ fn a_command_that_the_meter_stops_has_changed_nothing() {
         effects.meter.charge(LEVEL.limits().work() - generator.rng.random_range(0..1000));
         let reply = keyspace.execute(command, &args, Time::from_nanos(time), &mut effects);
         if let Err(excess) = effects.meter.check() {
-            assert_eq!((reply, summary(&keyspace, slot)), (excess.reply(), before), "{args:?}");
+            assert_eq!(
+                (reply, summary(&keyspace, slot)),
+                (effects.meter.reply_for(excess), before),
+                "{args:?}"
+            );
             stopped += 1;
         } else if !command.name.ends_with("scan") {
             // A scan that is short of time gives a shorter page instead.

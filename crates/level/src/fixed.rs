@@ -47,6 +47,8 @@ pub mod format {
 pub mod compiling {
     /// The bytes that the compiler, or one call, may allocate. Nothing is freed before it ends.
     pub const MEMORY_MAX: usize = 64 << 20;
+    /// The same for a call in a long request. The interpreter's address space is sized by it.
+    pub const LONG_MEMORY_MAX: usize = 512 << 20;
     /// The longest script. Lua's lexer is not safe on texts of gigabytes, and compiling takes time.
     pub const SOURCE_BYTES_MAX: usize = 512 << 10;
 

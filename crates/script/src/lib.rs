@@ -35,6 +35,11 @@ pub trait Host {
     /// The level whose prices the script pays.
     fn level(&self) -> Level;
 
+    /// The bytes that the call may allocate.
+    fn memory_max(&self) -> usize {
+        MEMORY_MAX
+    }
+
     /// Runs a command, which has at least a name. The host charges for that itself.
     fn call(&mut self, args: &[Bytes]) -> Reply;
 

@@ -19,6 +19,7 @@ refusals! {
     LISTING = "goes through the globals, a library or one of their metatables";
     MESSAGEPACK_DEPTH = "has MessagePack input that is nested too deeply";
     METATABLE = "reads the metatable of strings, of the globals or of a library";
+    NEWER_GLOBAL = "uses os or server, which Waybill lacks";
     PATTERN = "has a pattern that is too complex";
     RANDOM = "gave math.random a bound beyond 32 bits";
     REPLY_DEPTH = "returns tables that are nested too deeply";

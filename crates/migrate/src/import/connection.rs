@@ -99,7 +99,7 @@ impl Connection {
         match error.split(' ').next().unwrap_or_default() {
             // A node that has just started answers `TIME` so.
             "ERR" if error.contains("not yet learnt the time") => Err(Failure::Passing(text)),
-            "ERR" | "WRONGTYPE" | "EXECABORT" => Ok(reply),
+            "ERR" | "WRONGTYPE" | "EXECABORT" | "TOOCOSTLY" => Ok(reply),
             "TRYAGAIN" | "UNKNOWN" | "LOADING" | "BUSY" | "CLUSTERDOWN" | "MASTERDOWN" => {
                 Err(Failure::Passing(text))
             }

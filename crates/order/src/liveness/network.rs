@@ -173,6 +173,10 @@ impl Network {
         self.patience.review(core, &self.links, interval)
     }
 
+    pub fn expect_stall(&mut self) {
+        self.patience.expect_stall();
+    }
+
     pub fn patience(&self, core: &Core) -> Duration {
         let interval = self.heartbeat_interval(core.config(), core.now().mono);
         self.patience.get(core, &self.links, interval)

@@ -22,6 +22,8 @@ pub(crate) struct Patience {
     last_review: Option<Duration>,
     /// The longest recent delay in waking this process.
     stalls: Peak,
+    /// The stall before the next review is work that all replicas do, and no pause.
+    expects_stall: bool,
     /// The patience at the last review.
     last: Duration,
     /// By how much stalls and gaps had lengthened it.
@@ -34,12 +36,16 @@ impl Patience {
         let now = core.now().mono;
         let asleep = now - self.last_review.replace(now).unwrap_or(now);
         let stall = asleep.saturating_sub(core.config().idle_heartbeat);
-        if stall <= STALL_MAX {
+        if std::mem::take(&mut self.expects_stall) || stall <= STALL_MAX {
             self.stalls.record(now, asleep.saturating_sub(interval));
         }
         self.last = self.get(core, links, interval);
         self.last_stretch = self.last - least(core, interval);
         stall
+    }
+
+    pub fn expect_stall(&mut self) {
+        self.expects_stall = true;
     }
 
     pub fn get(&self, core: &Core, links: &[LinkStats], interval: Duration) -> Duration {

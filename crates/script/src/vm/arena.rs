@@ -4,7 +4,7 @@
 //! multiple of 4 GiB, so those bits depend only on what the script has allocated before.
 
 use level::LuaPrices;
-use level::fixed::compiling::MEMORY_MAX;
+use level::fixed::compiling::LONG_MEMORY_MAX;
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::ptr;
@@ -14,7 +14,7 @@ const BLOCK_ALIGNMENT: usize = 8;
 
 /// A library function may pass the limit with one allocation before it stops. Pages that are not
 /// touched cost nothing.
-const REGION_BYTES: usize = 8 * MEMORY_MAX;
+const REGION_BYTES: usize = 8 * LONG_MEMORY_MAX;
 
 /// The pages beyond this go back to the system after each call.
 const KEPT_BYTES: usize = 4 << 20;
@@ -35,7 +35,7 @@ impl Arena {
         // SAFETY: the mapping is new, and every later call names only a part of it.
         let start = unsafe {
             let mapped = libc::mmap(ptr::null_mut(), length, libc::PROT_NONE, flags, -1, 0);
-            assert!(mapped != libc::MAP_FAILED, "scripts need 5 GiB of address space (ulimit -v)");
+            assert!(mapped != libc::MAP_FAILED, "scripts need 8 GiB of address space (ulimit -v)");
             let before = mapped.addr().next_multiple_of(REGION_ALIGNMENT) - mapped.addr();
             let start = mapped.byte_add(before);
             if before > 0 {

@@ -15,6 +15,7 @@ const CHARGE_MAX: usize = 1 << 50;
 pub struct Budget<'a> {
     host: RefCell<&'a mut dyn Host>,
     pub meter: &'static Meter,
+    pub memory_max: usize,
     /// What the meter showed when the host was last told.
     settled: Cell<i64>,
 }
@@ -24,7 +25,8 @@ impl<'a> Budget<'a> {
         let allowed = host.charge(0);
         let meter = Meter::of_this_thread();
         meter.level.set(host.level().0);
-        let budget = Budget { host: RefCell::new(host), meter, settled: Cell::new(0) };
+        let memory_max = host.memory_max();
+        let budget = Budget { host: RefCell::new(host), meter, memory_max, settled: Cell::new(0) };
         budget.allow(allowed);
         budget
     }

@@ -23,7 +23,7 @@ use std::ptr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use level::fixed::compiling::{MEMORY_MAX, bytecode_limit, compiling_limit};
+use level::fixed::compiling::{bytecode_limit, compiling_limit};
 use mlua_sys as ffi;
 use resp::Reply;
 
@@ -243,7 +243,7 @@ unsafe extern "C" fn allocate(
     }
     // SAFETY: Lua passes back the context that it was given.
     let context: &Context = unsafe { &*context.cast() };
-    if context.arena.used().saturating_add(size) > MEMORY_MAX {
+    if context.arena.used().saturating_add(size) > context.budget.memory_max {
         context.budget.stop();
     }
     if context.budget.charge(context.budget.meter.prices().memory(size)).is_err()

@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 
 use level::LuaPrices;
-use level::fixed::compiling::MEMORY_MAX;
 use mlua_sys as ffi;
 
 use super::{Bytecode, Context};
@@ -122,13 +121,17 @@ impl<'a> Lua<'a> {
         Error::Stopped
     }
 
+    pub fn level(&self) -> level::Level {
+        level::Level(self.context.budget.meter.level.get())
+    }
+
     pub fn settings(&self) -> &'a Settings {
         &self.context.settings
     }
 
     /// Stops the script if a string of this length could never be made.
     pub fn expect_memory(&self, bytes: usize) -> Result<(), Error> {
-        if self.context.arena.used().saturating_add(bytes) > MEMORY_MAX {
+        if self.context.arena.used().saturating_add(bytes) > self.context.budget.memory_max {
             self.context.budget.stop();
         }
         self.charge(0)

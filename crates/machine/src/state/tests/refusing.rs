@@ -4,15 +4,19 @@ use wire::Grant;
 
 use super::*;
 
-const ADMIN: Grant =
+pub(super) const ADMIN: Grant =
     Grant { is_admin: true, is_confined: false, is_full: false, permissions: None };
 
-/// Redis 7.0 runs each of these.
-const COMMANDS: &[&str] = &[
+/// Redis 7.0 runs each of these, which are too costly for a request that may not be a long one.
+const COSTLY: &[&str] = &[
     "spop set 25001",
     "zpopmin sorted 25001",
     "zmpop 1 sorted min count 25001",
     "srandmember set -80001",
+];
+
+/// Redis 7.0 runs each of these.
+const COMMANDS: &[&str] = &[
     "exists x:9000000",
     "publish x:4097 a",
     "setrange string 16777216 x",
@@ -76,7 +80,7 @@ fn granted(grant: Grant, sent: &[&str]) -> Args {
 }
 
 /// A call of `source`, with the words of `line` as its arguments.
-fn script(grant: Grant, source: &str, line: &str) -> Args {
+pub(super) fn script(grant: Grant, source: &str, line: &str) -> Args {
     let mut args = granted(grant, &["eval", source, "1", "jobs"]);
     args.insert_many(4, words(line));
     args
@@ -225,5 +229,54 @@ fn numbers_that_only_c_would_read_are_read() {
     for line in ["sort numbers", "zcount none \x0b1 2", "xrange none \x0b1 1--0"] {
         let reply = rig.run(line);
         assert!(!reply.is_error(), "{line:?}: {reply:?}");
+    }
+}
+
+#[test]
+fn a_command_that_asks_for_too_many_items_undoes_its_script_or_transaction() {
+    let mut rig = with_job();
+    for line in COSTLY {
+        assert_stops_script(&mut rig, ADMIN, "redis.call(unpack(ARGV))", line, "TOOCOSTLY");
+        assert_undone(&mut rig, after_removal(words(line)), "EXECABORT", line);
+    }
+}
+
+#[test]
+fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
+    let mut rig = with_job();
+    let commands = [
+        "HPEXPIRE h 1 FIELDS 1 f",
+        "delifeq k v",
+        "cluster myshardid",
+        "JSON.SET k $ 1",
+        "blpop absent 0",
+        "wait 0 0",
+    ];
+    let options = [
+        "set string a IFEQ b",
+        "bitop diff a string string",
+        "xadd stream keepref * a b",
+        "xtrim stream maxlen 1 acked",
+        "zunion 1 sorted aggregate count",
+    ];
+    for line in commands.iter().chain(&options) {
+        assert_stops_script(
+            &mut rig,
+            ADMIN,
+            "redis.call(unpack(ARGV))",
+            line,
+            "ERR Waybill cannot run",
+        );
+    }
+    for line in options {
+        assert_undone(&mut rig, after_removal(words(line)), "EXECABORT", line);
+    }
+    for step in ["os.clock()", "server.call('ping')", "redis.acl_check_cmd('httl', 'a')"] {
+        assert_stops_script(&mut rig, ADMIN, step, "unused", "ERR");
+    }
+    // Every server refuses these, so they undo nothing.
+    for line in ["nonesuch", "set ifeq ifeq nonsense"] {
+        let args = script(ADMIN, "redis.pcall(unpack(ARGV)) return 1", line);
+        assert_eq!(rig.run_op(Op::Command(args)), Reply::Integer(1));
     }
 }

@@ -1,0 +1,84 @@
+//! What Redis 8.8 or Valkey 9.1 runs in a script or transaction, and Redis 7.0 does not.
+//!
+//! A request that was written for those servers counts on such a call, so it is rolled back if the
+//! call fails here. The lists are the differences between the servers' replies to `COMMAND` and
+//! `COMMAND DOCS`. Like [those for 7.0](super::redis_commands), they are part of what a log means.
+
+use bytes::Bytes;
+use keyspace::{Excess, Level, Meter};
+use resp::Reply;
+
+/// New commands and subcommands, those with a wider arity, and those that scripts may now call.
+#[rustfmt::skip]
+const COMMANDS: &[&str] = &[
+    "arcount", "ardel", "ardelrange", "arget", "argetrange", "argrep", "arinfo", "arinsert",
+    "arlastitems", "arlen", "armget", "armset", "arnext", "arop", "arring", "arscan", "arseek",
+    "arset", "blmove", "blpop", "brpop", "brpoplpush", "bzpopmax", "bzpopmin",
+    "cluster cancelslotmigrations", "cluster flushslot", "cluster getslotmigrations",
+    "cluster migrateslots", "cluster migration", "cluster myshardid", "cluster replicate",
+    "cluster slot-stats", "cluster syncslots", "clusterscan", "command getkeys",
+    "command getkeysandflags", "commandlog get", "commandlog help", "commandlog len",
+    "commandlog reset", "delex", "delifeq", "digest", "hexpire", "hexpireat", "hexpiretime",
+    "hgetdel", "hgetex", "hotkeys help", "hpersist", "hpexpire", "hpexpireat", "hpexpiretime",
+    "hpttl", "hsetex", "httl", "increx", "msetex", "trimslots", "vadd", "vcard", "vdim", "vemb",
+    "vgetattr", "vinfo", "vismember", "vlinks", "vrandmember", "vrange", "vrem", "vsetattr", "vsim",
+    "wait", "waitaof", "xackdel", "xcfgset", "xdelex", "xidmprecord", "xnack",
+];
+
+/// The modules that come with Redis 8, and their counterparts for Valkey.
+const MODULES: &[&str] =
+    &["bf.*", "cf.*", "cms.*", "ft.*", "json.*", "tdigest.*", "topk.*", "ts.*"];
+
+/// New options of commands that a shard has. Each is the command's name, and the option's words.
+#[rustfmt::skip]
+const OPTIONS: &[&str] = &[
+    "bitop andor", "bitop diff", "bitop diff1", "bitop one", "hscan novalues", "set ifdeq",
+    "set ifdne", "set ifeq", "set ifne", "xadd acked", "xadd delref", "xadd idmp", "xadd idmpauto",
+    "xadd keepref", "xtrim acked", "xtrim delref", "xtrim keepref", "zinter aggregate count",
+    "zinterstore aggregate count", "zrank withscore", "zrevrank withscore", "zscan noscores",
+    "zunion aggregate count", "zunionstore aggregate count",
+];
+
+/// Stops the request if this call has got `error` for being one that only newer servers run.
+#[cold]
+pub fn stop_if_newer(args: &[Bytes], error: &Reply, meter: &Meter) {
+    // Any other code, such as `WRONGTYPE`, shows that the call was understood.
+    let Reply::Error(text) = error else { return };
+    if !meter.level().reaches(Level::SECOND) || !text.starts_with("ERR ") {
+        return;
+    }
+    meter.charge(meter.prices().lookup() + args.len() * meter.prices().argument());
+    // A blocking pop runs in a transaction, where its errors are ordinary ones.
+    let has_run = keyspace::lookup_at(meter.level(), &args[0]).is_some()
+        && !text.ends_with("not allowed from script");
+    let lacking = if has_run { newer_option(args) } else { newer_command(args) };
+    lacking.into_iter().for_each(|name| meter.stop(Excess::Lacking(name)));
+}
+
+fn newer_command(args: &[Bytes]) -> Option<&'static str> {
+    let is_of = |module: &&&str| {
+        let prefix = module.trim_end_matches('*').as_bytes();
+        args[0].get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
+    };
+    COMMANDS.iter().find(|name| begins_with(args, name)).or(MODULES.iter().find(is_of)).copied()
+}
+
+fn newer_option(args: &[Bytes]) -> Option<&'static str> {
+    OPTIONS.iter().copied().find(|row| {
+        let (command, option) = row.split_once(' ').expect("each row has both");
+        // The places that an option can have. The others hold keys and values.
+        let mut places = match command {
+            "bitop" => 1..args.len().min(2),
+            "xadd" => 2..args.len(),
+            _ => 3..args.len(),
+        };
+        begins_with(args, command) && places.any(|place| begins_with(&args[place..], option))
+    })
+}
+
+fn begins_with(args: &[Bytes], words: &str) -> bool {
+    let mut args = args.iter();
+    words
+        .split(' ')
+        .all(|word| args.next().is_some_and(|it| it.eq_ignore_ascii_case(word.as_bytes())))
+}
