@@ -21,6 +21,8 @@ table! {
     save: usize = 1200;
     /// The first change in a transaction to a list or a large hash, which copies a part of it.
     unshare: usize = 4000;
+    /// The most that `COPY` costs a long request. The copy shares its parts, and later changes must split them.
+    sharing: usize = 0, from 2 = 200_000;
     /// The fixed part of copying a string.
     copy_base: usize = 70;
     /// The fixed part of each element of a reply.

@@ -46,7 +46,7 @@ fn await_reply(client: &mut Client, line: &str, expected: &str) {
 
 #[test]
 fn messages_reach_every_region_by_channel_pattern_and_shard_channel() {
-    let cluster = TestCluster::start(2);
+    let cluster = TestCluster::start_with(2, |it| it.settings = "limits.max_work = '50ms'".into());
     let [mut first, mut second, mut third, mut publisher] = REGIONS.map(|it| cluster.client(it));
     assert_eq!(ask(&mut first, "subscribe news"), "subscribe news 1");
     assert_eq!(ask(&mut second, "psubscribe n*"), "psubscribe n* 1");
@@ -67,7 +67,7 @@ fn messages_reach_every_region_by_channel_pattern_and_shard_channel() {
     for shard in 0..2 {
         let key = key_in_shard("k", shard, 2);
         let (set, get) = (format!("setrange {key} 16000000 x"), format!("get {key}"));
-        let too_much = ["publish news lost", &set, &get, &get, &get, &get];
+        let too_much = ["publish news lost", &set, &get, &get, &get, &get, &get, &get];
         assert!(transact(&mut publisher, &too_much).starts_with("EXECABORT"));
         let lines = [&format!("setex {key} 60 done"), "publish news kept"];
         assert_eq!(transact(&mut publisher, &lines), "OK 2");

@@ -105,7 +105,11 @@ fn with_job() -> Rig {
 fn assert_undone(rig: &mut Rig, op: Op, start: &str, case: &str) {
     let reply = rig.run_op(op);
     assert_eq!(rig.read("llen jobs"), Reply::Integer(1), "{case} lost the job");
-    assert!(!format!("{reply:?}").contains("too many steps"), "{case}");
+    assert!(
+        !format!("{reply:?}").contains("too many steps")
+            || COSTLY.iter().any(|it| case.ends_with(it)),
+        "{case}"
+    );
     assert_error(reply, start);
 }
 
