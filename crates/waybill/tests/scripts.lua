@@ -27,7 +27,7 @@ getmetatable('').__index = 1
 redis.call()
 redis.call('nope')
 redis.call('multi')
-redis.call('blpop', KEYS[1], 0)
+redis.call('watch', KEYS[1])
 redis.call('eval', 'return 1', 0)
 redis.call('get')
 redis.call('ping', 1, 2)

@@ -19,6 +19,17 @@ fn command(words: &[&str]) -> Vec<Bytes> {
     words.iter().map(|word| Bytes::from(word.to_string())).collect()
 }
 
+/// Redis 7.0 forbids these in scripts, and later versions run them. So they undo their script here.
+fn is_allowed_only_later(args: &[Bytes]) -> bool {
+    let names = ["blmove", "blpop", "brpop", "brpoplpush", "bzpopmax", "bzpopmin", "wait"];
+    names.iter().any(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))
+}
+
+/// A cluster that gives up on an endless script soon.
+fn impatient_cluster(shards: usize) -> TestCluster {
+    TestCluster::start_with(shards, |it| it.settings = "limits.max_work = '50ms'".into())
+}
+
 /// Sends a command again for as long as it is certainly not applied.
 fn say(client: &mut Client, words: &[&str]) -> Reply {
     eventually(words[0], || {
@@ -186,7 +197,8 @@ fn a_request_that_fails_only_here_changes_nothing() {
     let mut generator = Generator::new(4, "", false);
     let drawn = std::iter::repeat_with(|| generator.command().1);
     commands.extend(drawn.filter(|args| redis::is_safe_for_redis(args)).take(500));
-    commands.retain(|args| !redis::name_of(args).starts_with("flush"));
+    commands
+        .retain(|args| !redis::name_of(args).starts_with("flush") && !is_allowed_only_later(args));
     let mut requests = Vec::new();
     for args in &commands {
         requests.push(script("return redis.pcall(unpack(ARGV))", args));
@@ -246,6 +258,7 @@ fn random_commands_agree_with_redis_from_within_a_script() {
             // pops other members, and lets a script flush all databases.
             let differs = command.name.ends_with("scan")
                 || command.spans_databases()
+                || is_allowed_only_later(args)
                 || ["dbsize", "memory", "pubsub", "randomkey", "spop", "xinfo", "xread"]
                     .contains(&command.name);
             !differs && keyspace::fits_arity(command.arity, args) && redis::is_safe_for_redis(args)
@@ -316,7 +329,7 @@ fn a_script_that_was_sent_anywhere_runs_everywhere() {
 
 #[test]
 fn a_script_is_one_write_with_the_guarantees_of_any() {
-    let cluster = TestCluster::start(2);
+    let cluster = impatient_cluster(2);
     let [mut client, mut other] = ["eu", "us-west"].map(|region| patient_client(&cluster, region));
 
     // It may use undeclared keys of its slot, and other regions read them at once.
@@ -332,7 +345,10 @@ fn a_script_is_one_write_with_the_guarantees_of_any() {
     // One that does not end changes nothing.
     for rest in ["while true do end", "local function f() f() end f()", "string.rep('x', 1e9)"] {
         let endless = format!("redis.call('del', '{{q}}:count') {rest}");
-        assert_fails(say(&mut client, &["eval", &endless, "1", "{q}"]), "ERR the script took too");
+        assert_fails(
+            say(&mut client, &["eval", &endless, "1", "{q}"]),
+            "TOOCOSTLY the script took too",
+        );
         assert_eq!(call(&mut other, "get {q}:count"), Reply::bulk("30"));
     }
 
@@ -364,19 +380,22 @@ fn a_script_is_one_write_with_the_guarantees_of_any() {
 
 #[test]
 fn scripts_that_once_stopped_a_shard_get_an_error() {
-    let cluster = TestCluster::start(1);
+    let cluster = impatient_cluster(1);
     let mut client = patient_client(&cluster, "eu");
     let sources = [
         "local a = ('x'):rep(4e6) while true do local _ = a < a end",
         "local s, w = ('x'):rep(1e7), type
         for i = 1, 210 do local n = w w = coroutine.wrap(function() coroutine.yield() n() end) w() end
-        xpcall(function() return s..s..s..s..s..s..s end, type)
+        xpcall(function() local t = s..s..s..s..s..s..s return t..t..t..t..t..t..t end, type)
         w()",
     ];
     for source in sources {
         let sha = text(&say(&mut client, &["script", "load", source]));
         for name in ["evalsha", "evalsha_ro"] {
-            assert_fails(say(&mut client, &[name, &sha, "0"]), "ERR the script took too many");
+            assert_fails(
+                say(&mut client, &[name, &sha, "0"]),
+                "TOOCOSTLY the script took too many",
+            );
         }
     }
     assert_eq!(say(&mut client, &["set", "k", "1"]), Reply::OK);
