@@ -75,6 +75,23 @@ fn a_pop_that_keeps_its_nil_is_still_blocked() {
     assert_eq!(rig.listen(client, 100), "");
 }
 
+/// `TRYAGAIN` would be false, since the shard has logged the timeout.
+#[test]
+fn a_stopping_node_does_not_refuse_a_pop_that_has_its_nil() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "INCR bar\r\nBLPOP bar 0.2\r\n");
+    rig.wait(client, 100);
+    assert!(has_cancelled(&rig));
+    let codes = vec![Outcome::Replied.code(4), Outcome::Replied.code(5)];
+    let (first, replies) = (OpId { seq: 1, index: 0 }, ":1\r\n*-1\r\n".into());
+    let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
+    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+    rig.gateway.leave(rig.now);
+    assert_eq!(rig.wait(client, 100), [":1"]);
+    assert_eq!(rig.wait(client, 2), ["*-1"]);
+}
+
 /// Whether a job is put in doubt that reaches a client of this library after so many milliseconds.
 fn is_doubted(mut rig: Rig, library: &str, pop: &str, millis: u64) -> bool {
     let client = rig.client();
