@@ -29,6 +29,7 @@ pub mod errors;
 mod guard;
 pub mod history;
 mod keyspace;
+mod life;
 mod listing;
 mod meter;
 mod patch;
@@ -54,6 +55,7 @@ pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal
 pub use guard::{Guard, Listing};
 pub use keyspace::{KeyCounts, Keyspace, Lineage};
 pub use level::{LaterLevel, Level};
+pub use life::Life;
 pub use listing::{Contents, Elements, Listed};
 pub use meter::{Excess, Meter};
 pub use patch::{Patch, SlotChunks};
@@ -62,6 +64,7 @@ pub use slot::Slot;
 pub use taken::{Origin, Taken};
 pub use tombstones::Change;
 pub use undo::UndoLog;
+pub use value::end_of;
 pub use value::{Kind, Record, Score, StreamId, StreamMarks};
 pub use versions::{VERSIONS_KEPT_FOR, Versions};
 

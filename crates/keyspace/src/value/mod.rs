@@ -8,7 +8,7 @@ mod set;
 mod sorted_set;
 mod stream;
 
-pub(crate) use entry::end_of;
+pub use entry::end_of;
 pub use entry::{Entry, Label, Value};
 pub use hash::{Hash, Table};
 pub use kind::Kind;

@@ -236,19 +236,12 @@ fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
     let (mut flawed, began) = long_life();
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
-    let delay = Delay {
-        author: 0,
-        after,
-        through: after,
-        expiries: Vec::new(),
-        unlisted: None,
-        millis: 3500,
-    };
-    ages.values_mut().last().unwrap().delays.push(delay);
+    let delay = Delay { after, through: after, lives: Vec::new(), millis: 3500 };
+    ages.values_mut().last().unwrap().delay = Some(delay);
     assert!(flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
     assert!(!flawed.is_excused_by(&[Clock(0)], began - millis(3500)));
     assert!(!flawed.is_excused_by(&[], began));
-    flawed.history.ages[0].values_mut().last().unwrap().delays[0].millis = 4100;
+    flawed.history.ages[0].values_mut().last().unwrap().delay.as_mut().unwrap().millis = 4100;
     assert!(!flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
 }
 
@@ -257,15 +250,8 @@ fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     let (mut flawed, began) = long_life();
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
-    let delay = Delay {
-        author: 0,
-        after,
-        through: after,
-        expiries: Vec::new(),
-        unlisted: None,
-        millis: 5000,
-    };
-    ages.values_mut().last().unwrap().delays.push(delay);
+    let delay = Delay { after, through: after, lives: Vec::new(), millis: 5000 };
+    ages.values_mut().last().unwrap().delay = Some(delay);
     let mut is_excused = |shard, closed, opened| {
         let closure = (began + millis(closed), began + millis(opened));
         flawed.history.closures = [((shard, 0), vec![closure])].into();
@@ -278,7 +264,7 @@ fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     flawed.history.closures =
         [((0, 0), vec![(began + millis(1000), began + millis(10_000))])].into();
     for (by, is_excused) in [(6900, true), (7100, false)] {
-        flawed.history.ages[0].values_mut().last().unwrap().delays[0].millis = by;
+        flawed.history.ages[0].values_mut().last().unwrap().delay.as_mut().unwrap().millis = by;
         assert_eq!(flawed.is_excused_by(&[Away(0)], began + millis(2000)), is_excused);
     }
 }
@@ -295,15 +281,8 @@ fn a_life_is_put_off_by_a_fault_as_most_clocks_have_counted_it_and_by_no_more() 
             let has_gained = aged.applied > began + millis(overstated);
             aged.overstated = millis(if has_gained { 25_000 } else { 0 });
         }
-        let delay = Delay {
-            author: 0,
-            after,
-            through: after,
-            expiries: Vec::new(),
-            unlisted: None,
-            millis: by,
-        };
-        ages.values_mut().last().unwrap().delays = vec![delay];
+        let delay = Delay { after, through: after, lives: Vec::new(), millis: by };
+        ages.values_mut().last().unwrap().delay = Some(delay);
         flawed.is_excused_by(&[Clock(0)], began + millis(2000))
     };
     assert!(is_excused(0, 1500, 28_900));
@@ -319,7 +298,7 @@ fn a_wrong_clock_excuses_a_late_end_only_by_the_time_that_faults_have_lasted() {
         let (mut flawed, began) = long_life();
         let ages = flawed.history.ages[0].values_mut();
         for aged in ages.filter(|it| it.applied > began + millis(9000)) {
-            (aged.measured, aged.understated) = (aged.measured - millis(late), Duration::MAX);
+            (aged.age, aged.understated) = (aged.age - millis(late), Duration::MAX);
         }
         flawed.is_excused_by(&[Clock(0)], began + millis(2000))
     };
@@ -347,7 +326,6 @@ fn the_lives_of_a_lone_node_that_is_joined_end_early_only_by_what_its_wall_clock
     flawed.history.ages[0].retain(|_, it| it.applied < end);
     assert!(flawed.is_excused_by(&[], end));
     let last = flawed.history.ages[0].values_mut().last().unwrap();
-    assert!(last.is_measured);
-    last.measured += millis(200);
+    last.age += millis(200);
     assert!(!flawed.is_excused_by(&[], end));
 }

@@ -44,6 +44,7 @@ pub mod stalls;
 mod streams;
 mod subscribers;
 mod suspensions;
+mod timed_lives;
 mod timekeeping;
 mod unread;
 mod uploads;

@@ -116,10 +116,8 @@ pub struct Unvouched {
 /// Some lives end later than they would have.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Delay {
-    /// They were begun by this lane's envelopes after the one stamp, and up to the other.
-    pub author: usize,
+    /// They were begun after this stamp.
     pub after: Time,
-    pub through: Time,
     /// Those of the keys, in ascending order.
     pub expiries: Vec<u64>,
     /// Any in this range may be among them too. See `Delay::list`.
@@ -165,20 +163,9 @@ impl Unvouched {
         self.after.max(self.made_good)
     }
 
-    /// Whether the batches that are not vouched for may have begun a key's life.
-    pub fn has_lives(&self) -> bool {
-        !self.lives.is_empty() || !self.spans.is_empty()
-    }
-
     /// Settles the runs up to `end`. A batch that came late to all the replicas that held it has its lives put off,
     /// by the least that it was late, and by at most `most`.
-    pub fn put_off(
-        &mut self,
-        author: usize,
-        reports: &[Report],
-        end: Time,
-        most: Duration,
-    ) -> Vec<Delay> {
+    pub fn put_off(&mut self, reports: &[Report], end: Time, most: Duration) -> Vec<Delay> {
         let start = self.settled();
         let horizons = reports.iter().map(|it| it.horizon);
         let end = horizons.clone().fold(start, Time::max).min(end).max(start);
@@ -198,7 +185,7 @@ impl Unvouched {
             let millis = least.min(most).as_millis() as u64 + 1;
             let spans = self.spans.iter().filter(|it| after < it.last && it.first <= through);
             let unlisted = spans.copied().reduce(Span::cover).map(|it| it.least..=it.most);
-            Some(Delay { author, after, through, expiries, unlisted, millis })
+            Some(Delay { after, expiries, unlisted, millis })
         };
         edges.array_windows().filter_map(delay).collect()
     }

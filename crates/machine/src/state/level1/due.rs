@@ -1,8 +1,7 @@
-//! Keeps a write from finding a key whose time is up.
+//! Voids the writes of level 1 that found a key whose time was up.
 //!
-//! Such a key ends a commit later, once the replicas have [measured its life](super::ageing). What a write had added
-//! to it would go with it. So a *patient* write is void, and its gateway sends it again. The gateway sends any other
-//! only once a replica has told it that those keys have ended.
+//! Such a key ended a commit later, once the replicas had [measured its life](super::ageing). What a write had added
+//! to it would have gone with it, so a *patient* write was void. Above level 1 no write is patient, and no key is due.
 
 use std::collections::BTreeMap;
 
@@ -13,15 +12,14 @@ use resp::{Args, Reply};
 use timestamp::Time;
 use wire::{LedgerCommand, Op};
 
-use super::execute::Decoded;
-use super::waiters::Waiter;
-use super::{State, qualified};
-use crate::Rule;
+use crate::state::execute::Decoded;
+use crate::state::waiters::Waiter;
+use crate::state::{State, qualified};
 
 impl State {
     /// Whether the op that is about to run must be void for a key that it names. A script's keys are checked as it comes to them.
     #[inline]
-    pub(super) fn names_due_key(&self, encoded: &[u8], decoded: &Decoded) -> bool {
+    pub(in crate::state) fn names_due_key(&self, encoded: &[u8], decoded: &Decoded) -> bool {
         let (Some(age), Ok((op, _))) = (self.due_through(), decoded) else {
             return false;
         };
@@ -39,7 +37,7 @@ impl State {
 
     /// Whether the op that is running must be void for a key whose old value matters to this command of it.
     #[inline]
-    pub(super) fn finds_due_key(
+    pub(in crate::state) fn finds_due_key(
         &self,
         database: Database,
         command: &Command,
@@ -55,7 +53,11 @@ impl State {
 
     /// Whether the op that is about to run may be stopped by [`State::wakes_move_to_due_key`].
     #[inline]
-    pub(super) fn may_wake_move_to_due_key(&self, database: Database, commands: &[Args]) -> bool {
+    pub(in crate::state) fn may_wake_move_to_due_key(
+        &self,
+        database: Database,
+        commands: &[Args],
+    ) -> bool {
         let waiters = &self.tables.waiters;
         let is_awaited = |key: &Bytes| waiters.is_awaited(&qualified(database, key));
         let may_wake = |args: &Args| match keyspace::lookup_at(self.level(), &args[0]) {
@@ -67,7 +69,11 @@ impl State {
 
     /// Whether the op that has just run must be void, since an item of the lists that it has made would be moved
     /// to a key that is due. Each woken move can wake another.
-    pub(super) fn wakes_move_to_due_key(&self, made: &[Bytes], effects: &Effects) -> bool {
+    pub(in crate::state) fn wakes_move_to_due_key(
+        &self,
+        made: &[Bytes],
+        effects: &Effects,
+    ) -> bool {
         let (waiters, database) = (&self.tables.waiters, effects.database);
         let Some(age) = self.due_through().filter(|_| waiters.has_moves()) else { return false };
         let length = |key: &Bytes| {
@@ -111,28 +117,11 @@ impl State {
 
     /// Whether this is a move whose item would go with its destination. [`State::wakes_move_to_due_key`] cannot foresee
     /// all that the pops ahead of it will do, so this is asked again as it is woken.
-    pub(super) fn moves_to_due_key(&self, waiter: &Waiter) -> bool {
+    pub(in crate::state) fn moves_to_due_key(&self, waiter: &Waiter) -> bool {
         waiter.destination.as_ref().is_some_and(|destination| {
             let (database, key) = Database::of_qualified(destination);
             self.due_at_stamp().is_some_and(|age| self.is_due(database, key, age))
         })
-    }
-
-    /// Of the lives that have begun, all that were over at this order time have ended.
-    pub fn ended_through(&self) -> Time {
-        let ageing = self.tables.ages.ageing;
-        let Some((measured, next)) = ageing.measured().zip(self.keyspace.next_end()) else {
-            return Time::MAX;
-        };
-        // A key that has ended may not have been swept yet.
-        measured.max(next.previous()) + ageing.written_off()
-    }
-
-    /// Whether a read waits for the due keys that it finds. One of the whole keyspace does not.
-    pub fn reads_single_keys(op: &Op) -> bool {
-        let Op::Command(args) = op else { return true };
-        keyspace::lookup(&args[0])
-            .is_some_and(|it| it.scope.is_keyed() || it.group == Group::Scripting)
     }
 
     /// The age as of which the op in progress must find no due key, if there may be one. That goes by its stamp,
@@ -144,13 +133,13 @@ impl State {
 
     #[inline]
     fn due_at_stamp(&self) -> Option<Time> {
-        let age = Time::from_nanos(self.tables.ages.ageing.at(self.tables.stamp.nanos()));
-        let may_be_due = self.tables.measured_age() < age && self.keyspace.next_end()? <= age;
-        (may_be_due && Rule::WritesAwaitDueKeys.is_kept()).then_some(age)
+        let age = Time::from_nanos(self.tables.ageing.at(self.tables.stamp.nanos()));
+        let may_be_due = self.tables.ended_age() < age && self.keyspace.next_end()? <= age;
+        may_be_due.then_some(age)
     }
 
     fn is_due(&self, database: Database, key: &[u8], age: Time) -> bool {
         let end = self.keyspace.end_of(database, key);
-        end.is_some_and(|end| self.tables.measured_age() < end && end <= age)
+        end.is_some_and(|end| self.tables.ended_age() < end && end <= age)
     }
 }

@@ -1,7 +1,7 @@
-//! Ends a life only once the shard's replicas have measured its length, so that no leap of order time can.
+//! Replays how level 1 ended lives: only once the log showed that the replicas had measured their length.
 //!
 //! Each replica keeps making *grants*, and every envelope carries the new ones that its author has heard of. A grant
-//! supports an age in two ways, and the measured age is the higher that they give. docs/lives.md has the argument.
+//! supports an age in two ways, and the measured age is the higher that they give.
 //!
 //! - Its **limit** never passes the age that its replica has applied, and otherwise grows only as that replica's
 //!   monotonic clock runs. The limit of a majority counts. It is exact, but stands still while nothing commits.
@@ -18,12 +18,10 @@ use level::fixed::format::LANES_MAX;
 use prost::Message;
 use timestamp::{Ageing, Calendar, Time};
 
-use super::moves::GiverAges;
 use super::unvouched::{Delay, LateRun, Report, Unvouched};
-use super::{State, StepKind, Tables};
-use crate::Rule;
+use crate::state::{State, Tables};
 
-/// A reach counts for this much less. It covers the error of the cluster's clock, and [`Grant::PUNCTUAL_WITHIN`].
+/// A reach counts for this much less. It covers the error of the cluster's clock, and batches too slightly late to report.
 const MARGIN: Duration = Duration::from_millis(50);
 /// Ages are whole milliseconds.
 const ROUNDING: Duration = Duration::from_millis(2);
@@ -66,7 +64,7 @@ pub struct Grant {
     #[prost(message, required, tag = "8")]
     pub wall: Time,
     /// For each lane, the most nanoseconds by which its batches have come after their times, among those
-    /// after [`Tables::vouched_through`] that are in no run. Empty if all were punctual.
+    /// not yet vouched for that are in no run. Empty if all were punctual.
     #[prost(uint64, repeated, tag = "9")]
     pub tardiness: Vec<u64>,
     /// Its node is the whole cluster, so there is no other clock to ask.
@@ -81,16 +79,13 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// A batch that comes no later than this after its time is not reported.
-    pub const PUNCTUAL_WITHIN: Duration = Duration::from_millis(20);
-
     pub fn is_sound(&self) -> bool {
         self.lane < self.lanes && self.tardiness.len().max(self.lanes as usize) <= LANES_MAX
     }
 
     /// A measured time, and one part in a thousand more. That outweighs drift and trimming, so that sound clocks
     /// keep up with order time.
-    pub fn with_drift(elapsed: Duration) -> Duration {
+    fn with_drift(elapsed: Duration) -> Duration {
         elapsed + elapsed / 1000
     }
 
@@ -108,8 +103,7 @@ impl Grant {
     fn since(&self, earlier: &Grant) -> Duration {
         let by_wall = self.wall.since(earlier.wall);
         let by_mono = Duration::from_nanos(self.mono.saturating_sub(earlier.mono));
-        let has_both = self.boot == earlier.boot && Rule::ReachNeedsBothClocks.is_kept();
-        if has_both { by_wall.min(by_mono) } else { by_wall }
+        if self.boot == earlier.boot { by_wall.min(by_mono) } else { by_wall }
     }
 }
 
@@ -213,24 +207,6 @@ pub struct ShardAge {
 }
 
 impl ShardAge {
-    /// For a shard that is restored from these, with expiries in order time. Its lanes begin with a reading from the
-    /// backup, so they count the time since as they would any outage.
-    pub(super) fn restored<'a>(
-        sources: impl Iterator<Item = &'a Tables> + Clone,
-        calendar: Calendar,
-        time: Time,
-    ) -> ShardAge {
-        let measured = |it: &Tables| it.measured_age() + it.ages.ageing.written_off();
-        // One that has applied nothing has no age.
-        let age =
-            sources.clone().filter(|it| it.stamp != Time::ZERO).map(measured).fold(time, Time::min);
-        let calendars = sources.filter_map(|it| it.ages.later_calendar(calendar));
-        let mut ages = ShardAge::default();
-        ages.begin_at(age, calendars.max_by_key(|it| it.millis()).unwrap_or(calendar));
-        ages.ageing.measure(age, time);
-        ages
-    }
-
     /// Gives each lane a reading of a wall clock that kept to this calendar.
     fn begin_at(&mut self, time: Time, calendar: Calendar) {
         let grant = Grant { at: time, wall: calendar.date(time), ..Grant::default() };
@@ -238,9 +214,8 @@ impl ShardAge {
         self.lanes = vec![Lane { grant, reach, ..Lane::default() }; LANES_MAX];
     }
 
-    /// The calendar by the lanes' wall clocks, if `calendar` is behind that, as it is for a while after order time has
-    /// fallen behind. No minority can make it earlier.
-    fn later_calendar(&self, calendar: Calendar) -> Option<Calendar> {
+    /// The calendar by the lanes' wall clocks. No minority can make it earlier.
+    pub fn calendar_of_walls(&self) -> Option<Calendar> {
         let millis = |time: Time| (time.nanos() / 1_000_000) as i64;
         let heard = self.lanes.iter().filter(|it| it.grant.at != Time::ZERO);
         let offset =
@@ -248,8 +223,7 @@ impl ShardAge {
         let mut offsets = Vec::from_iter(heard.map(offset));
         offsets.sort_unstable();
         let offset = *offsets.get(self.lanes.len().saturating_sub(1) / 2).or(offsets.last())?;
-        let is_later = offset > calendar.millis().saturating_add(MARGIN.as_millis() as i64);
-        (is_later && Rule::RestoresGoByReadings.is_kept()).then(|| Calendar::from_millis(offset))
+        Some(Calendar::from_millis(offset))
     }
 
     fn hear(&mut self, grant: Grant, stamp: Time, has_lives: bool) {
@@ -299,7 +273,7 @@ impl ShardAge {
     }
 
     fn majority(&self) -> usize {
-        if Rule::AgeNeedsQuorum.is_kept() { self.lanes.len() / 2 + 1 } else { 1 }
+        self.lanes.len() / 2 + 1
     }
 
     /// The age that some replica stands for, even if this author has stamped its batches in the past. A machine does
@@ -307,7 +281,7 @@ impl ShardAge {
     fn vouched_for(&self, author: usize) -> Time {
         let settled = self.lanes[author].unvouched.settled();
         let by = |(index, lane): (usize, &Lane)| {
-            if index == author || !Rule::LateBatchesNeedVouchers.is_kept() {
+            if index == author {
                 return lane.own_word();
             }
             let slight = lane.grant.tardiness.get(author).copied().unwrap_or(0);
@@ -332,11 +306,11 @@ impl ShardAge {
     /// The leap that half of the lanes have seen. The measured age stays behind by it, though they count fast.
     fn leap(&self) -> Duration {
         let leap = self.reached_by(self.half(), |it| Time::from_nanos(it.leap));
-        if Rule::NoLeapIsMadeUp.is_kept() { leap.since(Time::ZERO) } else { Duration::ZERO }
+        leap.since(Time::ZERO)
     }
 
     /// A shard that had no lives then has forgotten a leap that the lives of a giver's slots have been through.
-    pub(super) fn inherit_leap(&mut self, nanos: u64) {
+    pub fn inherit_leap(&mut self, nanos: u64) {
         self.lanes.iter_mut().for_each(|it| it.leap = it.leap.max(nanos));
     }
 
@@ -384,7 +358,7 @@ impl ShardAge {
 
     fn put_off(&mut self, author: usize, reports: &[Report], before: Time) -> Vec<Delay> {
         let most = self.reach_of_half().since(self.lanes[author].own_word());
-        self.lanes[author].unvouched.put_off(author, reports, before.previous(), most)
+        self.lanes[author].unvouched.put_off(reports, before.previous(), most)
     }
 
     /// A batch that came late to enough replicas was on no majority's disks until then, so no client was told of it sooner,
@@ -424,9 +398,8 @@ impl ShardAge {
     }
 
     /// An author's word stands if doubting it would put off all lives, or if there is no other.
-    fn excuse_restarts(&mut self, may_put_off: bool) {
-        let may_doubt =
-            may_put_off && self.lanes.len() > 1 && Rule::RestartsVouchOnlyForWhatWasSaved.is_kept();
+    fn excuse_restarts(&mut self) {
+        let may_doubt = self.lanes.len() > 1;
         for Lane { restart, unvouched, .. } in &mut self.lanes {
             restart.take_if(|it| !may_doubt || unvouched.settled() >= it.at);
         }
@@ -437,9 +410,8 @@ impl ShardAge {
         self.ageing.measure(self.reached_by(self.majority(), |it| it.grant.limit).min(most), stamp);
         let vouched = (0..self.lanes.len()).map(|author| self.vouched_for(author));
         let reached = vouched.fold(self.reach_of_half(), Time::min);
-        if Rule::OutagesCount.is_kept() {
-            self.ageing.measure((reached - MARGIN).min(most), stamp);
-        }
+
+        self.ageing.measure((reached - MARGIN).min(most), stamp);
     }
 
     /// The order time that a majority has passed, and how much of it is unmeasured.
@@ -447,16 +419,6 @@ impl ShardAge {
         let passed = self.reached_by(self.majority(), |it| it.grant.at.min(it.grant.horizon));
         let measured = self.ageing.measured().unwrap_or_default();
         (passed, (passed.min(stamp) - self.ageing.written_off()).since(measured + MARGIN))
-    }
-
-    /// How much of that may not have passed for some key's life. Late batches that began none cast no doubt on any.
-    /// A leap does, even once the lanes' reach has made it up.
-    fn doubt(&self, stamp: Time) -> Duration {
-        let (passed, unmeasured) = self.unmeasured(stamp);
-        let authors = (0..self.lanes.len()).filter(|&it| self.lanes[it].unvouched.has_lives());
-        let reached = authors.map(|it| self.vouched_for(it)).fold(self.reach_of_half(), Time::min);
-        let unreached = (passed.min(stamp) - self.ageing.written_off()).since(reached);
-        unmeasured.min(unreached.max(self.leap()))
     }
 
     /// How far the age is ahead of what the lanes have counted. Writing off less would leave every date early.
@@ -491,7 +453,7 @@ impl ShardAge {
         self.lanes.iter_mut().for_each(|it| it.leap = it.leap.saturating_sub(least));
         // Lives begin at lower ages from here on, also for a lane that is away.
         let written_off = self.ageing.written_off();
-        for lane in self.lanes.iter_mut().filter(|_| Rule::WriteOffsLowerReach.is_kept()) {
+        for lane in &mut self.lanes {
             lane.reach = lane.reach.min(lane.grant.at - written_off);
         }
         false
@@ -511,25 +473,18 @@ impl ShardAge {
             let waived = undone.min(lane.spare).min(lane.lag(written_off));
             (lane.regained, lane.spare) = (0, lane.spare - waived);
             let unseen = Duration::from_nanos(fall - seen - waived);
-            if Rule::GainsLowerReach.is_kept() {
-                lane.reach = lane.reach - unseen;
-                lane.charged = if unseen > MARGIN { stamp } else { lane.charged };
-            }
+
+            lane.reach = lane.reach - unseen;
+            lane.charged = if unseen > MARGIN { stamp } else { lane.charged };
         }
     }
 
     /// However short an outage was, it is a gap while charging a wall clock's gain would leave it uncounted.
-    fn has_gap(&self, stamp: Time) -> bool {
+    pub fn has_gap(&self, stamp: Time) -> bool {
         self.ageing.has_gap(stamp) || self.gained_at.is_some()
     }
 
-    fn advance(
-        &mut self,
-        grants: Vec<Grant>,
-        stamp: Time,
-        has_lives: bool,
-        may_put_off: bool,
-    ) -> Vec<Delay> {
+    fn advance(&mut self, grants: Vec<Grant>, stamp: Time, has_lives: bool) -> Vec<Delay> {
         let is_measured = self.ageing.measured().is_some();
         // With nothing that could end early, nobody need measure.
         if if is_measured { !has_lives } else { !grants.is_empty() } {
@@ -537,12 +492,10 @@ impl ShardAge {
         }
         let Some(is_alone) = grants.first().map(|it| it.is_alone) else { return Vec::new() };
         grants.into_iter().for_each(|grant| self.hear(grant, stamp, has_lives && is_measured));
-        self.excuse_restarts(may_put_off);
+        self.excuse_restarts();
         self.measure(stamp);
         let mut delays = Vec::new();
-        if may_put_off
-            && (self.shortfall.is_some() || self.lanes.iter().any(|it| it.restart.is_some()))
-        {
+        if self.shortfall.is_some() || self.lanes.iter().any(|it| it.restart.is_some()) {
             delays = self.put_off_late_lives(stamp);
             self.measure(stamp);
         }
@@ -564,375 +517,58 @@ impl ShardAge {
 }
 
 impl Tables {
-    /// Where lives begin, as of the last envelope.
-    pub fn age(&self) -> Time {
-        Time::from_nanos(self.ages.ageing.at(self.stamp.nanos()))
-    }
-
-    /// How far lives have ended.
-    pub fn measured_age(&self) -> Time {
-        Time::from_nanos(self.ages.ageing.measured_at(self.stamp.nanos()))
-    }
-
-    /// The date less the age, outside a gap.
-    fn dating(&self) -> Calendar {
-        let written_off = self.ages.ageing.written_off().as_millis() as i64;
-        Calendar::from_millis(self.calendar().millis().saturating_add(written_off))
-    }
-
-    /// It no longer matters how late this author's batches came, up to this stamp.
-    pub fn vouched_through(&self, author: usize) -> Time {
-        self.ages.lanes.get(author).map_or(Time::ZERO, |it| it.unvouched.after)
-    }
-
-    /// The stamp of this author's last envelope with batches.
-    pub fn last_batch_of(&self, author: usize) -> Time {
-        self.ages.lanes.get(author).map_or(Time::ZERO, |it| it.unvouched.last)
-    }
-
-    /// What goes with a shipment.
-    pub(crate) fn giver_ages(&self) -> GiverAges {
-        let is_in_doubt = self.ages.doubt(self.stamp) >= DOUBT_MIN;
-        // A longer leap has the lives begin anew, unless the time that grants take to reach the log hides it.
-        let leap = Some(self.ages.leap()).filter(|it| *it < DOUBT_MIN + MARGIN || !is_in_doubt);
-        GiverAges {
-            measured: self.measured_age(),
-            written_off: self.ages.ageing.written_off().as_millis() as i64,
-            is_in_doubt,
-            leap: leap.unwrap_or_default().as_nanos() as u64,
-            given: self.moves.departure().and_then(|it| it.measured).unwrap_or_default(),
-        }
-    }
-
-    /// The calendar by which to date the ends of lives for another server.
-    pub fn calendar_for_lives(&self) -> Calendar {
-        self.ages.later_calendar(self.calendar()).unwrap_or(self.calendar())
-    }
-
-    /// Whether batches are rejected until the replicas have said how long a gap was. A life that began now would be
-    /// charged the gap if that was an outage. And a command might find a key that has long been over.
-    pub(super) fn has_gap(&self) -> bool {
-        self.ages.has_gap(self.stamp) && Rule::GapsStopBatches.is_kept()
+    /// A backup of level 1 restores to a state of that level, whose lanes begin with a reading from the backup.
+    pub(in crate::state) fn restore_grants<'a>(
+        &mut self,
+        sources: impl Iterator<Item = &'a Tables>,
+        calendar: Calendar,
+        time: Time,
+    ) {
+        let measured = |it: &Tables| it.measured_age() + it.ageing.written_off();
+        // One that has applied nothing has no age.
+        let age = sources.filter(|it| it.stamp != Time::ZERO).map(measured).fold(time, Time::min);
+        self.grants = ShardAge::default();
+        self.grants.begin_at(age, calendar);
+        self.grants.ageing.measure(age, time);
+        self.ageing = self.grants.ageing;
     }
 }
 
 impl State {
-    /// Whether anything here can end by age. Slots that were given away may come back, and a copy may be taken.
-    pub fn has_lives(&self) -> bool {
-        self.keyspace.next_end().is_some()
-            || self.tables.once.next_expiry().is_some()
-            || self.tables.moves.is_handing_over()
-            || self.tables.moves.is_receiving()
-    }
-
-    /// Comes after an envelope's batches. The lives that a move begins anew are in no doubt, since a parcel is
-    /// stamped above the time at which its giver has counted what was left of them.
-    pub(super) fn note_lives(&mut self, author: usize, effects: &mut Effects) {
-        let expiries = &mut effects.counted_expiries;
-        expiries.sort_unstable();
-        expiries.dedup();
-        if let Some(lane) = self.tables.ages.lanes.get_mut(author) {
-            lane.unvouched.note(self.tables.stamp, expiries);
-        }
-    }
-
-    /// Comes before all else that an envelope does. It has an `author` if it has batches. The one before was `last`.
-    pub(super) fn age_by(&mut self, grants: Vec<Grant>, author: Option<usize>, last: Time) {
+    /// Comes before an envelope's chores and batches. `last` is the stamp of the envelope before.
+    pub(in crate::state) fn age_by_grants(&mut self, grants: Vec<Grant>, last: Time) {
         let (stamp, had_lives) = (self.tables.stamp, self.has_lives());
+        let (calendar, ages) = (self.tables.calendar(), &mut self.tables.grants);
         // A lone node has been joined. It may have started by a wrong wall clock since its last envelope.
-        if had_lives && self.tables.ages.ageing.measured().is_none() && !grants.is_empty() {
-            let (calendar, ages) = (self.tables.calendar(), &mut self.tables.ages);
+        if had_lives && ages.ageing.measured().is_none() && !grants.is_empty() {
             ages.begin_at(last, calendar);
             ages.ageing.measure(Time::MAX, last);
         }
-        let may_put_off = Rule::OnlyUnvouchedLivesArePutOff.is_kept();
-        let mut delays = self.tables.ages.advance(grants, stamp, had_lives, may_put_off);
+        let mut delays = ages.advance(grants, stamp, had_lives);
+        self.tables.ageing = ages.ageing;
         delays.iter_mut().for_each(|it| it.list(&self.keyspace));
         // The keyspace has yet to hear of the new age, so the outage has ended none of them.
         for Delay { expiries, after, millis, .. } in &delays {
             let given = self.tables.moves.note_put_off();
-            self.keyspace.put_off(expiries, *after, *millis, stamp, &given);
+            self.keyspace.put_off_by_expiry(expiries, *after, *millis, stamp, &given);
         }
         // `WB.ONCE` ids all have one length, and can only gain from a longer one.
         if let Some(after) = delays.iter().map(|it| it.after).min() {
-            let written_off = self.tables.ages.ageing.written_off();
+            let written_off = self.tables.ageing.written_off();
             let recent = after - written_off + self.lifetimes().once() - ROUNDING;
             let millis = delays.iter().map(|it| it.millis).fold(0, u64::max);
-            self.tables.once.put_off(recent, Duration::from_millis(millis));
+            self.tables.once.put_off_all_after(recent, Duration::from_millis(millis));
         }
-        if !Rule::LivesAreMeasured.is_kept() && self.tables.ages.ageing.measured().is_some() {
-            self.tables.ages.ageing.measure(Time::MAX, stamp);
-        }
-        self.keyspace.set_ageing(self.tables.ages.ageing);
-        if had_lives || author.is_some() {
-            let tables = &self.tables;
-            self.trail.record(stamp, &[], || StepKind::Aged {
-                age: tables.age(),
-                measured: tables.measured_age(),
-                dating: tables.dating(),
-                had_lives,
-                author,
-                delays,
-                grants: tables.ages.lanes.iter().map(|it| it.grant.clone()).collect(),
-            });
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const START: Time = Time::from_nanos(1 << 60);
-    const STEP: Duration = Duration::from_millis(100);
-    const HOUR: Duration = Duration::from_secs(3600);
-
-    /// A shard with lives, and the grants that its replicas would make next.
-    struct Shard {
-        ages: ShardAge,
-        grants: Vec<Grant>,
-        time: Time,
+        self.keyspace.set_ageing(self.tables.ageing);
     }
 
-    impl Shard {
-        fn new(lanes: u32) -> Shard {
-            let grant = |lane| Grant { lane, lanes, limit: START, wall: START, ..Grant::default() };
-            let grants = (0..lanes).map(grant).collect();
-            let mut shard = Shard { ages: ShardAge::default(), grants, time: START };
-            shard.run(&Vec::from_iter(0..lanes as usize), 1);
-            shard
-        }
-
-        /// Both clocks of these replicas gain so much.
-        fn gain(&mut self, lanes: &[usize], time: Duration) {
-            for &lane in lanes {
-                self.grants[lane].mono += time.as_nanos() as u64;
-                self.grants[lane].wall += time;
-            }
-        }
-
-        /// So many steps pass, and the log hears of each from these lanes.
-        fn run(&mut self, lanes: &[usize], steps: usize) {
-            for _ in 0..steps {
-                self.time += STEP;
-                self.gain(&Vec::from_iter(0..self.grants.len()), STEP);
-                let (at, horizon) = (self.time, self.time);
-                let grant = |&lane: &usize| Grant { at, horizon, ..self.grants[lane].clone() };
-                self.ages.advance(lanes.iter().map(grant).collect(), self.time, true, true);
-            }
-        }
-
-        fn has_counted_an_hour(&self) -> bool {
-            self.ages.ageing.measured().unwrap() > START + HOUR
-        }
-    }
-
-    /// The scene must count an hour that has not passed if, and only if, the rule is out.
-    fn assert_needs(rule: Rule, lanes: u32, scene: impl Fn(&mut Shard)) {
-        for is_kept in [true, false] {
-            switch::set(rule, is_kept);
-            let mut shard = Shard::new(lanes);
-            scene(&mut shard);
-            assert_eq!(shard.has_counted_an_hour(), !is_kept);
-        }
-    }
-
-    #[test]
-    fn no_lane_of_three_can_make_up_an_hour() {
-        assert_needs(Rule::AgeNeedsQuorum, 3, |shard| {
-            shard.time += HOUR;
-            shard.gain(&[0], HOUR);
-            shard.grants[0].limit = shard.time;
-            shard.run(&[0, 1, 2], 30);
-        });
-    }
-
-    #[test]
-    fn nor_can_one_lane_of_two() {
-        assert_needs(Rule::AgeNeedsQuorum, 2, |shard| {
-            shard.time += HOUR;
-            shard.gain(&[0], HOUR);
-            shard.run(&[0, 1], 30);
-        });
-    }
-
-    #[test]
-    fn nor_can_a_step_of_every_wall_clock_at_a_leap_of_order_time() {
-        assert_needs(Rule::ReachNeedsBothClocks, 3, |shard| {
-            shard.time += HOUR;
-            shard.grants.iter_mut().for_each(|it| it.wall += HOUR);
-            shard.run(&[0, 1, 2], 30);
-        });
-    }
-
-    /// An hour passes that only lane 2 has measured, and it is away. Lives begin, and then lane 0 makes an hour up.
-    #[test]
-    fn time_that_was_written_off_is_never_counted_later() {
-        assert_needs(Rule::WriteOffsLowerReach, 3, |shard| {
-            shard.time += HOUR;
-            shard.gain(&[1, 2], HOUR);
-            shard.run(&[0, 1], 30);
-            assert!(!shard.ages.ageing.has_gap(shard.time));
-            shard.time += HOUR;
-            shard.gain(&[0], HOUR);
-            shard.run(&[0, 2], 30);
-        });
-    }
-
-    /// Order time falls an hour behind. Only then does the log hear lane 2's last grant, from before it went away.
-    #[test]
-    fn nor_is_time_by_which_order_time_fell_behind() {
-        assert_needs(Rule::GainsLowerReach, 3, |shard| {
-            shard.run(&[0, 1], 1);
-            let last = Grant { at: shard.time, limit: shard.time, ..shard.grants[2].clone() };
-            shard.gain(&[1, 2], HOUR);
-            shard.run(&[0, 1], 1);
-            shard.ages.advance(vec![last], shard.time, true, true);
-            shard.time += HOUR;
-            shard.gain(&[0], HOUR);
-            shard.run(&[0, 2], 30);
-        });
-    }
-
-    #[test]
-    fn a_lane_that_speaks_late_still_outvotes_a_slow_clock() {
-        let mut shard = Shard::new(3);
-        shard.time += HOUR;
-        shard.gain(&[1, 2], HOUR);
-        shard.run(&[0, 1], 5);
-        assert!(shard.ages.ageing.has_gap(shard.time));
-        shard.run(&[2], 1);
-        assert!(shard.has_counted_an_hour() && shard.ages.ageing.written_off().is_zero());
-    }
-
-    #[test]
-    fn a_long_outage_hides_no_leap() {
-        let mut shard = Shard::new(3);
-        shard.time += HOUR + 30 * STEP;
-        shard.gain(&[0, 1, 2], HOUR);
-        shard.run(&[0, 1, 2], 30);
-        assert!(shard.ages.ageing.measured().unwrap() <= START + HOUR + 31 * STEP + ROUNDING * 3);
-    }
-
-    /// The lanes count fast, so their reach soon hides the leap. A taker knows nothing of it, and would end lives early.
-    #[test]
-    fn a_giver_stays_in_doubt_for_as_long_as_a_leap_is_unmeasured() {
-        let mut shard = Shard::new(3);
-        shard.time += 2 * STEP;
-        shard.run(&[0, 1, 2], 3000);
-        assert!(shard.ages.unmeasured(shard.time).1 >= 2 * STEP - MARGIN);
-        assert!(shard.ages.doubt(shard.time) >= DOUBT_MIN);
-    }
-
-    /// Grants are older than their envelope, so the measured age can be behind by a leap with little left unmeasured.
-    #[test]
-    fn a_giver_that_is_in_no_doubt_over_a_leap_names_it() {
-        let (mut shard, leap) = (Shard::new(3), STEP + STEP / 4);
-        shard.time += leap;
-        shard.run(&[0, 1, 2], 3000);
-        let (at, horizon, stamp) = (shard.time, shard.time, shard.time + STEP);
-        let grants = shard.grants.iter().map(|it| Grant { at, horizon, ..it.clone() });
-        shard.ages.advance(grants.collect(), stamp, true, true);
-        let ages = Tables { ages: shard.ages, stamp, ..Tables::default() }.giver_ages();
-        assert_eq!((ages.is_in_doubt, Duration::from_nanos(ages.leap)), (false, leap));
-    }
-
-    #[test]
-    fn short_freezes_of_one_lane_after_another_are_no_leap() {
-        let mut shard = Shard::new(4);
-        for frozen in 0..4 {
-            shard.time += STEP;
-            shard.gain(&Vec::from_iter((0..4).filter(|it| *it != frozen)), STEP);
-            shard.run(&[0, 1, 2, 3], 15);
-            assert_eq!(shard.ages.leap(), Duration::ZERO);
-        }
-    }
-
-    /// Lane 0 alone sees order time fall and leap back, since lane 1 is away and lane 2 was frozen. A wrong clock could say
-    /// the same, and so could a starved node whose idea of the time has strayed and returned.
-    #[test]
-    #[should_panic(expected = "bug 17")]
-    fn known_bug_17_no_short_leap_is_made_up_that_only_one_lane_has_seen() {
-        let mut shard = Shard::new(3);
-        shard.gain(&[0], 2 * STEP);
-        shard.run(&[0, 2], 1);
-        shard.time += 2 * STEP;
-        shard.gain(&[1, 2], 2 * STEP);
-        shard.run(&[0, 1, 2], 3000);
-        let early = shard.ages.ageing.measured().unwrap().since(shard.time - 2 * STEP);
-        assert!(early.is_zero(), "bug 17: lives that began in between end {early:?} early");
-    }
-
-    /// Order time falls a little, and later leaps back. Lane 2 does not follow it, and its one grant in between is so long
-    /// on its way that it seems to be in step. Lane 1 was frozen for as long, and its wall clock makes that up.
-    #[test]
-    fn a_lane_that_seems_to_have_seen_no_fall_is_still_charged_for_it() {
-        let mut shard = Shard::new(3);
-        shard.gain(&[0, 2], 2 * STEP);
-        shard.run(&[0, 1], 1);
-        let at = shard.time + 2 * STEP;
-        let last = Grant { at, horizon: at, ..shard.grants[2].clone() };
-        shard.run(&[0, 1], 2);
-        shard.ages.advance(vec![last], shard.time, true, true);
-        shard.time += 2 * STEP;
-        shard.gain(&[1], 2 * STEP);
-        shard.run(&[1, 2], 5);
-        let early = shard.ages.ageing.measured().unwrap().since(shard.time - 2 * STEP);
-        assert!(early.is_zero(), "lives that began in between end {early:?} early");
-    }
-
-    #[test]
-    fn an_old_grant_that_comes_again_counts_no_time_twice() {
-        let mut shard = Shard::new(3);
-        let old = Vec::from_iter(shard.ages.lanes.iter().map(|it| it.grant.clone()));
-        shard.time += HOUR / 2;
-        shard.gain(&[0, 1, 2], HOUR / 2);
-        shard.run(&[0, 1, 2], 1);
-        shard.ages.advance(old, shard.time, true, true);
-        shard.time += HOUR;
-        shard.run(&[0, 1, 2], 30);
-        assert!(!shard.has_counted_an_hour());
-    }
-
-    /// It stops measuring once it has counted the time since its backup, so nothing is left for later.
-    #[test]
-    fn a_lone_node_that_is_restored_counts_no_short_leap() {
-        let source = Tables { stamp: START, ..Tables::default() };
-        let ages = ShardAge::restored([&source].into_iter(), Calendar::from_millis(0), START);
-        let grant = Grant { lanes: 1, wall: START, is_alone: true, ..Grant::default() };
-        let mut shard = Shard { ages, grants: vec![grant], time: START + 2 * STEP };
-        shard.run(&[0], 30);
-        assert_eq!(shard.ages.ageing.measured(), None);
-        let counted = Time::from_nanos(shard.ages.ageing.measured_at(shard.time.nanos()));
-        let early = counted.since(START + 30 * STEP);
-        assert!(early <= MARGIN, "lives end {early:?} early");
-    }
-
-    /// On starved machines, each node's idea of the cluster's clock strays from its own clocks for a moment.
-    fn shard_whose_clocks_strayed(times: usize, millis: u64) -> Shard {
-        let (mut shard, stray) = (Shard::new(4), Duration::from_millis(millis));
-        for lane in (0..4).cycle().take(times) {
-            shard.gain(&[lane], stray);
-            shard.run(&[0, 1, 2, 3], 1);
-            let grant = &mut shard.grants[lane];
-            (grant.mono, grant.wall) = (grant.mono - stray.as_nanos() as u64, grant.wall - stray);
-            shard.run(&[0, 1, 2, 3], 1);
-        }
-        shard.run(&[0, 1, 2, 3], 30);
-        shard
-    }
-
-    #[test]
-    fn a_little_unmeasured_time_moves_no_date_but_is_not_vouched_for() {
-        let Shard { ages, time, .. } = shard_whose_clocks_strayed(4, 90);
-        assert_eq!(ages.ageing.written_off(), Duration::ZERO);
-        assert!(Tables { ages, stamp: time, ..Tables::default() }.giver_ages().is_in_doubt);
-    }
-
-    #[test]
-    fn no_life_is_longer_for_clocks_that_stray_and_return() {
-        let Shard { ages, time, .. } = shard_whose_clocks_strayed(200, 30);
-        assert_eq!(ages.ageing.written_off(), Duration::ZERO);
-        assert!(ages.unmeasured(time).1 <= Duration::from_millis(30));
+    /// Comes after an envelope's batches. It has an `author` if it has any.
+    pub(in crate::state) fn note_unvouched(&mut self, author: Option<usize>, effects: &Effects) {
+        let Some(lane) = author.and_then(|it| self.tables.grants.lanes.get_mut(it)) else { return };
+        let counted = effects.lives.iter().filter(|it| it.inherited_from.is_none());
+        let mut expiries = Vec::from_iter(counted.map(|it| it.expiry));
+        expiries.sort_unstable();
+        expiries.dedup();
+        lane.unvouched.note(self.tables.stamp, &expiries);
     }
 }

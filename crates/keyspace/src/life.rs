@@ -1,0 +1,54 @@
+//! Names a key's life, so that the caller can make it longer afterwards.
+
+use bytes::Bytes;
+use cluster::Database;
+use timestamp::Time;
+
+use crate::collections::position_of;
+use crate::keyspace::Keyspace;
+
+/// A key, with the expiry that a command meant to give it. It names nothing once the key has another expiry.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct Life {
+    /// The last age at which the key is there, in milliseconds.
+    #[prost(uint64, tag = "1")]
+    pub expiry: u64,
+    #[prost(uint32, tag = "2")]
+    database: u32,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub key: Bytes,
+    /// The key that was renamed or copied to this one. Absent if the command stated a length.
+    #[prost(bytes = "bytes", optional, tag = "4")]
+    pub inherited_from: Option<Bytes>,
+}
+
+impl Life {
+    pub(crate) fn new(database: Database, key: &Bytes, expiry: u64, source: Option<&[u8]>) -> Life {
+        let inherited_from = source.map(Bytes::copy_from_slice);
+        Life { expiry, database: database.number().into(), key: key.clone(), inherited_from }
+    }
+
+    /// The same life as `key` would have it, whichever key it came from.
+    pub fn under(&self, key: &Bytes) -> Life {
+        Life { key: key.clone(), inherited_from: None, ..*self }
+    }
+
+    pub fn slot(&self) -> u16 {
+        Database::new(self.database as i32).unwrap_or_default().slot_of(&self.key)
+    }
+}
+
+impl Keyspace {
+    /// Adds `millis` to a life, in a slot that it need not own. Returns false if no key has that life at `time`.
+    pub fn put_off(&mut self, life: &Life, millis: u64, time: Time) -> bool {
+        let (number, age) = (life.slot(), self.ageing().measured_at(time.nanos()));
+        let entry = self.slot(number).entries.get(position_of(&life.key), &life.key[..]);
+        let label = entry.map(|it| it.label());
+        let is_there = label.is_some_and(|it| it.expiry == Some(life.expiry) && it.is_alive(age));
+        if is_there {
+            // Transfers and moves find what has changed by its stamp.
+            self.change_slot(number, |slot| slot.put_off(&life.key, millis, Some(time.nanos())));
+        }
+        is_there
+    }
+}
