@@ -150,6 +150,8 @@ pub enum Event {
     NeedsCheckpoint,
     Installed { time: Time },
     Retired,
+    Outranked { generation: u32 },
+    AwaitsPeer { lane: usize },
     OtherFounding { lane: usize },
     Outvoted,
     AwaitsEveryPeer,
@@ -186,6 +188,12 @@ impl fmt::Display for Event {
             Event::NeedsCheckpoint => write!(f, "too far behind to fetch; a checkpoint is needed"),
             Event::Installed { time } => write!(f, "installed a peer's checkpoint at time {time}"),
             Event::Retired => write!(f, "retired: a machine at another address has this lane"),
+            Event::Outranked { generation } => {
+                write!(f, "retired: a machine of generation {generation} has this lane")
+            }
+            Event::AwaitsPeer { lane } => {
+                write!(f, "another machine may hold this lane, so lane {lane} must answer too")
+            }
             Event::OtherFounding { lane } => {
                 write!(f, "ignoring lane {lane}: its disk belongs to another founding")
             }

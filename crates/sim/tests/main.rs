@@ -2,6 +2,7 @@
 
 mod bandwidth;
 mod cluster;
+mod former_holders;
 mod foundings;
 mod head_starts;
 mod link;

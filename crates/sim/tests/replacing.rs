@@ -1,7 +1,8 @@
 //! A replacement must win its lane, whatever it heard first and however the old machine restarts.
 //!
 //! In each story lane `d` is on its second machine, when it is given to a third. One of the two
-//! has to number a boot before it has heard all that its peers know.
+//! has to number a boot before it has heard all that its peers know. A machine that a peer is to miss
+//! starts on an operator's word, since it would otherwise wait for that peer.
 
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ fn assert_third_machine_wins(before: fn(&mut World), blindly: fn(&mut World)) {
         let mut world = World::new(Config { ceiling_lead, ..Config::new(0, 4, seed) });
         before(&mut world);
         world.replace(D);
+        world.take_over(SECOND).unwrap();
         run(&mut world, &[0, 1, SECOND]);
         assert!(world.order(SECOND).unwrap().is_started());
         world.crash(SECOND);
@@ -103,11 +105,13 @@ fn after_the_second_machine_has_told_one_peer_of_a_boot_and_forgotten_it() {
         run(&mut world, &[SECOND]);
         world.crash(C);
         world.wipe(SECOND);
+        world.take_over(SECOND).unwrap();
 
         heal(&mut world);
         run(&mut world, &[SECOND]);
         assert!(world.order(SECOND).unwrap().is_started());
         world.replace(SECOND);
+        world.take_over(THIRD).unwrap();
         run(&mut world, &[THIRD]);
         assert!(world.order(THIRD).unwrap().is_started());
 

@@ -1,5 +1,5 @@
 //! The subcommands that found, save and salvage data: `form`, `backup`, `restore`, `undo-restore`,
-//! `recover` and `trust-disk`.
+//! `recover`, `trust-disk` and `take-over`.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -91,7 +91,27 @@ pub enum Command {
         #[arg(long)]
         accept_risk: bool,
     },
+    /// Let a stopped node start with two of its three peers, on your word that replaced machines are off
+    ///
+    /// With four regions, a new machine waits for all three of its peers, since the one that it replaces
+    /// may only be cut off. So may an empty disk. Without --accept-risk this only explains the risk.
+    TakeOver {
+        #[command(flatten)]
+        node: Node,
+        /// Only this one of the node's shards
+        #[arg(long)]
+        shard: Option<ShardId>,
+        /// If a replaced machine runs again, acknowledged writes may be lost and jobs handed out twice
+        #[arg(long)]
+        accept_risk: bool,
+    },
 }
+
+const TAKE_OVER_RISK: &str = "\
+Take over only if every machine that this node's shards have replaced is off and will never start \
+again, and this node has the latest cluster file. If you are wrong, a replaced machine and the absent \
+replica can later make a majority with any node that loses its disk. Acknowledged writes are then \
+lost, and jobs are handed out twice. Bringing the absent replica back has no such risk.";
 
 const TRUST_RISK: &str = "\
 Trust a disk only if it is the very one that this node last ran on, and has lost nothing since: it \
@@ -198,6 +218,17 @@ impl Command {
                 )?;
                 println!("{TRUST_RISK}\n");
                 println!("The next start of {name}, and no later one, trusts shards {shards:?}.");
+            }
+            Command::TakeOver { node: Node { config, name }, shard, accept_risk } => {
+                ensure!(
+                    accept_risk,
+                    "{TAKE_OVER_RISK}\nNothing was changed. To go on, add --accept-risk"
+                );
+                let shards = node::storage::take_over(&Config::load(&config)?, &name, shard)?;
+                println!("{TAKE_OVER_RISK}\n");
+                println!(
+                    "The next start of {name}, and no later one, takes over shards {shards:?}."
+                );
             }
         }
         Ok(())

@@ -827,6 +827,7 @@ fn replace_a_running_machine(mut site: Site) {
     site.start("rebooted", "old.toml", "d-0");
     assert_eq!(site.exit_code("rebooted"), Some(3));
 
+    eventually("its start", || site.log("new").contains("started as boot").then_some(()));
     // Now no write commits without the new machine's vote.
     site.signal("b-0", rustix::process::Signal::TERM);
     assert_eq!(site.exit_code("b-0"), Some(0));
@@ -875,9 +876,39 @@ fn a_retirement_is_undone_by_a_higher_generation() {
     ["a-0", "b-0", "c-0"].iter().for_each(|name| site.reload(name, "reloaded addresses"));
     site.start("d-0", "cluster.toml", "d-0");
     assert_eq!(call(&mut site.connect(5, Some("app")), "GET before"), Reply::bulk("1"));
+    eventually("its start", || site.log("d-0").contains("started as boot").then_some(()));
     // Now no write commits without its vote.
     site.signal("b-0", rustix::process::Signal::KILL);
     set(&mut site.connect(5, Some("app")), "after");
+}
+
+#[test]
+fn a_new_machine_says_which_peer_it_waits_for_and_an_operator_can_end_the_wait() {
+    let mut site = Site::found(4);
+    (2..=5).for_each(|host| set(&mut site.connect(host, Some("app")), "before"));
+    let kill = |site: &mut Site, name: &str| {
+        site.signal(name, rustix::process::Signal::KILL);
+        site.exit_code(name);
+    };
+    kill(&mut site, "c-0");
+    kill(&mut site, "d-0");
+    site.edit(|file| file.replace("data/d-0", "data/new") + "generation = 1\n");
+    site.start("new", "cluster.toml", "d-0");
+    eventually("the log's notice", || site.log("new").contains("waits for c-0").then_some(()));
+    eventually("the finding", || {
+        let (Ok(status) | Err(status)) = site.run("status --config cluster.toml");
+        (status.contains("waits for c-0") && status.contains("take-over")).then_some(())
+    });
+
+    kill(&mut site, "new");
+    let take_over = "take-over --config cluster.toml --name d-0";
+    assert!(site.run(take_over).unwrap_err().contains("add --accept-risk"));
+    // The word can be given before the machine's first start.
+    fs::remove_dir_all(site.path("data/new")).unwrap();
+    site.run(&format!("{take_over} --accept-risk")).unwrap();
+    site.start("new", "cluster.toml", "d-0");
+    set(&mut site.connect(5, Some("app")), "after");
+    assert_eq!(call(&mut site.connect(5, Some("app")), "GET before"), Reply::bulk("1"));
 }
 
 #[test]

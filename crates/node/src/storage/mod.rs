@@ -35,7 +35,7 @@ use crate::history::Keeper;
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use checkpoint_thread::{CheckpointThread, Job};
-pub use folder::{DataFolder, form, trust_disk};
+pub use folder::{DataFolder, form, take_over, trust_disk};
 use log_thread::LogThread;
 pub(crate) use pacer::Pacer;
 pub(crate) use remote::{Remote, Turn};

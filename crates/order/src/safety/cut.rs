@@ -125,6 +125,7 @@ impl Core {
         records.extend(self.memo.clone().map(|memo| Record::Memo(memo).to_bytes()));
         records.extend(self.lineage.records().map(|record| record.to_bytes()));
         records.extend(self.member.map(|member| Record::Member(member).to_bytes()));
+        records.extend(self.take_over.map(|address| Record::TakeOver(address).to_bytes()));
         records
     }
 

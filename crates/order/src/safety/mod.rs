@@ -58,6 +58,8 @@ pub struct Core {
     lanes: Vec<Lane>,
     boots: Vec<Boot>,
     member: Option<Member>,
+    /// The address for which an operator has written [`Core::take_over_record`].
+    take_over: Option<u64>,
     clock: Clock,
     memo: Option<Bytes>,
 
@@ -162,6 +164,7 @@ impl Core {
             lanes: (0..replicas).map(Lane::new).collect(),
             boots: vec![Boot::default(); replicas],
             member: None,
+            take_over: None,
             clock: Clock::default(),
             memo: None,
             life: Life::Flushing,
@@ -204,7 +207,8 @@ impl Core {
                 ensure(ceiling < MAX_TIME, "ceiling")?;
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
             }
-            Record::Member(member) => self.member = Some(member),
+            Record::Member(member) => (self.member, self.take_over) = (Some(member), None),
+            Record::TakeOver(address) => self.take_over = Some(address),
             Record::Memo(memo) => self.memo = Some(memo),
             Record::Mark(mark) => self.lineage.replay_mark(mark, &self.config)?,
             Record::Founding(founding) => self.lineage.replay_founding(founding, &self.config)?,

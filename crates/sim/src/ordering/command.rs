@@ -13,7 +13,7 @@ use super::operator::{self, Deed};
 use crate::seeds::sweep;
 
 /// Every rule that can be broken, by its name on the command line.
-pub const RULES: [(&str, Rule); 9] = [
+pub const RULES: [(&str, Rule); 11] = [
     ("vouching", Rule::Vouching),
     ("fence-durability", Rule::FenceDurability),
     ("highest-seq", Rule::HighestSeq),
@@ -22,17 +22,22 @@ pub const RULES: [(&str, Rule); 9] = [
     ("crash-vectors", Rule::CrashVectors),
     ("clock-ceiling", Rule::ClockCeiling),
     ("start-merge", Rule::StartMerge),
+    ("generations-rank-first", Rule::GenerationsRankFirst),
+    ("bid-needs-majority", Rule::BidNeedsMajority),
     ("pieces", Rule::Pieces),
 ];
 
-/// The rule that only an operator's deeds put to the test.
-const OPERATOR_RULE: (&str, Rule) = ("founding-identity", Rule::FoundingIdentity);
+/// The rules that only an operator's deeds, or very few seeds, put to the test.
+const RARE_RULES: [(&str, Rule); 2] = [
+    ("founding-identity", Rule::FoundingIdentity),
+    ("empty-disk-needs-started-peers", Rule::EmptyDiskNeedsStartedPeers),
+];
 
 fn parse_rule(name: &str) -> Result<Rule, String> {
     if !cfg!(feature = "mutations") {
         return Err("this needs a debug build with `--features mutations`".into());
     }
-    let rules = || RULES.into_iter().chain([OPERATOR_RULE]);
+    let rules = || RULES.into_iter().chain(RARE_RULES);
     let names = Vec::from_iter(rules().map(|rule| rule.0)).join(", ");
     rules().find(|rule| rule.0 == name).map(|rule| rule.1).ok_or(format!("choose from {names}"))
 }
@@ -58,6 +63,9 @@ pub struct Faults {
     /// The chance that a scene ends with a machine being replaced [default: each seed chooses]
     #[arg(long, value_name = "0..1")]
     replacement: Option<f64>,
+    /// Keep replaced machines apart from their successors, and reinstall some [default: each seed chooses]
+    #[arg(long, value_name = "BOOL", conflicts_with = "operator")]
+    former_holders: Option<bool>,
     /// Make the links slow, and some ops large
     #[arg(long)]
     narrow: bool,
@@ -75,6 +83,7 @@ impl Faults {
             replicas: self.replicas.map(usize::from),
             without: self.without,
             replacement: self.replacement,
+            former_holders: self.former_holders,
             narrow: self.narrow,
             trace: self.replay.is_some(),
         };

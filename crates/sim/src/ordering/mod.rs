@@ -9,6 +9,7 @@ pub mod adversary;
 pub mod command;
 mod controls;
 mod disk;
+mod former_holders;
 mod judge;
 pub mod latency;
 mod machine;

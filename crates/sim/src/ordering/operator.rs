@@ -54,7 +54,8 @@ pub enum Deed {
 /// Runs one seed, whose deeds are drawn from `deeds`. Returns the verdict and any trace.
 pub fn run(seed: u64, options: Options, deeds: &[Deed]) -> (Result<Tally, Violation>, Vec<String>) {
     let replacement = options.replacement.or(Some(0.0));
-    let adversary = Adversary::new(seed, Options { replacement, ..options });
+    let adversary =
+        Adversary::new(seed, Options { replacement, former_holders: Some(false), ..options });
     let mut operator = Operator {
         adversary,
         dice: Dice::new(!seed),
@@ -198,7 +199,8 @@ impl Operator {
             self.adversary.backups[index].push(disk.clone());
             let machine = &mut self.world().machines[index];
             machine.disk = disk;
-            machine.address += u64::from(is_new_machine);
+            machine.address += u32::from(is_new_machine);
+            machine.generation += u32::from(is_new_machine);
         }
         // Otherwise the founders meet in the midst of the faults, with the stray among them.
         if lanes >= 4 && self.dice.chance(0.5) {
@@ -272,6 +274,7 @@ impl Operator {
         let machine = &mut world.machines[victim];
         (machine.replaced, machine.rebuilding) = (false, true);
         machine.address += 2;
+        machine.generation += 1;
         // As after any replacement, a copy from before its first start would pass for the old machine.
         self.adversary.backups[victim] = vec![machine.disk.clone()];
         Ok(())

@@ -257,11 +257,12 @@ fn a_replacement_takes_over_and_the_replaced_process_retires() {
         let pid = node.pid.unwrap().to_string();
         assert!(Command::new("sh").args(["-c", "kill -HUP $0", &pid]).status().unwrap().success());
     }
-    let _replacement = Process::spawn(waybill("node", &path, "eu-0", ""));
+    let mut replacement = Process::spawn(waybill("node", &path, "eu-0", ""));
     fill(&cluster, "ap", 1000..1500);
     eventually("the old process to end", || cluster.connect("eu").is_err().then_some(()));
 
     // From here on, no write commits without the replacement.
+    replacement.await_line("started as boot");
     cluster.kill("ap").unwrap();
     fill(&cluster, "us-east", 1500..1600);
     let mut client = Client::connect(([127, 0, 0, 1], port).into()).unwrap();

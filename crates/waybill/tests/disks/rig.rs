@@ -194,8 +194,13 @@ impl Process {
     /// Has a node read its cluster file again, and returns the line in which it says how that went.
     pub fn reload(&mut self) -> String {
         kill_process(Pid::from_child(&self.0), Signal::HUP).unwrap();
+        self.await_line("reloaded")
+    }
+
+    /// Reads the node's log up to the next line that has `text`, and returns that line.
+    pub fn await_line(&mut self, text: &str) -> String {
         let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
-        lines.find(|line| line.contains("reloaded")).expect("the node has stopped")
+        lines.find(|line| line.contains(text)).expect("the node has stopped")
     }
 
     pub fn assert_fails_with(mut self, reason: &str) {
