@@ -54,7 +54,7 @@ pub enum Command {
         /// The id that `restore` printed on this node; without it, the node next waits for all its peers
         #[arg(long, conflicts_with = "to")]
         id: Option<String>,
-        /// The shards whose restore is meant; the node undoes it for those that it hosts
+        /// The shards whose restore is meant, of which the node undoes its own; with several shards, give this or --id
         #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
         shard: Vec<ShardId>,
         /// Put back this one of the node's folders, such as shard-0.replaced-1

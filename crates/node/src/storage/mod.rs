@@ -19,7 +19,6 @@ mod remote;
 pub(crate) mod restart;
 
 use std::io::{self, Read, Write};
-use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
@@ -60,7 +59,6 @@ pub struct Hooks {
 pub(crate) struct Host {
     pub shard: ShardId,
     pub lane: Lane,
-    pub folder: Arc<Path>,
     /// The node of each lane.
     pub names: Arc<[String]>,
     pub settings: cluster::Storage,
@@ -104,7 +102,6 @@ impl Storage {
         let host = Host {
             shard,
             lane: Lane(lane),
-            folder: folder.files.shard_path(shard.0).into(),
             names: cluster
                 .hosts(shard)
                 .iter()

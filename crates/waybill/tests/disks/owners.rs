@@ -67,8 +67,8 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     let backup = back_up(&cluster, "backup");
     call(&mut admin, "RPUSH {f}later 1");
     kill_shard(&cluster, 0);
-    let undo = |node: &str| waybill("undo-restore", &cluster.config_path(), node, "");
-    is_refused(undo("eu-0"), "no restore");
+    let undo = |node: &str| waybill("undo-restore", &cluster.config_path(), node, "--shard 0");
+    is_refused(waybill("undo-restore", &cluster.config_path(), "eu-0", ""), "no restore");
     restore_shard(&cluster, 0, &backup, "--shard 0");
     start_shard(&cluster, 0);
     await_reply(&mut admin, "LLEN {f}later", 0);
@@ -99,6 +99,96 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     await_reply(&mut client, "LLEN {a}jobs", 0);
     assert_one_owner_each(&mut admin, 2);
     await_finding(&cluster, "HEALTHY");
+}
+
+/// Stops the shards, undoes their last restore on every node, and starts them.
+fn undo_restore(cluster: &TestCluster, shards: &[usize]) {
+    let named = Vec::from_iter(shards.iter().map(usize::to_string)).join(",");
+    shards.iter().for_each(|&shard| kill_shard(cluster, shard));
+    for node in shards.iter().flat_map(|&shard| nodes_of(shard)) {
+        succeeds(waybill(
+            "undo-restore",
+            &cluster.config_path(),
+            &node,
+            &format!("--shard {named}"),
+        ));
+    }
+    shards.iter().for_each(|&shard| start_shard(cluster, shard));
+}
+
+fn assert_jobs(client: &mut Client, jobs: &[&'static str]) {
+    let jobs = Reply::Array(jobs.iter().copied().map(Reply::bulk).collect());
+    assert_eq!(call(client, "LRANGE {b}jobs 0 -1"), jobs);
+}
+
+#[test]
+fn an_undone_restore_of_both_sides_of_a_move_strands_no_queue() {
+    let cluster = start(3, "");
+    let mut admin = patient(&cluster, "eu-2");
+    call(&mut admin, "RPUSH {b}jobs old");
+    let backup = back_up(&cluster, "backup");
+    complete_move(&mut admin, 0, 1, SLOT_OF_B);
+    call(&mut admin, "RPUSH {b}jobs new");
+
+    (0..2).for_each(|shard| kill_shard(&cluster, shard));
+    (0..2).for_each(|shard| restore_shard(&cluster, shard, &backup, "--shard 0,1"));
+    (0..2).for_each(|shard| start_shard(&cluster, shard));
+    assert_jobs(&mut admin, &["old"]);
+    undo_restore(&cluster, &[0, 1]);
+    assert_jobs(&mut admin, &["old", "new"]);
+}
+
+#[test]
+fn a_restore_leaves_a_forgotten_slot_to_the_shard_whose_later_disks_have_it() {
+    let cluster = start(2, "");
+    call(&mut patient(&cluster, "eu-0"), "RPUSH {b}jobs popped");
+    let backup = back_up(&cluster, "backup");
+    let restore = |shard| {
+        kill_shard(&cluster, shard);
+        restore_shard(&cluster, shard, &backup, &format!("--shard {shard}"));
+        start_shard(&cluster, shard);
+        let probe = lab::local::key_in_shard("probe", shard, 2);
+        await_reply(&mut patient(&cluster, "eu-0"), &format!("LLEN {probe}"), 0);
+    };
+    restore(1);
+    let mut admin = patient(&cluster, "eu-0");
+    complete_move(&mut admin, 0, 1, SLOT_OF_B);
+    call(&mut admin, "LPOP {b}jobs");
+    call(&mut admin, "RPUSH {b}jobs pushed");
+    undo_restore(&cluster, &[1]);
+    await_finding(&cluster, &format!("has forgotten slots {SLOT_OF_B}"));
+    restore(0);
+    assert_unavailable(&mut cluster.client("eu-0"), "LPOP {b}jobs");
+
+    kill_shard(&cluster, 1);
+    for node in nodes_of(1) {
+        succeeds(waybill("undo-restore", &cluster.config_path(), &node, "--to shard-1.undone-1"));
+    }
+    start_shard(&cluster, 1);
+    assert_jobs(&mut patient(&cluster, "eu-0"), &["pushed"]);
+}
+
+#[test]
+fn adopting_a_slot_after_an_undo_brings_back_no_popped_job() {
+    let cluster = start(2, "");
+    let mut admin = patient(&cluster, "eu-1");
+    call(&mut admin, "RPUSH {b}jobs 1 2");
+    let backup = back_up(&cluster, "backup");
+    kill_shard(&cluster, 0);
+    restore_shard(&cluster, 0, &backup, "--shard 0");
+    start_shard(&cluster, 0);
+    assert_jobs(&mut admin, &["1", "2"]);
+    complete_move(&mut admin, 0, 1, SLOT_OF_B);
+    call(&mut admin, "LPOP {b}jobs 2");
+    complete_move(&mut admin, 1, 0, SLOT_OF_B);
+    undo_restore(&cluster, &[0]);
+    await_finding(&cluster, &format!("has forgotten slots {SLOT_OF_B}"));
+
+    is_refused(tool(&cluster, "adopt --shard 0 --accept-loss"), "set aside");
+    assert_unavailable(&mut cluster.client("eu-1"), "LPOP {b}jobs");
+    assert_eq!(call(&mut admin, "WB.MOVE DISCARD 0"), Reply::OK);
+    succeeds(tool(&cluster, "adopt --shard 0 --accept-loss"));
+    assert_jobs(&mut admin, &[]);
 }
 
 #[test]
