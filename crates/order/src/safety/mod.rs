@@ -211,7 +211,10 @@ impl Core {
             Record::TakeOver(address) => self.take_over = Some(address),
             Record::Memo(memo) => self.memo = Some(memo),
             Record::Mark(mark) => self.lineage.replay_mark(mark, &self.config)?,
-            Record::Founding(founding) => self.lineage.replay_founding(founding, &self.config)?,
+            Record::Founding(founding) => {
+                self.forget_boots_outside(&founding);
+                self.lineage.replay_founding(founding, &self.config)?;
+            }
         }
         Ok(())
     }
