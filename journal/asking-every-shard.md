@@ -31,6 +31,7 @@ sees is the same as after a power cut with no move, in which the rule has it ser
 
 With all asked, the argument is about two shards at a time. An answer comes only once the question's map is logged, so the loser of a slot has stopped before the winner starts.
 That made two things needless. A giver no longer announces each move to most shards, so a move goes on while the others are down. And the taker needs no special wait.
+Excuses later [brought the announcement back](every-shard-logs-a-move.md), to all shards.
 
 **The price** is that a shard which stays down holds up any other that restarts as a whole. With one region, that is every restart. A shard that was added to the file and never
 started does the same, since the disks that would know it to be active may all have gone back. Seed 5002113 met that: the simulated operator kept reloading a file

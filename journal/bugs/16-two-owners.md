@@ -1,6 +1,6 @@
 # 16. A slot had two owners after an operator excused its owner, or turned all older shards back
 
-**Fixed in part.** What is left needs the true owner to be running and out of reach. We argue below that it cannot be prevented while a shard that kept running serves whatever becomes of the others.
+**Fixed, but for a case that no system can tell.** That needs every shard in reach to have gone back to before the move, while the true owner runs out of reach. The operator has then cloned the cluster.
 
 **How it showed.** Shard A gave a slot to shard B, and then got disks from before that. Both served the slot if A was started with `trust-disk --without-shard B`, or if B had been added
 later and every earlier shard went back together with its cluster file. Neither needed any fault of the network.
@@ -20,8 +20,10 @@ does not know the time cannot apply its log, and so cannot tell whether it has s
 The check also found that shards which had gone back won the slot for good if they moved it while cut off. A claim now keeps, through moves, the number of shards that its founder knew, so the added shard still outbids it. A shard logs that it has
 started on an excuse, and then gives no slot away until it has heard every active shard.
 
+A third shard that answered still did not help if it had missed the move. So [every active shard now logs a move](../every-shard-logs-a-move.md) before its slots are given.
+
 **Cost.** No shard serves within 1.5 s of a restart of all its replicas, where a single node used to serve at once. That opens its client ports only then, so that no first command is refused. Machines that are left over from a larger cluster hold up a cold start while a majority of their shard runs.
-The moves of a shard that has ever started on an excuse may wait for a third shard. A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
+No move ends while an active shard is down. A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
 The hello and the map each have one more field.
 
 **What is impossible.** Take two histories. In the first, A gives a slot to B and gets its earlier disks back, and B runs on, but no message from B, or from any shard that has heard of the move, arrives for a time T. In the second, no slot moves, A
@@ -36,5 +38,5 @@ So any design has a time within which B must be heard. Ours is 3 s for an excuse
 [B keeps the slot](03-restore-overrules.md).
 
 **Test.** In `crates/sim/tests/cluster/owners.rs`: `a_shard_that_can_make_itself_heard_is_neither_excused_nor_overlooked`, `shards_that_went_back_listen_for_an_added_one`, `an_added_shard_that_has_restarted_is_heard_too` and
-`a_shard_moves_no_slot_until_it_has_heard_the_one_that_it_excused`, whose scenes `mutations.rs` plays without each rule, and the two tests `known_bug_16_…`, which are expected to fail. Two older scenes, of a *take* that is held up and of a lopsided link, still start without listening, since what they test is over within 1.5 s.
+`a_shard_moves_no_slot_until_it_has_heard_the_one_that_it_excused`, whose scenes `mutations.rs` plays without each rule, and `a_slot_has_one_owner_though_that_is_excused_and_out_of_reach`. `limit_a_slot_has_two_owners_if_every_shard_in_reach_is_put_back` pins what is left. Two older scenes, of a *take* that is held up and of a lopsided link, still start without listening, since what they test is over within 1.5 s.
 `a_shard_that_is_restored_with_an_old_file_yields_to_the_added_shard_that_it_hears` in `crates/waybill/tests/disks/owners.rs` has real processes and TLS. Default seeds excuse a shard that can be reached, but put no cluster file back.

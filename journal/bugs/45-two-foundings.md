@@ -17,13 +17,16 @@ Disks that were emptied or put back to their mark split nothing in 24,000 runs.
 If `form` was run again on one disk amid the founding, and links failed just so, the other disks could still end in two foundings, one with each of its marks, and neither could start.
 An attempt failed, in which a disk refused a founding that listed a mark which it knew to be gone. More shards of four stayed stuck with it.
 But a disk that has never started, and knows of no term, is as good as one that was put back to its mark. So it now changes to another founding that lists it, once as many peers as a start needs confirm that one.
-In 1,500 random scenes of each size, the stuck shards of three went from 7 to 0, those of four from 18 to 0, and those of five from 15 to 9. A disk that the surviving founding does not list retires, and needs an empty folder.
+In 1,500 random scenes of each size, the stuck shards of three went from 7 to 0, those of four from 18 to 0, and those of five from 15 to 9.
 A third check found no way for this to drop a write: only a disk that has started vouches, and it logs that first, so a disk that changes has vouched for nothing.
 
-**What is open.** A shard of five or more can still split so that no founding has enough disks, or lists those that it lacks. So can a smaller one if a replica also stays down, or if it is `restore` that is repeated.
+A shard of five could still split three to two. The larger founding did not list the two, so they retired, and three are too few to start. But with only its mark, such a disk would have joined.
+So it now joins a founding of the same origin that a majority confirms, as an empty disk does, and forgets the boots of its first founding.
+
+**What is open.** A shard of five can still split so that no founding has a majority. So can a smaller one if a replica also stays down, or if it is `restore` that is repeated.
 Nothing has been written then: empty the folders and form or restore them again. The cure is for disks to log what they have answered, and no time was left for that.
 
 **Cost.** A founding takes up to one more round trip, and a disk that learns of it from a peer takes one more again. Empty and marked disks send a message that they did not send before.
 The golden scripts begin 10 ms later for that, and tell the same stories. Four scenes of the simulator rested on the moment of the founding or on the dice that it used up, and were changed to allow for that.
 
-**Test.** `an_old_message_from_an_empty_disk_founds_nothing` and the tests after it, in `crates/sim/tests/foundings.rs`. The `known_bug_45_` test there is expected to fail.
+**Test.** `an_old_message_from_an_empty_disk_founds_nothing` and the tests after it, in `crates/sim/tests/foundings.rs`.
