@@ -1,6 +1,6 @@
 # Every active shard logs a move before its slots are given
 
-**Decision.** A giver copies as before, but gives only once every active shard has logged that the move has begun. So no move ends while a shard is down.
+**Decision.** A giver copies and gives its slots only once every active shard has logged the move. So no move gets under way while a shard is down.
 
 ## The problem
 
@@ -22,8 +22,11 @@ So a shard whose move is still being copied does not take an excuse for that mov
 
 The trial also demanded, for every move, that the giver had logged all that it had heard. With many moves at once there is always such news, so that is still asked only of a shard that has started on an excuse.
 
+At first any replica could drive a move. One whose gateway could not reach some third shard then kept the lease, and the move stood still although its peers had heard that shard.
+Now only a replica that has heard them all takes or renews the lease.
+
 ## The cost
 
-A move waits while any active shard is down. The giver serves its slots meanwhile, no writer is slowed, and `status` names the shard. `waybill rebalance` already refused to run then.
+A new move waits while any active shard is down. The giver serves its slots meanwhile, no writer is slowed, and `status` names the shard. `waybill rebalance` already refused to run then.
 
 If a taker dies for good amid a copy, cancel the move. Should all the giver's replicas restart before that, it waits until the taker is back, restored or formed again.

@@ -23,7 +23,7 @@ started on an excuse, and then gives no slot away until it has heard every activ
 A third shard that answered still did not help if it had missed the move. So [every active shard now logs a move](../every-shard-logs-a-move.md) before its slots are given.
 
 **Cost.** No shard serves within 1.5 s of a restart of all its replicas, where a single node used to serve at once. That opens its client ports only then, so that no first command is refused. Machines that are left over from a larger cluster hold up a cold start while a majority of their shard runs.
-No move ends while an active shard is down. A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
+No move gets under way while an active shard is down. A start with an excuse takes 3 s longer. Shards that have gone back serve none of their slots until they have the latest file. A node of an added shard dials its region's absent nodes ten times a second, and not once.
 The hello and the map each have one more field.
 
 **What is impossible.** Take two histories. In the first, A gives a slot to B and gets its earlier disks back, and B runs on, but no message from B, or from any shard that has heard of the move, arrives for a time T. In the second, no slot moves, A

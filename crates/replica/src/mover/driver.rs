@@ -116,7 +116,7 @@ impl Driver {
         // Nobody is slowed for a move that could not end yet.
         let brake = self.stream().and_then(Stream::brake).filter(|_| view.is_announced);
         let is_due = view.now >= self.last_report + REPORT_EVERY || brake != view.departure.brake();
-        if self.last_heard > self.last_report && is_due {
+        if self.last_heard > self.last_report && is_due && view.may_drive() {
             let (lane, copied_below) = (self.lane, self.standing.progress.below);
             let report = Action::Drive(Drive { lane, copied_below, brake: brake.cloned() });
             if self.report.send(view, errands, || report) {
