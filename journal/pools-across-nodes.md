@@ -1,5 +1,7 @@
 # A follow-up that goes through another node
 
+**Replaced** by [a ledger of local facts](ledger-keeps-facts.md). Of what follows, only the noticing of lost nodes remains.
+
 **Decision.** Each node publishes a *bulletin*: which client hosts are connected to it, and whose writes it has failed. Bulletins ride on the
 clock's messages. A node that holds a [follow-up](follow-ups.md) lists its items if another node fails a write from that host, or if any node is lost or stopped and it has not
 recognised the items in a write of its own. A write that

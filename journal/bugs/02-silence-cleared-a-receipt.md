@@ -1,6 +1,6 @@
 # 02. A scheduler's job was lost with no entry in the ledger
 
-**Fixed in part.**
+**Fixed.** Every removed item is in the history, and [the ledger keeps only local facts](../ledger-keeps-facts.md). That replaces the first fix, which this page records.
 
 **How it showed.** A script removes a due job and returns it, and the client then pushes it. The job ended nowhere if the push went into a dead pooled connection, was rejected by the gateway,
 met `max_clients`, waited behind a blocking pop, or went to a node that had been away for a minute or for 256 follow-ups. After restarts, 1,706 of 3,106 pushes into dead connections were lost so.
@@ -55,7 +55,10 @@ excuses no pause. Also `crates/machine/src/state/tests/listing.rs`, the last two
 Each rule of the fix was taken out in turn. No test noticed twelve of them, and ten of those have one now. The other two only shorten a wait and choose an entry's group.
 The older signs of a failure all stay, since each keeps some job for good that would otherwise give way.
 
-## What is open
+## What the first fix left open
+
+The history now has the jobs of the first two cases, and the third raises no alarm. The tests that are named here have given way to `a_job_that_is_dropped_where_its_node_cannot_see_it_raises_no_alarm`,
+or pass and have lost their prefix.
 
 In each case the nodes get the same bytes at the same times from a client that has lost a job and from one that has not.
 

@@ -1,6 +1,6 @@
 # 19. A late reply was in no ledger after a freeze
 
-**Fixed in part.** One case is open, and is argued below to have no fix. What no machine can see is [bug 21](21-one-machines-clock.md).
+**Fixed**, but for one case that is argued below to have no fix. Its job is in the history. What no machine can see is [bug 21](21-one-machines-clock.md).
 
 **How it showed.** A pop was answered after over 4 s, and its job was in neither the list nor the ledger. That happened if all nodes were suspended, if all wall clocks stepped as one node thawed, or if one region was frozen with both its clocks while the others restarted.
 
@@ -46,8 +46,8 @@ A node that stops while it hears no witness waits for a second, and lists its la
 An independent check gave a sound node's witness each fault of a clock, a pause and a crash, and found no needless entry (`no_prompt_reply_is_in_doubt_for_a_fault_of_a_witness`).
 Seed 19 of `--moves` had the same cause as seed 15000257.
 
-## What is open
+## What has no fix
 
 A jump of both clocks and a freeze of the same length, to within 0.6 s, with no turn between them, leave every machine with the clocks and messages of a pause. A request that waited that out in the network then looks like one that was sent after the pause.
 To list it, we would have to list the pops that follow every pause, and `a_pop_that_waited_unread_through_a_pause_is_in_doubt` forbids that. No node sees any other delay in the network either.
-The test is `known_bug_19_a_reply_is_in_doubt_though_a_freeze_has_undone_a_jump_at_once`.
+The test is `limit_a_late_reply_is_in_no_ledger_if_a_freeze_has_undone_a_jump_at_once`.

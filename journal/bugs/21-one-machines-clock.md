@@ -30,6 +30,6 @@ In a region of two nodes, an overloaded shard now delays its neighbour: in the s
 
 **A read is stale if every machine that it hears from was frozen with both its clocks, while the others could commit.** Take that run, and another in which there was no freeze and no write. Those machines have the same state, clocks and messages in both, so they give the same answer, and it is wrong in one. So either a read hears from a member of every write quorum, or writes wait for ever for a frozen region. Quorums span regions, so no read that stays in its region survives that region's freeze. `reads = "quorum"` does. A node and its one witness that freeze together, as on one host, are the same case in small. That is a price and no limit: more witnesses would cover more machines. The test is `limit_a_region_that_was_frozen_with_both_its_clocks_can_read_from_its_past`.
 
-**A late reply is in no ledger if both clocks of every node stood still.** Every node has the same state, clocks and messages as in a run without the freeze, in which the reply was in time. Only the client's timer ran. A ledger that listed this reply would list every reply. The test is `known_bug_21_a_reply_is_in_doubt_though_every_clock_of_every_node_stood_still`.
+**A late reply is in no ledger if both clocks of every node stood still.** Every node has the same state, clocks and messages as in a run without the freeze, in which the reply was in time. Only the client's timer ran. A ledger that listed this reply would list every reply. The test is `limit_a_late_reply_is_in_no_ledger_if_every_clock_of_every_node_stood_still`.
 
-An independent check found both arguments sound, and the second one's case wider than it says. It is enough that both clocks of a majority of the regions stood still while the rest were out of touch, since a majority must be able to confirm a reply without them. The test is `known_bug_21_a_reply_is_in_doubt_though_a_majority_was_frozen_out_of_touch_with_the_rest`. Both arguments take it that a node consults no clock outside the cluster. The check also stopped, stuttered and killed a witness under reads by every route, with one to three nodes a region, and no read failed.
+An independent check found both arguments sound, and the second one's case wider than it says. It is enough that both clocks of a majority of the regions stood still while the rest were out of touch, since a majority must be able to confirm a reply without them. The test is `limit_a_late_reply_is_in_no_ledger_if_a_majority_was_frozen_out_of_touch_with_the_rest`. Both arguments take it that a node consults no clock outside the cluster. The check also stopped, stuttered and killed a witness under reads by every route, with one to three nodes a region, and no read failed.

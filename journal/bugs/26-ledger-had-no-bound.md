@@ -1,6 +1,6 @@
 # 26. The ledger had no bound
 
-**Fixed.**
+**Fixed.** The bound has since changed to [stop only the keys that have filled it](../ledger-keeps-facts.md#a-full-ledger).
 
 **How it showed.** Workers left without reading their pops from a list of under 1 MiB with a key of 4,000 bytes. The ledger grew to 1,015 MiB on every replica, against a hard limit of 50.
 

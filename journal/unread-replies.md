@@ -1,0 +1,33 @@
+# A worker that dies with replies unread
+
+**Decision.** Outcomes carry their receipts. If a connection has sent nothing since a reply by the time that is confirmed, the gateway copies its items. The next input, or an orderly end, drops the copies.
+If the connection breaks first, a settlement *recalls* them to the ledger of the key's current shard.
+
+## The problem
+
+A reply counted as delivered once the client's host had acknowledged it, with no reset for 250 ms. A worker that hung for a second and then died lost 20 of 20 pipelined jobs. Behind HAProxy, each
+vanished worker swallowed one. Now none of either is missing from the ledger.
+
+## Options
+
+Only the last was built.
+
+- **Keep the receipt open until the next command.** A node's death would put every running job in doubt, a move would wait a minute and then list them, and an idle pool would write to the log for ever.
+- **Keep it in the shard, marked as delivered.** That avoids the false alarms, but every settlement names every idle worker, the receipts count towards a full ledger, and they end with a move or with the session.
+- **Have the gateway parse the reply.** It cannot know which key a script's items left.
+- **Send the receipts along.** That costs the key and about 15 bytes for each pop on the link to the gateway, and a second copy of the items of a pop that takes several. A busy worker's receipts are never unpacked.
+
+An item is recalled only once no doubt can follow and the settlements confirm its receipt, and each has a number. So neither a late reply nor a repeated settlement lists it twice.
+
+redis-py shuts its socket down before it closes it, so its reset comes behind an orderly end. A node therefore waits for one more look before it closes such a connection.
+
+## HAProxy
+
+`tcp-ut 5s` and keep-alives after 2 s make it give up a dead client, and it passes that on as a reset. Keep-alives alone do not run while a reply is unacknowledged. The price is that a live client whose receive buffer stays
+full is reset too: one that left 20 MB unread for 12 s was. HAProxy 2.6 does not pass on a reset that follows an orderly end.
+
+## What is left
+
+- A client that always closes with a reset has its last pops listed, unless it sends something first. The node cannot tell it from one that has died.
+- The copies die with their node, and are bounded by 256 MiB for a node and 2 MiB for an item. The history still has those jobs.
+- An item can be listed twice if its shard listed it on its own, during a move while the gateway was cut off, and its connection breaks later.
