@@ -206,10 +206,6 @@ impl Config {
         ShardId(self.hosts.len())
     }
 
-    pub fn has_removed_shards(&self) -> bool {
-        !self.removed_shards.is_empty()
-    }
-
     pub fn has_shard(&self, shard: ShardId) -> bool {
         !self.hosts(shard).is_empty()
     }

@@ -44,6 +44,7 @@ pub struct Verdicts {
 
 /// Follows one route. It remembers the takes that are not delivered, so each look reads only what is new, and a
 /// lost job stays known after its record has been pushed out.
+#[derive(Default)]
 pub struct Watch {
     route: JobRoute,
     database: Option<Database>,
@@ -55,6 +56,9 @@ pub struct Watch {
     batches: BTreeMap<Time, Batch>,
     taken: usize,
     whole_since: Option<Time>,
+    removed_shards: usize,
+    /// Departures up to this time may have been in their histories.
+    forgotten: Time,
 }
 
 #[derive(Default)]
@@ -90,18 +94,7 @@ impl Watch {
         grace: Duration,
         within: Option<Duration>,
     ) -> Watch {
-        let (read_through, jobs, batches) = Default::default();
-        Watch {
-            route,
-            database,
-            grace,
-            within,
-            read_through,
-            jobs,
-            batches,
-            taken: 0,
-            whole_since: None,
-        }
+        Watch { route, database, grace, within, ..Watch::default() }
     }
 
     /// Fails, and changes nothing, unless every shard gives a current answer. Any of them might have the job.
@@ -120,10 +113,8 @@ impl Watch {
             if traces.is_empty() || has_stayed && owned == SlotSet::all() {
                 shards.iter().zip(&takes).for_each(|(&shard, found)| self.add_takes(shard, found));
                 self.add_traces(&traces);
-                // A removed shard has taken its history along, but has had no key since slots last moved.
-                let moved = takes.iter().map(|it| it.owned_since).max();
-                let forgotten = moved.filter(|_| config.has_removed_shards()).unwrap_or_default();
-                return Ok(self.judge(&traces, forgotten));
+                self.note_removed_shards(config, &takes);
+                return Ok(self.judge(&traces));
             }
         }
         Err("some slots are changing hands, or have no owner".into())
@@ -207,8 +198,19 @@ impl Watch {
         self.batches = batches;
     }
 
-    /// No shard has the departures up to the time `forgotten`.
-    fn judge(&mut self, traces: &[Found], forgotten: Time) -> Verdicts {
+    /// A removed shard has taken its history along, but has had no key since slots last moved.
+    fn note_removed_shards(&mut self, config: &Config, answers: &[Found]) {
+        let removed = config.next_shard().0 - config.shard_count();
+        if std::mem::replace(&mut self.removed_shards, removed) < removed {
+            for Found { owned_since, calendar, .. } in answers {
+                self.forgotten = self.forgotten.max(*owned_since);
+                self.whole_since = self.whole_since.max(Some(calendar.date(*owned_since)));
+            }
+        }
+    }
+
+    fn judge(&mut self, traces: &[Found]) -> Verdicts {
+        let forgotten = self.forgotten;
         let now = traces.iter().map(|it| it.now).min().unwrap_or_default();
         let whole_after = traces.iter().map(Found::whole_after).fold(forgotten, Time::max);
         let forgotten = traces.iter().filter_map(Found::beginning).fold(forgotten, Time::max);
