@@ -61,6 +61,27 @@ pub struct Watch {
     forgotten: Time,
 }
 
+/// What an alarm has found. It lets `waybill lost` name those jobs after the queues' records are gone.
+pub struct Losses {
+    route: JobRoute,
+    takes: Vec<Trail>,
+}
+
+impl Losses {
+    /// Adds them to the answer, if the query is about the same route.
+    pub fn tell(&self, query: &Query, found: &mut Found) {
+        let Some(Question::Takes(asked)) = &query.question else { return };
+        let [own, asked] = [&self.route, asked].map(|JobRoute { from, into, id, id_pattern }| {
+            (BTreeSet::from_iter(from.iter().chain(into)), id, id_pattern)
+        });
+        if own == asked {
+            let is_asked =
+                |it: &&Trail| Database::new(it.database).is_some_and(|it| query.has_database(it));
+            found.known_lost.extend(self.takes.iter().filter(is_asked));
+        }
+    }
+}
+
 #[derive(Default)]
 struct Job {
     takes: Vec<Take>,
@@ -112,12 +133,20 @@ impl Watch {
                 takes.iter().zip(&traces).all(|(first, then)| first.owned == then.owned);
             if traces.is_empty() || has_stayed && owned == SlotSet::all() {
                 shards.iter().zip(&takes).for_each(|(&shard, found)| self.add_takes(shard, found));
+                self.add_known_losses(&takes);
                 self.add_traces(&traces);
                 self.note_removed_shards(config, &takes);
                 return Ok(self.judge(&traces));
             }
         }
         Err("some slots are changing hands, or have no owner".into())
+    }
+
+    pub fn losses(&self) -> Losses {
+        let takes = self.jobs.values().flat_map(|job| &job.takes);
+        let lost = takes.filter(|take| take.is_lost && take.is_open());
+        let takes = lost.map(|take| Trail { time: take.traced_through, ..take.trail }).collect();
+        Losses { route: self.route.clone(), takes }
     }
 
     fn takes_query(&self, shard: ShardId) -> Query {
@@ -159,6 +188,15 @@ impl Watch {
         let missed = found.whole_after().max(found.rest_through.unwrap_or_default());
         if missed > Time::ZERO {
             self.whole_since = self.whole_since.max(Some(found.calendar.date(missed)));
+        }
+    }
+
+    fn add_known_losses(&mut self, answers: &[Found]) {
+        let known = answers.iter().flat_map(|it| &it.known_lost);
+        let known = BTreeMap::from_iter(known.map(|it| (it.id, it.time)));
+        for take in self.jobs.values_mut().flat_map(|job| &mut job.takes) {
+            let looked = known.get(&take.trail.id).copied().unwrap_or_default();
+            take.traced_through = take.traced_through.max(looked);
         }
     }
 

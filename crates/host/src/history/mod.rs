@@ -28,7 +28,7 @@ use store::Disk;
 use store::history::Segments;
 pub use store::history::{Part, Span};
 
-pub use self::lost::{Ask, DEFAULT_GRACE, Verdicts, Watch};
+pub use self::lost::{Ask, DEFAULT_GRACE, Losses, Verdicts, Watch};
 pub use self::query::{Find, Found, Query, Question, Removal, Want};
 pub use self::search::View;
 use crate::storage::Restarted;

@@ -111,6 +111,9 @@ pub struct Found {
     /// The replica is waiting to copy some of its gaps, so a peer may know better.
     #[prost(bool, tag = "13")]
     pub awaits_peers: bool,
+    /// The ids of the takes that an alarm on this node has found lost, each with the time of its last look.
+    #[prost(message, repeated, tag = "14")]
+    pub(super) known_lost: Vec<Trail>,
 }
 
 impl Query {
@@ -122,6 +125,13 @@ impl Query {
             all.add_earlier(ask(&Query { through: all.rest_through, ..self.clone() })?);
         }
         Ok(all)
+    }
+
+    /// Whether it asks about the database, and its user may see that.
+    pub(super) fn has_database(&self, database: Database) -> bool {
+        let Query { databases, permissions, .. } = self;
+        (databases.is_empty() || databases.contains(&database.number()))
+            && permissions.iter().all(|it| it.has_database(database))
     }
 
     /// A job in a key that the user may not see would pass for lost, so no key of a route may be hidden.

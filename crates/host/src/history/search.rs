@@ -137,11 +137,11 @@ fn scan_block(
     for record in records(block).filter(|it| span.contains(it.time.nanos())) {
         if last_key != Some((record.database, record.key)) {
             last_key = Some((record.database, record.key));
-            is_wanted = keys.has_database(record.database) && keys.has(record.key);
+            is_wanted = keys.query.has_database(record.database) && keys.has(record.key);
         }
         match record.event {
             Event::Settled(name) if is_wanted => found.settled.push(name),
-            Event::Flushed if keys.has_database(record.database) => {
+            Event::Flushed if keys.query.has_database(record.database) => {
                 used += collector.add(&record, found);
             }
             _ if is_wanted => used += collector.add(&record, found),
@@ -163,12 +163,6 @@ impl<'a> Keys<'a> {
         Keys { query, patterns: from.iter().chain(into).map(String::as_bytes).collect() }
     }
 
-    fn has_database(&self, database: Database) -> bool {
-        let Query { databases, permissions, .. } = self.query;
-        (databases.is_empty() || databases.contains(&database.number()))
-            && permissions.iter().all(|it| it.has_database(database))
-    }
-
     fn has(&self, key: &[u8]) -> bool {
         let fits = |pattern: &[u8]| glob_matches(pattern, key);
         (self.patterns.is_empty() || self.patterns.iter().any(|it| *it == key || fits(it)))
@@ -183,7 +177,7 @@ impl<'a> Keys<'a> {
                 _ => database.slots(),
             })
         };
-        Database::all().filter(|&it| self.has_database(it)).flat_map(slots_in).collect()
+        Database::all().filter(|&it| self.query.has_database(it)).flat_map(slots_in).collect()
     }
 }
 
@@ -274,7 +268,14 @@ impl Collector for Traces {
 
 impl Traces {
     fn add_waiting(&self, keyspace: &Keyspace, keys: &Keys, found: &mut Found) {
-        for slot in keys.slots().intersection(keyspace.owned()).iter() {
+        let slots = keys.slots().intersection(keyspace.owned());
+        // A hot queue may have pushed out this shard's records, but none of these keys since it last had any.
+        if slots.is_empty() {
+            let with_keys = Span { after: 0, through: found.owned_since.nanos() };
+            found.gaps.iter_mut().for_each(|gap| *gap = gap.intersection(with_keys));
+            found.gaps.retain(|gap| !gap.is_empty());
+        }
+        for slot in slots.iter() {
             for holder in keyspace.holders(slot).filter(|it| keys.has(it.key())) {
                 // The history does not follow jobs into a stream.
                 if holder.kind() == Kind::Stream {

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use cluster::LostAlarm;
-use host::history::{DEFAULT_GRACE, Watch};
+use host::history::{DEFAULT_GRACE, Found, Losses, Query, Watch};
 use monitor::report;
 use tracing::error;
 
@@ -21,7 +21,19 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 const REST_FACTOR: u32 = 10;
 const REST_MAX: Duration = Duration::from_secs(60);
 
-pub(crate) type Alarms = Arc<Mutex<Vec<report::LostAlarm>>>;
+/// What the last look of each alarm has found.
+#[derive(Clone, Default)]
+pub struct Alarms(Arc<Mutex<Vec<(report::LostAlarm, Losses)>>>);
+
+impl Alarms {
+    pub(crate) fn reports(&self) -> Vec<report::LostAlarm> {
+        self.0.lock().expect("no holder panics").iter().map(|(report, _)| report.clone()).collect()
+    }
+
+    pub(super) fn tell(&self, query: &Query, found: &mut Found) {
+        self.0.lock().expect("no holder panics").iter().for_each(|(_, it)| it.tell(query, found));
+    }
+}
 
 struct Alarm {
     table: LostAlarm,
@@ -40,8 +52,8 @@ pub(crate) fn spawn_alarms(
                 (Instant::now(), identity.read().expect("no holder panics").clone());
             follow_cluster_file(&mut alarms, &identity);
             alarms.iter_mut().for_each(|alarm| alarm.look(&identity));
-            *reports.lock().expect("no holder panics") =
-                alarms.iter().map(|it| it.report.clone()).collect();
+            *reports.0.lock().expect("no holder panics") =
+                alarms.iter().map(|it| (it.report.clone(), it.watch.losses())).collect();
             thread::sleep((REST_FACTOR * began.elapsed()).clamp(LOOK_INTERVAL, REST_MAX));
         }
     };

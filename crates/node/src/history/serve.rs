@@ -23,7 +23,10 @@ impl Searcher {
     pub fn search(&self, host: &Host, query: &Query) -> Result<Found> {
         let running = self.running.clone();
         ensure!(Arc::strong_count(&running) <= 1 + SEARCHES_MAX, "it is busy with other searches");
-        host.history.search(query, Some(&current_view(host)?)).map_err(Error::msg)
+        let mut found =
+            host.history.search(query, Some(&current_view(host)?)).map_err(Error::msg)?;
+        host.alarms.tell(query, &mut found);
+        Ok(found)
     }
 }
 

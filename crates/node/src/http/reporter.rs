@@ -75,7 +75,7 @@ impl Reporter {
         let wants_slots = Arc::<AtomicBool>::default();
         let in_force = StartSettings::of(&identity.config);
         let probe = Probe {
-            alarms: Arc::default(),
+            alarms: Default::default(),
             standing: Arc::new(Mutex::new(Standing { in_force, ..Standing::default() })),
             max_clients: identity.config.limits.max_clients,
             is_wanted: is_wanted.clone(),

@@ -30,7 +30,7 @@ use monitor::report;
 use order::{Now, Order};
 use replica::{Replica, Tables};
 
-use crate::history::Keeper;
+use crate::history::{Alarms, Keeper};
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use checkpoint_thread::{CheckpointThread, Job};
@@ -52,6 +52,7 @@ pub struct Hooks {
     pub now: Arc<dyn Fn() -> Now + Send + Sync>,
     pub wake: crate::Wake,
     pub dial: Dial,
+    pub alarms: Alarms,
 }
 
 /// The replica that a [`Storage`] serves, as its threads know it.
@@ -65,6 +66,7 @@ pub(crate) struct Host {
     pub dial: Dial,
     pub remote: Remote,
     pub history: Arc<History>,
+    pub alarms: Alarms,
 }
 
 pub struct Storage {
@@ -109,6 +111,7 @@ impl Storage {
                 .collect(),
             settings: cluster.storage.clone(),
             dial: hooks.dial,
+            alarms: hooks.alarms,
             remote,
             history: Arc::new(history),
         };

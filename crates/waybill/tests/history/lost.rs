@@ -1,5 +1,6 @@
 //! `waybill lost` names exactly the jobs that a scheduler has taken and not pushed, whatever kept it from that.
 
+use lab::local::key_in_shard;
 use resp::Reply;
 use serde_json::Value;
 
@@ -151,7 +152,9 @@ fn the_verdict_stays_through_floods_and_moves_of_the_schedule_and_the_queue() {
 #[test]
 fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
     let line = "lost = [{ from = 'schedule', into = 'queue:*', id = 'jid', grace = '1s' }]";
-    let cluster = TestCluster::start_with(1, |options| options.settings = line.into());
+    let cluster = TestCluster::start_with(1, |options| {
+        options.settings = format!("{line}\nstorage.history_size = '128 KiB'")
+    });
     let mut client = patient_client(&cluster, "eu");
     take(&mut client, &jobs(0..3));
     call(&mut client, &format!("rpush queue:a {} {}", enqueued(0), enqueued(1)));
@@ -164,8 +167,41 @@ fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
     await_status(&cluster, 1, &["A scheduler has lost jobs", "1 job from schedule"]);
     let gauge = || metric(&get(&cluster, "ap-0", "/metrics").1, "lost_jobs", r#"from="schedule""#);
     eventually("the metric", || (gauge() == 1.0).then_some(()));
-    assert!(waybill(&cluster, &format!("{LOST} --put-back")).output.contains("Put back: 1."));
+    // Only the alarm now knows that the job did not pass through a queue.
+    flood(&mut client, 128, &["lpop {schedule}events 999"]);
+    assert_eq!(lost_by(&cluster, &format!("{LOST} --node ap-0")), jobs([2]));
+    assert!(
+        waybill(&cluster, &format!("{LOST} --node ap-0 --put-back"))
+            .output
+            .contains("Put back: 1.")
+    );
     eventually("the alarm to end", || {
         (!status(&cluster, &[]).1.contains("has lost")).then_some(())
     });
+}
+
+#[test]
+fn a_job_that_finished_in_a_shard_that_has_since_been_removed_is_not_called_lost() {
+    let cluster = TestCluster::start(2);
+    let mut client = patient_client(&cluster, "eu");
+    let [due, ready] = [0, 1].map(|shard| key_in_shard("jobs", shard, 2));
+    for command in ["rpush DUE job", "lpop DUE", "rpush READY job", "lpop READY"] {
+        call(&mut client, &command.replace("DUE", &due).replace("READY", &ready));
+    }
+    assert_eq!(waybill(&cluster, "local resize --shards 1").code, 0);
+    let printed = waybill(&cluster, &format!("lost --from {due} --into {ready} --grace 0s"));
+    assert!(printed.code == 3 && printed.output.contains("cannot tell what became of 1 job"));
+}
+
+#[test]
+fn a_hot_queue_in_another_shard_hides_no_lost_job() {
+    let cluster =
+        TestCluster::start_with(2, |it| it.settings = "storage.history_size = '64 KiB'".into());
+    let mut client = patient_client(&cluster, "eu");
+    let quiet = 1 - cluster::shard_of(cluster::slot_of(b"schedule"), 2).0;
+    let [due, ready] = ["due", "ready"].map(|name| key_in_shard(name, quiet, 2));
+    call(&mut client, &format!("rpush {due} job"));
+    call(&mut client, &format!("lpop {due}"));
+    flood(&mut client, 64, &["lpop {schedule}events 999"]);
+    assert_eq!(lost_by(&cluster, &format!("lost --from {due} --into {ready} --grace 0s")), ["job"]);
 }

@@ -99,3 +99,11 @@ fn the_items_of_a_huge_key_are_listed_only_in_part() {
     let [commands, ..] = recorded(&mut rig);
     assert_eq!(commands.replace('x', ""), "l:a l:b l:c l:a l: l:y l: l:y l:Unlisted(2)");
 }
+
+#[test]
+fn no_batch_covers_the_time_between_a_backup_and_its_restore() {
+    let mut rig = filled();
+    rig.state.tables.end_sessions();
+    rig.wait(2, SECOND);
+    assert_eq!(rig.state.history.take()[0].after, rig.time.previous());
+}

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{JobRoute, ShardId};
-use host::history::{Find, Found, Query, Question, Removal, View, Watch};
+use cluster::JobRoute;
+use host::history::{Find, Found, Query, Question, Removal, Watch};
 use order::Time;
 
 use super::model::Model;
@@ -29,15 +29,10 @@ pub fn check(world: &World, model: &Model) -> Verdict<(u64, u64)> {
     Ok((records.len() as u64, check_lost(world, model, &records, is_whole)?))
 }
 
-fn search(hosted: &Hosted, query: &Query) -> Result<Found, String> {
-    let (snapshot, now) = (hosted.replica.snapshot(), hosted.replica.order().applied_time());
-    hosted.history.search(query, Some(&View { snapshot, now, is_behind: false }))
-}
-
 fn read_all(hosted: &Hosted) -> Found {
     let question = Some(Question::Find(Find { limit: u64::MAX, ..Find::default() }));
     let query = Query { question, ..Query::default() };
-    query.find_all(|page| search(hosted, page)).expect("that is a valid query")
+    query.find_all(|page| hosted.search(page)).expect("that is a valid query")
 }
 
 fn name_of(removal: &Removal) -> String {
@@ -82,13 +77,7 @@ fn check_lost(world: &World, model: &Model, records: &[&Removal], is_whole: bool
         return Ok(0);
     }
     let route = JobRoute { from, into: vec!["*sent*".into()], ..JobRoute::default() };
-    let ask = |shard: ShardId, query: Query| {
-        search(world.hosted().find(|it| it.shard == shard.0).ok_or("it is down")?, &query)
-    };
-    let looked = Watch::new(route, None, Duration::ZERO, None)
-        .look(&world.file().config(0, 0, world.plan()), &mut |shards, query| {
-            shards.iter().map(|&shard| ask(shard, query(shard))).collect()
-        });
+    let looked = world.look_for_lost_jobs(&mut Watch::new(route, None, Duration::ZERO, None));
     promise!("history", looked.is_ok(), "{looked:?}");
     let verdicts = looked.unwrap_or_default();
     promise!("history", verdicts.beyond_reach == 0 || !is_whole, "it cannot tell: {verdicts:?}");
