@@ -1,6 +1,6 @@
 # 56. The judges allow more than the promises do
 
-**Fixed in part.** No time was left for the allowances that are listed at the end.
+**Fixed in the simulator.** `waybill check` keeps the allowances that are listed at the end.
 
 **How it showed.** `waybill check` counted answers that broke the 1.5 s, and never failed a run for them. It never suspended a node, and never asked that a late reply is in the ledger.
 In a stormy run the simulator accepted any `TRYAGAIN` or `UNKNOWN`, even before the first fault, and its scripted scenes had no witnesses.
@@ -75,12 +75,22 @@ The clients now [go on until they have the evidence](../../docs/testing.md#the-v
 | `EXECABORT` after a shard has been down | No. The system changed, to [miss no change](new-needless-abort-drops-a-job.md) | For answers, yes. The error is excused a little widely: whenever two replicas of any shard were restarting at once |
 | Refusals behind a redirect may last until the connection is idle | No. The system changed, to close a [hole](13-hole-in-a-pipeline.md) | **No.** A busy connection may be refused for 41 s with no fault, where 1.25 s was the limit. That is the cost of that fix. After a polite stop the limit is 1.25 s again |
 
+## The simulator's last allowances
+
+| It allowed | Now | Test |
+|---|---|---|
+| A stale `READONLY` read during a fault anywhere | The fault must be among the replicas of a shard that has owned one of its keys | `a_stale_read_is_named_if_the_only_fault_has_struck_another_shard` |
+| Any refusal or wait in a run with tiny outboxes | Only at a node whose outbox is full. An idle node's stays full until its next batch. | `a_tiny_outbox_excuses_only_the_node_that_has_filled_it` |
+| Any refusal or wait while a node or lane was out, once half of the clocks had been wrong | A node with no usable time counts as struck, and the usual rule about majorities applies | `clocks_that_were_once_wrong_excuse_nothing_at_a_node_that_knows_the_time` |
+| Any calendar until the end of the run, once order time may have leapt | Calendars are judged again as soon as all are right | `calendars_are_judged_again_once_they_have_made_up_for_a_leap` |
+| No judged fault lasted as long as a `WB.ONCE` id or the longest hold | A scene has a cut of over 30 minutes. Seeds still draw none, since one costs as much as a whole seed. | `a_cut_that_outlasts_the_longest_hold_breaks_no_promise` |
+| Any time for a read with no fault, and 41 s of refusals after a heal | [Limits that follow from the plan](../judging-answer-times.md) | `answer_times.rs` |
+
+We had thought that the first needed a record of which replica answered. Any replica of the key's shard may answer, so the shard is enough.
+The long cut found one mistake, in the judge: it forgot that a node's oscillator may be 90 ppm slow, which is 162 ms in a hold of 30 minutes.
+
 ## What is open
 
-- A fault anywhere excuses a stale `READONLY` read, since a history does not say which replica has answered.
-  `known_bug_56_a_stale_read_is_named_if_the_only_fault_has_struck_another_shard` is expected to fail.
-- A run with tiny outboxes excuses any refusal or wait. So does the time in which a node or a lane is out, once half of the clocks have been wrong. Only the 25 s in which a healed cluster must recover limit that.
-- Once order time may have leapt, which takes half of the wall clocks, the calendar is judged only at the end of the run.
-- No simulated fault lasts as long as a `WB.ONCE` id or the longest hold. `waybill check` has no subscribers, and does not ask which fault explains an error.
+- `waybill check` has no subscribers, and does not ask which fault explains an error.
 - `waybill check` lets a key that is set during a `clock-nudge` go 0.5 s late, or 2 s if its slot has moved, which is [bug 17](17-lives-ended-early.md). Any other key that a hand-over makes late breaks `expiry`, as it should.
   Three runs with moves at a load of 160 on 32 cores broke it so, or would have with the lower limit.

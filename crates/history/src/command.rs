@@ -30,7 +30,7 @@ const VERBS: [(Effect, &[&str]); 12] = [
     (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
     (Effect::Read, &["XRANGE", "XLEN", "XREAD"]),
     (Effect::Stream, &["XADD", "XTRIM", "XDEL"]),
-    (Effect::Increment, &["INCR", "HINCRBY"]),
+    (Effect::Increment, &["INCR", "INCRBY", "HINCRBY"]),
     (Effect::Append, &["APPEND"]),
     (Effect::Set, &["SET"]),
     (Effect::Delete, &["DEL"]),
@@ -46,7 +46,7 @@ pub struct Command<'a> {
     pub effect: Effect,
     /// Its keys. There is at least one.
     pub keys: Vec<&'a str>,
-    /// The string or the item that it stores or removes.
+    /// The string or the item that it stores or removes, or the number that it adds.
     pub value: Option<&'a str>,
     /// The score that it gives a member of a sorted set.
     pub score: Option<i64>,
@@ -73,7 +73,7 @@ impl<'a> Command<'a> {
             _ => arguments.get(..if effect == Effect::Move { 2 } else { 1 })?,
         };
         let value = match effect {
-            _ if verb == "ZADD" => Some(last),
+            _ if matches!(verb, "ZADD" | "INCRBY") => Some(last),
             Effect::Append | Effect::Set | Effect::Push => arguments.get(1).copied(),
             _ => (effect == Effect::Remove).then_some(last),
         };

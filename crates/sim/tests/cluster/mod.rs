@@ -2,6 +2,7 @@
 //! proof that the judge can say no, and garbage at every door.
 
 mod admission;
+mod answer_times;
 mod backlogs;
 mod clocks;
 mod cluster_address;

@@ -5,6 +5,7 @@
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
 pub mod broadcast;
+mod cache;
 mod doomed;
 pub mod large;
 pub mod members;
@@ -17,6 +18,7 @@ pub mod streams;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::cache::Cache;
 use self::doomed::Doomed;
 use self::large::LargeValues;
 use self::routers::Router;
@@ -87,6 +89,7 @@ pub struct Workload {
     schedulers: Vec<Scheduler>,
     streamer: Option<Streamer>,
     doomed: Option<Doomed>,
+    cache: Option<Cache>,
     /// Those of the client whose turn it is.
     keys: Keys,
     /// Those of the other kind of client, if plain and cluster clients are in different databases.
@@ -133,6 +136,7 @@ impl Workload {
                 .then(|| LargeValues::new(Dice::new(dice.bits()))),
             streamer: has(Feature::StreamedReads).then(|| Streamer::new(Dice::new(dice.bits()))),
             doomed: has(Feature::Refusals).then(|| Doomed::new(Dice::new(dice.bits()))),
+            cache: has(Feature::Cache).then(|| Cache::new(Dice::new(dice.bits()))),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
@@ -187,6 +191,10 @@ impl Workload {
         if let Some(mut doomed) = self.doomed.take() {
             self.get_refused(&mut doomed, world);
             self.doomed = Some(doomed);
+        }
+        if let Some(mut cache) = self.cache.take() {
+            self.use_cache(&mut cache, world);
+            self.cache = Some(cache);
         }
         let mut routers = std::mem::take(&mut self.routers);
         self.swap_keys();

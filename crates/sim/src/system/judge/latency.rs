@@ -1,0 +1,162 @@
+//! While nothing is wrong, a write takes one commit and a read takes none.
+//!
+//! A call's time counts from its sending, and not from the reply ahead of it. Otherwise a shared connection
+//! could fall further and further behind, by a little for each call.
+
+use std::time::Duration;
+
+use super::model::Model;
+use super::pace::Pace;
+use crate::system::history::{Ask, Call, CallId};
+use crate::system::troubles::{Span, Spells};
+use crate::system::workload::large;
+use crate::system::{History, Plan, Verdict, promise};
+
+/// A lane that has flapped backs off for 8 s, and a head start takes as long to follow a route.
+const SETTLING: Duration = Duration::from_secs(8);
+
+/// What a hand-over, a step of the wall clocks or a large value has held up is answered within this time.
+const CATCHING_UP: Duration = Duration::from_secs(1);
+
+pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
+    // On narrow links and behind tiny queues, the load decides how long a call takes.
+    if !plan.bandwidths.is_empty() || plan.max_queued_bytes < usize::MAX {
+        return Ok(());
+    }
+    let judge = Judge { history, model, plan, unsettled: unsettled(history) };
+    let paces = Vec::from_iter((0..plan.nodes()).map(|node| Pace::at(node, history, plan)));
+    let mut answered = vec![Vec::new(); history.connections.len()];
+    for (id, call) in history.calls.iter().enumerate() {
+        answered[call.connection].extend(call.answer.is_some().then_some(id));
+    }
+    (answered.iter().zip(&history.connections))
+        .try_for_each(|(calls, connection)| judge.check_connection(calls, paces[connection.node]))
+}
+
+struct Judge<'a> {
+    history: &'a History,
+    model: &'a Model,
+    plan: &'a Plan,
+    unsettled: Spells,
+}
+
+/// The latest times at which a call goes to its shard, and at which its result comes back.
+struct Schedule<'a> {
+    call: &'a Call,
+    leaves: Duration,
+    returns: Duration,
+}
+
+/// Until when the earlier calls of a connection can hold up the next.
+#[derive(Default)]
+struct Ahead {
+    /// The answer to the last call that holds up all behind it.
+    barrier: Duration,
+    write_leaves: Duration,
+    write_answered: Duration,
+    /// The end of the reads since the last write, if they stay out of the log.
+    reads_end: Duration,
+    is_strict: bool,
+}
+
+impl<'a> Judge<'a> {
+    fn check_connection(&self, calls: &[CallId], pace: Pace) -> Verdict {
+        let mut ahead = Ahead::default();
+        let schedules = calls.iter().map(|&id| self.schedule(id, pace, &mut ahead));
+        let schedules = Vec::from_iter(schedules);
+        let mut last_reply = Duration::ZERO;
+        for (place, (&id, own)) in calls.iter().zip(&schedules).enumerate() {
+            // A read that has not left when a later write comes may go through the log with it.
+            let mut beside = schedules[place..].iter().take_while(|it| it.call.sent <= own.leaves);
+            let carrier =
+                beside.find(|it| is_write(it.call)).filter(|_| own.call.sent < last_reply);
+            let due = own.returns.max(carrier.map_or(last_reply, |it| it.returns.max(last_reply)));
+            last_reply = own.call.answered();
+            let is_fine = last_reply <= due || !self.is_bounded(own.call);
+            let described = || self.history.describe(id);
+            promise!(
+                "calm answer time",
+                is_fine,
+                "due at {due:.4?}, by {pace:.0?}: {}",
+                described()
+            );
+        }
+        Ok(())
+    }
+
+    fn schedule(&self, id: CallId, pace: Pace, ahead: &mut Ahead) -> Schedule<'a> {
+        let call = &self.history.calls[id];
+        let pace = pace.with_delay(self.history.request_delay_in(call.sent..call.answered()));
+        let mut leaves = call.sent.max(ahead.barrier) + pace.intake;
+        let returns;
+        if is_write(call) {
+            // A script is first loaded in the other shards, and an id is first bound in its own.
+            if self.model.is_script(&call.ask) || matches!(call.ask, Ask::Once(..)) {
+                leaves += pace.commit + pace.changes_of_shard;
+            }
+            leaves =
+                leaves.max(if ahead.is_strict { ahead.write_answered } else { ahead.write_leaves });
+            let follows_write = leaves < ahead.write_answered;
+            leaves = if follows_write { leaves } else { leaves.max(ahead.reads_end) };
+            let changes = if call.sent < ahead.write_answered {
+                pace.changes_of_shard
+            } else {
+                Duration::ZERO
+            };
+            returns = leaves + changes + pace.commit;
+            (ahead.write_leaves, ahead.write_answered) = (leaves, call.answered());
+        } else {
+            leaves = leaves.max(ahead.write_answered);
+            // An answer that is older than the one ahead of it is read again.
+            returns = leaves + 2 * pace.read;
+            ahead.reads_end = returns.min(call.answered());
+        }
+        ahead.is_strict |= call.ask.begins_strict_pipeline();
+        if !self.is_bounded(call) || !is_write(call) && !matches!(call.ask, Ask::Read(_)) {
+            ahead.barrier = call.answered();
+        }
+        Schedule { call, leaves, returns }
+    }
+
+    /// The other calls have only the limits in `contract`.
+    fn is_bounded(&self, call: &Call) -> bool {
+        call.success().is_some()
+            && call.ask.timeout().is_none()
+            && !matches!(call.ask, Ask::Setting(_))
+            && !(self.plan.paces_writes() && is_write(call))
+            && !self.unsettled.touch(call.sent..call.answered())
+    }
+}
+
+fn is_write(call: &Call) -> bool {
+    !call.ask.writes().is_empty()
+}
+
+/// The times at which more than its own work may slow a call.
+fn unsettled(history: &History) -> Spells {
+    let followed_by = |time| move |it: Span| it.start..it.end.saturating_add(time);
+    // Each node starts at the time zero, and each lane is closed until its shard has been founded.
+    let lanes = || history.closures.values().map(|it| it.iter().map(|&(from, to)| from..to));
+    let (foundings, closures) =
+        (lanes().flat_map(|it| it.take(1)), lanes().flat_map(|it| it.skip(1)));
+    let faults = history.troubles.spans().filter(|it| !it.end.is_zero()).chain(closures);
+    // A node that is asked to stop holds transactions back before its lanes close.
+    let faults = faults.chain(history.leaves.iter().map(|&(_, at)| at..at));
+
+    let changes = history.maps.changes.iter().map(|&(at, ..)| at);
+    let hand_overs = changes.map(|at| at.saturating_sub(super::ownership::HAND_OVER_MAX)..at);
+    let steps = history.wall_steps.iter().map(|&at| at..at);
+    let is_large = |it: &&Call| {
+        large::bytes_in(&it.ask) + it.success().map_or(0, |it| large::bytes_in_answer(it.1)) > 0
+    };
+    let large = history.calls.iter().filter(is_large);
+    let large = large.map(|it| it.sent..it.answer.as_ref().map_or(it.sent, |it| it.0));
+    let hold_ups = foundings.chain(hand_overs).chain(steps).chain(large);
+
+    // Every clock has just leapt by days when the audit begins.
+    let audit = history.calls.get(history.audit).filter(|_| history.audit > 0);
+    (faults.map(followed_by(SETTLING)))
+        .chain(hold_ups.map(followed_by(CATCHING_UP)))
+        .chain(audit.map(|it| it.sent..Duration::MAX))
+        .collect()
+}
