@@ -294,7 +294,8 @@ impl World {
     }
 
     /// Whether the node has restarted, and too few peers are in its reach to tell one of its replicas what that may have
-    /// forgotten. Of three replicas, it needs both others. A peer that stands still beyond `until` is out of reach.
+    /// forgotten. Of three replicas, it needs both others. A peer that stands still beyond `until` is out of reach. So is
+    /// one whose disk does, since it must record the boot before it answers.
     fn lacks_peers_to_start(&self, node: usize, until: Duration) -> bool {
         let Some(process) = self.nodes[node].process.as_ref().filter(|it| it.id.boot > 1) else {
             return false;
@@ -305,6 +306,7 @@ impl World {
         };
         let is_in_reach = |&&peer: &&usize| {
             self.nodes[peer].process.as_ref().is_some_and(can_answer)
+                && self.net.disk_stalls[peer] <= until
                 && self.net.cuts[node][peer] == 0
                 && self.net.cuts[peer][node] == 0
         };

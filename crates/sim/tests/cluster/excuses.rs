@@ -107,9 +107,13 @@ fn clocks_that_were_once_wrong_excuse_nothing_at_a_node_that_knows_the_time() {
 /// Cluster seeds 18100001 and 18100292.
 #[test]
 fn a_node_that_restarts_while_a_peer_is_stalled_is_excused_only_if_it_needs_that_peer() {
-    for (regions, answer) in [(3, "TRYAGAIN"), (4, "nil")] {
+    let cases = [(3, "TRYAGAIN"), (4, "nil")].map(|it| [(it, false), (it, true)]);
+    for ((regions, answer), is_disk) in cases.concat() {
         let mut script = Script::new(Plan::new(1, regions));
-        script.stall_thread(0, Side::Replicas, millis(15_000));
+        match is_disk {
+            true => script.stall_disk(0, millis(15_000)),
+            false => script.stall_thread(0, Side::Replicas, millis(15_000)),
+        }
         script.crash(1, Crash::Kill);
         script.start(1);
         script.wait(10_000);
