@@ -40,6 +40,7 @@ A fifth of the default ordering seeds now divide machines, lose disks while form
 | `BidNeedsMajority` | 305 | `disk_is_lost_beside_a_former_holder` |
 | `EmptyDiskNeedsStartedPeers` | not searched for | `two_former_holders_meet_an_old_disk` |
 
+With all the rules, 100,000 new default seeds passed (`order --from 71000000`), and so did 3,000 with an operator who also replaces machines.
 `order-model` has one machine for each lane, so it says nothing of this.
 
 ## Wrong guesses
