@@ -17,6 +17,8 @@ mod identity;
 mod lost;
 mod query;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -85,6 +87,10 @@ impl History {
     /// [`History::collect`] must follow before the replica applies anything.
     pub fn open(disk: Arc<dyn Disk>, config: Config, found: &Restarted) -> io::Result<History> {
         let through = found.state.as_ref().map_or(Time::ZERO, |(_, tables)| tables.stamp);
+        History::open_at(disk, config, through)
+    }
+
+    fn open_at(disk: Arc<dyn Disk>, config: Config, through: Time) -> io::Result<History> {
         let open = |it: &Series| Segments::open(disk.clone(), it.name(), through.nanos());
         let series = Series::ALL.iter().map(open).collect::<io::Result<_>>()?;
         let files = Mutex::new(Files { series, through });
@@ -108,9 +114,13 @@ impl History {
     /// state goes to a checkpoint or a search. Returns true if they are the first that wait for [`History::write`].
     pub fn collect(&self, replica: &mut Replica) -> bool {
         let (batches, applied) = replica.take_history();
+        self.accept(batches, applied, replica.used_bytes() as u64)
+    }
+
+    fn accept(&self, batches: Vec<Batch>, applied: Time, data_bytes: u64) -> bool {
         let inbox = &mut *self.inbox();
         let was_idle = inbox.bytes == 0;
-        (inbox.applied, inbox.data_bytes) = (applied, replica.used_bytes() as u64);
+        (inbox.applied, inbox.data_bytes) = (applied, data_bytes);
         for batch in batches {
             match inbox.batches.last_mut() {
                 Some(last) if batch.bytes() == 0 && last.through == batch.after => {

@@ -181,6 +181,11 @@ impl Contents {
 }
 
 impl Disk for SimulatedDisk {
+    fn free_bytes(&self) -> io::Result<u64> {
+        let state = self.state();
+        Ok(state.capacity.map_or(u64::MAX, |it| it.saturating_sub(state.used_bytes())))
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.state().names.keys().cloned().collect())
     }

@@ -1,0 +1,56 @@
+//! The history on a disk that is slow, or short of room.
+
+use store::SimulatedDisk;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+
+fn history_on(disk: &SimulatedDisk) -> History {
+    History::open_at(
+        Arc::new(disk.clone()),
+        Config { size: 8 * MIB, log_size: 4 * MIB },
+        Time::ZERO,
+    )
+    .unwrap()
+}
+
+/// Hands over the envelope with this stamp, for a shard that has so much data.
+fn apply(history: &History, stamp: u64, records: Vec<u8>, data_bytes: u64) {
+    let through = Time::from_nanos(stamp);
+    let batch =
+        Batch { after: through.previous(), through, series: [records, Vec::new(), Vec::new()] };
+    history.accept(vec![batch], through, data_bytes);
+}
+
+#[test]
+fn it_leaves_room_for_the_log_and_the_next_checkpoint() {
+    let disk = SimulatedDisk::default();
+    disk.set_capacity(Some(8 * MIB));
+    let history = history_on(&disk);
+    let noise =
+        Vec::from_iter((0..4096u64).flat_map(|it| xxh3_64(&it.to_le_bytes()).to_le_bytes()));
+    for stamp in 1..=200 {
+        apply(&history, stamp, noise.clone(), 2 * MIB);
+        history.write().unwrap();
+    }
+    assert!((MIB / 2..=MIB).contains(&disk.used_bytes()));
+    apply(&history, 201, Vec::new(), 4 * MIB);
+    history.write().unwrap();
+    assert!(disk.used_bytes() <= 8 * MIB / SHARE_OF_SMALL_DISK);
+}
+
+#[test]
+fn what_a_stalled_disk_cannot_take_is_a_gap_until_a_peer_fills_it() {
+    let [history, peer] = [(); 2].map(|()| history_on(&SimulatedDisk::default()));
+    for stamp in 1..=70 {
+        [&history, &peer].into_iter().for_each(|it| apply(it, stamp, vec![0; MIB as usize], 0));
+        peer.write().unwrap();
+    }
+    history.write().unwrap();
+    assert_eq!(history.status().dropped_bytes, 6 * MIB);
+    assert_eq!(history.wants()[0].span, Span { after: 64, through: 70 });
+    history.fill_from(|want| Ok(peer.lend(want))).unwrap();
+    assert_eq!(history.wants(), []);
+}

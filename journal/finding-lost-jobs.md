@@ -1,0 +1,45 @@
+# Finding the jobs that a scheduler has lost
+
+**The problem.** The gateway used to guess which writes were a scheduler's pushes. With [the history](history-of-removals.md), the operator says which way jobs are meant to go, and `waybill lost` must name exactly those that did not.
+
+## Lost
+
+A job is lost if it left the schedule, has left no key of the route since, and is in none now.
+
+- **Recording pushes too** would spare the look at the live queues. It would also double the history, and fill it with every `SADD` of a cache. So each replica looks through a snapshot instead.
+- **A difference of two sets**, as in the trial, is wrong for Huey, whose jobs pass through the queue *before* they are scheduled. Traces are compared by order time, which all shards share.
+- **Equal jobs** that were taken together first counted as each other's return to the schedule. A test of three twins showed that.
+- **Slots move** between two shards' answers, so a look begins again unless every shard owns the same slots in both of its rounds.
+
+## In flight
+
+Huey takes all due jobs at once and pushes them one by one, so 300 take 40 s across regions. No fixed grace period suits both that and Sidekiq. So jobs that were taken together are in flight while any of them still arrives.
+A job that waits in a queue has no time of arrival, only the queue's last change. If that is recent, the command looks a second time.
+
+Real Huey 3.6 (300 jobs) and Sidekiq 6.4 (200) ran on two shards, and their node was killed three times. There were five runs.
+
+| | Huey | Sidekiq |
+|---|---|---|
+| Named while it was at work, before any kill (two runs read) | 0, with 144 in flight | 0 |
+| In the ledger for the schedule afterwards (the same two) | 300 | 6 or 7 |
+| Named as lost | 140 to 142 | 0 or 1 |
+| Named, though it had run (checked in the last three) | 0 | 0 |
+| Not run and not named | 1 | 0 or 1 |
+
+Each job of the last row, in the runs that checked it, had reached its queue and was in that queue's ledger: a worker's pop was in doubt. The first two runs went on with `--put-back`, given twice, and no job ran twice.
+
+## Cannot tell
+
+A missing record would make a finished job look lost, and putting that back runs it twice. So a take is not judged if any later part of the history is missing. A flush, a restore and a removed shard count as such parts.
+
+Our first version let any shard's gap count. One list with 25,000 pops a second then left an operator nine minutes to name a job, anywhere in the cluster. Two changes followed.
+A shard's gaps do not count if it has owned none of the route's slots since. And the alarm, which reads each record while it is fresh, passes its verdicts on to the command.
+
+## Only once
+
+A table of settled records would be replicated state with a bound of its own. Instead a put-back is a `WB.ONCE` under an id that names the record, and the history notes it.
+`WB.ONCE` stops two attempts within five minutes, and the search that comes first shows any earlier one. An item that the ledger has too goes back by `WB.REQUEUE`, which the history also notes.
+
+## What stays open
+
+A job that someone deletes on purpose looks lost, and an equal job from another producer passes for a lost one. The shard gets the same commands in both cases.
