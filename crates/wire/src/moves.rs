@@ -87,6 +87,9 @@ pub struct Holdings {
     pub closed: Vec<u32>,
     #[prost(message, optional, tag = "20")]
     pub brake: Option<Brake>,
+    /// The slots that it once owned. A cluster client's list of masters may still be from that time.
+    #[prost(message, optional, tag = "17")]
+    pub former: Option<SlotSet>,
 }
 
 /// Slows the writers of some moving slots, so that their copy can catch up.
@@ -103,6 +106,7 @@ impl Holdings {
     pub fn is_sound(&self) -> bool {
         self.owned.is_sound()
             && self.leaving.is_sound()
+            && self.former.iter().all(SlotSet::is_sound)
             && self.brake.iter().all(|it| it.slots.is_sound())
     }
 

@@ -13,6 +13,7 @@ mod retries;
 mod rig;
 mod runs;
 mod scripts;
+mod shares;
 mod timeouts;
 mod turns;
 mod uploads;

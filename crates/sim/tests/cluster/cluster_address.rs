@@ -207,3 +207,18 @@ fn a_client_is_served_throughout_a_move() {
     assert_eq!(script.ask(client, get(&moving)), "nil");
     script.end();
 }
+
+/// A list of masters from between the two moves relies on the second shard's home for this slot.
+#[test]
+fn a_shard_remembers_a_slot_that_has_passed_through_it() {
+    let mut script = Script::new(Plan { distance: 0.1, moves_slots: true, ..Plan::new(3, 3) });
+    let (operator, slot) = (script.client(0), script.plan().slot_of(&script.tag(0)));
+    for (giver, taker) in [(0, 1), (1, 2)] {
+        let start = Ask::Setting(format!("WB.MOVE START {giver} {taker} {slot}"));
+        assert_eq!(script.ask(operator, start), "OK");
+        script.wait(5000);
+    }
+    let holdings = script.freshest(1).unwrap().holdings();
+    assert_eq!(holdings.former, Some((slot..slot + 1).into()));
+    script.end();
+}

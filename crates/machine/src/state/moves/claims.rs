@@ -107,6 +107,7 @@ impl Moves {
         let arrivals = taken.iter().map(arrival).collect();
         Moves {
             owned,
+            former: None,
             owned_since: time,
             changed: time,
             departure: leaving,

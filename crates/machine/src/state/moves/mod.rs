@@ -40,6 +40,8 @@ pub struct Moves {
     /// The keyspace is told of each change to these two.
     pub(super) owned: SlotSet,
     pub(super) owned_since: Time,
+    /// The slots that it has owned, and owns no longer.
+    former: Option<SlotSet>,
     /// When its [`Holdings`] last changed.
     changed: Time,
     /// Its last move as a giver. It has one at a time.
@@ -63,6 +65,8 @@ pub(super) struct SavedMoves {
     arrivals: Vec<SavedArrival>,
     #[prost(message, required, tag = "15")]
     owners: Owners,
+    #[prost(message, optional, tag = "17")]
+    former: Option<SlotSet>,
 }
 
 impl Moves {
@@ -135,6 +139,7 @@ impl Moves {
             closed: shards_in(ShardState::Closed),
             as_of,
             owned: self.owned.clone(),
+            former: self.former.clone(),
             leaving: warned.map(|it| it.slots.clone()).unwrap_or_default(),
             give_at: warned.and_then(|it| it.give_at).unwrap_or_default(),
             is_handing_over: self.is_handing_over(),
@@ -149,6 +154,7 @@ impl Moves {
     pub(super) fn save(&self) -> SavedMoves {
         SavedMoves {
             owned: self.owned.clone(),
+            former: self.former.clone(),
             owned_since: self.owned_since,
             changed: self.changed,
             departure: self.departure.clone(),
@@ -158,13 +164,14 @@ impl Moves {
     }
 
     pub(super) fn load(saved: SavedMoves) -> Result<Moves, Malformed> {
-        let SavedMoves { owned, owned_since, changed, departure, arrivals, owners } = saved;
+        let SavedMoves { owned, former, owned_since, changed, departure, arrivals, owners } = saved;
         let arrivals = Vec::from_iter(arrivals.into_iter().map(Arrival::load));
         let is_sound = owned.is_sound()
+            && former.iter().all(SlotSet::is_sound)
             && owners.is_sound()
             && departure.as_ref().is_none_or(|it| it.slots.is_sound())
             && arrivals.iter().all(|it| it.slots().is_sound());
-        let moves = Moves { owned, owned_since, changed, departure, arrivals, owners };
+        let moves = Moves { owned, former, owned_since, changed, departure, arrivals, owners };
         is_sound.then_some(moves).ok_or(Malformed::Content("a damaged set of slots"))
     }
 
@@ -250,7 +257,10 @@ impl State {
     }
 
     fn change_owned(&mut self, owned: SlotSet) {
+        let remembers = self.level().reaches(level::Level::SECOND);
         let (moves, time) = (&mut self.tables.moves, self.tables.stamp);
+        let former = moves.former.take().unwrap_or_default().union(&moves.owned).difference(&owned);
+        moves.former = (remembers && !former.is_empty()).then_some(former);
         self.trail.record(time, &[], || super::StepKind::Owns(owned.clone()));
         self.keyspace.set_owned(owned.clone(), time);
         (moves.owned, moves.owned_since, moves.changed) = (owned, time, time);

@@ -1,0 +1,51 @@
+//! Which shards one node of many asks, for a cluster client's commands that name no key.
+
+use cluster::{Lane, ShardId, SlotSet, slots_of};
+use waybill_gateway::{Entrance, ReplicaId};
+use wire::{Holdings, Request, Response, Time};
+
+use super::rig::Rig;
+
+const SHARDS: usize = 8;
+
+fn replica(shard: usize) -> ReplicaId {
+    ReplicaId { shard: ShardId(shard), lane: Lane(0) }
+}
+
+/// The home of shard 5, with every other home well.
+fn start() -> Rig {
+    let mut rig = Rig::in_cluster_of(SHARDS, 5);
+    (2..SHARDS).for_each(|shard| rig.open(replica(shard), Default::default()));
+    rig.requests();
+    rig
+}
+
+fn shards_asked(rig: &mut Rig, command: &str) -> Vec<usize> {
+    let client = rig.client_at(Entrance::Cluster);
+    rig.send(client, &format!("{command}\r\n"));
+    rig.advance();
+    let requests = std::iter::from_fn(|| rig.gateway.poll_request());
+    let is_work = |it: &Request| matches!(it, Request::Read(_) | Request::Reserve(_));
+    requests.filter(|(_, request)| is_work(request)).map(|(replica, _)| replica.shard.0).collect()
+}
+
+#[test]
+fn a_node_lists_the_keys_of_three_shards_but_counts_and_flushes_only_its_own() {
+    for (command, shards) in
+        [("KEYS *", &[5, 6, 7][..]), ("SCAN 0", &[5]), ("DBSIZE", &[5]), ("FLUSHALL", &[5])]
+    {
+        assert_eq!(shards_asked(&mut start(), command), shards, "{command}");
+    }
+}
+
+#[test]
+fn a_node_that_started_after_a_move_lists_the_slots_that_its_shard_once_had() {
+    let mut rig = start();
+    let former = SlotSet::from(slots_of(ShardId(1), SHARDS));
+    let owned = cluster::founding_slots(ShardId(5), SHARDS);
+    let as_of = Time::from_nanos(1);
+    let holdings = Holdings { as_of, owned, former: Some(former), ..Holdings::default() };
+    rig.respond(replica(5), Response::Holdings(holdings));
+    assert_eq!(shards_asked(&mut rig, "KEYS *"), [1, 5, 6, 7]);
+    assert_eq!(shards_asked(&mut rig, "SCAN 0"), [1]);
+}
