@@ -126,12 +126,12 @@ def wait_for(condition, seconds):
 
 
 def await_direct_route(nodes, examples):
-    """Waits until every example works, and no node has to forward or redirect any command."""
+    """Waits until every example works, and no node has to forward any command."""
     clients = [connect(node["addr"]) for node in nodes]
 
     def indirect_commands():
         stats = [retry(client, "INFO", "stats") for client in clients]
-        return sum(it["forwarded_cluster_commands"] + it["redirected_commands"] for it in stats)
+        return sum(it["forwarded_cluster_commands"] for it in stats)
 
     def is_direct():
         before = indirect_commands()
@@ -143,7 +143,7 @@ def await_direct_route(nodes, examples):
     assert wait_for(is_direct, PATIENCE), "some client has not returned to the direct route"
     count = indirect_commands()
     assert count > 0, "no client ever left the direct route"
-    print(f"{count} commands were forwarded or redirected, and then none for {DIRECT_SECONDS} s")
+    print(f"{count} commands were forwarded, and then none for {DIRECT_SECONDS} s")
 
 
 def cluster_addresses(nodes):

@@ -33,10 +33,10 @@ func connect(address string) redis.UniversalClient {
 	if addresses, isCluster := strings.CutPrefix(address, "cluster:"); isCluster {
 		return redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: strings.Split(addresses, ","),
-			// This also stops it from following MOVED, so retry does that.
+			// By default it sends a command again after a timeout or a dropped connection.
 			MaxRedirects: -1,
 			ReadTimeout:  5 * time.Second,
-			// WB.ONCE never gets MOVED, so only this brings it back to a node that has returned.
+			// No node sends MOVED, so only this brings it back to a node that has returned.
 			ClusterStateReloadInterval: 5 * time.Second,
 		})
 	}
@@ -52,7 +52,7 @@ func send(client redis.UniversalClient, command []any) (any, error) {
 	return request.Result()
 }
 
-var passingCodes = regexp.MustCompile(`^(TRYAGAIN|UNKNOWN|MOVED)\b`)
+var passingCodes = regexp.MustCompile(`^(TRYAGAIN|UNKNOWN)\b`)
 
 // retry sends a command until it is answered. Only for one that is harmless to repeat.
 func retry(client redis.UniversalClient, command ...any) any {

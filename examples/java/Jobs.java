@@ -54,9 +54,9 @@ public class Jobs {
         .poolConfig(pool)
         .clientConfig(config)
         // By default it sends a command again after a timeout or a dropped connection, which would
-        // push a job twice. After a MOVED it now only updates its slots, and retry does the rest.
+        // push a job twice.
         .maxAttempts(1)
-        // WB.ONCE never gets MOVED, so only this brings it back to a node that has returned.
+        // No node sends MOVED, so only this brings it back to a node that has returned.
         .topologyRefreshPeriod(Duration.ofSeconds(5))
         .build();
   }

@@ -34,12 +34,12 @@ function connectToCluster(addresses) {
   return new Redis.Cluster(addresses, {
     // By default it sends a command again when its connection closes.
     retryDelayOnFailover: 0,
-    // Not commandTimeout. A pop that has timed out would still follow a MOVED or TRYAGAIN, and the
+    // Not commandTimeout. A pop that has timed out would be sent again after TRYAGAIN, and the
     // job that it then took would be discarded.
     redisOptions: { socketTimeout: 5000 },
     // Otherwise a repeat could wait for longer than WB.ONCE remembers its id.
     enableOfflineQueue: false,
-    // WB.ONCE never gets MOVED, so only this brings it back to a node that has returned.
+    // No node sends MOVED, so only this brings it back to a node that has returned.
     slotsRefreshInterval: 5000,
   });
 }

@@ -56,7 +56,7 @@ def connect_to_cluster(addresses):
 
 
 def refresh_slots(client):
-    """WB.ONCE never gets MOVED, so nothing else would bring it back to a node that has returned."""
+    """No node sends MOVED, so nothing else would bring it back to a node that has returned."""
     while True:
         time.sleep(5)
         with suppress(redis.RedisError, RedisClusterException):

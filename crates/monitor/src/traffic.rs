@@ -13,6 +13,8 @@ pub struct Traffic {
     pub refused: u64,
     /// Commands answered with `UNKNOWN`.
     pub unknown: u64,
+    /// Commands of cluster clients that another node's replica answered.
+    pub forwarded: u64,
     /// Blocking pops that had to wait. Their time is the producer's, so it is not in `pops`.
     pub parked_pops: u64,
     pub pops: Histogram,
@@ -38,6 +40,7 @@ impl Traffic {
             commands: self.commands - earlier.commands,
             refused: self.refused - earlier.refused,
             unknown: self.unknown - earlier.unknown,
+            forwarded: self.forwarded - earlier.forwarded,
             parked_pops: self.parked_pops - earlier.parked_pops,
             pops: self.pops.since(&earlier.pops),
             writes: self.writes.since(&earlier.writes),

@@ -530,3 +530,14 @@ fn a_node_that_refuses_every_write_is_never_healthy() {
     assert_eq!(kinds_after(|it| it.gateway.max_clients = Some(0)), [Kind::ClientsFull]);
     assert_eq!(kinds_after(|it| it.gateway.shards = 60), [Kind::NoWrites]);
 }
+
+#[test]
+fn cluster_clients_with_old_slots_are_a_finding_that_leaves_the_cluster_healthy() {
+    let mut fleet = Fleet::new();
+    fleet.report(2, 0).recent.commands = 1000;
+    fleet.report(2, 0).recent.forwarded = 50;
+    fleet.expect(&[]);
+    fleet.report(2, 0).recent.forwarded = 400;
+    fleet.expect(&[(Kind::Forwarding, "eu-0: forwards 40% of its commands")]);
+    assert_eq!(fleet.overview().health, Severity::Healthy);
+}

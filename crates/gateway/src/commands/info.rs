@@ -82,6 +82,7 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("evicted_keys", &0),
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
+            ("redirected_commands", &0),
             ("forwarded_cluster_commands", &stats.forwarded),
             ("batch_resends", &stats.resends),
         ],
