@@ -47,6 +47,51 @@ fn clients_take_turns_at_a_full_window_whichever_connected_first() {
     assert!(order.starts_with("ab") && order.rfind('a') > order.find('c'), "{order}");
 }
 
+/// Eight clients each send a write that fills the window. The shard commits this many, one every 400 ms.
+fn replies_after_turns(commits: u64, last_hangs_up: bool) -> Vec<String> {
+    let mut rig = Rig::without_uploads();
+    let clients = [(); 8].map(|()| rig.client());
+    let value = "x".repeat(1 << 20);
+    let append = format!("*3\r\n$6\r\nAPPEND\r\n$3\r\n{FIRST}\r\n${}\r\n{value}\r\n", value.len());
+    clients.iter().for_each(|&client| rig.send(client, &append));
+    if last_hangs_up {
+        rig.gateway.handle_eof(rig.now, clients[7]);
+    }
+    let bystander = rig.client();
+    for seq in 1..=commits {
+        rig.wait(bystander, 400);
+        rig.count(NEAR[0], seq);
+    }
+    rig.wait(bystander, 1500);
+    clients.iter().flat_map(|&client| rig.wait(client, 1)).collect()
+}
+
+#[test]
+fn a_write_waits_for_its_turn_for_as_long_as_its_shard_commits() {
+    assert_eq!(replies_after_turns(8, false), [":1"; 8]);
+    let replies = replies_after_turns(5, false);
+    assert_eq!((replies.len(), replies.iter().filter(|it| *it == ":1").count()), (8, 5));
+}
+
+/// It may have sent the write again on another connection.
+#[test]
+fn but_not_once_its_client_has_given_up() {
+    assert_eq!(replies_after_turns(7, true)[6..], [":1", "-TRYAGAIN"]);
+}
+
+#[test]
+fn a_full_node_refuses_no_small_write_while_its_shard_commits() {
+    let mut rig = Rig::with_queue_of(8 << 10);
+    let first = rig.client();
+    open_window(&mut rig, first);
+    for _ in 0..100 {
+        let client = rig.client();
+        rig.send(client, "INCR bar\r\nINCR bar\r\n");
+    }
+    rig.wait(first, 300);
+    assert_eq!(rig.gateway.stats().refused, 0);
+}
+
 #[test]
 fn small_scripts_fill_batches_and_the_window_by_their_number() {
     let mut rig = Rig::without_uploads();
