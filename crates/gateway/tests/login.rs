@@ -14,7 +14,12 @@ struct Session {
 
 impl Session {
     fn stranger() -> Session {
+        Session::among(Vec::new())
+    }
+
+    fn among(users: Vec<User>) -> Session {
         let config = Config {
+            users,
             requires_login: true,
             ..Config::new(NodeId(0), "n".into(), vec![vec![Lane(0)]])
         };
@@ -256,4 +261,25 @@ fn a_command_that_only_redis_would_run_spoils_its_transaction() {
     }
     let replies = Session::of(Role::Admin).send("MULTI\r\nPING a b\r\nCLUSTER INFO\r\nEXEC");
     assert!(replies.contains("*2\r\n-ERR"), "{replies}");
+}
+
+#[test]
+fn a_user_with_strict_writes_is_strict_until_the_connection_says_otherwise() {
+    let user = User { strict_writes: true, ..User::new("app", Role::ReadWrite) };
+    let mut session = Session::among(vec![user]);
+    session.send("AUTH app secret");
+    session.judge(Verdict::Accepted(Role::ReadWrite));
+    let mut now = START;
+    let mut is_refused_as_strict = |lines: &str| {
+        session.gateway.handle_input(now, session.client, format!("{lines}\r\n").as_bytes());
+        let replies = String::from_iter((0..20).map(|_| {
+            now += Duration::from_millis(100);
+            session.replies(now)
+        }));
+        assert!(replies.contains("TRYAGAIN"), "{replies}");
+        replies.contains("send WB.WRITES STRICT")
+    };
+    assert!(!is_refused_as_strict("INCR a") && is_refused_as_strict("INCR b"));
+    assert!(!is_refused_as_strict("WB.WRITES OVERLAPPED\r\nINCR a"));
+    assert!(!is_refused_as_strict("INCR b"));
 }

@@ -312,3 +312,30 @@ fn an_oom_that_only_the_shard_can_foresee_cuts_its_pipeline() {
     assert_eq!(text(&pop), "a");
     assert_eq!(call(&mut client, "llen {t}q"), Reply::Integer(0));
 }
+
+/// The client reads no reply before it has sent all of its pipeline, as a library on a slow uplink does.
+#[test]
+fn a_strict_pipeline_whose_tail_comes_after_the_heal_has_no_hole() {
+    let cluster = TestCluster::start(1);
+    let (mut client, mut probe) = (cluster.client("eu"), cluster.client("eu"));
+    let mut await_writes = |succeed: bool| {
+        let mut is_so = || probe.call(&["incr", "probe"]).unwrap().is_error() != succeed;
+        eventually("the cut to begin or end", || is_so().then_some(()));
+    };
+    call(&mut client, "wb.writes strict");
+    assert_eq!(call(&mut client, "rpush list 0"), Reply::Integer(1));
+    cluster.cut("eu", None).unwrap();
+    await_writes(false);
+    queue(&mut client, "rpush list 1");
+    client.flush().unwrap();
+    (0..6).for_each(|_| await_writes(false));
+    cluster.heal().unwrap();
+    await_writes(true);
+    ["rpush list 2", "wb.writes strict", "rpush list 1"]
+        .iter()
+        .for_each(|it| queue(&mut client, it));
+    client.flush().unwrap();
+    let [head, tail, _, again] = [(); 4].map(|()| client.receive().unwrap());
+    assert!(head.is_error() && is_error(&tail, "TRYAGAIN"), "{head:?}, {tail:?}");
+    assert_eq!(again, Reply::Integer(2));
+}
