@@ -183,24 +183,22 @@ fn a_blocking_pop_is_in_doubt_if_its_client_seems_to_have_given_it_up() {
     assert_eq!(unclaimed(&mut client, "restless"), [Reply::bulk("job")]);
 }
 
-/// go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`.
+/// go-redis sends a whole pipeline again if its first reply is `TRYAGAIN` and a space.
 #[test]
-fn a_pipeline_that_begins_with_tryagain_has_applied_nothing() {
+fn go_redis_is_not_invited_to_repeat_a_pipeline() {
     let cluster = TestCluster::start(2);
     let [up, down] = [0, 1].map(|shard| key_in_shard("key", shard, 2));
     for node in ["us-east-1", "us-west-1", "eu-1", "ap-1"] {
         cluster.kill(node).unwrap();
     }
     let mut client = cluster.client("eu-0");
+    call(&mut client, "CLIENT SETINFO LIB-NAME go-redis");
     let mut first_is_tryagain = |commands: &[&str]| {
         commands.iter().for_each(|it| client.queue(&it.split(' ').collect::<Vec<_>>()));
         let replies = Vec::from_iter(commands.iter().map(|_| client.receive().unwrap()));
         let Reply::Error(first) = &replies[0] else { panic!("{replies:?}") };
-        assert!(first.starts_with("TRYAGAIN ") || first.starts_with("UNKNOWN "), "{first}");
-        let is_applied =
-            replies.iter().any(|reply| matches!(reply, Reply::Integer(_) | Reply::Array(_)));
-        assert!(!(is_applied && first.starts_with("TRYAGAIN ")), "{commands:?}: {replies:?}");
-        first.starts_with("TRYAGAIN ")
+        assert!(first.starts_with("TRYAGAIN\t") || first.starts_with("UNKNOWN "), "{first}");
+        first.starts_with("TRYAGAIN")
     };
     let (refused, read, push) =
         (format!("RPUSH {down} x"), format!("LLEN {down}"), format!("RPUSH {up} x"));
