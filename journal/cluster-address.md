@@ -1,5 +1,7 @@
 # Letting clients route
 
+Its rules for refusals and redirects were replaced by [fences](fences.md), and those for stand-ins and sums by [keepers](keepers.md).
+
 **Each node has a second address on which it is a Redis Cluster master. What it tells clients is only advice, so nodes need not agree
 on it.** This stands.
 

@@ -1,5 +1,7 @@
 # A shard cuts only the pipeline in which it leaves a write out
 
+Its rules for refusals and redirects were replaced by [fences](fences.md).
+
 **Decision.** A batch says which of its ops follow unanswered ops of the same connection. When the shard answers `OOM`, or puts an op off as too costly, it
 voids what that connection has sent behind it, and goes on with everybody else's. This stands. The refusals now last much longer than this entry says: see [bug 13](bugs/13-hole-in-a-pipeline.md).
 

@@ -1,5 +1,7 @@
 # An error must not invite a repeat of an applied write
 
+Its rules for refusals and redirects were replaced by [fences](fences.md).
+
 **Decision.** A command that finds its connection idle gets `UNKNOWN` in place of `TRYAGAIN` if a write behind it
 may be applied. The rule is in `Pipeline::retry_is_unsafe`.
 

@@ -1,6 +1,9 @@
 # 13. A pipeline in one slot got a hole
 
-**Fixed in part.** What is left looks to a node exactly like a client that must be served.
+**Closed by [a narrower promise](../fences.md).** Refusals end as the error leaves, and no node sends `MOVED`. A pipeline that takes over 250 ms to arrive needs a strict connection.
+The tests are `fences.rs`, `cuts.rs` and `retries.rs` among the gateway's.
+
+## The earlier rules, which are gone
 
 **How it showed.** One redis-py pipeline of 4,000 `RPUSH`es on a slow uplink, with a cut of 3 s, left a list that jumped from 1559 to 3000. So did any pipeline whose tail came 20 ms late.
 

@@ -1,6 +1,9 @@
 # 15. A cluster client's `SCAN` came short, and a stopping node answered nil too soon
 
-**Fixed in part.** The early nil is fixed. A short sum now needs a client that keeps an old list of masters after an error, or that shares its address with another.
+**Fixed** for `SCAN`, `KEYS` and the early nil: [any list of masters finds every key](../keepers.md). `DBSIZE` and `FLUSHALL` need a current list, as in Redis Cluster.
+The tests are `shares.rs` among the gateway's, and `cluster_address.rs`.
+
+## The first fix, whose refusals of sums are gone
 
 **How it showed.** A client took its list of masters during an outage. Over 30 s after the node's return, its `SCAN` and `KEYS` left out that node's shard, with no error.
 They also missed the slots that moved to a master that had been walked already, if the client went on over 5 s later.

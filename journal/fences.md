@@ -1,0 +1,51 @@
+# Refusals end as the error leaves, and no node redirects
+
+**Decision.** When a write fails, so does every later write of its connection to that slot which reaches the node before the
+error leaves. The error leaves no sooner than 250 ms after the write came. A refusal prolongs nothing. No node sends `MOVED`.
+The rule is `gateway/src/pipeline/fences.rs`.
+
+## The problem
+
+A slow pipeline and a busy shared connection send the same bytes. Once a write has failed, serving a later one leaves a hole for the
+first, and refusing all later ones takes the second down. So a node can give two of three things: an answer within 1.5 s, service after
+the heal, and no hole. `WB.HOLD` gives up the first, and `WB.WRITES STRICT` the second. The default tried to keep all three, with
+nine durations and a list of client libraries ([bug 13](bugs/README.md)). It now gives up the third, as Redis does.
+
+## The options
+
+The first five rows are single runs of 38 workloads of six stock clients, on a busy machine. The last is this code, with 32 workloads.
+
+| Cut | Rule | Last failure after the heal | Refused over 1 s late | Pushed twice |
+|---|---|---|---|---|
+| 2 s | Refuse for 10 to 41 s (`da9cfe78`) | 34.7 s | 31 | 0 |
+| 2 s | Stall (`clients.hold`) | none | 0 | 0, but 3,278 jobs listed in vain |
+| 2 s | Fence | 0.0 s | 0 | 0 |
+| 10 s | Stall | none | 0 | 3,036 |
+| 10 s | Fence | 0.4 s | 0 | 0 |
+| | This code | 0.3 s | 0 | |
+
+Stalling turns safe errors into timeouts and silent duplicates, and so does closing the connection. The fence's price is that all six
+pipelines that took 5 s to send had a hole. Under `STRICT`, one of 7 s has none.
+
+`MOVED` put the pushes of ioredis and Lettuce out of order in four moves, with no fault. Without it, none of five cluster clients was
+harmed. A client that never reloads its slots pays a hop. `status` says so as a note and not a warning: only clients can end it, and a
+rollout that waits for health would wait for ever.
+
+## What the trial had wrong
+
+- It ended a fence at the first moment with no unparsed input. Workers that share a connection always have a command behind a blocking
+  pop, so a slot could stay refused for good. A fence now ends at a position in the input.
+- It gave every client a tab behind `TRYAGAIN`, which costs redis-py its `TryAgainError`. Only go-redis gets one, and only in a
+  pipeline's first reply. That also replaces the `UNKNOWN` which [disguised a refusal](pipeline-retries.md).
+
+## Load
+
+A write that found its shard's window full was refused after 750 ms, unless replies ahead of it flowed. Now each commit of that shard
+counts like such a reply. In a test, eight writers that each fill the window all succeed over 3.2 s. A node whose queue is full takes one
+command of up to 64 KiB from each connection while the shard commits, and leaves the rest unread. Neither needs a timer.
+
+Two waits are not prolonged. A client that has hung up may have sent its write again elsewhere. A late pop would take a job for a client that has given up.
+
+At first a batch that had been sent again counted as a commit, and pops waited too. Seed 55 then answered a lone pop after 1.6 s in
+the middle of a fault. The simulator's judge had to learn the rule, since ten of 260 seeds waited over 1.5 s. It counts from the last commit that a node heard
+of while a client waited for that shard. Asking whether the window was full at that moment failed seed 96.

@@ -1,0 +1,34 @@
+# Any list of masters finds every key
+
+**Decision.** Each shard has three *keepers* in a region: its home, and the two nearest homes with lower numbers (higher ones, for the first two shards). Only they stand in for it.
+On the cluster address, `SCAN` and `KEYS` cover every slot that a shard which the node keeps has ever owned. `DBSIZE` and `FLUSHALL` cover the shards that are advertised there now.
+
+## The problem
+
+A node cannot see its client's list of masters, so no rule is whole, free of repeats and always served. `da9cfe78` refused when in doubt.
+ioredis and node-redis, with a list from an outage, were refused five times of five, 40 s after it. Both now find 300 of 300 keys with no error.
+
+## The options
+
+| Rule | Why not |
+|---|---|
+| Every node scans all shards | At 60 masters each key comes 60 times, and `FLUSHALL` at one node empties the cluster. |
+| Each node remembers what it has advertised | Other nodes name it too, and a gateway has no disk. |
+| The next homes in a ring stand in | Adding a shard changes the last shard's stand-ins, on which old lists rely. Counting downward never does. |
+| Cover each shard's founding slots, with no state | It misses a slot that left a drained shard and then moved on. |
+
+So the stand-ins follow from the cluster file, and each shard records the slots that it has lost, from level 2 on.
+
+If all three keepers are unwell, another node gets the slots, but one slot stays with a keeper. The list then still names a node that will scan the shard.
+The price is that cluster clients cannot reach that slot meanwhile, and that those which connect to every master, as node-redis 4 does, cannot start. With four moving stand-ins, they could.
+
+## Counts and flushes
+
+Over the covered slots, `DBSIZE` would count every key three times for every client, and `FLUSHALL` at one of three nodes would empty the cluster.
+So both are exact for a current list, also during an outage, and leave out a master that the list lacks, as in Redis Cluster.
+
+## Limits
+
+- Moves from before level 2, or before a restore, are known only by their first and last owner.
+- A shard that once had every slot, as the only one of a cluster that has since grown, has its keepers scan everything.
+- Giving a shard another home in the cluster file changes its keepers.
