@@ -44,8 +44,16 @@ A write that found its shard's window full was refused after 750 ms, unless repl
 counts like such a reply. In a test, eight writers that each fill the window all succeed over 3.2 s. A node whose queue is full takes one
 command of up to 64 KiB from each connection while the shard commits, and leaves the rest unread. Neither needs a timer.
 
-Two waits are not prolonged. A client that has hung up may have sent its write again elsewhere. A late pop would take a job for a client that has given up.
+A client that has hung up gets no more time, since it may have sent its write again elsewhere. A pop is still refused once it would be late.
 
-At first a batch that had been sent again counted as a commit, and pops waited too. Seed 55 then answered a lone pop after 1.6 s in
-the middle of a fault. The simulator's judge had to learn the rule, since ten of 260 seeds waited over 1.5 s. It counts from the last commit that a node heard
+These are the pops of `admission::at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs`. Waiting has a price: pushes that are no longer refused take some of the pops' share.
+
+| Who waits | Pops a second | p99 | Jobs listed |
+|---|---|---|---|
+| Nobody | 302 | 1.1 s | 0 |
+| All but pops | 189 | 1.2 s | 1 |
+| **All** | 258 | 1.8 s | 5 of 2,854 |
+
+At first a batch that had been sent again counted as a commit, which prolonged waits in the middle of a fault.
+The simulator's judge had to learn the rule, since ten of 260 seeds waited over 1.5 s. It counts from the last commit that a node heard
 of while a client waited for that shard. Asking whether the window was full at that moment failed seed 96.

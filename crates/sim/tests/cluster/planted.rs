@@ -339,8 +339,8 @@ fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'sta
         let applied = (id + 1 == failures.len()).then(|| write("APPEND {0}a 1,"));
         let calls = script.send(client, [barrier()].into_iter().chain(applied).collect());
         failed.push(calls.start);
-        script.finish(calls);
     }
+    script.finish(failed[0]..script.history.calls.len());
     script.wind_down().unwrap();
     let mut history = script.history.clone();
     history.connections[client].hold = millis(hold);
