@@ -9,19 +9,22 @@ import (
 
 func checkErrors(h *History, r *Report) {
 	for _, op := range h.Ops {
+		if op.Mode == "cluster" {
+			r.Expect("redirect", !op.Failed("MOVED", "ASK") && (op.Done() || h.Profile != "redirects"), op.Got, "%v", op)
+		}
+		if h.Profile == "ledger" && op.IsWrite() && op.Cmd[1] != abandoned {
+			r.Expect("full-ledger", !op.Failed("OOM"), op.Got, "%v", op)
+		}
 		if op.Done() {
 			continue
 		}
 		isUsual := op.Failed("TRYAGAIN", "UNKNOWN", "BROKEN", "UNSENT") || h.Profile == "full" && op.Failed("OOM", "EXECABORT") || h.Profile == "ledger" && op.Failed("OOM")
-		isCaused := op.Failed("ERR", "BUSY") && slices.Contains(words("runaway", "move", "queue.requeue"), op.Role) || op.Failed("MOVED") && op.Mode == "cluster"
-		isCaused = isCaused || op.WasProvoked() || h.MayRefuseSum(op) || op.Failed("NOAUTH") && op.Mode == "stranger" || op.WasDenied() || op.WasRedisError()
+		isCaused := op.Failed("ERR", "BUSY") && slices.Contains(words("move", "queue.requeue"), op.Role)
+		isCaused = isCaused || op.WasProvoked() || op.Failed("NOAUTH") && op.Mode == "stranger" || op.WasDenied() || op.WasRedisError()
 		r.Expect("errors", isUsual || isCaused || op.Failed("NOSCRIPT"), op.Got, "%v", op)
-		if op.Failed("OOM") {
-			check, isPop := "full", slices.Contains(words("LPOP", "BLPOP", "LMOVE", "BLMOVE", "SPOP", "ZPOPMIN", "BZPOPMIN"), op.Cmd[0])
-			if isPop && h.Profile == "ledger" {
-				check = "full-ledger"
-			}
-			r.Expect(check, op.IsWrite() && !isPop && op.Cmd[0] != "DEL", op.Got, "%v", op)
+		if op.Failed("OOM") && op.Role != "reset.abandon" {
+			isPop := slices.Contains(words("LPOP", "BLPOP", "LMOVE", "BLMOVE", "SPOP", "ZPOPMIN", "BZPOPMIN"), op.Cmd[0])
+			r.Expect("full", op.IsWrite() && !isPop && op.Cmd[0] != "DEL", op.Got, "%v", op)
 		}
 	}
 }

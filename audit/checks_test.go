@@ -15,7 +15,7 @@ import (
 type testCase struct {
 	check, record, sound, planted string
 	profile                       string
-	fault, earlier                *Fault
+	fault                         *Fault
 }
 
 var (
@@ -25,9 +25,9 @@ var (
 	paused = &Fault{Kind: "pause-node", To: 5 * sec, End: 5 * sec, Nodes: words("eu-0"), Deaf: true}
 	polite = &Fault{Kind: "stop-node", To: 9 * sec, End: 9 * sec, Nodes: words("ap-0"), Deaf: true}
 
-	lateStop = &Fault{Kind: "stop-node", Begin: 12 * sec, To: 40 * sec, End: 40 * sec, Nodes: words("ap-0"), Deaf: true}
-	deaf     = &Fault{Kind: "deaf-subscribers", To: 9 * sec, End: 9 * sec}
-	jumped   = &Fault{Kind: "jump-mono", To: 9 * sec, End: 9 * sec, Nodes: words("eu-0")}
+	elsewhere = &Fault{Kind: "kill-node", To: 9 * sec, End: 9 * sec, Nodes: words("eu-1"), Deaf: true, Mild: true}
+	deaf      = &Fault{Kind: "deaf-subscribers", To: 9 * sec, End: 9 * sec}
+	jumped    = &Fault{Kind: "jump-mono", To: 9 * sec, End: 9 * sec, Nodes: words("eu-0")}
 )
 
 const (
@@ -81,10 +81,32 @@ const (
 		x 1@ap-0 3200..3300 GET k => -TRYAGAIN`
 	aside = `aside.bystander 1 3000..3100 SET {a}aside 1 => OK
 		aside.eval-aside 2 3000..3100 EVAL s 1 {a}aside => OK`
-	behind   = "TRYAGAIN not applied: an earlier write of this pipeline to the same slot failed"
-	leftOver = `x 1 1500..1900 SET {a}k 1 => -UNKNOWN
-		x 1 1500..1901 SET {a}k 2 => -` + behind + `
-		x 1 13000..13001 SET {a}l 3 => -` + behind
+	behind = "TRYAGAIN not applied: an earlier write of this pipeline to the same slot failed"
+	fenced = `pipe.long 1 0..1500 RPUSH log a => -UNKNOWN
+		pipe.long 1 1400..1500 RPUSH log b => -` + behind + `
+		pipe.long 1 1501..1700 RPUSH log c => 1
+		pipe.long 1 1502..1700 RPUSH log d => 2
+		final.log 9 9000..9001 LRANGE log => [c d]`
+	cached = `cache.mixed 1 0..200 SET k a PX 1000 => OK
+		cache.mixed 1 1..200 SET k b PX 500 => OK
+		cache.mixed 1 2..200 GET k => b
+		cache.reads 2 300..301 MGET k l => [b nil]
+		cache.reads 2 710..711 GET k => nil
+		yardstick 3 0..190 SET y 1 => OK`
+	recorded = putBack + `
+		history 9 9000..9001 history --from {q}hot => [[{q}hot a] [{q}hot a]]`
+	dropped = `sched.add 1 0..10 ZADD {s}delayed 1 a 1 b => 2
+		sched.take 2 20..30 EVAL s => [a b]
+		sched.push 2@ap-0 31..40 RPUSH ready a => -TRYAGAIN
+		sched.push 2 41..50 RPUSH ready b => 1
+		final.sched 9 9000..9001 LRANGE ready => [b]
+		final.sched 9 9000..9001 WB.UNCLAIMED {s}delayed => []
+		lost.named 9 9002..9003 lost => [[{s}delayed a]]
+		lost.schedule 9 9004..9005 ZRANGE {s}delayed => [a]`
+	promptJob = `queue.push 1 0..1 RPUSH {q}hot a => 1
+		queue.pop 2@ap-0 4..900 LPOP {q}hot => a
+		final.queue 9 9000..9001 WB.UNCLAIMED {q}hot => []`
+	inDoubt       = "[[1 a 0 eu-0 in-doubt]]"
 	refusedScript = `step.add 1 0..10 RPUSH {h}queue a => 1
 		step.move 1 20..30 EVAL s 2 {h}done {h}queue => -CROSSSLOT
 		final.step 9 9000..9001 LRANGE {h}queue => [a]`
@@ -117,11 +139,11 @@ const (
 	overdue = `due.begin 1 0..100 MULTI ; RPUSH k old ; PEXPIRE k 20 ; EXEC => [1 1]
 		due.alone 1 125..200 LPOP k => nil
 		due.piped 1 225..300 RPUSH k new => 1`
-	refusedFirst = `pipe.short 1 0..100 RPUSH log1 a => -UNKNOWN
-		pipe.short 1 1..100 RPUSH log2 b => 1
+	refusedFirst = `pipe.short 1@eu-0:go-redis 0..100 RPUSH log1 a => -TRYAGAIN` + "\t" + `not applied
+		pipe.short 1@eu-0:go-redis 1..100 RPUSH log2 b => 1
 		final.log 9 9000..9001 LRANGE log2 => [b]`
-	labelled = `final.sched 9 9000..9001 WB.UNCLAIMED k => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 unseen]]
-		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 1]]`
+	labelled = `final.sched 9 9000..9001 WB.UNCLAIMED k => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 undelivered]]
+		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 2]]`
 )
 
 var cases = []testCase{
@@ -146,14 +168,13 @@ var cases = []testCase{
 	{check: "refusals", record: twoAppends, sound: "[a b c]", planted: "[a b c d]"},
 	{check: "pipe-order", record: twoAppends, sound: "[a b c]", planted: "[a c b]"},
 	{check: "no-hole", record: twoAppends, sound: "[a b c]", planted: "[a c]"},
-	{check: "long-pipeline", record: strings.ReplaceAll(twoAppends, "short", "long"), sound: "[a b c]", planted: "[a c]"},
-	{check: "long-pipeline", sound: "11000..11100", planted: "9000..9100", record: `pipe.long 1 0..100 RPUSH log a => 1
-		pipe.long 1 1..100 RPUSH log b => -UNKNOWN
-		pipe.long 1 11000..11100 RPUSH log c => 2
-		final.log 9 19000..19001 LRANGE log => [a c]`},
-	{check: "long-pipeline", sound: "1 50..100", planted: "1 2..100", record: `pipe.long 1 0..100 RPUSH log a => -UNKNOWN
-		pipe.long 1 50..100 RPUSH log b => 1
-		final.log 9 9000..9001 LRANGE log => [b]`},
+	{check: "long-pipeline", record: strings.ReplaceAll(twoAppends, "short 1", "long 1@eu-0:strict"), sound: "[a b c]", planted: "[a c]"},
+	{check: "long-pipeline", sound: "[a b]", planted: "[b]", record: `pipe.long 1@eu-0:strict-user 0..100 RPUSH log a => -UNKNOWN
+		pipe.long 1@eu-0:strict-user 60000..60100 RPUSH log b => -UNKNOWN
+		final.log 9 90000..90001 LRANGE log => [a b]`},
+	{check: "fence", record: strings.ReplaceAll(twoAppends, "short", "dripped"), sound: "[a b c]", planted: "[a c]"},
+	{check: "fence", record: fenced, sound: "0..1500 RPUSH log a", planted: "0..1800 RPUSH log a", fault: killed},
+	{check: "fence", record: fenced, sound: behind, planted: "TRYAGAIN", fault: killed},
 	{check: "strict", sound: "LRANGE log1 => [a]", planted: "LRANGE log1 => []", record: `pipe.strict 1 0..100 RPUSH log1 a => -UNKNOWN
 		pipe.strict 1 0..100 RPUSH log2 b => 1
 		final.log 9 9000..9001 LRANGE log1 => [a]
@@ -183,7 +204,7 @@ var cases = []testCase{
 	{check: "watch", sound: "[1:a]", planted: "[1:a 1:b]", record: `watch 1 0..10 MULTI ; SET w 1 ; RPUSH log{w} 1:a ; EXEC => [OK 1]
 		watch 2 0..10 MULTI ; SET w 1 ; RPUSH log{w} 1:b ; EXEC => -UNKNOWN
 		final.log 9 9000..9001 LRANGE log{w} => [1:a]`},
-	{check: "runaway", record: "runaway 1 0..10 EVAL s 1 log a => -ERR\nfinal.log 9 9000..9001 LRANGE log => []", sound: "[]", planted: "[a]"},
+	{check: "runaway", record: "runaway 1 0..10 EVAL s 1 log a => -TOOCOSTLY\nfinal.log 9 9000..9001 LRANGE log => []", sound: "[]", planted: "[a]"},
 	{check: "once", record: repeated, sound: "[a]", planted: "[a a]"},
 	{check: "once", record: repeated, sound: "30 WB.ONCE id RPUSH log a => 1", planted: "30 WB.ONCE id RPUSH log a => 2"},
 	{check: "popped-once", sound: "WB.ONCE i LPOP", planted: "WB.ONCE j LPOP", record: `once.fill 1 0..10 RPUSH {o}jobs a => 1
@@ -192,8 +213,41 @@ var cases = []testCase{
 	{check: "accounted", record: twoMembers, sound: "=> [b]", planted: "=> []"},
 	{check: "popped-once", record: twoMembers, sound: "=> [b]", planted: "=> [a b]"},
 	{check: "scheduler", record: pushFails, sound: "[[1 a 0 eu-0 in-doubt]]", planted: "[]"},
-	{check: "dead-socket", sound: "[[1 a 0 eu-0 in-doubt]]", planted: "[]", fault: killed,
-		record: strings.NewReplacer("2 20..30", "2@ap-0 20..2990", "2 31..40", "2@ap-0 3000..3001", "-UNKNOWN", "-BROKEN").Replace(pushFails)},
+	{check: "scheduler", record: strings.Replace(pushFails, "[a]\n\t\tsched.push 2 31..40 RPUSH ready a => -UNKNOWN", "-BROKEN", 1), sound: inDoubt, planted: "[]"},
+	{check: "lost", record: dropped, sound: "[[{s}delayed a]]", planted: "[]"},
+	{check: "lost", record: dropped, sound: "[[{s}delayed a]]", planted: "[[{s}delayed a] [{s}delayed b]]"},
+	{check: "lost", record: dropped, sound: "[[{s}delayed a]]", planted: "-UNSENT exit status 3"},
+	{check: "put-back", record: dropped, sound: "delayed => [a]", planted: "delayed => [b]"},
+	{check: "put-back", record: dropped, sound: "delayed => [a]", planted: "delayed => [a b]"},
+	{check: "history", record: recorded, sound: "[{q}hot a] ", planted: ""},
+	{check: "history", record: recorded, sound: "[{q}hot a] ", planted: "[{q}hot a] [{q}hot a] "},
+	{check: "history", record: recorded, sound: "[{q}hot a] ", planted: "[{q}hot a] [{q}hot ghost] "},
+	{check: "history", record: recorded, sound: "=> [[{q}hot a]", planted: "=> -UNSENT"},
+	{check: "history", record: twoMembers + "\nhistory 9 9002..9003 history --from {m}set => [[{m}set a]]", sound: "[[{m}set a]]", planted: "[]"},
+	{check: "ledger-facts", record: promptJob, sound: "[]", planted: inDoubt, fault: polite},
+	{check: "ledger-facts", record: promptJob, sound: "[]", planted: inDoubt, fault: elsewhere},
+	{check: "ledger-facts", record: dropped, sound: "[]", planted: inDoubt}, // Its node cannot know of the failure.
+	{check: "ledger-facts", record: lateJob, sound: "in-doubt", planted: "unseen", fault: paused},
+	{check: "late-reply", record: promptJob, sound: "@ap-0", planted: "@ap-0:glide"},
+	{check: "broken-connection", sound: inDoubt, planted: "[]",
+		record: strings.NewReplacer("queue.pop", "queue.hung", "[]", inDoubt).Replace(promptJob) + "\ndied 2@ap-0 4..6000 (died) a => nil"},
+
+	{check: "cache", record: cached, sound: "GET k => b", planted: "GET k => a"},
+	{check: "cache", record: cached, sound: "[b nil]", planted: "[nil nil]"},
+	{check: "cache", record: cached, sound: "[b nil]", planted: "[b b]"},
+	{check: "cache", record: cached, sound: "GET k => nil", planted: "GET k => a"},
+	{check: "cache", record: cached, sound: "500 => OK", planted: "500 => -TRYAGAIN"},
+	{check: "cache-ended", record: cached, sound: "GET k => nil", planted: "GET k => b"},
+	{check: "calm-read", record: cached, sound: "710..711", planted: "710..770", profile: "cache"},
+	{check: "calm-read", record: cached + "\ncache.reads 2 720..721 GET k => nil", sound: "720..721", planted: "720..1300", profile: "cache"},
+	{check: "calm-read", record: cached, sound: "[b nil]", planted: "-TRYAGAIN", profile: "cache"},
+	{check: "calm-write", record: cached, sound: "2..200", planted: "2..1100", profile: "cache"},
+	{check: "calm-write", record: cached, sound: "0..190", planted: "0..100", profile: "cache"}, // Each takes two commits.
+	{check: "healed", record: "cache.mixed 1 9900..10200 SET k a PX 9 => -" + behind, sound: "9900", planted: "10100", fault: cutOff},
+	{check: "healed", record: "cache.reads 1 4900..5200 GET k => -TRYAGAIN", sound: "4900", planted: "5100", fault: killed},
+	{check: "too-costly", record: "runaway 1@eu-0:hold 0..10 EVAL s 1 log a => -TOOCOSTLY", sound: "TOOCOSTLY", planted: "ERR"},
+	{check: "too-costly", record: refusedScript, sound: "-CROSSSLOT", planted: "-ERR reply is too large"},
+	{check: "long-script", record: "costly.long 1 0..10 EVAL s 1 k => 20000", sound: "20000", planted: "-TOOCOSTLY"},
 
 	{check: "expiry", sound: "900..1010", planted: "800..910", record: `life.lock 1 0..100 SET l a PX 1000 NX => OK
 		life.lock 2 900..1010 SET l b PX 1000 NX => OK`},
@@ -216,16 +270,16 @@ var cases = []testCase{
 	{check: "deadline", record: inTheCut, sound: "3000..3100", planted: "3000..5600", fault: cutOff},
 	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -WRONGTYPE"},
 	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -CLUSTERDOWN"},
-	{check: "errors", record: "round.first 1 3000..3100 KEYS * => -CLUSTERDOWN", sound: "3000..3100", planted: "300..400", fault: killed},
-	{check: "errors", record: "move 2 0..10 WB.MOVE START => OK\nround.first 1 20..30 KEYS * => -CLUSTERDOWN", sound: "START", planted: "STATUS"},
+	{check: "errors", record: inTheCut, sound: "v => -TRYAGAIN", planted: "v => -TRYAGAIN\tnot applied"},
+	{check: "errors", record: "round.first 1 3000..3100 KEYS * => -TRYAGAIN", sound: "TRYAGAIN", planted: "CLUSTERDOWN", fault: killed},
 	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "full"},
-	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "DEL k", profile: "ledger"},
-	{check: "full-ledger", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "LPOP k", profile: "ledger"},
+	{check: "full", record: "x 1 0..10 SET k v => -OOM", sound: "SET k v", planted: "DEL k", profile: "full"},
+	{check: "full-ledger", record: "reset.abandon 1 0..10 LPOP " + abandoned + " => -OOM", sound: abandoned, planted: "{a}worked", profile: "ledger"},
 	{check: "progress", sound: "2000..2100 LPOP k => nil", planted: "2000..2100 LPOP k => -TRYAGAIN", fault: cutOff, record: `queue.pop 1 0..100 LPOP k => nil
 		queue.pop 1 2000..2100 LPOP k => nil
 		queue.pop 1 4000..4100 LPOP k => nil`},
 	{check: "polite-stop", record: "x 1 10..20 SET k v => OK", sound: "OK", planted: "-UNKNOWN", fault: polite},
-	{check: "polite-leftover", record: strings.TrimSuffix(leftOver, "-"+behind) + "OK", sound: "OK", planted: "-" + behind, fault: lateStop, earlier: killed},
+	{check: "polite-stop", record: "x 1 10..20 SET k v => OK", sound: "OK", planted: "-" + behind, fault: polite},
 	{check: "early-nil", record: "wait 1 0..3001 BLPOP k 3 => nil", sound: "3001", planted: "2999"},
 	{check: "early-nil", record: "wait 1 0..10 BLPOP k 3 => nil", sound: "wait 1", planted: "wait 1@ap-0", fault: jumped},
 	{check: "bystander", record: aside, sound: "aside 1 => OK", planted: "aside 1 => -TRYAGAIN", fault: out},
@@ -242,8 +296,8 @@ var cases = []testCase{
 	{check: "popped-once", record: cutReply, sound: "-BROKEN", planted: "a"},
 	{check: "bounded", record: "memory 1 0..10 INFO memory => used_memory_dataset:50000000", sound: ":5", planted: ":50"},
 	{check: "login", record: "stranger 1@eu-0:stranger 0..10 LPOP k => -NOAUTH", sound: "-NOAUTH", planted: "nil"},
-	{check: "cluster-scan", sound: "-ERR", planted: "[]", record: `round.first 1@eu-0:cluster 0..10 KEYS * => [k1]
-		round.next 1@eu-1:cluster 20..30 KEYS * => -ERR`},
+	{check: "cluster-scan", sound: "-TRYAGAIN", planted: "[]", record: `round.first 1@eu-0:cluster 0..10 KEYS * => [k1]
+		round.next 1@eu-1:cluster 20..30 KEYS * => -TRYAGAIN`},
 	{check: "cluster-scan", sound: " k7 ", planted: " ", record: "round.first 1@eu-0:cluster 0..10 SCAN 0 => [0 " + manyKeys() + "]\n" +
 		"round.first 1@eu-0:cluster 20..30 KEYS * => " + manyKeys()},
 	{check: "backup", record: twoBackedUp, sound: "backup => [a]", planted: "backup => []"},
@@ -271,73 +325,16 @@ var cases = []testCase{
 	{check: "time-added", record: anHour, sound: "3591000", planted: "3591200"},
 	{check: "ended", record: overdue, sound: "=> nil", planted: "=> old"},
 	{check: "ended-piped", record: overdue, sound: "new => 1", planted: "new => 2"},
-	{check: "slow-pipeline", record: strings.ReplaceAll(twoAppends, "short", "paused"), sound: "[a b c]", planted: "[a c]"},
-	{check: "repeatable", record: refusedFirst, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
-	{check: "slow-repeatable", record: strings.ReplaceAll(refusedFirst, "short", "dripped"), sound: "-UNKNOWN", planted: "-TRYAGAIN"},
-	{check: "redirect", sound: "1000..1001", planted: "3000..3001", record: `redirect 1@eu-0:cluster 0..1 SET k 1 => -MOVED
-		redirect 1@eu-0:cluster 1000..1001 WB.ONCE id SET k 2 => -` + behind},
+	{check: "slow-pipeline", record: strings.ReplaceAll(twoAppends, "short 1", "paused 1@eu-0:strict"), sound: "[a b c]", planted: "[a c]"},
+	{check: "repeatable", record: refusedFirst, sound: "AGAIN\t", planted: "AGAIN "},
+	{check: "slow-repeatable", record: strings.ReplaceAll(refusedFirst, "short", "dripped"), sound: "AGAIN\t", planted: "AGAIN "},
+	{check: "redirect", record: "x 1@eu-0:cluster 0..1 SET k 1 => -TRYAGAIN", sound: "TRYAGAIN", planted: "MOVED"},
+	{check: "redirect", record: "x 1@eu-0:cluster 0..1 SET k 1 => OK", sound: "OK", planted: "-" + behind, profile: "redirects"},
 	{check: "as-redis", record: "twin 1 0..10 LRANGE k 0 1 => [a b] \ntwin 1@redis 20..30 LRANGE k 0 1 => [a b]", sound: "[a b] ", planted: "[a]"},
 	{check: "as-redis", record: "twin 1 0..10 INCR k => -ERR overflow\ntwin 1@redis 20..30 INCR k => -ERR overflow", sound: "overflow", planted: "other"},
 	{check: "peer-link", record: "intruder 1 0..10 (handshake) 0 => -BROKEN", sound: "-BROKEN", planted: "nil"},
-
-	// An unseen entry accounts only for a scheduler's job whose reply arrived.
-	{check: "scheduler", record: strings.Replace(pushFails, "in-doubt", "unseen", 1), sound: "[a]\n\t\tsched.push 2 31..40 RPUSH ready a => -UNKNOWN", planted: "-BROKEN"},
-	{check: "accounted", record: strings.Replace(lateJob, "{q}hot => a", "{q}hot => -BROKEN", 1), sound: "in-doubt", planted: "unseen", fault: paused},
-	{check: "accounted", record: cutReply, sound: "undelivered", planted: "unseen"},
-	{check: "accounted", sound: "in-doubt", planted: "unseen", record: `member.add 1 0..10 SADD {m}set a => 1
-		final.member 9 9000..9001 WB.UNCLAIMED {m}set => [[1 a 0 eu-0 in-doubt]]`},
-	{check: "late-reply", record: lateJob, sound: "in-doubt", planted: "unseen", fault: paused},
-	{check: "ledger-keys", record: labelled, sound: "[[k 1]]", planted: "[]"},
-	{check: "ledger-keys", record: labelled, sound: "[[k 1]]", planted: "[[k 2]]"},
-}
-
-func TestOnlyARefusalBehindAnEarlierFaultsErrorIsCalledLeftOver(t *testing.T) {
-	for _, change := range [][2]string{
-		{"{a}l 3 => -" + behind, "{a}l 3 => -TRYAGAIN"},
-		{"1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "11900..12100 SET {a}k 1 => -UNKNOWN\nx 1 11900..12101"}, // The first error came during the stop.
-		{"1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "1500..12100 SET {a}k 1 => -UNKNOWN\nx 1 1500..12101"},
-		{"1500..1900 SET {a}k 1 => -UNKNOWN\n\t\tx 1 1500..1901", "9000..9100 SET {a}k 1 => -UNKNOWN\nx 1 9000..9101"}, // No fault explains it.
-		{"x 1 13000", "x 1 11900..12500 SET {a}k 4 => -UNKNOWN\nx 1 13000"},                                            // Another write failed during the stop.
-		{"x 1 13000", "x 1 11000..11100 SET {a}k 4 => OK\nx 1 13000"},                                                  // The refusals had ended.
-		{"13000..13001", "23000..23001"},
-		{"{a}l", "{b}l"},
-		{"x 1 13000", "x 2 13000"},
-		{"1500..1901", "1901..1902"}, // The connection has never pipelined.
-	} {
-		report := testCase{fault: lateStop, earlier: killed}.judge(strings.Replace(leftOver, change[0], change[1], 1))
-		if report.breaches["polite-stop"] == nil || report.breaches["polite-leftover"] != nil {
-			t.Error(change, report.breaches)
-		}
-	}
-}
-
-func TestARefusalThatIsLeftOverFromAPoliteStopIsABreach(t *testing.T) {
-	firstStop := *killed
-	firstStop.Kind = "stop-node"
-	record := strings.ReplaceAll(leftOver, "1500..", "900..") // Its writes were sent before that stop, and so are not judged themselves.
-	if (testCase{fault: lateStop, earlier: &firstStop}).judge(record).breaches["polite-stop"] == nil {
-		t.Error("it is missed")
-	}
-}
-
-func TestALaterPipelineMayBeRefusedFor21SecondsOfItsOwn(t *testing.T) {
-	for _, c := range []struct {
-		began, sent Time
-		isLeftOver  bool
-	}{{11 * sec, 31 * sec, true}, {11 * sec, 33 * sec, false}, {21 * sec, 41 * sec, true}, {22 * sec, 31 * sec, false}} {
-		var past cutShort
-		for i, row := range strings.Split(leftOver, "\n") {
-			op := parseOp(row)
-			if i == 2 {
-				op.Batch, op.Sent = 2, c.began
-			}
-			past.note(op)
-		}
-		last := *past.previous
-		if last.Sent = c.sent; (past.firstError(&last) != nil) != c.isLeftOver {
-			t.Error(c)
-		}
-	}
+	{check: "ledger-keys", record: labelled, sound: "[[k 2]]", planted: "[]"},
+	{check: "ledger-keys", record: labelled, sound: "[[k 2]]", planted: "[[k 3]]"},
 }
 
 // These are judged while the cluster runs, and reach the report as they are.
@@ -387,7 +384,9 @@ func TestAVerdictForOneProfileIgnoresTheOthers(t *testing.T) {
 
 func (c testCase) judge(record string) *Report {
 	h := &History{Profile: c.profile, Sights: []*Sight{{Check: "settled"}}}
-	h.Faults = slices.DeleteFunc([]*Fault{c.earlier, c.fault}, func(f *Fault) bool { return f == nil })
+	if c.fault != nil {
+		h.Faults = []*Fault{c.fault}
+	}
 	for _, row := range strings.Split(record, "\n") {
 		op := parseOp(row)
 		if h.Ops = append(h.Ops, op); strings.HasPrefix(op.Role, "final") && !strings.Contains(record, "again.") {

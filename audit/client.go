@@ -76,21 +76,10 @@ func (c *Client) Nap(most Time) { time.Sleep(between(c.Rand, 0, most)) }
 
 func (c *Client) Do(role string, cmd ...string) *Op { return c.Pipe(role, 0, cmd)[0] }
 
-// Route sends a command as a cluster client does: it follows MOVED, and leaves a node that it cannot reach.
+// Route sends a command as a cluster client does: it leaves a node that it cannot reach.
 func (c *Client) Route(role string, cmd ...string) {
-	for hops := 0; hops < 4; hops++ {
-		op := c.Do(role, cmd...)
-		if op.Failed("UNSENT") {
-			c.node = pick(c.Rand, nodesOf(regionOf(c.node)))
-		}
-		if !op.Failed("MOVED") {
-			return
-		}
-		for name, node := range c.run.addrs {
-			if strings.HasSuffix(op.Err, " "+node.ClusterAddr) {
-				c.node = name
-			}
-		}
+	if c.Do(role, cmd...).Failed("UNSENT") {
+		c.node = pick(c.Rand, nodesOf(regionOf(c.node)))
 	}
 }
 
@@ -154,7 +143,7 @@ func (c *Client) Pipe(role string, gap Time, cmds ...[]string) (ops []*Op) {
 		}
 	}
 	if hasFailed {
-		time.Sleep(50 * ms) // So that what follows is a new pipeline.
+		time.Sleep(50 * ms) // So that a client that is refused does not spin.
 	}
 	return ops
 }
@@ -195,7 +184,13 @@ func (c *Client) connect() (*conn, error) {
 		return link, err
 	}
 	link.Conn, link.socket = socket, socket.(*net.TCPConn)
-	setUps := map[string][][]string{"stale": {{"READONLY"}}, "hold": {{"WB.HOLD", "1800000"}}}[c.mode]
+	setUps := map[string][][]string{
+		"stale":    {{"READONLY"}},
+		"hold":     {{"WB.HOLD", "1800000"}},
+		"strict":   {{"WB.WRITES", "STRICT"}},
+		"go-redis": {{"CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.23)"}},
+		"glide":    {{"CLIENT", "SETINFO", "LIB-NAME", "GlidePy"}},
+	}[c.mode]
 	if c.run.tls != nil {
 		secured := tls.Client(socket, c.run.tls)
 		socket.SetReadDeadline(time.Now().Add(patience))
@@ -203,7 +198,7 @@ func (c *Client) connect() (*conn, error) {
 			socket.Close()
 			return link, err
 		}
-		if link.Conn = secured; forbidden[c.mode] != nil {
+		if link.Conn = secured; forbidden[c.mode] != nil || c.mode == "strict-user" {
 			setUps = [][]string{words("AUTH", c.mode, password)}
 		} else if c.mode != "stranger" {
 			setUps = append([][]string{words("AUTH", password)}, setUps...)
@@ -281,6 +276,14 @@ func expand(word string) string {
 	return word
 }
 
+// shorten gives the word that stands for an item in the record.
+func shorten(item string) string {
+	if head, isWide := strings.CutSuffix(item, wide); isWide {
+		return head + widening
+	}
+	return item
+}
+
 func decode(input *bufio.Reader) (any, error) {
 	head, err := input.ReadString('\n')
 	if err != nil {
@@ -298,10 +301,7 @@ func decode(input *bufio.Reader) (any, error) {
 	case kind == '$':
 		data := make([]byte, size+2)
 		_, err := io.ReadFull(input, data)
-		if item, isWide := strings.CutSuffix(string(data[:size]), wide); isWide {
-			return item + widening, err
-		}
-		return string(data[:size]), err
+		return shorten(string(data[:size])), err
 	case kind == '*':
 		items := make([]any, size)
 		for i := range items {

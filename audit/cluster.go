@@ -89,10 +89,12 @@ func (c *Cluster) Stop() {
 	c.waybill("local", "down", "--dir", c.dir+"/cluster")
 }
 
-func (c *Cluster) waybill(args ...string) ([]byte, error) {
+func (c *Cluster) waybill(args ...string) ([]byte, error) { return c.command(args...).CombinedOutput() }
+
+func (c *Cluster) command(args ...string) *exec.Cmd {
 	command := exec.Command(program(), args...)
 	command.Env = append(os.Environ(), c.env...)
-	return command.CombinedOutput()
+	return command
 }
 
 func (c *Cluster) Local(verb string, args ...string) error {

@@ -1,35 +1,40 @@
 package main
 
-// Pipelines that come slowly or behind a redirect, and held writes that have yet to be sent.
+// Pipelines that come slowly or to the wrong master, and held writes that have yet to be sent.
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
-// drips sends pipelines whose writes come one by one, and pipelines that pause for longer than a node refuses them.
+// drips sends pipelines whose writes come one by one, and pipelines that pause for 12 s.
 // Neither client looks at a reply until it has sent everything.
 func drips(r *Run) {
-	r.Spawn(24, "", func(c *Client) {
-		c.Pipe("pipe.dripped", 400*ms, c.appends(12, tagOfShard[c.Intn(shards):]...)...)
-		c.Close()
-	})
-	r.Spawn(48, "", func(c *Client) {
-		c.Nap(12 * sec)
-		tag := pick(c.Rand, tagOfShard)
-		c.Pipe("pipe.short", 0, c.appends(2, tag)...)
-		c.Pipe("pipe.paused", 12*sec, c.appends(2, tag)...)
-		c.Close()
-	})
+	each(words("", "strict", "go-redis"), func(mode string) { r.Spawn(24, mode, drippedPipeline) })
+	each(words("", "strict"), func(mode string) { r.Spawn(48, mode, pausedPipeline) })
 }
 
-// checkRepeats needs a pipeline whose first reply is TRYAGAIN to be safe to send again, as go-redis does.
+func drippedPipeline(c *Client) {
+	c.Pipe("pipe.dripped", 400*ms, c.appends(12, tagOfShard[c.Intn(shards):]...)...)
+	c.Close()
+}
+
+func pausedPipeline(c *Client) {
+	c.Nap(12 * sec)
+	tag := pick(c.Rand, tagOfShard)
+	c.Pipe("pipe.short", 0, c.appends(2, tag)...)
+	c.Pipe("pipe.paused", 12*sec, c.appends(2, tag)...)
+	c.Close()
+}
+
+// checkRepeats needs a pipeline to be safe to send again if go-redis would do so: if its first reply is TRYAGAIN and a space.
 func checkRepeats(h *History, r *Report) {
 	for _, ops := range groupBy(h.Of("pipe.short", "pipe.dripped"), func(op *Op) int { return op.Batch }) {
-		if check := map[string]string{"pipe.short": "repeatable", "pipe.dripped": "slow-repeatable"}[ops[0].Role]; ops[0].Failed("TRYAGAIN") {
-			applied := slices.IndexFunc(ops, (*Op).Done)
-			r.Expect(check, applied < 0, ops[0].Got, "%v began a pipeline with %v", ops[0], ops[max(applied, 0)])
+		if check := map[string]string{"pipe.short": "repeatable", "pipe.dripped": "slow-repeatable"}[ops[0].Role]; ops[0].Mode == "go-redis" && ops[0].Failed("TRYAGAIN") {
+			applied := slices.IndexFunc(ops, func(op *Op) bool { return !op.Refused() })
+			r.Expect(check, applied < 0 || !strings.HasPrefix(ops[0].Err, "TRYAGAIN "), ops[0].Got, "%v began a pipeline with %v", ops[0], ops[max(applied, 0)])
 		}
 	}
 }
@@ -39,38 +44,26 @@ func (c *Client) once(tag string) []string {
 	return append(words("WB.ONCE", fmt.Sprintf("{%s}%s", tag, c.Unique())), c.appends(1, tag)[0]...)
 }
 
-// redirected get a MOVED for a slot, and go on to send that slot what is never redirected.
+// misdirected write to a slot of another master, where Redis Cluster would answer MOVED.
 // Some pause between their writes. The others keep a write to the node's own shard in flight, as a shared connection does.
-func redirected(r *Run) {
+func misdirected(r *Run) {
 	r.Spawn(24, "cluster", func(c *Client) {
 		near, far := tagOfShard[shardOf(c.node)], tagOfShard[(shardOf(c.node)+1)%shards]
-		c.Pipe("redirect", 0, c.appends(2, near)...)
-		cmds := [][]string{words("SET", "{"+far+"}moved", "1")}
+		c.Pipe("pipe.short", 0, c.appends(2, near)...)
+		cmds := c.appends(1, far)
 		if c.Intn(2) == 0 {
 			for range 60 {
 				cmds = append(cmds, c.once(far))
 			}
-			c.Pipe("pipe.redirected", 40*ms, cmds...)
+			c.Pipe("pipe.forwarded", 40*ms, cmds...)
 		} else {
 			for range 500 {
 				cmds = append(cmds, c.once(far), c.appends(1, near)[0])
 			}
-			c.Pipe("redirect", 4*ms, cmds...)
+			c.Pipe("pipe.forwarded", 4*ms, cmds...)
 		}
 		c.Close()
 	})
-}
-
-// checkRedirects allows the refusals behind a MOVED their second, and one more for a busy machine.
-func checkRedirects(h *History, r *Report) {
-	moved := map[int]*Op{}
-	for _, op := range h.Of("redirect") {
-		if op.Failed("MOVED") {
-			moved[op.Conn] = op
-		} else if last := moved[op.Conn]; last != nil && op.Sent > last.Got+2*sec {
-			r.Expect("redirect", !op.IsBehindFailure(), op.Got, "%v is still refused for %v", op, last)
-		}
-	}
 }
 
 func heldOnce(r *Run) {

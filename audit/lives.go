@@ -30,7 +30,7 @@ func lives(r *Run) {
 		} else {
 			c.Pipe("due.piped", 0, words("SET", "{a}beside", "1"), use, words("SET", "{b}beside", "1"))
 		}
-		c.Close() // So that no refusal is left over for the next round.
+		c.Close()
 	})
 }
 

@@ -5,13 +5,25 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
-// clusterScans needs the keys that `scans` writes. Half of its clients read the masters before each round.
-// The others do so only when a connection fails, as stock clients do by default.
+// clusterScans needs the keys that `scans` writes. Some of its clients read the masters before each round.
+// Some do so only when a connection fails, as stock clients do by default. The others use any list that they have ever read.
 func clusterScans(r *Run) {
+	for _, home := range r.Nodes() {
+		var lists [][]string
+		r.SpawnAt(home, "cluster", func(c *Client) {
+			c.node = home
+			if masters := c.masters(); masters != nil && !slices.ContainsFunc(lists, func(old []string) bool { return slices.Equal(old, masters) }) {
+				lists = append(lists, masters)
+			}
+			if lists != nil {
+				c.askMasters(pick(c.Rand, lists))
+			}
+			c.Nap(sec)
+		})
+	}
 	for i, home := range slices.Concat(r.Nodes(), r.Nodes()) {
 		var masters []string
 		r.SpawnAt(home, "cluster", func(c *Client) {
@@ -19,7 +31,7 @@ func clusterScans(r *Run) {
 				c.node = pick(c.Rand, nodesOf(regionOf(home)))
 				masters = c.masters()
 			}
-			if failed := c.askMasters(masters); failed != nil && failed.Failed("BROKEN", "UNSENT", "MOVED") {
+			if failed := c.askMasters(masters); failed != nil && failed.Failed("BROKEN", "UNSENT") {
 				masters = nil
 				time.Sleep(sec)
 			}
@@ -76,16 +88,6 @@ func outageAndAftermath(n Nemesis) {
 	n.during(Fault{Kind: "kill-node", Detail: node, Nodes: words(node), Deaf: true, Mild: true}, 10*sec,
 		func() { n.order("kill", node) }, func() { n.start(node) })
 	time.Sleep(38 * sec)
-}
-
-// MayRefuseSum allows the errors of a round. CLUSTERDOWN says that a list of masters is old, which takes a fault or a move.
-func (h *History) MayRefuseSum(op *Op) bool {
-	if !strings.HasPrefix(op.Role, "round.") {
-		return false
-	}
-	followsFault := func(f *Fault) bool { return f.Begin <= op.Got }
-	followsMove := func(move *Op) bool { return move.Role == "move" && move.Cmd[1] == "START" && move.Sent <= op.Got }
-	return op.Failed("ERR") || op.Failed("CLUSTERDOWN") && (slices.ContainsFunc(h.Faults, followsFault) || slices.ContainsFunc(h.Ops, followsMove))
 }
 
 func checkClusterScans(h *History, r *Report) {

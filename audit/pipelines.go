@@ -3,7 +3,10 @@ package main
 // Pipelines of appends: short, long, strict and held. The logs show which of their writes were applied.
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -20,10 +23,12 @@ var tagOfShard = words("b", "c", "a")
 const pushIfWhole = "if #ARGV[1] ~= 3000000 then return redis.error_reply('GARBLED upload') end return redis.call('RPUSH', KEYS[1], ARGV[2])"
 
 func pipelines(r *Run) {
-	r.Spawn(12, "", func(c *Client) {
-		c.Pipe("pipe.short", 0, c.appends(2+c.Intn(30), tagOfShard[c.Intn(shards):]...)...)
-		c.Nap(100 * ms)
-	})
+	for mode, count := range map[string]int{"": 12, "go-redis": 6, "cluster": 4} {
+		r.Spawn(count, mode, func(c *Client) {
+			c.Pipe("pipe.short", 0, c.appends(2+c.Intn(30), tagOfShard[c.Intn(shards):]...)...)
+			c.Nap(100 * ms)
+		})
+	}
 	r.Spawn(12, "", func(c *Client) {
 		c.Pipe("pipe.strict", 0, append([][]string{words("WB.WRITES", "STRICT")}, c.appends(2+c.Intn(6), tagOfShard...)...)...)
 	})
@@ -33,10 +38,22 @@ func pipelines(r *Run) {
 		c.Hop().Pipe("pipe.upload", 0, cmds...)
 		time.Sleep(sec)
 	})
-	r.Spawn(4, "", func(c *Client) {
-		c.Pipe("pipe.long", 3*ms, c.appends(2500, pick(c.Rand, tagOfShard))...)
-		time.Sleep(100 * ms)
-	})
+	r.Spawn(4, "", longPipeline)
+	r.Spawn(4, "strict", longPipeline)
+}
+
+func longPipeline(c *Client) {
+	c.Pipe("pipe.long", 3*ms, c.appends(2500, pick(c.Rand, tagOfShard))...)
+	if time.Sleep(100 * ms); c.mode != "" {
+		c.Close()
+	}
+}
+
+// strictUsers never send WB.WRITES. The cluster file makes them strict.
+func strictUsers(r *Run) {
+	r.Spawn(4, "strict-user", longPipeline)
+	r.Spawn(24, "strict-user", drippedPipeline)
+	r.Spawn(48, "strict-user", pausedPipeline)
 }
 
 func held(r *Run) {
@@ -73,61 +90,85 @@ func checkHeld(h *History, r *Report) {
 	}
 }
 
-// mayEndAt says whether a node may take so long a pause ahead of this write for the end of its pipeline.
-func (c *cutShort) mayEndAt(op *Op, pause Time) bool {
-	failed := c.failures[op.Slot()]
-	if failed == nil || !c.hasPipelined {
-		return pause >= 20*ms
+// errorWaits is the least time from a write's arrival to its error. errorTravels allows for that error's way to a busy recorder.
+const errorWaits, errorTravels = 250 * ms, 250 * ms
+
+// fencedUntil gives a time before which a failed write's error had not left its node.
+func (h *History) fencedUntil(failed *Op) Time {
+	return max(failed.Sent+errorWaits, failed.Got-errorTravels-h.Lagged(failed.Sent, failed.Got))
+}
+
+// holeCheck names the check that allows the op's pipeline no hole, if there is one.
+func holeCheck(op *Op) string {
+	slow := map[string]string{"pipe.long": "long-pipeline", "pipe.dripped": "slow-pipeline", "pipe.paused": "slow-pipeline", "pipe.forwarded": "slow-pipeline"}[op.Role]
+	switch {
+	case op.Role == "pipe.strict":
+		return "strict"
+	case slow == "":
+		return "no-hole"
+	case op.IsStrict():
+		return slow
 	}
-	age := op.Got - failed.Sent
-	return age >= refusalsLastAtLeast && pause >= 500*ms || age >= refusalsInsistUntil && pause >= 20*ms
+	return ""
 }
 
 func checkPipelines(h *History, r *Report) {
 	found := places(h)
 	type lane struct {
-		group int
+		batch int
 		key   string
 	}
-	lastApplied := map[lane]*Op{}  // By connection and log
-	firstMissing := map[lane]*Op{} // By pipeline, and unless that is strict by log
-	for _, ops := range groupBy(h.Of("pipe."), func(op *Op) int { return op.Client }) {
-		var past cutShort
-		for i, op := range ops {
-			if i > 0 && op.Conn != ops[i-1].Conn {
-				past = cutShort{}
-			} else if i > 0 {
-				past.note(ops[i-1])
-			}
+	for _, ops := range groupBy(h.Of("pipe."), func(op *Op) int { return op.Conn }) {
+		checkFences(h, r, ops, found)
+		lastApplied, firstMissing := map[string]*Op{}, map[lane]*Op{}
+		for _, op := range ops {
 			if appended(op) == nil {
 				continue
 			}
 			e := appended(op)[0]
-			check, scope, place := "no-hole", lane{op.Batch, e.key}, found[e]
-			if op.Role == "pipe.strict" {
-				check, scope = "strict", lane{op.Batch, ""}
-			} else if op.Role == "pipe.dripped" || op.Role == "pipe.paused" || op.Role == "pipe.redirected" {
-				check = "slow-pipeline"
-			} else if op.Role == "pipe.long" {
-				check = "long-pipeline"
-				// A write leaves between its own stamp and the next one's, so this bounds the pause ahead of it.
-				if past.mayEndAt(op, ops[min(i+1, len(ops)-1)].Sent-ops[max(i-1, 0)].Sent) {
-					delete(firstMissing, scope)
-				}
+			scope, place := lane{op.Batch, e.key}, found[e]
+			if op.IsStrict() {
+				scope = lane{}
+			} else if op.Role == "pipe.strict" {
+				scope.key = ""
 			}
 			missing := firstMissing[scope]
 			if place == nil {
-				if missing == nil {
-					firstMissing[scope] = op
-				}
+				firstMissing[scope] = cmp.Or(missing, op)
 				continue
 			}
-			r.Expect(check, missing == nil, op.Got, "%v was applied, and %v ahead of it was not", op, missing)
+			if check := holeCheck(op); check != "" {
+				r.Expect(check, missing == nil, op.Got, "%v was applied, and %v ahead of it was not", op, missing)
+			}
 			delete(firstMissing, scope)
-			if before := lastApplied[lane{op.Conn, e.key}]; before != nil {
+			if before := lastApplied[e.key]; before != nil {
 				r.Expect("pipe-order", found[appended(before)[0]][0] < place[0], op.Got, "%v stands before %v", op, before)
 			}
-			lastApplied[lane{op.Conn, e.key}] = op
+			lastApplied[e.key] = op
+		}
+	}
+}
+
+// checkFences needs each write of one connection to fail if it came before the error of an earlier one to its slot had left.
+// Such a refusal prolongs nothing.
+func checkFences(h *History, r *Report, ops []*Op, found map[entry][]int) {
+	causes, previous := map[string][]*Op{}, map[string]*Op{} // By log
+	for i, op := range ops {
+		if holeCheck(op) != "" {
+			continue
+		}
+		e, left := appended(op)[0], op.Got
+		if i+1 < len(ops) { // A write leaves between its own stamp and the next one's.
+			left = min(left, ops[i+1].Sent)
+		}
+		causes[e.key] = slices.DeleteFunc(causes[e.key], func(cause *Op) bool { return left >= h.fencedUntil(cause) })
+		if open := causes[e.key]; len(open) > 0 {
+			isHole := found[e] != nil && slices.ContainsFunc(open, func(cause *Op) bool { return found[appended(cause)[0]] == nil })
+			r.Expect("fence", !op.Done() && !isHole, op.Got, "%v has passed %v", op, open[len(open)-1])
+		}
+		isRefusal := strings.Contains(op.Err, "an earlier write of this pipeline") || op.Failed("OOM") && previous[e.key] != nil && !previous[e.key].Done()
+		if previous[e.key] = op; !op.Done() && !isRefusal {
+			causes[e.key] = append(causes[e.key], op)
 		}
 	}
 }

@@ -17,7 +17,9 @@ type Profile struct {
 	isSecured bool // By TLS and a login
 }
 
-var everything = []workload{queue(240), rudeQueue, members, counters, registers, chains, transactions, once, pipelines, held, scheduler, expiry, pubsub, scans, waiters}
+var everything = []workload{queue(240), rudeQueue, members, counters, registers, chains, transactions, once, pipelines, held, scheduler, expiry, pubsub, scans, waiters, cache(20 * ms)}
+
+var ordinary = []workload{queue(120), rudeQueue, scheduler, cache(5 * ms)}
 
 func plus(more ...workload) []workload { return append(more, everything...) }
 
@@ -33,8 +35,15 @@ var (
 
 func calm(Nemesis) { time.Sleep(sec) }
 
+// rested leaves time after a fault, in which service must be back.
+func rested(strike fault) fault { return func(n Nemesis) { strike(n); time.Sleep(5 * sec) } }
+
 var profiles = []Profile{
 	{name: "hot", seconds: 10, workloads: []workload{queue(5000)}, faults: []fault{calm}},
+	{name: "cache", seconds: 24, workloads: []workload{cache(2 * ms)}, faults: []fault{calm}},
+	{name: "shared", workloads: ordinary,
+		faults: []fault{rested(cutRegion), rested(twoAgainstTwo), rested(pause("region")), rested(down("kill", "region")), rested(pause("all")), rested(shardOut)}},
+	{name: "polite", seconds: 45, workloads: ordinary, faults: []fault{down("stop", "node")}},
 	{name: "crashes", workloads: everything,
 		faults: []fault{down("kill", "node"), down("kill", "region"), down("kill", "all"), down("stop", "node"), pause("node"), pause("region"), pause("all")}},
 	{name: "links", workloads: everything, faults: []fault{cutRegion, slow, mute, twoAgainstTwo, cutLink, slow, deafen}},
@@ -66,7 +75,9 @@ var profiles = []Profile{
 	{name: "lives", workloads: []workload{lives, expiry}, faults: []fault{starve, anyProcess, slowStart, anyLink, shardOut, together(slow, down("kill", "region"))}},
 	{name: "ageing", workloads: []workload{lives, expiry}, shim: true, faults: []fault{jump("both", "node"), freeze("node"), wakeWithoutMajority, anyJump, coldStart}},
 	{name: "drips", workloads: []workload{drips, pipelines}, faults: []fault{cutRegion, shardOut, twoAgainstTwo, shardOut}},
-	{name: "redirects", seconds: 20, workloads: []workload{redirected}, faults: []fault{calm}},
+	{name: "strict", workloads: []workload{strictUsers}, isSecured: true, faults: []fault{cutRegion, shardOut, twoAgainstTwo, shardOut}},
+	{name: "costly", seconds: 15, workloads: []workload{costly}, faults: []fault{calm}},
+	{name: "redirects", seconds: 20, workloads: []workload{misdirected}, faults: []fault{calm}},
 	{name: "holds", workloads: []workload{held, heldOnce}, shim: true, faults: []fault{jumpInCut(3 * sec), jumpInCut(10 * time.Minute), jumpInCut(2 * time.Hour)}},
 	{name: "line", seconds: 60, workloads: []workload{waitingLine, lineMover}, faults: []fault{calm}},
 	{name: "twins", workloads: []workload{twins, mover}, faults: []fault{anyProcess, anyLink, down("kill", "all"), anyDisk}},

@@ -44,13 +44,16 @@ func queue(workers int) workload {
 	}
 }
 
-// rudeQueue adds workers that crash before their reply comes, workers that go on sending to a silent node, and the janitor.
+// rudeQueue adds workers that crash before their reply comes or after it, workers that go on sending to a silent node,
+// workers whose library is impatient, and the janitor.
 func rudeQueue(r *Run) {
 	r.Spawn(12, "", func(c *Client) {
 		c.patience = between(c.Rand, ms, 250*ms)
 		c.Do("queue.rude", "LPOP", hotList)
 	})
 	r.Probe(150*ms, func(c *Client) { c.Do("queue.pop", "LPOP", hotList) })
+	r.Spawn(12, "glide", func(c *Client) { c.Do("queue.pop", "LPOP", hotList) })
+	r.Spawn(24, "", hungWorker)
 	after := "0"
 	r.Spawn(1, "", func(c *Client) {
 		var requeues [][]string
@@ -90,7 +93,6 @@ type job struct {
 	pops        []*Op
 	lists       []string // Where it is at the end
 	inLedger    int      // How often, at the end
-	isUnseen    bool     // That entry is labelled unseen, which accounts for no plain pop
 	wasListed   bool     // In the ledger at any time, so perhaps put back at the head
 	undelivered []string // The ids of such entries
 }
@@ -128,7 +130,6 @@ func readJobs(h *History) (jobs map[string]*job, nils []*Op) {
 					j.undelivered = append(j.undelivered, text(list(entry)[0]))
 				}
 				if op.Role == "final.queue" {
-					j.isUnseen = j.isUnseen || isUnseen(entry)
 					j.inLedger++
 				}
 			}
@@ -141,9 +142,13 @@ func readJobs(h *History) (jobs map[string]*job, nils []*Op) {
 	return jobs, nils
 }
 
+func requeuesById(h *History) map[string][]*Op {
+	return groupBy(h.Of("queue.requeue"), func(op *Op) string { return op.Cmd[2] })
+}
+
 func checkQueue(h *History, r *Report) {
 	jobs, nils := readJobs(h)
-	requeues := groupBy(h.Of("queue.requeue"), func(op *Op) string { return op.Cmd[2] })
+	requeues := requeuesById(h)
 	for _, j := range jobs {
 		if r.Expect("single", j.push != nil, 0, "nobody pushed %v", j); j.push == nil {
 			continue
@@ -152,7 +157,7 @@ func checkQueue(h *History, r *Report) {
 		if j.push.Refused() {
 			r.Expect("refusals", places+len(j.pops) == 0 && !j.wasListed, at, "%v", j)
 		} else if j.push.Done() {
-			r.Expect("accounted", len(j.lists)+len(j.pops) > 0 || j.inLedger > 0 && !j.isUnseen, at, "lost %v", j)
+			r.Expect("accounted", len(j.lists)+len(j.pops) > 0 || j.inLedger > 0, at, "lost %v", j)
 		}
 		if len(j.pops) == 0 {
 			r.Expect("popped-once", places <= 1, at, "%v", j)
@@ -164,8 +169,8 @@ func checkQueue(h *History, r *Report) {
 			r.Expect("popped-once", len(j.pops) == 1 && places <= 1, pop.Got, "%v", j)
 		} else {
 			r.Expect("popped-once", len(j.pops) == 1 && len(j.lists) == 0 && j.inLedger <= 1, pop.Got, "%v", j)
-			if pop.Got-pop.Sent > 2500*ms+pop.Blocks()+h.Lagged(pop.Sent, pop.Got) {
-				r.Expect("late-reply", j.inLedger > 0 && !j.isUnseen, pop.Got, "answered after %v: %v", pop.Got-pop.Sent, j)
+			if pop.Got-pop.Sent > pop.LateAfter()+500*ms+pop.Blocks()+h.Lagged(pop.Sent, pop.Got) {
+				r.Expect("late-reply", j.inLedger > 0, pop.Got, "answered after %v: %v", pop.Got-pop.Sent, j)
 			}
 		}
 		for _, id := range j.undelivered {

@@ -42,11 +42,12 @@ func Check(h *History) *Report {
 	checks := []func(*History, *Report){checkCounters, checkRegisters, checkChains, checkOnceReplies, checkExpiry, checkPubsub, checkScans,
 		checkHeld, checkErrors, checkDeadline, checkMinority, checkProgress, checkPoliteStop, checkBystanders, checkHotQueue, checkWaitingLine,
 		checkTimeouts, checkClusterScans, checkStrangers, checkBackups, checkMemory,
-		checkDisks, checkMetadata, checkGrowth, checkNeighbours, checkUsers, checkLives, checkRepeats, checkRedirects, checkTwins}
+		checkDisks, checkMetadata, checkGrowth, checkNeighbours, checkUsers, checkLives, checkRepeats, checkTwins,
+		checkCache, checkCalm, checkHealed, checkCosts}
 	for _, sight := range h.Sights {
 		if sight.Check == "settled" { // Without the final contents, everything would look lost.
 			checks = append(checks, checkQueue, checkLogs, checkPipelines, checkTransactions, checkOncePops, checkMembers, checkScheduler, checkAgreement,
-				checkSteps, checkResets, checkLedgerKeys)
+				checkSteps, checkResets, checkLedgerKeys, checkLedgerFacts, checkHungWorkers, checkHistory)
 		} else {
 			r.Expect(sight.Check, sight.OK, sight.At, "%s", sight.Text)
 		}

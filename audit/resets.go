@@ -42,8 +42,7 @@ func checkResets(h *History, r *Report) {
 			story := fmt.Sprintf("job %s: popped by %v, %d times in its list, and in the ledger as %v", job, pops[job], inList[job], labels[job])
 			r.Expect("popped-once", inList[job]+max(len(pops[job]), len(labels[job])) <= 1, push.Got, "%s", story)
 			if push.Done() {
-				isListed := slices.ContainsFunc(labels[job], func(label string) bool { return label != unseen })
-				r.Expect("accounted", pops[job] != nil || inList[job] > 0 || isListed, push.Got, "lost %s", story)
+				r.Expect("accounted", pops[job] != nil || inList[job] > 0 || labels[job] != nil, push.Got, "lost %s", story)
 			}
 			each(pops[job], func(pop *Op) {
 				r.Expect("undelivered", !slices.Contains(labels[job], "undelivered"), pop.Got, "%s", story)

@@ -99,6 +99,9 @@ func Record(profile Profile, dir string, port int, seed int64) string {
 	readers := n.someRegions()
 	if r.readAll(readers[0]+"-0", "") && r.readAll(readers[1]+"-1", "again.") {
 		r.lookAtLedgerKeys(readers[0] + "-0")
+		r.readHistory(readers[0] + "-0")
+		r.readHistory(readers[1] + "-1")
+		r.lookForLostJobs(readers[2]+"-0", readers[3]+"-2")
 		r.Saw("settled", true, "")
 	}
 	if r.lookAtLogs(); r.isSecured {

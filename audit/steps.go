@@ -17,7 +17,7 @@ const (
 // refusedCommands pass a limit, or are missing. The first stands for no obstacle, which leaves only OOM.
 var refusedCommands = []string{
 	"EXISTS {h}text",
-	"SPOP {h}large 25001", "SRANDMEMBER {h}large -80001", "SETRANGE {h}long 16777216 x", "SETBIT {h}long 134217728 1",
+	"HPEXPIRE {h}absent 1000 FIELDS 1 f", "SRANDMEMBER {h}large -100000000", "SETRANGE {h}long 16777216 x", "SETBIT {h}long 134217728 1",
 	"BITFIELD {h}long SET u8 134217728 1", "LCS {h}text {h}text LEN", "SORT {h}absent BY weight:*", "COPY {h}text {h}copy DB 1",
 	"MOVE {h}absent 1", "INFO server", "MEMORY STATS", "OBJECT ENCODING {h}text", "PFADD {h}visitors a", "XACK {h}absent group 0-1",
 	"EXISTS " + otherSlot,
@@ -54,6 +54,7 @@ func (c *Client) stepPush() string {
 func refusedSteps(r *Run) {
 	each(words(stepQueue, stepDone, otherSlot), func(key string) { r.AtEnd("final.step", "LRANGE", key) })
 	r.AtEnd("final.step", "SMEMBERS", stepSet)
+	each(words(stepQueue, stepSet), func(key string) { r.AtEnd("final.step", "WB.UNCLAIMED", key) })
 	setUps := [][]string{words("SET", "{h}text", strings.Repeat("t", 3000))}
 	for member := range 26_000 {
 		if member%2000 == 0 {
@@ -95,7 +96,7 @@ func refusedSteps(r *Run) {
 
 // WasProvoked says that the op got a refusal that it asked for.
 func (op *Op) WasProvoked() bool {
-	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT")
+	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT", "TOOCOSTLY") || op.Role == "runaway" && op.Failed("TOOCOSTLY")
 }
 
 func checkSteps(h *History, r *Report) {

@@ -21,6 +21,7 @@ import (
 func users(hash string) string {
 	return fmt.Sprintf(`user = [{name = "default", role = "admin", scripts = true, password_hash = "%[1]s"}, `+
 		`{name = "reader", role = "read-only", scripts = true, password_hash = "%[1]s"}, `+
+		`{name = "strict-user", role = "read-write", strict_writes = true, password_hash = "%[1]s"}, `+
 		`{name = "confined", role = "read-write", scripts = true, keys = ["own:*"], channels = ["own:*"], databases = [0], password_hash = "%[1]s"}]`, hash)
 }
 
