@@ -150,7 +150,7 @@ func checkPipelines(h *History, r *Report) {
 }
 
 // checkFences needs each write of one connection to fail if it came before the error of an earlier one to its slot had left.
-// Such a refusal prolongs nothing.
+// Such a refusal prolongs nothing. A write that got UNKNOWN has failed only if it was not applied.
 func checkFences(h *History, r *Report, ops []*Op, found map[entry][]int) {
 	causes, previous := map[string][]*Op{}, map[string]*Op{} // By log
 	for i, op := range ops {
@@ -163,8 +163,8 @@ func checkFences(h *History, r *Report, ops []*Op, found map[entry][]int) {
 		}
 		causes[e.key] = slices.DeleteFunc(causes[e.key], func(cause *Op) bool { return left >= h.fencedUntil(cause) })
 		if open := causes[e.key]; len(open) > 0 {
-			isHole := found[e] != nil && slices.ContainsFunc(open, func(cause *Op) bool { return found[appended(cause)[0]] == nil })
-			r.Expect("fence", !op.Done() && !isHole, op.Got, "%v has passed %v", op, open[len(open)-1])
+			hasFailed := slices.ContainsFunc(open, func(cause *Op) bool { return found[appended(cause)[0]] == nil })
+			r.Expect("fence", !hasFailed || !op.Done() && found[e] == nil, op.Got, "%v has passed one of %d, from %v", op, len(open), open[0])
 		}
 		isRefusal := strings.Contains(op.Err, "an earlier write of this pipeline") || op.Failed("OOM") && previous[e.key] != nil && !previous[e.key].Done()
 		if previous[e.key] = op; !op.Done() && !isRefusal {

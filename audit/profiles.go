@@ -17,9 +17,9 @@ type Profile struct {
 	isSecured bool // By TLS and a login
 }
 
-var everything = []workload{queue(240), rudeQueue, members, counters, registers, chains, transactions, once, pipelines, held, scheduler, expiry, pubsub, scans, waiters, cache(20 * ms)}
+var mannerly = []workload{queue(240), rudeQueue, members, counters, registers, chains, transactions, once, pipelines, held, scheduler, expiry, pubsub, scans, waiters, cache(20 * ms)}
 
-var ordinary = []workload{queue(120), rudeQueue, scheduler, cache(5 * ms)}
+var everything = append([]workload{runaways}, mannerly...)
 
 func plus(more ...workload) []workload { return append(more, everything...) }
 
@@ -41,9 +41,9 @@ func rested(strike fault) fault { return func(n Nemesis) { strike(n); time.Sleep
 var profiles = []Profile{
 	{name: "hot", seconds: 10, workloads: []workload{queue(5000)}, faults: []fault{calm}},
 	{name: "cache", seconds: 24, workloads: []workload{cache(2 * ms)}, faults: []fault{calm}},
-	{name: "shared", workloads: ordinary,
+	{name: "shared", workloads: []workload{queue(120), rudeQueue, scheduler, cache(5 * ms)},
 		faults: []fault{rested(cutRegion), rested(twoAgainstTwo), rested(pause("region")), rested(down("kill", "region")), rested(pause("all")), rested(shardOut)}},
-	{name: "polite", seconds: 45, workloads: ordinary, faults: []fault{down("stop", "node")}},
+	{name: "polite", seconds: 45, workloads: mannerly, faults: []fault{down("stop", "node")}},
 	{name: "crashes", workloads: everything,
 		faults: []fault{down("kill", "node"), down("kill", "region"), down("kill", "all"), down("stop", "node"), pause("node"), pause("region"), pause("all")}},
 	{name: "links", workloads: everything, faults: []fault{cutRegion, slow, mute, twoAgainstTwo, cutLink, slow, deafen}},

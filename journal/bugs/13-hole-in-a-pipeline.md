@@ -47,7 +47,7 @@ For the same reason nothing proves that a client *has* read its error, so the re
 
 We also weighed a challenge: hold refusals back for random times, and see whether the client falls silent and resumes just as they leave. A client that keeps a fixed number of commands in flight passes it
 every time, in the middle of one pipeline, while its caller has seen no reply. So the refusals are as long as they were.
-The audit [counts those that outlast a fault](../../audit/README.md#refusals-that-are-left-over-at-a-polite-stop) as breaches of the promise about polite stops.
+The audit counted those that outlasted a fault as breaches of the promise about polite stops.
 
 Two tests make this exact. `the_late_tail_of_a_pipeline_is_refused_for_ten_seconds` and `known_bug_13_a_client_that_has_read_its_errors_is_served_once_the_fault_is_over` send the same bytes some seconds after the same error, and demand opposite answers.
 Suppose that a node also knew exactly what the program had read. The first client may be one that reads as it sends, so the two would still be alike. Only the client can say where its pipeline ends, and each second that is taken off the refusals is a second in which a late tail makes a hole.
