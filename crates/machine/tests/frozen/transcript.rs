@@ -40,11 +40,12 @@ pub fn of_log(folder: &Path) -> String {
     replay(empty_state(), files::read_log(folder))
 }
 
-/// The end of [`of_log`], from the checkpoint's place on.
-pub fn from_checkpoint(folder: &Path) -> String {
+/// The end of [`of_log`], from the checkpoint's place on, after `alter` has changed that part of the log.
+pub fn from_checkpoint(folder: &Path, alter: impl FnOnce(&mut files::Log)) -> String {
     let (keyspace, tables) = files::read_checkpoint(folder);
     let mut log = files::read_log(folder);
     log.retain(|&(time, _)| time > tables.stamp);
+    alter(&mut log);
     replay(State::new(SlotSet::default(), keyspace, tables), log)
 }
 

@@ -10,3 +10,4 @@ mod foundings;
 mod owners;
 mod regrouping;
 mod rig;
+mod upgrade;

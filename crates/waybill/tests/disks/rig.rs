@@ -191,6 +191,10 @@ impl Process {
         Process(command.stderr(Stdio::piped()).spawn().unwrap())
     }
 
+    pub fn logging_to(mut command: Command, log: fs::File) -> Process {
+        Process(command.stderr(log).spawn().unwrap())
+    }
+
     /// Has a node read its cluster file again, and returns the line in which it says how that went.
     pub fn reload(&mut self) -> String {
         kill_process(Pid::from_child(&self.0), Signal::HUP).unwrap();
