@@ -18,6 +18,7 @@ mod generate;
 mod guarantees;
 mod heal;
 mod history;
+mod later_release;
 mod local;
 mod main_job;
 mod migrating;
