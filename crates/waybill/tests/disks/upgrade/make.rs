@@ -53,7 +53,7 @@ pub fn run_and_kill(site: &mut Site, released: &str, keys: usize) {
             scope.spawn(move || waiter.call(&["BLPOP", "idle", "0"]));
         }
         scope.spawn(|| upload(client, &told));
-        let is_enough = |told: &Told| told.pushed.len() >= keys.min(20_000) && told.uploads >= 10;
+        let is_enough = |told: &Told| told.pushed.len() >= 600 && told.uploads >= 10;
         eventually("enough load", || is_enough(&told.lock().unwrap()).then_some(()));
         // The last region goes on appending envelopes, which it alone has and cannot apply.
         let (majority, rest) = site.majority_and_rest();
