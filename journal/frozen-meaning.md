@@ -22,8 +22,7 @@ intake, which is not replicated.
 | One method for each number, on a copy of the level | Chosen. It is a constant while all levels agree, and one comparison for a number that differs. |
 
 The level travels in the `Meter`, which every command has already. Lua's C code gets each price as a macro, which `build.rs` makes a plain number
-unless the levels differ. The stand-in for the next release has the review's change, as `step: usize = 5, from 2 = 6`, and `scripts/upgrade-test`
-replays the first level's log with it.
+unless the levels differ.
 
 Three groups cannot differ by level so simply, and are constants in `level::fixed`. The sizes that count toward memory are kept as running sums. The
 limits of the formats are checked before a level is known. The compiler's limits must let a replica compile again, under a later level, what its
@@ -35,6 +34,8 @@ can ask for the level.
 A lone replica's order writes the log, and the node's own code writes the checkpoint and the backup's pieces, so the order's records and the
 store's frames are pinned too. Requests at the limits have many megabytes, but the log compresses to 160 kB.
 
+- From level 2 on, each family of commands and each scene has a log of its own, which starts from an empty shard. In one log any two changes
+  conflicted, and one scene's leftovers shifted the numbers of all later ones. The separate files take 424 kB on disk, where level 1's take 250.
 - Commands are drawn from the syntax in their rows, so a new row is frozen with no more work. The test of coverage asks the decoders which tags
   they know, so it has no list that could fall behind.
 - For a limit on work or memory, the recorder searches for the exact size at which a request is refused, and logs both sides. The review's script
