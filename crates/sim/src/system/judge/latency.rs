@@ -150,7 +150,10 @@ fn unsettled(history: &History) -> Spells {
         large::bytes_in(&it.ask) + it.success().map_or(0, |it| large::bytes_in_answer(it.1)) > 0
     };
     let large = history.calls.iter().filter(is_large);
-    let large = large.map(|it| it.sent..it.answer.as_ref().map_or(it.sent, |it| it.0));
+    let large = large.map(|it| (it.sent, &it.answer));
+    let floods = history.broadcasts.messages.iter().filter(|it| it.padding > 0);
+    let large = large.chain(floods.map(|it| (it.sent, &it.answer)));
+    let large = large.map(|(sent, answer)| sent..answer.as_ref().map_or(sent, |it| it.0));
     let hold_ups = foundings.chain(hand_overs).chain(steps).chain(large);
 
     // Every clock has just leapt by days when the audit begins.
