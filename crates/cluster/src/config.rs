@@ -206,6 +206,10 @@ impl Config {
         ShardId(self.hosts.len())
     }
 
+    pub fn removed_shard_count(&self) -> usize {
+        self.next_shard().0 - self.shard_count()
+    }
+
     pub fn has_shard(&self, shard: ShardId) -> bool {
         !self.hosts(shard).is_empty()
     }

@@ -18,26 +18,30 @@ pub struct Reach {
     pub shard: ShardId,
     #[serde(flatten)]
     pub history: History,
+    /// Some shards have been removed, and their histories with them.
+    pub lacks_removed_shards: bool,
 }
 
 impl Reach {
-    pub(crate) fn new(shards: &[Shard]) -> Option<Reach> {
+    pub(crate) fn new(config: &Config, shards: &[Shard]) -> Option<Reach> {
+        let lacks_removed_shards = config.removed_shard_count() > 0;
         let seconds = |it: &Reach| it.history.reach_s.unwrap_or(f64::INFINITY);
         let by_reach = |a: &Reach, b: &Reach| seconds(a).total_cmp(&seconds(b));
         let best = |shard: &Shard| {
             shard
                 .replicas()
-                .map(|it| Reach { shard: shard.id, history: it.history })
+                .map(|it| Reach { shard: shard.id, history: it.history, lacks_removed_shards })
                 .max_by(by_reach)
         };
         shards.iter().filter_map(best).min_by(by_reach)
     }
 
     pub(crate) fn describe(&self) -> String {
-        match self.history.reach_s {
+        let reach = match self.history.reach_s {
             Some(seconds) => format!("{} in shard {}", words::span(1e3 * seconds), self.shard),
             None => "to the beginning".into(),
-        }
+        };
+        if self.lacks_removed_shards { reach + ", without the removed shards" } else { reach }
     }
 }
 

@@ -140,7 +140,7 @@ impl Overview {
             links: links(config, &shards),
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),
             findings,
-            history: Reach::new(&shards),
+            history: Reach::new(config, &shards),
             clocks: Clocks::new(answers),
             levels: Levels::new(config, answers),
             load: Load::sum(answers).abridged(),

@@ -238,7 +238,7 @@ impl Watch {
 
     /// A removed shard has taken its history along, but has had no key since slots last moved.
     fn note_removed_shards(&mut self, config: &Config, answers: &[Found]) {
-        let removed = config.next_shard().0 - config.shard_count();
+        let removed = config.removed_shard_count();
         if std::mem::replace(&mut self.removed_shards, removed) < removed {
             for Found { owned_since, calendar, .. } in answers {
                 self.forgotten = self.forgotten.max(*owned_since);

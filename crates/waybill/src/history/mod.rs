@@ -100,7 +100,13 @@ impl Args {
             ..Query::default()
         };
         let answers = match &self.folders[..] {
-            [] => Shards::connect(&self.scope)?.find(&query),
+            [] => {
+                let shards = Shards::connect(&self.scope)?;
+                if shards.config.removed_shard_count() > 0 {
+                    eprintln!("The shards that have been removed took their histories along.");
+                }
+                shards.find(&query)
+            }
             folders => folders.iter().map(|it| read_folder(it, &query)).collect::<Result<_>>()?,
         };
         Ok(show(&answers, find.limit as usize, is_json))

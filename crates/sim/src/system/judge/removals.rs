@@ -98,7 +98,10 @@ fn check_lost(world: &World, model: &Model, records: &[&Removal], is_whole: bool
                 history.calls[push].ask.writes().iter().any(|it| it.ends_with(&format!(" {item}")));
             promise!("history", !(is_same && is_named), "{item} is not lost: {}", describe());
         } else if !model.settled.contains(item) {
-            let is_told = is_named || verdicts.beyond_reach > 0;
+            // The take's own record may have gone with its shard or its disks. The verdict must then begin later.
+            let mut dates = world.hosted().map(|it| it.replica.calendar().date(taken.stamp));
+            let is_too_old = !is_whole && dates.any(|date| Some(date) <= verdicts.whole_since);
+            let is_told = is_named || verdicts.beyond_reach > 0 || is_too_old;
             promise!("history", is_told, "{item} is lost, and not named: {}", describe());
             lost += u64::from(is_named);
         }
