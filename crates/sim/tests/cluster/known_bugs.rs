@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::history::Reads;
+use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::troubles::AFTERMATH;
-use waybill_sim::system::{Capacity, Features, Plan, Side, adversary};
+use waybill_sim::system::{Capacity, Plan, Side};
 
 use super::scene::Scene;
 use super::script::{Script, millis, write};
+use super::shrinking::{close, drain};
 
 /// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.
 #[test]
@@ -48,47 +49,27 @@ fn known_bug_57_a_held_write_goes_on_through_another_region_once_that_takes_writ
     assert!(script.all_succeeded(held), "bug 57: it is still held");
 }
 
-/// Cluster seed 18100482. The bounds stay wide after the jumps, so each commit and each wait for a key's end is slow.
-#[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_no_write_is_refused_long_after_the_clocks_of_a_few_nodes_have_jumped() {
-    let mut script = Script::new(Plan { jitter: millis(10), ..Plan::new(2, 5) });
-    let tags = [script.tag(0), script.tag(1)];
-    (0..4).for_each(|node| script.jump_both(node, millis(480)));
-    script.wait(2000);
-    (0..4).for_each(|node| script.jump_both(node, millis(400)));
-    script.run_for(AFTERMATH / 2).unwrap();
-    let set = |it: usize| write(format!("SET {}e{it} 1 PX {}", tags[it % 2], 100 + 20 * it));
-    let [setter, popper] = [4, 4].map(|node| script.client(node));
-    script.send(setter, (0..300).map(set).collect());
-    script.run_for(AFTERMATH / 2).unwrap();
-    let calls = script.send(popper, tags.map(|it| write(format!("LMPOP 1 {it}q LEFT"))).into());
-    script.finish(calls.clone());
-    assert!(script.all_succeeded(calls), "bug 57: a write was refused");
-}
-
-/// Cluster seed 18100573. A simulated checkpoint can take 0.3 s, and so small a log fills meanwhile.
-#[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_tiny_logs_close_no_lane_under_a_light_load() {
-    let mut script = Script::new(Plan { log_size: 16 << 10, ..Plan::new(1, 5) });
-    let clients = Vec::from_iter((0..5).map(|node| script.client(node)));
-    for _ in 0..300 {
-        for &client in &clients {
-            script.send(client, vec![write("SET {0}e 1 PX 600000")]);
-        }
-        script.wait(100);
-        assert!(script.is_whole(), "bug 57: a lane has closed");
-    }
-}
-
-/// The removed node is alone in its region, so its only witnesses were the replicas of the removed shard.
+/// Cluster seed 18020689. The removed node is alone in its region, so its only witnesses were the replicas of the removed shard.
 #[test]
 #[should_panic(expected = "bug 57")]
 fn known_bug_57_a_removed_node_serves_reads_until_it_is_stopped() {
-    let seed = 18020689;
-    if let Err(violation) = adversary::run_with(seed, None, false, Features::draw(seed)) {
-        assert!(violation.to_string().contains("no other node in reach"), "{violation}");
-        panic!("bug 57: {violation}");
-    }
+    let mut plan = Plan::new(1, 4);
+    plan.add_resizing();
+    let mut script = Script::new(plan);
+    (0..2).for_each(|_| _ = script.add_shard(vec![0, 1, 2]));
+    (0..4).for_each(|node| assert!(script.reload(node)));
+    script.wait_until_whole().unwrap();
+    let [operator, reader] = [1, 3].map(|node| script.client(node));
+    assert_eq!(script.ask(operator, Ask::Setting("WB.MOVE START 0 2 1".into())), "OK");
+    script.wait(5000);
+    drain(&mut script, 0, 1);
+    close(&mut script, 0);
+    (0..3).for_each(|node| assert!(script.reload(node)));
+    script.wait(100);
+    // A read of one shard on another node would need no witness.
+    assert_eq!(
+        script.ask(reader, Ask::Setting("KEYS *".into())),
+        "[]",
+        "bug 57: it has no witness"
+    );
 }

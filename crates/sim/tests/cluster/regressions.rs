@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use waybill_sim::system::history::{Answer, Ask, Reads};
+use waybill_sim::system::troubles::AFTERMATH;
 use waybill_sim::system::{Crash, Plan};
 
 use super::script::{Script, barrier, millis, read, write};
@@ -384,5 +385,38 @@ fn the_audit_meets_no_fault_though_the_logs_are_tiny() {
         let mut script = Script::new(Plan { distance, ..plan });
         script.history.has_faults = true;
         script.end();
+    }
+}
+
+/// Cluster seed 18100482. The bounds stay wide after the jumps, so each commit is slow. A write has time for one, but not for a
+/// wait for some key's end on top.
+#[test]
+fn no_write_is_refused_long_after_the_clocks_of_a_few_nodes_have_jumped() {
+    let mut script = Script::new(Plan { jitter: millis(10), ..Plan::new(2, 5) });
+    let tags = [script.tag(0), script.tag(1)];
+    (0..4).for_each(|node| script.jump_both(node, millis(480)));
+    script.wait(2000);
+    (0..4).for_each(|node| script.jump_both(node, millis(400)));
+    script.run_for(AFTERMATH / 2).unwrap();
+    let set = |it: usize| write(format!("SET {}e{it} 1 PX {}", tags[it % 2], 100 + 20 * it));
+    let [setter, popper] = [4, 4].map(|node| script.client(node));
+    script.send(setter, (0..300).map(set).collect());
+    script.run_for(AFTERMATH / 2).unwrap();
+    let calls = script.send(popper, tags.map(|it| write(format!("LMPOP 1 {it}q LEFT"))).into());
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls), "a write was refused");
+}
+
+/// Cluster seed 18100573. A simulated checkpoint can take 0.3 s, and so small a log must hold what is written meanwhile.
+#[test]
+fn tiny_logs_close_no_lane_under_a_light_load() {
+    let mut script = Script::new(Plan { log_size: 16 << 10, ..Plan::new(1, 5) });
+    let clients = Vec::from_iter((0..5).map(|node| script.client(node)));
+    for _ in 0..300 {
+        for &client in &clients {
+            script.send(client, vec![write("SET {0}e 1 PX 600000")]);
+        }
+        script.wait(100);
+        assert!(script.is_whole(), "a lane has closed");
     }
 }

@@ -22,20 +22,29 @@ fn operate(script: &mut Script, command: String) {
     assert_eq!(script.ask(operator, Ask::Setting(command)), "OK");
 }
 
-fn drain(script: &mut Script) {
-    let slots = script.freshest(1).unwrap().owned_slots().clone();
-    operate(script, format!("WB.MOVE START 1 0 {slots}"));
-    let has_ended = |it: &replica::Replica| it.departure().is_some_and(|it| it.has_ended());
-    assert!(script.run_until(millis(8000), |it| it.freshest(1).is_some_and(has_ended)).unwrap());
+pub fn drain(script: &mut Script, giver: usize, taker: usize) {
+    let slots = script.freshest(giver).unwrap().owned_slots().clone();
+    operate(script, format!("WB.MOVE START {giver} {taker} {slots}"));
+    let has_ended = |it: &replica::Replica| {
+        it.owned_slots().is_empty() && it.departure().is_some_and(|it| it.has_ended())
+    };
+    assert!(
+        script.run_until(millis(8000), |it| it.freshest(giver).is_some_and(has_ended)).unwrap()
+    );
+}
+
+/// Takes a drained shard out of the operator's cluster file.
+pub fn close(script: &mut Script, shard: usize) {
+    operate(script, format!("WB.MOVE CLOSE {shard}"));
+    let is_known = script.run_until(millis(8000), |world| {
+        world.replicas().all(|(_, replica)| replica.can_spare(ShardId(shard)))
+    });
+    assert!(is_known.unwrap());
+    script.remove_shard(shard);
 }
 
 fn remove(script: &mut Script) {
-    operate(script, "WB.MOVE CLOSE 1".into());
-    let is_known = script.run_until(millis(8000), |world| {
-        world.replicas().all(|(_, replica)| replica.can_spare(ShardId(1)))
-    });
-    assert!(is_known.unwrap());
-    script.remove_shard(1);
+    close(script, 1);
     (0..6).for_each(|node| assert!(script.reload(node)));
 }
 
@@ -47,7 +56,7 @@ fn a_read_does_not_pass_a_write_that_was_forwarded_to_a_shard_that_has_since_gon
     script.wait(4000);
     let asks = vec![write("APPEND {0}a 1,"), write("BLPOP {2}q {2}1 9"), read("MGET {2}a {0}a")];
     let calls = script.send(client, asks);
-    drain(&mut script);
+    drain(&mut script, 1, 0);
     remove(&mut script);
     assert!(script.answer(calls.end - 1).is_none());
     script.finish(calls.clone());
@@ -61,7 +70,7 @@ fn a_read_does_not_pass_a_write_that_was_forwarded_to_a_shard_that_has_since_gon
 #[test]
 fn a_script_does_not_wait_to_be_loaded_by_a_shard_that_is_gone() {
     let mut script = start();
-    drain(&mut script);
+    drain(&mut script, 1, 0);
     let client = script.connect_raw(0);
     script.send_raw(client, &["WB.HOLD 60000".into()]);
     script.wait(1000);
