@@ -78,8 +78,9 @@ impl Upgrader {
             let Releases { upgraded, started } = &mut world.net.releases;
             upgraded.extend(started.keys().map(|&(node, _)| node));
         }
-        if is_finishing && !world.net.releases.has_any_gone_back() {
-            let shard = self.dice.pick(&Vec::from_iter(world.file().shards()));
+        if is_finishing && !world.net.releases.has_any_gone_back() && !world.takers.is_empty() {
+            // The others are being added or removed, and may not serve.
+            let shard = self.dice.pick(&world.takers);
             self.line.ask(format!("WB.UPGRADE {shard} {LATER}"), &mut self.dice, world);
         }
     }
