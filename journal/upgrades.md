@@ -67,4 +67,7 @@ The first test built this source twice, with a cargo feature. It could not notic
 The simulator's later release computes what this one does, so it shows only who is asked to apply which level. Its one failure on the way was the model's:
 the operator put the old program on a running node's disk, and then finished the upgrade. The real command cannot see that either, and the node then refuses to start.
 
+The test first gave the old folders free ports. Each node was then a new machine, which later came to need all three peers, so the start without
+a region hung. An upgrade in place keeps its addresses, and now the test does too.
+
 Taking out the automatic rise changed one byte of level 1's tables, since an announcement used to write down the level in force. The frozen log caught it.

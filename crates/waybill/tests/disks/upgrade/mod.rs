@@ -21,8 +21,8 @@ use site::{Shape, Site};
 use super::rig::{contents, is_refused, succeeds};
 use crate::common::{WAYBILL, call, eventually, text};
 
-const ONE_NODE: Shape = Shape { name: "one-node", regions: 1, shards: 1 };
-const FOUR_REGIONS: Shape = Shape { name: "four-regions", regions: 4, shards: 2 };
+const ONE_NODE: Shape = Shape { name: "one-node", regions: 1, shards: 1, port: 19_400 };
+const FOUR_REGIONS: Shape = Shape { name: "four-regions", regions: 4, shards: 2, port: 19_410 };
 
 /// The first of January 2100, in Unix milliseconds.
 const EXPIRY: i64 = 4_102_444_800_000;

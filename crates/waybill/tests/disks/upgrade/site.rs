@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use lab::Client;
-use lab::local::free_ports;
 use tempfile::TempDir;
 
 use super::super::rig::Process;
@@ -19,19 +18,23 @@ pub struct Shape {
     pub name: &'static str,
     pub regions: usize,
     pub shards: usize,
+    /// The first of its ports. They are fixed, since a folder at another peer address counts as a new machine's.
+    pub port: u16,
 }
 
 pub struct Site {
     pub shape: Shape,
     running: BTreeMap<usize, Process>,
-    port: u16,
+    /// Keeps other tests off the ports. It is dropped after the processes.
+    _lock: UdpSocket,
     folder: TempDir,
 }
 
 impl Site {
     pub fn new(shape: Shape) -> Site {
-        let (folder, port) = (TempDir::new().unwrap(), free_ports(shape.shards).unwrap());
-        let site = Site { shape, running: BTreeMap::new(), port, folder };
+        let lock = eventually("the ports", || UdpSocket::bind(("127.0.0.1", shape.port)).ok());
+        let site =
+            Site { shape, running: BTreeMap::new(), _lock: lock, folder: TempDir::new().unwrap() };
         let mut file =
             "cluster = 'old'\n[storage]\nlog_size = '8 MiB'\ndigest_interval = '1s'\n".to_owned();
         for node in site.nodes() {
@@ -47,7 +50,7 @@ impl Site {
     }
 
     fn address(&self, node: usize, kind: u16) -> SocketAddr {
-        ([127, 0, 0, 1], self.port + 3 * node as u16 + kind).into()
+        ([127, 0, 0, 1], self.shape.port + 3 * node as u16 + kind).into()
     }
 
     pub fn nodes(&self) -> Vec<usize> {
