@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::ReadProof;
 use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::judge::judge;
-use waybill_sim::system::{Feature, Features, Plan, Side, World};
+use waybill_sim::system::{Feature, Features, Plan, World};
 
 use super::script::{Script, millis, raw, read, write};
 
@@ -251,27 +251,35 @@ fn a_pipeline_has_not_ended_if_more_came_while_its_node_was_suspended() {
         let (mut script, _, _, failed) = begin(reads);
         script.finish(failed.clone());
         let error_arrives = script.history.calls[failed.start].answered();
-        // Some of these may fall within the turn that writes the error. That can take no time at all,
-        // so in the last a new client's command waits for the same turn.
-        (0..12).map(Some).chain([None]).try_for_each(|step| {
-            let (mut script, client, tag, _) = begin(reads);
+        // Returns whether the error had left before the machine froze.
+        let freeze_after = |micros| {
+            let (mut script, client, tag, failed) = begin(reads);
             take_rules_out();
-            let lead = step.map_or(millis(2), |it| Duration::from_micros(200 + 5 * it));
-            let wait = error_arrives - lead - script.now();
+            let wait = error_arrives - millis(2) - script.now();
             script.run_for(wait)?;
-            if step.is_none() {
-                script.stall_thread(0, Side::Gateway, millis(3));
-                raw(&mut script, 0, "PING".into());
-                // By then the turn has read that command and advanced, and has yet to write.
-                script.run_for(Duration::from_micros(3320))?;
+            // An idle turn takes no time, so other clients keep the one that writes the error busy.
+            for micro in 0..micros {
+                if micro % 50 == 0 {
+                    raw(&mut script, 0, "PING".into());
+                }
+                script.run_for(Duration::from_micros(1))?;
             }
             script.suspend(0, millis(500));
             script.heal();
             script.wait(100);
+            let has_left = script.answer(failed.start).is_some();
             let calls = script.send(client, vec![write(format!("APPEND {tag}a 2,"))]);
             script.finish(calls);
-            script.wind_down().and_then(|()| judge(&script)).map(drop)
-        })
+            script.wind_down().and_then(|()| judge(&script)).map(|_| has_left)
+        };
+        // The search closes in on the last moment before the error is written, and every try is judged.
+        let (mut early, mut late) = (0, 8192);
+        assert!(!freeze_after(early)? && freeze_after(late)?);
+        while early + 1 < late {
+            let middle = u64::midpoint(early, late);
+            *(if freeze_after(middle)? { &mut late } else { &mut early }) = middle;
+        }
+        waybill_sim::system::Verdict::Ok(())
     };
     run_all(ReadProof::default(), || {}).unwrap();
     // Witnesses bring another timing, in which the flaw does not show.
