@@ -39,6 +39,23 @@ impl Life {
 }
 
 impl Keyspace {
+    /// The lives that are over at this age, and have yet to be swept.
+    pub fn lives_over_at(&self, age: Time) -> Vec<Life> {
+        let lives = self.slots_ending_by(age.nanos()).flat_map(|(number, slot)| {
+            let ended = slot.endings.keys.iter().take_while(move |(end, _)| *end <= age.nanos());
+            ended.filter_map(move |(_, key)| {
+                let expiry = slot.entries.get(position_of(key), key)?.label().expiry?;
+                Some(Life::new(
+                    Database::of_slot(number),
+                    &Bytes::copy_from_slice(key),
+                    expiry,
+                    None,
+                ))
+            })
+        });
+        lives.collect()
+    }
+
     /// Adds `millis` to a life, in a slot that it need not own. Returns false if no key has that life at `time`.
     pub fn put_off(&mut self, life: &Life, millis: u64, time: Time) -> bool {
         let (number, age) = (life.slot(), self.ageing().measured_at(time.nanos()));

@@ -27,15 +27,20 @@ impl Vouching {
     #[inline]
     pub fn question_for(
         &mut self,
-        is_write: bool,
+        planned: &Planned,
         allows_stale_reads: bool,
         input: &Input,
         shards: &Shards,
     ) -> WitnessQuestion {
-        let rests_on_clock = match is_write {
-            // Within one shard, the horizon keeps a write above all that has been seen.
-            true => shards.ids().nth(1).is_some() && Rule::WritesNeedWitnesses.is_kept(),
-            false => !allows_stale_reads && Rule::ReadsNeedWitnesses.is_kept(),
+        let rests_on_clock = match planned {
+            // Within one shard, the horizon keeps a write above all that has been seen. But over short links, the peers
+            // would not notice that a brief freeze had put the start of a life in the past.
+            Planned::Other(plan) if plan.is_write() => {
+                let may_begin_early = !shards.witnesses().are_distant() && plan.may_begin_life();
+                (shards.ids().nth(1).is_some() || may_begin_early)
+                    && Rule::WritesNeedWitnesses.is_kept()
+            }
+            _ => !allows_stale_reads && Rule::ReadsNeedWitnesses.is_kept(),
         };
         if !rests_on_clock || shards.witnesses().is_off() {
             return WitnessQuestion::default();

@@ -46,7 +46,7 @@ pub mod stalls;
 mod streams;
 mod subscribers;
 mod suspensions;
-mod timed_lives;
+pub mod timed_lives;
 mod timekeeping;
 mod unread;
 mod uploads;

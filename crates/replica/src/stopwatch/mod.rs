@@ -1,26 +1,32 @@
-//! Keeps this replica from getting to the end of a life that no quorum has timed. docs/lives.md has the argument.
+//! Keeps this replica from getting to the end of a life that no quorum has timed.
 //!
-//! Each replica times each envelope from its arrival, and tells its peers in its [`Word`]. [`Stopwatch::gate`] is the one
-//! rule that safety needs. [`Stopwatch::repayment`] only keeps that rule from making anything wait.
+//! A replica that has held an envelope with the stamp `s` for a time `x` stands for the order time `s + x`, for the
+//! lives which that began. This is its *limit*. If order time is further, it has a *debt* to those lives, and otherwise
+//! it is *square*. It tells its peers in its [`Word`].
+//!
+//! [`Stopwatch::gate`] is the one rule that safety needs. No replica holds an envelope before its client has sent it,
+//! a sound stopwatch does not gain, and a quorum includes a sound one. So once a quorum's limits have reached the end of
+//! a life, its whole length has passed, whatever order time has done. A repayment adds the same to the end and to the
+//! limits, and only keeps the gate from making anything wait.
+
+mod elapsed;
+mod proposer;
+mod word;
 
 use std::time::Duration;
 
 use clock::Bounds;
 use machine::Rule;
 use machine::payload::has_ops;
-use machine::state::{PutOff, Repayment, Settled, State};
+use machine::state::{Repayment, Settled, State};
 use order::{Calendar, Now, Order, Time};
 use prost::Message;
 
 use crate::Config;
-use crate::word::{DEBT_MIN, Mark, TOLERANCE, Word};
+use elapsed::{Elapsed, Lap};
+use proposer::{Laggards, Proposer};
+use word::{DEBT_MIN, Mark, TOLERANCE, Word};
 
-/// A longer turn may be a jump, and counts only as far as the wall clock shows it too.
-const TURN_MAX: Duration = Duration::from_millis(50);
-/// The cluster's clock may be trimmed to run so much faster than the monotonic one.
-const TRIM_ONE_IN: u32 = 5000;
-/// Wider bounds do not show that a clock is in step with its region's.
-const BOUNDS_WIDTH_MAX: Duration = Duration::from_secs(2);
 /// An envelope's stamp is a few nanoseconds above its time if other lanes share that.
 const STAMP_LEAD_MAX: Duration = Duration::from_nanos(16);
 /// A peer counts as heard for this long.
@@ -36,19 +42,10 @@ pub struct Stopwatch {
     saved: Word,
     /// By lane, the time of the last envelope that has been marked.
     seen: Vec<Time>,
-    /// The last reading of the machine's monotonic and wall clocks, and the monotonic time of the last turn.
-    clocks: (Duration, Time),
-    last_turn: Duration,
-    /// The wall clock as the last process left it.
-    stopped: Time,
-    /// The time that the region has yet to bear out.
-    unchecked: Duration,
-    is_ahead_of_region: Option<bool>,
+    pub elapsed: Elapsed,
     /// A second stopwatch, which was started before the cluster's clock got to `after`.
     spare: Mark,
-    /// Since when a quorum has owed time, and when a repayment may next be proposed.
-    owed_since: Option<Duration>,
-    next_proposal: Duration,
+    proposer: Proposer,
     /// When it first knew the cluster's time.
     running_since: Option<Duration>,
     presumes_lives: bool,
@@ -68,9 +65,6 @@ impl Stopwatch {
             word
         });
         own.lane = config.lane as u32;
-        if !Rule::OutagesCount.is_kept() {
-            own.wall = Time::ZERO;
-        }
         if !Rule::LatenessIsRemembered.is_kept() {
             own.marks.truncate(1);
         }
@@ -80,35 +74,25 @@ impl Stopwatch {
             heard: vec![None; order.replicas()],
             saved: own.clone(),
             seen,
-            clocks: Default::default(),
-            last_turn: Duration::ZERO,
-            stopped: own.wall,
-            unchecked: Duration::ZERO,
-            is_ahead_of_region: None,
+            elapsed: Elapsed::since(if Rule::OutagesCount.is_kept() {
+                own.wall
+            } else {
+                Time::ZERO
+            }),
             spare: Mark { after: Time::MAX, limit: Time::ZERO },
-            owed_since: None,
-            next_proposal: Duration::ZERO,
+            proposer: Proposer::default(),
             presumes_lives: config.presumes_lives,
             running_since: None,
             own,
         }
     }
 
-    pub fn set_clocks(&mut self, mono: Duration, wall: Time) {
-        self.clocks = (mono, wall);
-    }
-
-    pub fn set_ahead_of_region(&mut self, is_ahead: Option<bool>) {
-        self.is_ahead_of_region = is_ahead;
-    }
-
-    pub fn machine_time(&self) -> (Duration, Time) {
-        (self.last_turn, self.own.wall)
-    }
-
     /// Call it at the start of each turn.
     pub fn advance(&mut self, now: Now, bounds: Bounds, order: &mut Order, state: &State) {
-        self.run(now, bounds, order.is_started());
+        let Lap { gain, loss } = self.elapsed.lap(now.mono, bounds, order.is_started());
+        let marks = self.own.marks.iter_mut().chain([&mut self.spare]);
+        marks.filter(|it| it.limit < Time::MAX).for_each(|it| it.limit = it.limit + gain - loss);
+        self.own.wall = self.elapsed.clocks().1;
         (self.own.at, self.own.horizon) = (now.cluster_time, order.horizon());
         self.mark_arrivals(order);
         let words = order.take_notes().filter_map(|it| Word::decode(&*it).ok());
@@ -123,46 +107,9 @@ impl Stopwatch {
         }
     }
 
-    /// Moves every limit on by the time since the last turn. Until the replica has started, that goes by the wall clock.
-    fn run(&mut self, now: Now, bounds: Bounds, is_started: bool) {
-        let mono = now.mono.saturating_sub(self.last_turn);
-        self.last_turn += mono;
-        let wall = self.clocks.1 + self.last_turn.saturating_sub(self.clocks.0);
-        let wall = if is_started { wall } else { wall.max(self.stopped) };
-        let last = Some(std::mem::replace(&mut self.own.wall, wall)).filter(|&it| it != Time::ZERO);
-        let last = last.unwrap_or(wall);
-        let (mut gain, mut loss) = (wall.since(last), last.since(wall));
-        if is_started {
-            let most =
-                if Rule::LongTurnsNeedBothClocks.is_kept() { gain.max(TURN_MAX) } else { mono };
-            let turn = mono.min(most);
-            (gain, loss) = self.check_by_region(turn + turn.min(TURN_MAX) / TRIM_ONE_IN, bounds);
-        }
-        for mark in self.own.marks.iter_mut().chain([&mut self.spare]) {
-            mark.limit =
-                if mark.limit == Time::MAX { mark.limit } else { mark.limit + gain - loss };
-        }
-    }
-
-    /// Fast replicas may be half of a shard, and a minority of the nodes. So if one turns out to be ahead of its region, it
-    /// takes back the time since its bounds were last narrow.
-    fn check_by_region(&mut self, turn: Duration, bounds: Bounds) -> (Duration, Duration) {
-        let is_narrow =
-            bounds.latest.is_some_and(|it| it.since(bounds.earliest) <= BOUNDS_WIDTH_MAX);
-        let mut loss = Duration::ZERO;
-        self.unchecked += turn;
-        match self.is_ahead_of_region {
-            Some(true) => loss = std::mem::take(&mut self.unchecked),
-            _ if is_narrow => self.unchecked = Duration::ZERO,
-            Some(false) => self.unchecked -= turn.min(TURN_MAX),
-            None => {}
-        }
-        (turn, if Rule::RegionsCheckTheirLanes.is_kept() { loss } else { Duration::ZERO })
-    }
-
     /// Nobody can outvote a shard's only replica, so that waits for its region's check.
     fn awaits_region(&self) -> bool {
-        self.heard.len() == 1 && !self.unchecked.is_zero() && Rule::RegionsCheckTheirLanes.is_kept()
+        self.heard.len() == 1 && !self.elapsed.unchecked().is_zero()
     }
 
     /// A life is timed from the arrival of its envelope, which cannot be before its client sent it.
@@ -203,7 +150,7 @@ impl Stopwatch {
         if self.own.repaid_at < tables.lives.repaid_at() {
             self.own.credit(tables);
             (self.own.repaid_at, self.own.settled) = (tables.lives.repaid_at(), tables.settled());
-            (self.owed_since, self.next_proposal) = (None, Duration::ZERO);
+            self.proposer = Proposer::default();
         }
     }
 
@@ -226,12 +173,10 @@ impl Stopwatch {
 
     /// A quorum owes nothing to the lives that began up to this stamp.
     pub fn square_through(&self, now: Duration) -> Time {
-        if !Rule::LivesAwaitStopwatches.is_kept() {
-            return self.own.at;
-        }
         nth_highest(self.words(now).map(Word::square_through), self.quorum(now))
     }
 
+    /// Takes the furthest that the log, a peer or the words at hand have settled.
     fn settle(&mut self, now: Duration, bounds: Bounds, state: &State) {
         let (mut settled, at) = (self.own.settled, self.own.at);
         if self.own.repaid_at == state.tables.lives.repaid_at() {
@@ -242,23 +187,42 @@ impl Stopwatch {
             }
         }
         self.words(now).for_each(|it| settled.raise(it.settled));
-        // All that are nearly as far take part, so that they can outvote a wall clock that is ahead.
-        let top = self.square_through(now);
-        let least = (top - 4 * TOLERANCE).max(settled.through.next()).min(top);
-        // After a cold start, the first half to hear each other would leave the others only their wall clocks to go by.
-        let is_starting = now < *self.running_since.get_or_insert(now) + GRACE;
-        let agreeing = self.words(now).filter(|it| it.square_through() >= least).count();
-        if least != Time::ZERO && (agreeing > self.heard.len() / 2 || !is_starting) {
-            let words = self.words(now).filter(|it| it.square_through() >= least);
-            let through = words.clone().map(Word::square_through).fold(Time::MAX, Time::min);
-            let dates = words.clone().map(|it| it.wall + at.since(it.at) - it.at.since(at));
-            let date = nth_highest(dates, words.clone().count().saturating_sub(self.half()) + 1);
-            let millis =
-                (date.nanos() as i128 - at.nanos() as i128 + 500_000).div_euclid(1_000_000) as i64;
-            let at = words.map(|it| it.at).fold(Time::MAX, Time::min);
-            settled.raise(Settled { through, at, calendar: Calendar::from_millis(millis) });
+        self.running_since.get_or_insert(now);
+        self.settled_by_words(now, settled.through).inspect(|&it| settled.raise(it));
+        self.make_up_lost_time(settled, bounds);
+        for word in self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own]) {
+            if word.repaid_at == state.tables.lives.repaid_at() {
+                word.settle(settled);
+            }
         }
-        // A replica that has lost time, as in a freeze, sets its stopwatch by a quorum that has been square since.
+    }
+
+    /// What the words at hand settle, given that all is settled up to `known`.
+    fn settled_by_words(&self, now: Duration, known: Time) -> Option<Settled> {
+        // All that are nearly as far take part, so that they can outvote a wall clock that is ahead.
+        let (top, at) = (self.square_through(now), self.own.at);
+        let least = (top - 4 * TOLERANCE).max(known.next()).min(top);
+        let words = self.words(now).filter(|it| it.square_through() >= least);
+        let count = words.clone().count();
+        // After a cold start, the first half to hear each other would leave the others only their wall clocks to go by.
+        let is_starting = self.running_since.is_none_or(|since| now < since + GRACE);
+        let needed = if is_starting { self.heard.len() / 2 + 1 } else { self.half() };
+        if least == Time::ZERO || count < needed {
+            return None;
+        }
+        let dates = words.clone().map(|it| it.wall + at.since(it.at) - it.at.since(at));
+        let date = nth_highest(dates, count + 1 - self.half());
+        let millis = (date.nanos() as i128 - at.nanos() as i128 + 500_000).div_euclid(1_000_000);
+        Some(Settled {
+            through: words.clone().map(Word::square_through).min()?,
+            at: words.map(|it| it.at).min()?,
+            calendar: Calendar::from_millis(millis as i64),
+        })
+    }
+
+    /// A replica that has lost time, as in a freeze, sets its stopwatch by a quorum that has been square since.
+    fn make_up_lost_time(&mut self, settled: Settled, bounds: Bounds) {
+        let at = self.own.at;
         let certain = at.min(bounds.earliest + DEBT_MIN);
         self.spare = match bounds.latest {
             Some(_) if self.spare.limit + DEBT_MIN >= certain && self.spare.after < Time::MAX => {
@@ -270,11 +234,6 @@ impl Stopwatch {
         if is_borne_out && self.own.debts().any(|(it, _)| it.after < settled.through) {
             let limit = self.spare.limit;
             self.own.change(Time::ZERO, settled.through, |it| it.max(limit));
-        }
-        for word in self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own]) {
-            if word.repaid_at == state.tables.lives.repaid_at() {
-                word.settle(settled);
-            }
         }
     }
 
@@ -297,7 +256,7 @@ impl Stopwatch {
 
     /// The order time up to which this replica may apply and answer. No life ends by then that a quorum has not timed.
     pub fn gate(&self, now: Now, order: &Order, state: &State) -> Time {
-        if !state.has_lives() || !Rule::LivesAwaitStopwatches.is_kept() {
+        if !state.has_lives() {
             return Time::MAX;
         }
         let allows = |limit: Time, after, through| match self.presumes_lives {
@@ -315,7 +274,8 @@ impl Stopwatch {
                 word.horizon.max(state.first_end(word.horizon, |it| !word.holds(it)).previous());
             by_debts(word).min(allows(fresh, Time::ZERO, Time::MAX)).min(held)
         };
-        let checked = if self.awaits_region() { self.own.at - self.unchecked } else { Time::MAX };
+        let checked =
+            if self.awaits_region() { self.own.at - self.elapsed.unchecked() } else { Time::MAX };
         let own = by_debts(&self.own).min(allows(checked, Time::ZERO, Time::MAX));
         let times = self.heard.iter().flatten().map(by_peer).chain([own]);
         let gate = nth_highest(times, self.quorum(now.mono)).max(self.own.settled.through);
@@ -329,52 +289,15 @@ impl Stopwatch {
 
     /// The repayment that would make a quorum square, if it is time to propose one.
     pub fn repayment(&mut self, now: Duration, state: &State) -> Option<Repayment> {
-        let Some(repayment) = self.owed(now, state) else {
-            self.owed_since = None;
-            return None;
+        let follows = self.own.repaid_at;
+        let is_current = follows == state.tables.lives.repaid_at();
+        let owed = |laggards| {
+            proposer::owed(self.words(now), self.quorum(now), laggards, follows)
+                .filter(|_| is_current)
         };
-        // A write-off moves the date of every expiry. A short put-off is better than a wait.
-        let put_off = repayment.put_off.map_or(0, |it| it.millis);
-        let may_wait = repayment.write_off > put_off
-            || Duration::from_millis(put_off) > GRACE && self.words(now).count() < self.heard.len();
-        let due = *self.owed_since.get_or_insert(now) + GRACE * u32::from(may_wait);
-        (now >= due.max(self.next_proposal)).then(|| {
-            self.next_proposal = now + GRACE;
-            repayment
-        })
-    }
-
-    fn owed(&self, now: Duration, state: &State) -> Option<Repayment> {
-        let (words, quorum, follows) = (self.words(now), self.quorum(now), self.own.repaid_at);
-        if !Rule::LivesAwaitStopwatches.is_kept()
-            || follows != state.tables.lives.repaid_at()
-            || words.clone().all(|it| it.debts().count() == 0)
-        {
-            return None;
-        }
-        let edges =
-            words.clone().flat_map(|it| it.marks.iter().map(|it| it.after).chain([it.horizon]));
-        let edges = Vec::from_iter(std::collections::BTreeSet::from_iter(edges));
-        let mut owed = Repayment { follows, write_off: 0, put_off: None };
-        for &[after, through] in edges.array_windows() {
-            let holders = words.clone().filter(|it| it.horizon >= through);
-            let mut debts = Vec::from_iter(holders.map(|it| it.at.since(it.limit(after))));
-            debts.sort_unstable();
-            let debt = debts.get(quorum - 1).filter(|&&it| it > DEBT_MIN);
-            let millis =
-                debt.map_or(0, |it| it.as_millis() as u64 + 1).saturating_sub(owed.write_off);
-            if after == Time::ZERO {
-                owed.write_off = millis;
-            } else if millis > 0 {
-                let put_off = owed.put_off.get_or_insert(PutOff { after, through, millis });
-                // Lives that are owed far more, or far less, get a repayment of their own.
-                if Duration::from_millis(millis.abs_diff(put_off.millis)) > 2 * GRACE {
-                    break;
-                }
-                (put_off.through, put_off.millis) = (through, millis.max(put_off.millis));
-            }
-        }
-        (owed.write_off > 0 || owed.put_off.is_some()).then_some(owed)
+        let (least, most) = (owed(Laggards::Count), owed(Laggards::LeaveOut));
+        let hears_all = self.words(now).count() == self.heard.len();
+        self.proposer.review(now, least, most, hears_all)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use machine::Rule;
 use machine::state::{Begun, PutOff, Settled, Tables};
 use order::Time;
 use prost::Message;
@@ -9,7 +10,7 @@ use prost::Message;
 /// Expiries are whole milliseconds, so a smaller debt is none.
 pub const DEBT_MIN: Duration = Duration::from_millis(1);
 /// An envelope that comes no later than this after its stamp counts as punctual. Wall clocks that are this close agree.
-pub const TOLERANCE: Duration = Duration::from_millis(25);
+pub const TOLERANCE: Duration = wire::PUNCTUAL_WITHIN;
 const MARKS_MAX: usize = 8;
 
 /// The lives that began after this stamp, and up to the next mark's, have been timed up to the order time `limit`.
@@ -21,6 +22,7 @@ pub struct Mark {
     pub limit: Time,
 }
 
+/// A disk of level 1 may have another message in its place, with the tags 1 and 2.
 #[derive(Clone, PartialEq, Message)]
 pub struct Word {
     #[prost(uint32, tag = "3")]
@@ -72,7 +74,9 @@ impl Word {
 
     /// Those for which order time has passed that this replica has not seen pass.
     pub fn debts(&self) -> impl Iterator<Item = (Mark, Time)> {
-        self.spans().filter(|(mark, _)| mark.limit + DEBT_MIN < self.at)
+        self.spans().filter(|(mark, _)| {
+            mark.limit + DEBT_MIN < self.at && Rule::LivesAwaitStopwatches.is_kept()
+        })
     }
 
     /// The limit of a life that began just after this stamp.
@@ -142,11 +146,9 @@ impl Word {
         let Some(first_hand) = limits.min() else { return };
         let by_wall =
             order::Calendar::from_millis(calendar.millis().saturating_neg()).date(self.wall);
-        let second_hand = self.marks[0].limit.min(if self.at <= by_wall + TOLERANCE {
-            by_wall.max(self.at)
-        } else {
-            by_wall
-        });
+        let by_wall = if self.at <= by_wall + TOLERANCE { by_wall.max(self.at) } else { by_wall };
+        let oldest = if Rule::OutagesCount.is_kept() { self.marks[0].limit } else { Time::ZERO };
+        let second_hand = oldest.min(by_wall);
         self.change(Time::ZERO, through, |_| first_hand.max(second_hand));
         self.change(Time::ZERO, Time::MAX, |it| it.max(through));
     }

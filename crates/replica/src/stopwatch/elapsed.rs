@@ -1,0 +1,109 @@
+//! Measures how much time has surely passed on this machine between two turns.
+//!
+//! That is the monotonic clock, checked by the wall clock over a long turn and by the node's region. Across a restart
+//! there is only the wall clock.
+
+use std::time::Duration;
+
+use clock::Bounds;
+use machine::Rule;
+use order::Time;
+
+/// A longer turn may be a jump, and counts only as far as the wall clock shows it too.
+const TURN_MAX: Duration = Duration::from_millis(50);
+/// The cluster's clock may be trimmed to run so much faster than the monotonic one.
+const TRIM_ONE_IN: u32 = 5000;
+/// Wider bounds do not show that a clock is in step with its region's.
+const BOUNDS_WIDTH_MAX: Duration = Duration::from_secs(2);
+
+/// The time that a turn has added, and the time that earlier turns turn out to have made up.
+pub struct Lap {
+    pub gain: Duration,
+    pub loss: Duration,
+}
+
+#[derive(Default)]
+pub struct Elapsed {
+    /// The last reading of the machine's monotonic and wall clocks.
+    reading: (Duration, Time),
+    /// Those clocks as of the last turn. The wall clock is zero until it has been read.
+    mono: Duration,
+    wall: Time,
+    /// The wall clock as the last process left it.
+    stopped: Time,
+    /// The time that the region has yet to bear out.
+    unchecked: Duration,
+    is_ahead_of_region: Option<bool>,
+}
+
+impl Elapsed {
+    pub fn since(stopped: Time) -> Elapsed {
+        Elapsed { wall: stopped, stopped, ..Elapsed::default() }
+    }
+
+    pub fn set_clocks(&mut self, mono: Duration, wall: Time) {
+        self.reading = (mono, wall);
+    }
+
+    pub fn set_ahead_of_region(&mut self, is_ahead: Option<bool>) {
+        self.is_ahead_of_region = is_ahead;
+    }
+
+    /// The monotonic and wall clocks, as of the last turn.
+    pub fn clocks(&self) -> (Duration, Time) {
+        (self.mono, self.wall)
+    }
+
+    pub fn unchecked(&self) -> Duration {
+        self.unchecked
+    }
+
+    /// Until the replica has started, this goes by the wall clock alone.
+    pub fn lap(&mut self, now: Duration, bounds: Bounds, is_started: bool) -> Lap {
+        let by_mono = now.saturating_sub(self.mono);
+        self.mono += by_mono;
+        let wall = self.reading.1 + self.mono.saturating_sub(self.reading.0);
+        let wall = if is_started { wall } else { wall.max(self.stopped) };
+        let last = Some(std::mem::replace(&mut self.wall, wall)).filter(|&it| it != Time::ZERO);
+        let last = last.unwrap_or(wall);
+        if !is_started {
+            return Lap { gain: wall.since(last), loss: last.since(wall) };
+        }
+        let turn = by_mono.min(wall.since(last).max(TURN_MAX));
+        let gain = turn + turn.min(TURN_MAX) / TRIM_ONE_IN;
+        Lap { gain, loss: self.check_by_region(gain, bounds) }
+    }
+
+    /// Fast replicas may be half of a shard, and a minority of the nodes. So if one turns out to be ahead of its region, it
+    /// takes back the time since its bounds were last narrow.
+    fn check_by_region(&mut self, turn: Duration, bounds: Bounds) -> Duration {
+        let is_narrow =
+            bounds.latest.is_some_and(|it| it.since(bounds.earliest) <= BOUNDS_WIDTH_MAX);
+        self.unchecked += turn;
+        match self.is_ahead_of_region {
+            _ if !Rule::RegionsCheckTheirLanes.is_kept() => self.unchecked = Duration::ZERO,
+            Some(true) => return std::mem::take(&mut self.unchecked),
+            _ if is_narrow => self.unchecked = Duration::ZERO,
+            // That says nothing of earlier turns, since either clock may have been set to the other.
+            Some(false) => self.unchecked -= turn.min(TURN_MAX),
+            None => {}
+        }
+        Duration::ZERO
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_turn_counts_only_as_far_as_both_clocks_show_it() {
+        let start = Time::from_nanos(1 << 60);
+        for (mono, wall, counted) in [(60, 60, 60), (60, 0, 0), (0, 60, 0), (60, 20, 20)] {
+            let (mut elapsed, mono) = (Elapsed::since(start), Duration::from_secs(mono));
+            elapsed.set_clocks(mono, start + Duration::from_secs(wall));
+            let bounds = Bounds { earliest: start, latest: Some(start) };
+            assert_eq!(elapsed.lap(mono, bounds, true).gain.as_secs(), counted);
+        }
+    }
+}
