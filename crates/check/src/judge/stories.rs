@@ -14,10 +14,10 @@ use crate::record::{
 /// without one the first such flush would excuse every later loss.
 const DOUBT_LIMIT: Micros = 20 * SECOND;
 
-/// A life can be longer by a nudge of the clocks, and by the hand-over too if its slot then moves. That is an open case of bug 17.
+/// A life can be longer by a nudge of the clocks, and by the hand-over too if its slot then moves.
 const LONGEST_NUDGE: Micros = 500 * MILLISECOND;
 
-/// A life can be this much longer for a leap of order time, by docs/lives.md.
+/// A life can be this much longer for a leap of order time.
 const LONGEST_LEAP: Micros = 2 * SECOND;
 
 /// One command of a story.

@@ -152,6 +152,14 @@ impl Stopwatch {
             (self.own.repaid_at, self.own.settled) = (tables.lives.repaid_at(), tables.settled());
             self.proposer = Proposer::default();
         }
+        // A shard with no lives ignores repayments, so a debt that outlasted its lives would never be repaid.
+        if !state.has_lives() {
+            let applied = tables.stamp.max(Time::ZERO + STAMP_LEAD_MAX);
+            for word in self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own]) {
+                let at = word.at;
+                word.change(Time::ZERO, applied, |it| if it + DEBT_MIN < at { at } else { it });
+            }
+        }
     }
 
     /// The words of this replica and of the peers that it hears, if they have had the same repayments.
@@ -181,10 +189,6 @@ impl Stopwatch {
         let (mut settled, at) = (self.own.settled, self.own.at);
         if self.own.repaid_at == state.tables.lives.repaid_at() {
             settled.raise(state.tables.settled());
-            if !state.has_lives() {
-                let applied = state.tables.stamp.max(Time::ZERO + STAMP_LEAD_MAX);
-                self.own.change(Time::ZERO, applied, |it| if it + DEBT_MIN < at { at } else { it });
-            }
         }
         self.words(now).for_each(|it| settled.raise(it.settled));
         self.running_since.get_or_insert(now);
@@ -261,7 +265,7 @@ impl Stopwatch {
         }
         let allows = |limit: Time, after, through| match self.presumes_lives {
             true => limit.max(after),
-            false => limit.max(state.first_end(after, |it| it.stamp <= through).previous()),
+            false => limit.max(state.first_end(after, limit, |it| it.stamp <= through).previous()),
         };
         let by_debts = |word: &Word| {
             let limits =
@@ -270,8 +274,9 @@ impl Stopwatch {
         };
         let by_peer = |(_, word): &(Duration, Word)| {
             let fresh = word.at + order.allowance(now, word.lane as usize);
-            let held =
-                word.horizon.max(state.first_end(word.horizon, |it| !word.holds(it)).previous());
+            let held = word
+                .horizon
+                .max(state.first_end(word.horizon, Time::ZERO, |it| !word.holds(it)).previous());
             by_debts(word).min(allows(fresh, Time::ZERO, Time::MAX)).min(held)
         };
         let checked =

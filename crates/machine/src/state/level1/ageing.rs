@@ -565,10 +565,7 @@ impl State {
     /// Comes after an envelope's batches. It has an `author` if it has any.
     pub(in crate::state) fn note_unvouched(&mut self, author: Option<usize>, effects: &Effects) {
         let Some(lane) = author.and_then(|it| self.tables.grants.lanes.get_mut(it)) else { return };
-        let counted = effects.lives.iter().filter(|it| it.inherited_from.is_none());
-        let mut expiries = Vec::from_iter(counted.map(|it| it.expiry));
-        expiries.sort_unstable();
-        expiries.dedup();
+        let expiries = crate::state::lives::expiries_of(&effects.lives);
         lane.unvouched.note(self.tables.stamp, &expiries);
     }
 }
