@@ -184,9 +184,15 @@ impl Stopwatch {
         nth_highest(self.words(now).map(Word::square_through), self.quorum(now))
     }
 
+    /// The lives that began after this stamp may be about to be put off, since some replica has a debt.
+    pub fn in_doubt_after(&self, now: Duration) -> Time {
+        let has_debt = self.words(now).flat_map(Word::debts).next().is_some();
+        if has_debt { self.square_through(now).max(self.own.settled.through) } else { Time::MAX }
+    }
+
     /// Takes the furthest that the log, a peer or the words at hand have settled.
     fn settle(&mut self, now: Duration, bounds: Bounds, state: &State) {
-        let (mut settled, at) = (self.own.settled, self.own.at);
+        let mut settled = self.own.settled;
         if self.own.repaid_at == state.tables.lives.repaid_at() {
             settled.raise(state.tables.settled());
         }
