@@ -116,6 +116,9 @@ impl Word {
                 a.0.limit.abs_diff(b.0.limit).as_nanos() * width.as_nanos()
             };
             let costs = self.spans().zip(self.spans().skip(1)).map(cost).enumerate();
+            // If the first debt spread to earlier lives, that could undo each repayment of them, and nothing would settle.
+            let first_debt = self.marks.iter().position(|it| it.limit + DEBT_MIN < self.at);
+            let costs = costs.filter(|&(index, _)| Some(index + 1) != first_debt);
             let (index, _) = costs.min_by_key(|it| it.1).expect("there are several");
             let later = self.marks.remove(index + 1);
             self.marks[index].limit = self.marks[index].limit.min(later.limit);
@@ -151,5 +154,24 @@ impl Word {
         let second_hand = oldest.min(by_wall);
         self.change(Time::ZERO, through, |_| first_hand.max(second_hand));
         self.change(Time::ZERO, Time::MAX, |it| it.max(through));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Cluster seed 39300009: the same put-off was logged at every commit, and the shard took no more writes.
+    #[test]
+    fn a_word_with_no_room_for_a_mark_keeps_the_repayment_of_its_oldest_debt() {
+        let time = |millis| Time::ZERO + Duration::from_millis(millis);
+        let limits = [20_000, 19_900, 10_000, 20_000, 10_000, 20_000, 10_000, 20_000];
+        let mark =
+            |(second, limit): (u64, u64)| Mark { after: time(1000 * second), limit: time(limit) };
+        let marks = Vec::from_iter((0..).zip(limits).map(mark));
+        assert_eq!(marks.len(), MARKS_MAX);
+        let mut word = Word { at: time(20_000), horizon: time(20_000), marks, ..Word::default() };
+        word.change(time(1000), time(1200), |_| time(20_000));
+        assert_eq!((word.square_through(), word.marks.len()), (time(1200), MARKS_MAX));
     }
 }
