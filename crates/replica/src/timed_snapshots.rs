@@ -35,7 +35,7 @@ impl TimedSnapshots {
         let is_settled = |held: &mut Held| {
             let Snapshot { keyspace, tables, .. } = &mut held.snapshot;
             if std::mem::replace(&mut held.repaid_at, lives.repaid_at()) < lives.repaid_at() {
-                tables.repay(keyspace, lives.last_repayment());
+                tables.repay(keyspace, lives.last_repayment().clone());
             }
             tables.stamp <= state.tables.settled().through
                 || !state.has_lives()

@@ -131,6 +131,7 @@ impl Stopwatch {
                 {
                     self.own.change(time.previous(), time + STAMP_LEAD_MAX, |it| it.min(time));
                 }
+                self.own.compact();
             }
         }
     }
@@ -250,6 +251,7 @@ impl Stopwatch {
     /// Tells the peers and the disk. Call it when the turn's envelopes have been appended, and before anything is sent or written.
     pub fn publish(&mut self, order: &mut Order, has_lives: bool) {
         self.mark_arrivals(order);
+        self.own.compact();
         self.own.set_held(&self.seen);
         let (own, saved) = (&self.own, &self.saved);
         let by_disk = |after| saved.limit(after) + own.wall.since(saved.wall);
@@ -273,11 +275,13 @@ impl Stopwatch {
             true => limit.max(after),
             false => limit.max(state.first_end(after, limit, |it| it.stamp <= through).previous()),
         };
-        let by_debts = |word: &Word| {
-            let limits =
-                word.debts().map(|(mark, through)| allows(mark.limit, mark.after, through));
-            limits.fold(Time::MAX, Time::min)
+        let by_debt = |(Mark { after, limit }, through): (Mark, Time)| {
+            // One mark may stand for several envelopes, which will all be put off by its debt. None is applied sooner
+            // than that after its stamp, or a life would outlast its length as counted from its reply.
+            let is_pending = after != Time::ZERO && limit + DEBT_MIN < through;
+            if is_pending { limit.max(after) } else { allows(limit, after, through) }
         };
+        let by_debts = |word: &Word| word.debts().map(by_debt).fold(Time::MAX, Time::min);
         let by_peer = |(_, word): &(Duration, Word)| {
             let fresh = word.at + order.allowance(now, word.lane as usize);
             let held = word

@@ -10,9 +10,6 @@ use order::Time;
 use super::word::{DEBT_MIN, Word};
 use super::{GRACE, WORD_LIFE};
 
-/// Lives whose debts differ by more than this get a repayment each.
-const SPREAD_MAX: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub struct Proposer {
     owed_since: Option<Duration>,
@@ -36,7 +33,7 @@ impl Proposer {
         let since = *self.owed_since.get_or_insert(now);
         let repayment = if now < since + WORD_LIFE { least } else { most }?;
         // A write-off moves the date of every expiry. A short put-off is better than a wait.
-        let put_off = repayment.put_off.map_or(0, |it| it.millis);
+        let put_off = repayment.put_offs.iter().map(|it| it.millis).max().unwrap_or(0);
         let may_wait =
             repayment.write_off > put_off || Duration::from_millis(put_off) > GRACE && !hears_all;
         let due = since + GRACE * u32::from(may_wait);
@@ -64,7 +61,7 @@ pub fn owed<'a>(
     words.clone().flat_map(Word::debts).next()?;
     let edges = words.clone().flat_map(|it| it.marks.iter().map(|it| it.after).chain([it.horizon]));
     let edges = Vec::from_iter(BTreeSet::from_iter(edges));
-    let mut owed = Repayment { follows, write_off: 0, put_off: None };
+    let mut owed = Repayment { follows, write_off: 0, put_offs: Vec::new() };
     for &[after, through] in edges.array_windows() {
         if words.clone().filter(|it| it.horizon >= through).count() < quorum {
             break;
@@ -78,14 +75,15 @@ pub fn owed<'a>(
         if after == Time::ZERO {
             owed.write_off = millis;
         } else if millis > 0 {
-            let put_off = owed.put_off.get_or_insert(PutOff { after, through, millis });
-            if Duration::from_millis(millis.abs_diff(put_off.millis)) > SPREAD_MAX {
-                break;
+            match owed.put_offs.last_mut() {
+                Some(last) if (last.through, last.millis) == (after, millis) => {
+                    last.through = through
+                }
+                _ => owed.put_offs.push(PutOff { after, through, millis }),
             }
-            (put_off.through, put_off.millis) = (through, millis.max(put_off.millis));
         }
     }
-    (owed.write_off > 0 || owed.put_off.is_some()).then_some(owed)
+    (owed.write_off > 0 || !owed.put_offs.is_empty()).then_some(owed)
 }
 
 #[cfg(test)]
@@ -107,8 +105,8 @@ mod tests {
         let (words, mut proposer) = ([square, late, laggard], Proposer::default());
         let [least, most] =
             [Laggards::Count, Laggards::LeaveOut].map(|it| owed(words.iter(), 2, it, Time::ZERO));
-        assert_eq!(proposer.review(Duration::ZERO, least, most, true), None);
-        let put_off = proposer.review(WORD_LIFE, least, most, true).unwrap().put_off;
-        assert_eq!(put_off, Some(PutOff { after: second(2), through: second(3), millis: 6001 }));
+        assert_eq!(proposer.review(Duration::ZERO, least.clone(), most.clone(), true), None);
+        let put_offs = proposer.review(WORD_LIFE, least, most, true).unwrap().put_offs;
+        assert_eq!(put_offs, [PutOff { after: second(2), through: second(3), millis: 6001 }]);
     }
 }

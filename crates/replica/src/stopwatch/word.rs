@@ -11,7 +11,7 @@ use prost::Message;
 pub const DEBT_MIN: Duration = Duration::from_millis(1);
 /// An envelope that comes no later than this after its stamp counts as punctual. Wall clocks that are this close agree.
 pub const TOLERANCE: Duration = wire::PUNCTUAL_WITHIN;
-const MARKS_MAX: usize = 8;
+const MARKS_MAX: usize = 16;
 
 /// The lives that began after this stamp, and up to the next mark's, have been timed up to the order time `limit`.
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -107,7 +107,11 @@ impl Word {
             mark.limit = change(mark.limit);
         }
         self.marks.dedup_by_key(|it| it.limit);
-        // A lower limit is always safe, so two marks become one where that costs the fewest lives the least.
+    }
+
+    /// Bounds the marks. A lower limit is always safe, so two become one where that costs the fewest lives the least.
+    /// The first debt never spreads to earlier lives, or a repayment's credit could be undone for ever.
+    pub fn compact(&mut self) {
         while self.marks.len() > MARKS_MAX {
             let cost = |(a, b): ((Mark, Time), (Mark, Time))| {
                 let (higher, end) = if a.0.limit > b.0.limit { a } else { b };
@@ -116,9 +120,8 @@ impl Word {
                 a.0.limit.abs_diff(b.0.limit).as_nanos() * width.as_nanos()
             };
             let costs = self.spans().zip(self.spans().skip(1)).map(cost).enumerate();
-            // If the first debt spread to earlier lives, that could undo each repayment of them, and nothing would settle.
-            let first_debt = self.marks.iter().position(|it| it.limit + DEBT_MIN < self.at);
-            let costs = costs.filter(|&(index, _)| Some(index + 1) != first_debt);
+            let first_debt = self.debts().next().map(|it| it.0);
+            let costs = costs.filter(|&(index, _)| Some(self.marks[index + 1]) != first_debt);
             let (index, _) = costs.min_by_key(|it| it.1).expect("there are several");
             let later = self.marks.remove(index + 1);
             self.marks[index].limit = self.marks[index].limit.min(later.limit);
@@ -131,7 +134,7 @@ impl Word {
         if self.repaid_at == repayment.follows && self.repaid_at < stamp {
             let (after, millis) = (Time::ZERO, repayment.write_off);
             let all = PutOff { after, through: stamp.previous(), millis };
-            for it in repayment.put_off.iter().chain([&all]) {
+            for it in repayment.put_offs.iter().chain([&all]) {
                 let (length, most) = (Duration::from_millis(it.millis), self.at + TOLERANCE);
                 self.change(it.after, it.through, |limit| (limit + length).min(most).max(limit));
             }
@@ -161,17 +164,16 @@ impl Word {
 mod tests {
     use super::*;
 
-    /// Cluster seed 39300009: the same put-off was logged at every commit, and the shard took no more writes.
+    /// Otherwise the same put-off is logged at every commit, and the shard takes no more writes.
     #[test]
-    fn a_word_with_no_room_for_a_mark_keeps_the_repayment_of_its_oldest_debt() {
-        let time = |millis| Time::ZERO + Duration::from_millis(millis);
-        let limits = [20_000, 19_900, 10_000, 20_000, 10_000, 20_000, 10_000, 20_000];
-        let mark =
-            |(second, limit): (u64, u64)| Mark { after: time(1000 * second), limit: time(limit) };
-        let marks = Vec::from_iter((0..).zip(limits).map(mark));
-        assert_eq!(marks.len(), MARKS_MAX);
-        let mut word = Word { at: time(20_000), horizon: time(20_000), marks, ..Word::default() };
-        word.change(time(1000), time(1200), |_| time(20_000));
-        assert_eq!((word.square_through(), word.marks.len()), (time(1200), MARKS_MAX));
+    fn compacting_never_takes_back_what_has_been_repaid() {
+        let second = |count: usize| Time::ZERO + Duration::from_secs(count as u64);
+        let (at, repaid) = (second(1000), second(1) + Duration::from_nanos(10));
+        let marks = vec![Mark { after: Time::ZERO, limit: at + TOLERANCE }];
+        let mut word = Word { at, horizon: at, marks, ..Word::default() };
+        (1..MARKS_MAX).for_each(|it| word.change(second(it), Time::MAX, |_| second(100 + it)));
+        word.change(second(1), repaid, |_| at);
+        word.compact();
+        assert_eq!((word.marks.len(), word.square_through()), (MARKS_MAX, repaid));
     }
 }

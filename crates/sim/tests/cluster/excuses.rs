@@ -241,11 +241,11 @@ fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
     let delay = Delay { after, through: after, lives: Vec::new(), millis: 3500 };
-    ages.values_mut().last().unwrap().delay = Some(delay);
+    ages.values_mut().last().unwrap().delays = vec![delay];
     assert!(flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
     assert!(!flawed.is_excused_by(&[Clock(0)], began - millis(3500)));
     assert!(!flawed.is_excused_by(&[], began));
-    flawed.history.ages[0].values_mut().last().unwrap().delay.as_mut().unwrap().millis = 4100;
+    flawed.history.ages[0].values_mut().last().unwrap().delays[0].millis = 4100;
     assert!(!flawed.is_excused_by(&[Clock(0)], began + millis(2000)));
 }
 
@@ -255,7 +255,7 @@ fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     let ages = &mut flawed.history.ages[0];
     let after = *ages.keys().next().unwrap();
     let delay = Delay { after, through: after, lives: Vec::new(), millis: 5000 };
-    ages.values_mut().last().unwrap().delay = Some(delay);
+    ages.values_mut().last().unwrap().delays = vec![delay];
     let mut is_excused = |shard, closed, opened| {
         let closure = (began + millis(closed), began + millis(opened));
         flawed.history.closures = [((shard, 0), vec![closure])].into();
@@ -268,7 +268,7 @@ fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     flawed.history.closures =
         [((0, 0), vec![(began + millis(1000), began + millis(10_000))])].into();
     for (by, is_excused) in [(6900, true), (7100, false)] {
-        flawed.history.ages[0].values_mut().last().unwrap().delay.as_mut().unwrap().millis = by;
+        flawed.history.ages[0].values_mut().last().unwrap().delays[0].millis = by;
         assert_eq!(flawed.is_excused_by(&[Away(0)], began + millis(2000)), is_excused);
     }
 }
@@ -286,7 +286,7 @@ fn a_life_is_put_off_by_a_fault_as_most_clocks_have_counted_it_and_by_no_more() 
             aged.overstated = millis(if has_gained { 25_000 } else { 0 });
         }
         let delay = Delay { after, through: after, lives: Vec::new(), millis: by };
-        ages.values_mut().last().unwrap().delay = Some(delay);
+        ages.values_mut().last().unwrap().delays = vec![delay];
         flawed.is_excused_by(&[Clock(0)], began + millis(2000))
     };
     assert!(is_excused(0, 1500, 28_900));
