@@ -48,3 +48,26 @@ a `SET` with a push in another shard.
 
 - The first start of each node is recorded as a fault at the time zero. With 8 s of settling, that left most of each run unjudged, and the old code passed 11 of 20 seeds. Only the run on the old code showed it.
 - We expected that the cache would be needed to show the old fault. The limits alone did, with the few TTLs that seeds already had.
+
+## What the first sweeps found
+
+The goal was 2,000 new default seeds. One costs about 11 s of CPU, and the machine was overloaded, so far fewer ran.
+
+At `e39c23e6`, seeds from 39300000 ran in twenty batches of twenty, and were stopped early. The six finished batches had 116 passes in 120. All twenty had 17 failures.
+At `4cdd1138`, 54 of the 55 seeds from 39400000 that finished passed.
+
+| Seeds | Promise | Cause |
+|---|---|---|
+| 39400001 | `exactly once` | **A wrong answer.** A `WB.ONCE` pop was listed when its connection broke. A repeat did not take those entries over, and still got the items after one had been requeued. |
+| 39300009 | `no errors` | **A shard took no more writes.** A word that was full of marks merged each repayment away, so the same put-off was logged at every commit. Fixed in `4cdd1138`. |
+| 39300042, 113, 153, 160, 261, 288, 300, 356 | `expiry` | Lives ended late, were put off, or had their dates moved by 60 ms. None ended early. The expiry has had four fixes since, and these were not run again. |
+| 39300062, 064, 172 | `answer time` | An error came after 1.65 s. As a connection closes, its last reply waits 250 ms for another look at an earlier pop. |
+| 39300087 | `answer time` | Also 1.65 s. Not traced. |
+| 39300296 | `holding` | A held `WB.ONCE` was refused just after its node's monotonic clock jumped by a day. |
+| 39300363 | `history` | `waybill lost` did not name a dropped job, in a run that removes shards. Not traced. |
+| 39300243 | `no errors` | The simulated operator upgraded a shard that had not started. Fixed since. |
+| 39300392 | `calm answer time` | A `WB.ONCE` in a streamed pipeline took three commits, which is 6 ms over. Not traced. |
+
+An earlier sweep found one gap in the judge, which the excuse for tiny outboxes had hidden: a restarting replica of three also needs its peers' disks (39100130).
+
+In a scene, a region that was cut off or killed for 5 s has its first writes answered about 0.5 s after its return. So the 2 to 3 s that the trials showed on real processes did not appear in the simulator, and was not traced.
