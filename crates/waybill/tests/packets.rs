@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::net::UdpSocket;
 
-use crate::common::watching::{await_status, draw_page, get, metric};
+use crate::common::watching::{await_status, draw_page, get, metric, status};
 use crate::common::{TestCluster, call, eventually};
 use lab::local::{Impairment, REGIONS};
 use resp::Reply;
@@ -194,7 +194,15 @@ fn a_node_that_is_set_to_tcp_works_beside_those_on_quic() {
     cluster.start("ap").unwrap();
     cluster.wait_ready("ap").unwrap();
     pass_values_around(&cluster);
-    await_status(&cluster, 0, &["HEALTHY"]);
+    // The other three nodes share the file, and have yet to take up its new setting.
+    eventually("no finding but that", || {
+        let screen = status(&cluster, &[]).1;
+        let findings =
+            Vec::from_iter(screen.lines().skip(1).filter(|it| it.starts_with("WARNING")));
+        (screen.starts_with("WARNING")
+            && findings == ["WARNING   Settings await a restart on 3 nodes"])
+        .then_some(())
+    });
     let is_on_quic = |(from, to)| of_link(&cluster, "peer_on_quic", from, to);
     assert_eq!([("ap", "eu"), ("eu", "ap")].map(is_on_quic), [0.0; 2]);
     eventually("QUIC elsewhere", || (is_on_quic(("eu", "us-east")) == 1.0).then_some(()));
