@@ -12,3 +12,8 @@ mod ordering;
 mod replacing;
 mod scripts;
 mod stragglers;
+
+/// How many threads a long sweep takes. Other tests run beside it, so it leaves them most cores.
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() / 4).max(2)
+}

@@ -176,21 +176,18 @@ fn a_pop_behind_pushes_that_commit_slowly_is_refused() {
     }
 }
 
-/// This was the last case of the test above, and held until foundings took one more round trip.
 #[test]
-#[should_panic(expected = "bug 54")]
-fn known_bug_54_small_jobs_at_every_gateway_are_not_stranded() {
+fn small_jobs_at_every_gateway_are_not_stranded() {
     let (done, stranded) = run_pipelines(120_000, 400, 1000, 4);
     assert!(done > 0);
-    assert_eq!(stranded, 0, "bug 54: jobs are listed");
+    assert_eq!(stranded, 0, "jobs are listed");
 }
 
 #[test]
-#[should_panic(expected = "bug 54")]
-fn known_bug_54_small_jobs_at_every_gateway_are_not_stranded_whenever_they_begin() {
+fn small_jobs_at_every_gateway_are_not_stranded_whenever_they_begin() {
     for delay in (10..=200).step_by(10) {
         let (_, stranded) = run_pipelines_after(delay, 120_000, 400, 1000, 4);
-        assert_eq!(stranded, 0, "bug 54: jobs are listed if the load begins {delay} ms later");
+        assert_eq!(stranded, 0, "jobs are listed if the load begins {delay} ms later");
     }
 }
 

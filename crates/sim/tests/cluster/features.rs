@@ -25,7 +25,9 @@ fn default_seeds_exercise_every_feature_and_break_no_promise() {
         let drawn = Features::draw(seed);
         adversary::run_with(seed, None, false, drawn).map(|(_, exercised)| (drawn, exercised))
     };
-    if let Err((seed, violation)) = sweep(0..40, 2, run, |it| coverage.add(it.0, it.1)) {
+    if let Err((seed, violation)) =
+        sweep(0..40, crate::threads(), run, |it| coverage.add(it.0, it.1))
+    {
         panic!("seed {seed} ({:?}) breaks {violation}", Features::draw(seed));
     }
     assert_eq!(coverage.missed(), [], "\n{coverage}");
@@ -85,6 +87,7 @@ fn seeds_that_once_failed_pass() {
         Ok::<_, ()>(violation.map(|it| format!("{seed} ({weather:?}, {features:?}) breaks {it}")))
     };
     let mut failures = Vec::new();
-    sweep(0..seeds.len() as u64, 2, run, |failure| failures.extend(failure)).unwrap();
+    sweep(0..seeds.len() as u64, crate::threads(), run, |failure| failures.extend(failure))
+        .unwrap();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

@@ -10,7 +10,7 @@ use waybill_sim::system::{Feature, Features, Plan};
 fn run(seeds: Range<u64>, weather: Weather) -> Tally {
     let mut total = Tally::default();
     let run = |seed| adversary::run(seed, Some(weather), false);
-    if let Err((seed, violation)) = sweep(seeds, 2, run, |tally| total += tally) {
+    if let Err((seed, violation)) = sweep(seeds, crate::threads(), run, |tally| total += tally) {
         panic!("{weather:?} seed {seed} breaks {violation}");
     }
     total
@@ -56,7 +56,7 @@ fn storms_break_no_promise() {
 #[test]
 fn cluster_clients_with_old_maps_are_served_in_any_weather() {
     let run = |seed| adversary::run_altered(seed, None, false, Plan::favour_redirects);
-    if let Err((seed, violation)) = sweep(0..20, 2, run, drop) {
+    if let Err((seed, violation)) = sweep(0..20, crate::threads(), run, drop) {
         panic!("with --redirects, seed {seed} breaks {violation}");
     }
 }
@@ -66,7 +66,7 @@ fn storms_break_no_promise_in_another_database() {
     let mut total = Tally::default();
     let run =
         |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::use_a_database);
-    if let Err((seed, violation)) = sweep(0..12, 2, run, |tally| total += tally) {
+    if let Err((seed, violation)) = sweep(0..12, crate::threads(), run, |tally| total += tally) {
         panic!("with --database --weather stormy, seed {seed} breaks {violation}");
     }
     assert!(![total.woken, total.repeats, total.unclaimed].contains(&0), "{total:?}");
@@ -77,7 +77,7 @@ fn writes_from_scripts_keep_every_promise_in_storms() {
     let mut total = Tally::default();
     let add = |plan: &mut Plan| Features::from([Feature::Scripts, Feature::Sets]).add_to(plan);
     let run = |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, add);
-    if let Err((seed, violation)) = sweep(0..12, 2, run, |tally| total += tally) {
+    if let Err((seed, violation)) = sweep(0..12, crate::threads(), run, |tally| total += tally) {
         panic!("with --scripts --weather stormy, seed {seed} breaks {violation}");
     }
     assert!(total.woken > 0 && total.unclaimed > 0, "{total:?}");
@@ -87,7 +87,7 @@ fn writes_from_scripts_keep_every_promise_in_storms() {
 fn members_are_popped_once_and_accounted_for_in_storms() {
     let mut total = Tally::default();
     let run = |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::add_sets);
-    if let Err((seed, violation)) = sweep(0..12, 2, run, |tally| total += tally) {
+    if let Err((seed, violation)) = sweep(0..12, crate::threads(), run, |tally| total += tally) {
         panic!("with --sets, seed {seed} breaks {violation}");
     }
     assert!(total.woken > 0 && total.unclaimed > 0, "{total:?}");
@@ -96,7 +96,7 @@ fn members_are_popped_once_and_accounted_for_in_storms() {
 #[test]
 fn a_calm_cluster_answers_everything_when_writes_go_in_fragments() {
     let run = |seed| adversary::run_altered(seed, Some(Weather::Calm), false, Plan::shrink_uploads);
-    if let Err((seed, violation)) = sweep(0..10, 2, run, drop) {
+    if let Err((seed, violation)) = sweep(0..10, crate::threads(), run, drop) {
         panic!("with --uploads --weather calm, seed {seed} breaks {violation}");
     }
 }
@@ -106,7 +106,7 @@ fn storms_break_no_promise_when_writes_go_in_fragments() {
     let mut total = Tally::default();
     let run =
         |seed| adversary::run_altered(seed, Some(Weather::Stormy), false, Plan::shrink_uploads);
-    if let Err((seed, violation)) = sweep(0..20, 2, run, |tally| total += tally) {
+    if let Err((seed, violation)) = sweep(0..20, crate::threads(), run, |tally| total += tally) {
         panic!("with --uploads --weather stormy, seed {seed} breaks {violation}");
     }
     assert!(![total.woken, total.repeats, total.unknown].contains(&0), "{total:?}");
