@@ -23,6 +23,7 @@ pub mod large_write;
 pub mod late_takes;
 pub mod late_write;
 pub mod lives;
+mod long_requests;
 mod lost_jobs;
 mod moves;
 pub mod old_disks;

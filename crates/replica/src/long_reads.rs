@@ -1,0 +1,118 @@
+//! Reads that need more than the usual limit on work. They run on a snapshot, on another thread.
+//!
+//! On the replica's own thread such a read would stop its heartbeats. Its peers would close its lane,
+//! and its gateway would take the read to the next replica, to the same effect.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::Database;
+use keyspace::Reading;
+use keyspace::errors::is_too_costly;
+use level::Limits;
+use order::Time;
+use resp::{Protocol, Reply};
+use wire::Op;
+
+use crate::state::{CostlyCounts, Ration, State};
+
+/// A read with all that it needs. See [`crate::Replica::poll_long_read`].
+pub struct LongRead {
+    pub(crate) snapshot: State,
+    pub(crate) at: (Database, Time),
+    pub(crate) op: Op,
+    pub(crate) protocol: Protocol,
+    pub(crate) salt: u64,
+    pub(crate) most_work: usize,
+}
+
+pub struct LongAnswer {
+    /// Its reply is nil in place of a large one, which takes as long to free as to encode.
+    pub(crate) reading: Reading,
+    pub(crate) encoded: Bytes,
+}
+
+impl LongRead {
+    pub fn run(self) -> LongAnswer {
+        let mut reading = self.snapshot.read_long(self.at, &self.op, self.salt, self.most_work);
+        let mut encoded = Vec::new();
+        reading.reply.encode(self.protocol, &mut encoded);
+        if !matches!(reading.reply, Reply::Error(_) | Reply::NilArray) {
+            reading.reply = Reply::Nil;
+        }
+        LongAnswer { reading, encoded: encoded.into() }
+    }
+}
+
+impl LongAnswer {
+    /// How long the meter says that the read took.
+    pub fn work(&self) -> Duration {
+        Duration::from_nanos(self.reading.work as u64)
+    }
+}
+
+/// Lets one long read run at a time. The caller keeps an `R` for the one that runs, and a `W` for each that waits.
+pub(crate) struct LongReads<R, W> {
+    unpolled: Option<Box<LongRead>>,
+    running: Option<R>,
+    waiting: VecDeque<W>,
+    /// Reads are outside the log, so each replica rations its own.
+    ration: Ration,
+    counts: CostlyCounts,
+}
+
+impl<R, W> Default for LongReads<R, W> {
+    fn default() -> Self {
+        let (waiting, ration, counts) = Default::default();
+        LongReads { unpolled: None, running: None, waiting, ration, counts }
+    }
+}
+
+impl<R, W> LongReads<R, W> {
+    /// Whether long reads have yet to use up their share of the time. If not, this counts one as put off.
+    pub fn admit(&mut self, now: Duration, most_work: usize, limits: Limits) -> bool {
+        let is_allowed = self.ration.allows(Time::ZERO + now, most_work, limits);
+        self.counts.put_off += u64::from(!is_allowed);
+        is_allowed
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn enqueue(&mut self, waiting: W) {
+        self.waiting.push_back(waiting);
+    }
+
+    /// The oldest read that waits, unless another is running.
+    pub fn dequeue(&mut self) -> Option<W> {
+        self.waiting.pop_front_if(|_| self.running.is_none())
+    }
+
+    pub fn begin(&mut self, read: LongRead, running: R) {
+        assert!(self.running.replace(running).is_none(), "one long read runs at a time");
+        self.unpolled = Some(Box::new(read));
+    }
+
+    pub fn poll(&mut self) -> Option<Box<LongRead>> {
+        self.unpolled.take()
+    }
+
+    pub fn finish(&mut self, now: Duration, answer: Option<&LongAnswer>, limits: Limits) -> R {
+        if let Some(LongAnswer { reading, .. }) = answer {
+            self.counts.long +=
+                u64::from(self.ration.spend(Time::ZERO + now, reading.work, limits));
+            self.counts.refused += u64::from(is_too_costly(&reading.reply));
+        }
+        self.running.take().expect("a long read was polled")
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len() + usize::from(self.is_busy())
+    }
+
+    pub fn counts(&self) -> CostlyCounts {
+        self.counts
+    }
+}
