@@ -45,6 +45,8 @@ impl<S: Read + Write> Connection<S> {
             }
             match self.stream.read(&mut buffer) {
                 Ok(read @ 1..) => self.input.extend_from_slice(&buffer[..read]),
+                // A socket with a timeout is never read again by the kernel after a signal, even an ignored one.
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
                 other => panic!("no reply: {other:?}"),
             }
         }
