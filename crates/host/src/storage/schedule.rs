@@ -5,6 +5,9 @@
 //! short and large shards' checkpoints rare. Half the log's limit forces one regardless:
 //! the other half is room for what arrives while it is being written.
 //!
+//! A short log can still take long to replay, since a restart runs its scripts again. So a checkpoint
+//! is also due once that would take longer than writing one.
+//!
 //! A checkpoint must restate every envelope that is not yet applied, so none is taken while much of
 //! the log is still being replayed: it would copy that log, on disk and in memory, and free
 //! nothing.
@@ -14,12 +17,17 @@ use std::time::Duration;
 use super::Config;
 
 const UNAPPLIED_BYTES_MAX: u64 = 64 << 20;
+/// The metered work that is worth a checkpoint: this much, and more for each byte that the last one wrote.
+const REPLAY_WORK_MIN: Duration = Duration::from_secs(2);
+const REPLAY_NANOS_PER_BYTE: u64 = 20;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 /// What a checkpoint taken now would free, and the unapplied envelopes that it would have to copy.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
     pub log_bytes: u64,
+    /// What applying that log has cost, beyond what its size explains.
+    pub work: Duration,
     /// Data that is in the last checkpoint, and has since been deleted.
     pub shrinkage: u64,
     pub unapplied_bytes: u64,
@@ -48,12 +56,14 @@ impl Schedule {
     }
 
     pub fn is_due(&self, now: Duration, usage: Usage) -> bool {
-        let Usage { log_bytes, shrinkage, unapplied_bytes, is_log_full } = usage;
+        let Usage { log_bytes, work, shrinkage, unapplied_bytes, is_log_full } = usage;
         if unapplied_bytes > UNAPPLIED_BYTES_MAX.max(log_bytes / 32) && !is_log_full {
             return false;
         }
         let rested = now >= self.last_attempt + self.config.least_gap;
-        let worthwhile = log_bytes >= self.config.least_log_bytes.max(8 * self.last_written_bytes);
+        let writing = Duration::from_nanos(REPLAY_NANOS_PER_BYTE * self.last_written_bytes);
+        let worthwhile = log_bytes >= self.config.least_log_bytes.max(8 * self.last_written_bytes)
+            || work >= REPLAY_WORK_MIN + writing;
         let forced = log_bytes + shrinkage >= self.config.log_limit / 2;
         (rested && (worthwhile || forced)) || (forced && !self.failed)
     }
@@ -112,6 +122,16 @@ mod tests {
         schedule.note_checkpoint(LEAST_GAP, Some(5000 * MIB));
         assert!(!schedule.is_due(9 * LEAST_GAP, log(511)));
         assert!(schedule.is_due(LEAST_GAP, log(512)));
+    }
+
+    #[test]
+    fn a_short_log_of_costly_scripts_is_checkpointed_once_that_is_cheaper_than_its_replay() {
+        let is_due = |mebibytes, seconds| {
+            let usage = Usage { work: Duration::from_secs(seconds), ..log(1) };
+            Schedule::new(config(), mebibytes * MIB).is_due(LEAST_GAP, usage)
+        };
+        assert_eq!([is_due(70, 1), is_due(70, 4)], [false, true]);
+        assert_eq!([is_due(5000, 60), is_due(5000, 120)], [false, true]);
     }
 
     #[test]
