@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Block, End, GROUP_BLOCKS_MAX, List, group_of};
+use super::{Block, End, GROUP_BLOCKS_MAX, Group, List};
 
 /// One step in making a list from an earlier one. Both are gone through from left to right.
 #[derive(Clone, Copy)]
@@ -63,12 +63,9 @@ impl List {
             let (len, size) = if wanted < other.block(at).len() {
                 self.push(End::Right, &other.pop(End::Left).expect("it has an edge"));
                 continue;
-            } else if group.len() > GROUP_BLOCKS_MAX / 2
-                && group.iter().map(Block::len).sum::<usize>() <= wanted
-            {
+            } else if group.len() > GROUP_BLOCKS_MAX / 2 && group.items() <= wanted {
                 let group = other.groups.remove(at.group);
-                let sums =
-                    (group.iter().map(Block::len).sum(), group.iter().map(Block::size).sum());
+                let sums = (group.items(), group.iter().map(Block::size).sum());
                 self.groups.push(group);
                 sums
             } else {
@@ -76,8 +73,8 @@ impl List {
                 other.remove_block(at);
                 let sums = (block.len(), block.size());
                 match self.groups.last_mut().filter(|last| last.len() < GROUP_BLOCKS_MAX) {
-                    Some(last) => last.push(block),
-                    None => self.groups.push(group_of(block)),
+                    Some(last) => last.insert(last.len(), block),
+                    None => self.groups.push(Group::of(block)),
                 }
                 sums
             };

@@ -5,9 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use ecow::EcoVec;
-
-use super::{BLOCK_BYTES, Block, End, GROUP_BLOCKS_MAX, List};
+use super::{BLOCK_BYTES, Block, End, GROUP_BLOCKS_MAX, Group, List};
 
 /// Neighbours are joined if they fit in this. It is half a block, so that a join is not soon split again.
 const JOINED_BYTES_MAX: usize = BLOCK_BYTES / 2;
@@ -35,7 +33,7 @@ impl List {
 
     pub(super) fn shrink_edge(&mut self, end: End) {
         if let Some(at) = self.edge(end) {
-            self.block_mut(at).shrink();
+            self.edit_block(at, Block::shrink);
         }
     }
 
@@ -47,7 +45,7 @@ impl List {
             let len = self.groups[index].len();
             if self.groups.get(index + 1).is_some_and(|it| len + it.len() <= GROUP_BLOCKS_MAX / 2) {
                 let next = self.groups.remove(index + 1);
-                self.groups[index].extend(next);
+                self.groups[index].append(next);
             }
             if self.groups[index].windows(2).any(|pair| leading_run(pair) == 2) {
                 self.groups[index] = joined(&self.groups[index]);
@@ -67,7 +65,7 @@ fn leading_run(blocks: &[Block]) -> usize {
     blocks.iter().take_while(fits).count()
 }
 
-fn joined(mut blocks: &[Block]) -> EcoVec<Block> {
+fn joined(mut blocks: &[Block]) -> Group {
     let mut group = Vec::with_capacity(blocks.len());
     while let Some(run) = blocks.split_off(..leading_run(blocks).max(1)) {
         group.push(match run {
