@@ -44,6 +44,9 @@ impl Arena {
             libc::munmap(start.byte_add(REGION_BYTES), REGION_ALIGNMENT - before);
             let status = libc::mprotect(start, REGION_BYTES, libc::PROT_READ | libc::PROT_WRITE);
             assert!(status == 0, "the system refused memory for scripts");
+            // A long script would otherwise spend much of its time on page faults.
+            let spare = start.byte_add(KEPT_BYTES);
+            libc::madvise(spare, REGION_BYTES - KEPT_BYTES, libc::MADV_HUGEPAGE);
             start.cast()
         };
         Arena { start, used: Cell::new(0) }

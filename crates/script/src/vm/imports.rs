@@ -29,10 +29,8 @@ extern "C" fn wb_pow(base: f64, exponent: f64) -> f64 {
 /// `out` has room for [`NUMBER_BYTES_MAX`].
 #[unsafe(no_mangle)]
 unsafe extern "C" fn wb_write_number(out: *mut u8, value: f64) -> i64 {
-    let mut text = Vec::with_capacity(NUMBER_BYTES_MAX);
-    number::write(value, LUA_DIGITS, &mut text);
-    text.push(0);
-    assert!(text.len() <= NUMBER_BYTES_MAX);
+    let mut text = [0; NUMBER_BYTES_MAX];
+    number::write(value, LUA_DIGITS, &mut &mut text[..NUMBER_BYTES_MAX - 1]);
     // SAFETY: as the caller promises.
     unsafe { ptr::copy_nonoverlapping(text.as_ptr(), out, text.len()) };
     number::price(value, LUA_DIGITS, Meter::of_this_thread().prices()) as i64
