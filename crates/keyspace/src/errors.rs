@@ -38,6 +38,10 @@ pub const TOO_MANY_ARGUMENTS: Reply = error(
     "ERR request is too large: a command may have 131072 arguments, of which 25000 may be keys \
      (1024 for a pop), with 8 MiB in all its keys",
 );
+pub const TOO_MANY_EVEN_IF_LONG: Reply = error(
+    "ERR request is too large: a command may have 1048576 arguments, of which 250000 may be keys \
+     (1024 for a pop), with 8 MiB in all its keys",
+);
 pub const CHANNEL_TOO_LONG: Reply = error("ERR a channel or pattern has at most 4096 bytes");
 pub const OTHER_DATABASE: Reply = error(
     "ERR keys cannot be copied, moved or swapped between databases, which may be on different shards",

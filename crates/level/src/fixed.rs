@@ -32,6 +32,8 @@ pub mod format {
     pub const REPEATED_BYTES_MAX: usize = 4 << 20;
     /// The arguments of all the commands of a transaction.
     pub const TRANSACTION_ARGUMENTS_MAX: usize = 1 << 17;
+    /// The same under the tag of a large transaction, which no log of level 1 has.
+    pub const LARGE_TRANSACTION_ARGUMENTS_MAX: usize = 1 << 21;
     /// How far, beyond an eighth, an envelope's memory limit exceeds `max_memory`. It leaves room for
     /// the writes that are in flight when a shard becomes full.
     pub const MEMORY_SLACK: usize = 32 << 20;

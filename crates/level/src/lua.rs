@@ -32,6 +32,9 @@ table! {
     throw: usize = 100;
     /// The fixed part of finding a string by its contents.
     string: usize = 10;
+    /// Making a string when there are more than `warm_strings`, so that their table outgrows the processor's cache.
+    cold_string: usize = 0, from 2 = 300;
+    warm_strings: usize = 1 << 16;
     /// The fixed part of resizing a table.
     rehash: usize = 50;
     /// Raising to a power, or any arithmetic with a subnormal number.

@@ -9,6 +9,8 @@ table! {
     argument: usize = 40;
     /// Finding a key, or a field of a large hash, which usually misses the processor's cache.
     lookup: usize = 400;
+    /// What finding a key or changing a member costs, in percent, once a request has run long.
+    warm_percent: usize = 100, from 2 = 50;
     /// Replacing or removing what was found.
     change: usize = 300;
     /// Stepping to the next key, or the next field of a large hash.

@@ -6,7 +6,7 @@
 
 use bytes::{Buf, Bytes};
 use cluster::Database;
-use level::fixed::format::TRANSACTION_ARGUMENTS_MAX;
+use level::fixed::format::{LARGE_TRANSACTION_ARGUMENTS_MAX, TRANSACTION_ARGUMENTS_MAX};
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use resp::{Args, Protocol, Reply};
 
@@ -97,6 +97,7 @@ const UPLOADED: u8 = 13;
 const MOVE: u8 = 16;
 const MOVE_STEP: u8 = 17;
 const UPGRADE: u8 = 27;
+const LARGE_TRANSACTION: u8 = 28;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -119,7 +120,9 @@ impl Op {
                 put_args(args, &mut out);
             }
             Op::Transaction { watches, commands } => {
-                out.push(version | TRANSACTION);
+                let is_large =
+                    commands.iter().map(Args::len).sum::<usize>() > TRANSACTION_ARGUMENTS_MAX;
+                out.push(version | if is_large { LARGE_TRANSACTION } else { TRANSACTION });
                 encode_varint(watches.len() as u64, &mut out);
                 for watch in watches {
                     put_string(&watch.key, &mut out);
@@ -219,7 +222,7 @@ impl Op {
 
     /// Whether these bytes hold an [`Op::Transaction`], without decoding them.
     pub fn is_transaction(encoded: &[u8]) -> bool {
-        encoded.first().is_some_and(|tag| tag & !FLAGS == TRANSACTION)
+        encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, TRANSACTION | LARGE_TRANSACTION))
     }
 
     /// Whether these bytes hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
@@ -237,7 +240,7 @@ impl Op {
         }
         let op = match tag & !FLAGS {
             COMMAND => Op::Command(get_args(input)?),
-            TRANSACTION => {
+            kind @ (TRANSACTION | LARGE_TRANSACTION) => {
                 let watches = get_list(input, |input| {
                     Ok(Watch {
                         key: get_string(input)?,
@@ -249,7 +252,11 @@ impl Op {
                         read_at: Time::from_nanos(decode_varint(input)?),
                     })
                 })?;
-                Op::Transaction { watches, commands: get_commands(input)? }
+                let most = match kind {
+                    TRANSACTION => TRANSACTION_ARGUMENTS_MAX,
+                    _ => LARGE_TRANSACTION_ARGUMENTS_MAX,
+                };
+                Op::Transaction { watches, commands: get_commands(input, most)? }
             }
             ONCE => Op::Once(Once::get(input)?, get_args(input)?),
             BIND => Op::Bind(Once::get(input)?),
@@ -411,12 +418,12 @@ fn get_args(input: &mut Bytes) -> Result<Args, Malformed> {
 
 /// Reads a transaction's commands. It gives up early on a huge one, since even decoding that would
 /// take too long.
-fn get_commands(input: &mut Bytes) -> Result<Vec<Args>, Malformed> {
+fn get_commands(input: &mut Bytes, most_arguments: usize) -> Result<Vec<Args>, Malformed> {
     let mut arguments = 0;
     get_list(input, |input| {
         let args = get_args(input)?;
         arguments += args.len();
-        if arguments > TRANSACTION_ARGUMENTS_MAX { Err(Malformed::TooLarge) } else { Ok(args) }
+        if arguments > most_arguments { Err(Malformed::TooLarge(most_arguments)) } else { Ok(args) }
     })
 }
 

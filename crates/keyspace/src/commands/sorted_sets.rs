@@ -149,7 +149,7 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
     let place = db.place(&args[1])?;
     charge_members(
         db.meter(),
-        members.iter().map(|(name, _)| SortedSet::scattered_change_cost(name, db.prices())),
+        members.iter().map(|(name, _)| SortedSet::scattered_change_cost(name, db.meter())),
     );
     // The new score is not known yet, so an increment pays for the text of the costliest.
     db.charge_request(if conditions.increments { Score::TEXT_COST_MAX } else { 0 });
@@ -167,7 +167,7 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
 pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     charge_members(
         db.meter(),
-        args[2..].iter().map(|name| SortedSet::scattered_change_cost(name, db.prices())),
+        args[2..].iter().map(|name| SortedSet::scattered_change_cost(name, db.meter())),
     );
     let place = db.place(&args[1])?;
     db.before_removing(place, |removals, entry, meter| {

@@ -42,8 +42,8 @@ impl SortedSet {
 
     /// The cost of changing a member that is given by name, and so may lie apart from all others that
     /// change, in both trees.
-    pub fn scattered_change_cost(name: &[u8], prices: Prices) -> usize {
-        2 * prices.lookup() + SortedSet::change_cost(name, prices)
+    pub fn scattered_change_cost(name: &[u8], meter: &Meter) -> usize {
+        meter.amortised(6 * meter.prices().lookup()) + 8 * meter.prices().compare(name.len())
     }
 
     /// Finds nothing once the meter is exhausted.

@@ -7,10 +7,9 @@
 
 use std::time::Duration;
 
-use keyspace::{Group, Meter};
+use keyspace::Meter;
 use level::Limits;
 use prost::Message;
-use resp::Args;
 use timestamp::Time;
 use wire::{Op, fingerprint};
 
@@ -58,7 +57,7 @@ impl Ration {
     #[inline]
     pub(super) fn admit(&self, now: Time, most_work: usize, op: &Op, meter: &mut Meter) {
         if self.allows(now, most_work, meter.limits()) {
-            meter.allow_long(allowance(op, most_work, meter));
+            meter.allow_long(most_work);
         } else if self.waiting.contains(&mark_of(op)) {
             // Its gateway sends it again with every commit, and those attempts must cost next to nothing.
             meter.limit_to(meter.limits().late_work());
@@ -84,21 +83,6 @@ impl Ration {
             }
         }
     }
-}
-
-/// The part of `most_work` that this request may do.
-#[inline]
-fn allowance(op: &Op, most_work: usize, meter: &Meter) -> usize {
-    let (commands, limits) = (op.commands(), meter.limits());
-    let is_script = |args: &Args| {
-        keyspace::lookup_at(meter.level(), &args[0]).is_some_and(|it| it.group == Group::Scripting)
-    };
-    if commands.len() <= limits.long_transaction_commands() || commands.iter().any(is_script) {
-        return most_work;
-    }
-    let arguments: usize = commands.iter().map(|args| args.len()).sum();
-    let share = most_work / commands.len() * limits.long_transaction_commands();
-    most_work.min(limits.work() + share + arguments * limits.long_work_per_argument())
 }
 
 fn time_to_pay(work: usize, limits: Limits) -> Duration {

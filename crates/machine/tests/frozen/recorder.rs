@@ -29,6 +29,7 @@ pub struct Recorder {
     pub scene: &'static str,
     pub memory_limit: Option<u64>,
     pub outbox_limit: u64,
+    pub long_work: Option<u64>,
     pub log: Log,
     /// For each session, its last batch and the last outcomes that it has.
     sessions: BTreeMap<u64, (u64, u64)>,
@@ -81,6 +82,7 @@ impl Recorder {
             scene: "",
             memory_limit: None,
             outbox_limit: 256 << 20,
+            long_work: None,
             log,
             sessions,
         }
@@ -117,8 +119,13 @@ impl Recorder {
     /// Logs and applies an envelope. Returns the last outcome that it gave its last batch's session.
     pub fn apply(&mut self, payload: Payload) -> Option<(Outcome, Reply)> {
         let (memory_limit, outbox_limit) = (self.memory_limit, Some(self.outbox_limit));
-        let payload =
-            Payload { memory_limit, outbox_limit, level: Level::OF_THIS_BUILD.0, ..payload };
+        let payload = Payload {
+            memory_limit,
+            outbox_limit,
+            long_work: self.long_work,
+            level: Level::OF_THIS_BUILD.0,
+            ..payload
+        };
         self.time += TICK;
         assert!(self.time > self.state.tables.stamp, "time goes back in {:?}", self.scene);
         self.log.push((self.time, payload.encode_to_vec().into()));

@@ -23,6 +23,10 @@ fn a_long_request_may_have_more_work_items_and_memory() {
         command("lpop jobs 40000"),
         once("id", "lpop jobs 40000"),
         multi(moves),
+        multi(std::iter::repeat_n("set key value", 100_000)),
+        multi(std::iter::repeat_n("lrange jobs 0 999", 1000)),
+        command(&format!("rpush{}", " k".repeat(ARGUMENTS_MAX))),
+        command(&format!("del{}", numbered("k", KEYS_MAX + 1))),
     ] {
         for (mut rig, succeeds) in [(Rig::new(), false), (with_long_requests(), true)] {
             rig.run(&format!("rpush jobs{}", numbered("job", 40_000)));
