@@ -111,9 +111,18 @@ pub(crate) struct Disk {
     gap: Duration,
     sync_times: Peak,
     room: LogRoom,
+    /// The replica is doing long work, and neither begins a write nor hears of its end meanwhile.
+    is_unattended: bool,
 }
 
 impl Disk {
+    /// Time has moved on. If long work has taken that time, the write in flight is not to blame.
+    pub(super) fn note_time(&mut self, now: Duration) {
+        if std::mem::take(&mut self.is_unattended) {
+            self.in_flight.iter_mut().for_each(|write| write.since = now);
+        }
+    }
+
     pub fn check_invariants(&self) {
         assert_eq!(self.records.is_empty(), self.record_bytes == 0);
         assert!(self.deferred.is_empty() || self.has_records(), "something waits for no write");
@@ -170,6 +179,10 @@ pub fn hurried(gap: Duration) -> Duration {
 }
 
 impl Core {
+    pub(crate) fn leave_disk_unattended(&mut self) {
+        self.disk.is_unattended = true;
+    }
+
     pub(crate) fn limit_log(&mut self, room: LogRoom) {
         self.disk.room = room;
     }

@@ -261,6 +261,9 @@ impl Core {
     }
 
     pub(crate) fn set_now(&mut self, now: Now) {
+        if now.mono > self.now.mono {
+            self.disk.note_time(now.mono);
+        }
         self.now = Now { mono: now.mono.max(self.now.mono), cluster_time: now.cluster_time };
     }
 
