@@ -4,14 +4,20 @@
 //! they must run in the end, though everything else on the shard waits meanwhile. Each runs up a debt,
 //! which time pays off. While the debt is high, requests get only the usual limit, and one that
 //! needs more is put off.
+//!
+//! A script that has used up its own steps is most likely in an endless loop. So for a while the very
+//! same call gets only the usual limit, and a client that repeats it holds up nobody.
 
 use std::time::Duration;
 
-use keyspace::Meter;
+use keyspace::{Excess, Meter};
 use level::Limits;
 use prost::Message;
 use timestamp::Time;
 use wire::{Op, fingerprint};
+
+/// So many words name a request's command or script, and a key.
+const NAMING_WORDS: usize = 4;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Ration {
@@ -21,6 +27,18 @@ pub struct Ration {
     /// The marks of the requests that have been put off since the last long one ran, oldest first.
     #[prost(fixed32, repeated, tag = "2")]
     waiting: Vec<u32>,
+    /// Oldest first.
+    #[prost(message, repeated, tag = "3")]
+    runaways: Vec<Runaway>,
+}
+
+/// A call of a script that has run out of its own steps or memory in a long request.
+#[derive(Clone, PartialEq, Message)]
+struct Runaway {
+    #[prost(fixed32, tag = "1")]
+    mark: u32,
+    #[prost(message, required, tag = "2")]
+    until: Time,
 }
 
 /// How many requests this process has seen go beyond the usual limit. It is not replicated.
@@ -56,9 +74,12 @@ impl Ration {
     /// Sets the limit of a logged request that has not begun.
     #[inline]
     pub(super) fn admit(&self, now: Time, most_work: usize, op: &Op, meter: &mut Meter) {
+        if self.runaways.last().is_some_and(|it| now < it.until) && self.has_run_away(now, op) {
+            return;
+        }
         if self.allows(now, most_work, meter.limits()) {
             meter.allow_long(most_work);
-        } else if self.waiting.contains(&mark_of(op)) {
+        } else if self.waiting.contains(&mark_of(op, NAMING_WORDS)) {
             // Its gateway sends it again with every commit, and those attempts must cost next to nothing.
             meter.limit_to(meter.limits().late_work());
         } else {
@@ -66,15 +87,31 @@ impl Ration {
         }
     }
 
+    fn has_run_away(&self, now: Time, op: &Op) -> bool {
+        op.is_compound() && {
+            let mark = mark_of(op, usize::MAX);
+            self.runaways.iter().any(|it| it.mark == mark && now < it.until)
+        }
+    }
+
     /// Takes account of a request that [`Ration::admit`] has let in.
     #[inline]
     pub(super) fn settle(&mut self, now: Time, op: &Op, meter: &Meter, counts: &mut CostlyCounts) {
         if meter.may_be_long() {
-            counts.long += u64::from(self.spend(now, meter.work(), meter.limits()));
+            let is_long = self.spend(now, meter.work(), meter.limits());
+            counts.long += u64::from(is_long);
             counts.refused += u64::from(meter.has_run_out());
+            // The debt bounds how many of these come within their lifetime.
+            if is_long && meter.check() == Err(Excess::Script) && meter.work_left() > 0 {
+                self.runaways.retain(|it| now < it.until);
+                let until = now + meter.level().lifetimes().runaway();
+                self.runaways.push(Runaway { mark: mark_of(op, usize::MAX), until });
+            }
+        } else if meter.has_run_out() && !meter.is_put_off() {
+            counts.refused += 1;
         } else if meter.has_run_out() {
             counts.put_off += 1;
-            let mark = mark_of(op);
+            let mark = mark_of(op, NAMING_WORDS);
             if !self.waiting.contains(&mark) {
                 if self.waiting.len() == meter.limits().waiting_long_requests() {
                     self.waiting.remove(0);
@@ -89,9 +126,9 @@ fn time_to_pay(work: usize, limits: Limits) -> Duration {
     Duration::from_nanos(work as u64) * limits.long_share()
 }
 
-/// Tells a request from most others by its first words, which name its command or script, and a key.
+/// Tells a request from most others by so many of its first words.
 #[cold]
-fn mark_of(op: &Op) -> u32 {
-    let words = op.commands().iter().flat_map(|args| args.iter()).take(4);
-    words.fold(op.commands().len() as u32, |mark, word| mark.rotate_left(5) ^ fingerprint(word))
+fn mark_of(op: &Op, words: usize) -> u32 {
+    let words = op.commands().iter().flat_map(|args| args.iter()).take(words);
+    words.fold(op.commands().len() as u32, |mark, word| mark.wrapping_mul(31) ^ fingerprint(word))
 }

@@ -60,3 +60,18 @@ fn a_long_script_that_is_sent_without_pause_gets_a_tenth_of_the_time() {
     // Each takes 150 ms, of the 1 s that ten seconds earn and the 200 ms that may be owed.
     assert_eq!(runs, 8);
 }
+
+#[test]
+fn the_same_endless_call_gets_no_other_long_run_for_a_while() {
+    let mut rig = with_long_requests();
+    let call = |count| Op::Command(script(ADMIN, "for i = 1, tonumber(ARGV[1]) do end", count));
+    for (pause, long_runs) in [(SECOND, 1), (60 * SECOND, 2), (rig.state.lifetimes().runaway(), 4)]
+    {
+        rig.time += pause;
+        assert_error(rig.run_op(call("1e99")), "TOOCOSTLY ");
+        assert_eq!(rig.state.costly.long, long_runs);
+        rig.time += 10 * SECOND;
+        assert_eq!(rig.run_op(call("2e7")), Reply::Nil);
+    }
+    assert_eq!(rig.state.costly.refused, 3);
+}
