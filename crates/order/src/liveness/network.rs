@@ -177,6 +177,11 @@ impl Network {
         self.patience.expect_stall();
     }
 
+    /// Whether a peer may still be running a long request that this replica has finished.
+    pub fn may_peers_be_busy(&self, now: Duration) -> bool {
+        self.patience.may_peers_be_busy(now)
+    }
+
     pub fn patience(&self, core: &Core) -> Duration {
         let interval = self.heartbeat_interval(core.config(), core.now().mono);
         self.patience.get(core, &self.links, interval)

@@ -24,6 +24,8 @@ pub(crate) struct Patience {
     stalls: Peak,
     /// The stall before the next review is work that all replicas do, and no pause.
     expects_stall: bool,
+    /// Until when a peer may still be at that work.
+    busy_until: Duration,
     /// The patience at the last review.
     last: Duration,
     /// By how much stalls and gaps had lengthened it.
@@ -36,12 +38,20 @@ impl Patience {
         let now = core.now().mono;
         let asleep = now - self.last_review.replace(now).unwrap_or(now);
         let stall = asleep.saturating_sub(core.config().idle_heartbeat);
-        if std::mem::take(&mut self.expects_stall) || stall <= STALL_MAX {
+        let was_expected = std::mem::take(&mut self.expects_stall);
+        if was_expected || stall <= STALL_MAX {
             self.stalls.record(now, asleep.saturating_sub(interval));
         }
         self.last = self.get(core, links, interval);
         self.last_stretch = self.last - least(core, interval);
+        if was_expected {
+            self.busy_until = now + self.for_lanes();
+        }
         stall
+    }
+
+    pub fn may_peers_be_busy(&self, now: Duration) -> bool {
+        now < self.busy_until
     }
 
     pub fn expect_stall(&mut self) {
