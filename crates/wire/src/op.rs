@@ -225,6 +225,11 @@ impl Op {
         encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, TRANSACTION | LARGE_TRANSACTION))
     }
 
+    /// Whether they hold one with more than [`TRANSACTION_ARGUMENTS_MAX`] arguments.
+    pub fn is_large_transaction(encoded: &[u8]) -> bool {
+        encoded.first().is_some_and(|tag| tag & !FLAGS == LARGE_TRANSACTION)
+    }
+
     /// Whether these bytes hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
     pub fn may_end_waits(encoded: &[u8]) -> bool {
         encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, ONCE | MOVE_STEP))

@@ -14,6 +14,7 @@ use resp::{Protocol, Reply};
 use wire::{Fragment, Op, UploadId};
 
 use super::Pipeline;
+use super::command::Deadline;
 use super::dispatch::Wait;
 use crate::shards::{Applicant, Purpose, Remnant, ShardResult, Shards, Write};
 
@@ -125,7 +126,13 @@ impl Pipeline {
         Some(Op::Fragment(Box::new(fragment)).encode(Protocol::Resp2))
     }
 
-    pub(super) fn take_fragment_result(&mut self, number: u64, index: usize, result: ShardResult) {
+    pub(super) fn take_fragment_result(
+        &mut self,
+        now: Duration,
+        number: u64,
+        index: usize,
+        result: ShardResult,
+    ) {
         let Some(upload) = self.upload.as_mut().filter(|it| it.number == number) else {
             return;
         };
@@ -140,6 +147,15 @@ impl Pipeline {
         upload.sent_bytes = upload.sent_bytes.max(upload.held_bytes);
         // The result may be of an earlier upload of the command, to the slot's former owner.
         upload.in_flight = upload.in_flight.saturating_sub(1);
+        // A large transaction also takes long to run, so its time counts from its last fragment's commit. An
+        // upload that begins late earns no time, or one that is put off again and again would never end.
+        let earns_time = |command: &super::Command| {
+            command.plan().work.op(0).is_some_and(|op| Op::is_large_transaction(op))
+                && Deadline::At(upload.since) < command.own_deadline()
+        };
+        if !upload.has_gap && self.queue.get(number).is_some_and(earns_time) {
+            self.extension.note_reply(now);
+        }
     }
 
     /// The op that runs the next command, all of whose fragments have been sent.

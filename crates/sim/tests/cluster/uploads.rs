@@ -221,6 +221,17 @@ fn on_links_of_4_mb() -> Script {
     Script::new(Plan { bandwidths, upload_sizes, ..Plan::new(1, 4) })
 }
 
+#[test]
+fn a_transaction_of_very_many_arguments_has_time_for_as_long_as_its_fragments_commit() {
+    let mut script = on_links_of_4_mb();
+    let push = format!("RPUSH many{}", format!(" {}", "x".repeat(60)).repeat(70_000));
+    let client = script.connect_raw(0);
+    script.send_raw(client, &["MULTI".into(), push.clone(), push, "EXEC".into()]);
+    script.run_for(Duration::from_secs(8)).unwrap();
+    let lengths = [70_000, 140_000].map(Reply::Integer);
+    assert_eq!(script.take_raw(client)[3].1, Reply::Array(lengths.into()));
+}
+
 /// Sends the command on a new connection, and returns its reply 3 s later.
 fn try_once(script: &mut Script, command: String) -> Reply {
     let connection = raw(script, 3, command);
