@@ -113,7 +113,6 @@ redis.setresp(3) return {redis.call('zscore', KEYS[3], 'b').double * 10, redis.c
 redis.setresp(3) redis.call('sadd', KEYS[3], 'a') return {redis.call('smembers', KEYS[3]).set.a, redis.call('publish', 'c', 'm')}
 redis.call('del', KEYS[3]) redis.call('xadd', KEYS[3], '1-1', 'f', 'v') return redis.call('xread', 'streams', KEYS[3], 0)
 redis.setresp(3) return {redis.call('xread', 'streams', KEYS[3], 0), redis.call('xread', 'streams', KEYS[3], '$') == nil}
-redis.call('xread', 'block', 0, 'streams', KEYS[3], 0)
 return {redis.pcall('object').err, redis.pcall('object', 'nope').err, redis.pcall('pfadd').err, redis.pcall('save').err, redis.pcall('memory', 'nope').err, redis.pcall('xinfo', 'stream').err}
 return {rawget(_G, 'redis') == redis, rawget(_G, 'nope') == nil, rawget(cjson, 'null') == cjson.null, rawget({5}, 1), cmsgpack._NAME, cmsgpack._VERSION}
 table.setn({}, 1)

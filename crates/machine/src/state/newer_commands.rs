@@ -51,7 +51,11 @@ pub fn stop_if_newer(args: &[Bytes], error: &Reply, meter: &Meter) {
     // A blocking pop runs in a transaction, where its errors are ordinary ones.
     let has_run = keyspace::lookup_at(meter.level(), &args[0]).is_some()
         && !text.ends_with("not allowed from script");
-    let lacking = if has_run { newer_option(args) } else { newer_command(args) };
+    let lacking = if has_run {
+        newer_form(args, text).or_else(|| newer_option(args))
+    } else {
+        newer_command(args)
+    };
     lacking.into_iter().for_each(|name| meter.stop(Excess::Lacking(name)));
 }
 
@@ -61,6 +65,22 @@ fn newer_command(args: &[Bytes]) -> Option<&'static str> {
         args[0].get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
     };
     COMMANDS.iter().find(|name| begins_with(args, name)).or(MODULES.iter().find(is_of)).copied()
+}
+
+/// Calls with no new word, which only their error tells from a mistake.
+fn newer_form(args: &[Bytes], error: &str) -> Option<&'static str> {
+    let is_xread = begins_with(args, "xread");
+    if is_xread && error.ends_with("BLOCK option from scripts") {
+        Some("xread block")
+    } else if is_xread && error.contains("Invalid stream ID") && args.iter().any(|it| it == "+") {
+        Some("xread +")
+    } else if let [_, _, start] = args
+        && begins_with(args, "bitcount")
+    {
+        resp::parse_integer(start).map(|_| "bitcount with no end")
+    } else {
+        None
+    }
 }
 
 fn newer_option(args: &[Bytes]) -> Option<&'static str> {

@@ -255,6 +255,7 @@ fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
         "JSON.SET k $ 1",
         "blpop absent 0",
         "wait 0 0",
+        "xread block 5 streams stream 0",
     ];
     let options = [
         "set string a IFEQ b",
@@ -262,6 +263,8 @@ fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
         "xadd stream keepref * a b",
         "xtrim stream maxlen 1 acked",
         "zunion 1 sorted aggregate count",
+        "xread streams stream +",
+        "bitcount string 0",
     ];
     for line in commands.iter().chain(&options) {
         assert_stops_script(
