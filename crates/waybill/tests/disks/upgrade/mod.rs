@@ -26,6 +26,8 @@ const FOUR_REGIONS: Shape = Shape { name: "four-regions", regions: 4, shards: 2,
 
 /// The first of January 2100, in Unix milliseconds.
 const EXPIRY: i64 = 4_102_444_800_000;
+/// The released program's load and a test together take fewer milliseconds than this.
+const RUN_LENGTH_MAX: i64 = 600_000;
 const UPLOAD_BYTES: usize = 1 << 20;
 
 fn archive(shape: Shape) -> PathBuf {
@@ -87,10 +89,13 @@ fn assert_has_what_was_backed_up(client: &mut Client, told: &Told) {
     let values = pipelined(client, told.keys, |key| format!("GET key:{key}"));
     let ends = pipelined(client, told.keys, |key| format!("PEXPIRETIME key:{key}"));
     // An outage may lengthen a life by its own length, but never shortens it.
-    let latest = EXPIRY + (today() - told.date).abs();
+    let outage = today() - told.date;
+    let latest = EXPIRY + outage.abs();
+    // If this machine's date is before the archive's, the calendar steps back, and a life keeps its length.
+    let earliest = if outage < 0 { EXPIRY + outage - RUN_LENGTH_MAX } else { EXPIRY };
     for (key, (value, end)) in values.into_iter().zip(ends).enumerate() {
         assert_eq!(value, Reply::bulk(key.to_string()));
-        let expected = if key % 2 == 0 { -1..0 } else { EXPIRY..latest };
+        let expected = if key % 2 == 0 { -1..0 } else { earliest..latest };
         assert!(matches!(end, Reply::Integer(it) if expected.contains(&it)), "key:{key}: {end:?}");
     }
     for (command, expected) in [
@@ -176,9 +181,13 @@ fn a_cluster_loses_nothing_though_a_move_was_running_and_a_region_comes_late() {
     upgrade(&mut unpack(FOUR_REGIONS));
 }
 
+/// A backup fits any addresses, so this need not wait for the ports of the two tests above.
 #[test]
 fn the_backups_of_both_restore() {
-    [ONE_NODE, FOUR_REGIONS].into_iter().for_each(|shape| restore(&mut unpack(shape)));
+    for shape in [ONE_NODE, FOUR_REGIONS] {
+        let port = lab::local::free_ports(shape.shards).unwrap();
+        restore(&mut unpack(Shape { port, ..shape }));
+    }
 }
 
 #[test]
