@@ -70,6 +70,9 @@ pub struct Batch {
     pub opened: Micros,
     /// A time just before the first byte was sent.
     pub sent: Micros,
+    /// If it is dripped, a time just after the last byte was sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flushed: Option<Micros>,
     pub calls: Vec<Call>,
     /// The long waits for its replies, in their order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

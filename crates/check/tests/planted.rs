@@ -6,7 +6,8 @@
 //! cluster address. Other lines give a
 //! key's `final` state, an `incident`, a `holdup`, a `move`, a `cut`, or wrong clocks: a `skew` of a minority, with 5 ms
 //! between the regions, or `chaos`. `%` marks a held connection, `$` a strict one, and `.` and `:`
-//! a plain and a strict pipeline that came in pieces. The pipelines after a `story` line are that story's.
+//! a plain and a strict pipeline that came in pieces, and `,` a plain one whose pieces left at once.
+//! The pipelines after a `story` line are that story's.
 
 use waybill_check::Report;
 use waybill_check::history::History;
@@ -97,7 +98,7 @@ fn entry(line: &str) -> Entry {
 fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
     let (client, region) = who.split_once('@').unwrap_or((who, "east"));
     let (tie, mode) = match &client[1..] {
-        "^" | "*" | "+" => (Tie::Reconnect, Mode::Plain),
+        "^" | "*" => (Tie::Reconnect, Mode::Plain),
         "~" => (Tie::Fresh, Mode::ReadOnly),
         "!" => (Tie::Same, Mode::ReadOnly),
         "%" => (Tie::Same, Mode::Held),
@@ -133,7 +134,8 @@ fn batch(who: &str, (sent, answered): (u64, u64), calls: &str) -> Batch {
             "*" => Via::Direct,
             _ => Via::Gateway,
         },
-        is_dripped: [".", ":"].contains(&&client[1..]),
+        is_dripped: [".", ",", ":"].contains(&&client[1..]),
+        flushed: (&client[1..] == ",").then_some(sent),
         opened: if tie == Tie::Same { 0 } else { sent },
         sent,
         calls: calls.split("; ").enumerate().map(call).collect(),
@@ -483,6 +485,7 @@ fn a_strict_pipeline_with_a_hole() {
 fn a_hole_in_a_pipeline_that_came_in_pieces() {
     let hole = "GET {a}counter = nil; INCR {a}counter = -TRYAGAIN; INCR {a}counter = 1";
     plant(&[Pipelines], &format!("1. 0-<260|240> {hole}"));
+    plant(&[Pipelines], &format!("1<.|,> 0-900 {hole}"));
 }
 
 #[test]

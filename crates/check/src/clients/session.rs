@@ -65,8 +65,6 @@ struct Connection {
     writes: Client,
     /// The client for reads, if they go to another node.
     reads: Option<Client>,
-    /// It has sent several writes at once, so its node knows that it does not wait for replies.
-    has_pipelined: bool,
 }
 
 /// The commands of a pipeline that go to one node.
@@ -349,7 +347,7 @@ impl<'a> Session<'a> {
         let Endpoints { writes, reads } = endpoints;
         let reads = if reads == writes { None } else { Some(open(reads)?) };
         let writes = open(if self.is_direct { load.nodes[node].cluster_addr? } else { writes })?;
-        Some(Connection { node, endpoints, opened, writes, reads, has_pipelined: false })
+        Some(Connection { node, endpoints, opened, writes, reads })
     }
 
     fn patience(&self) -> Duration {
@@ -382,11 +380,7 @@ impl<'a> Session<'a> {
             Some(replica) if asks.iter().all(|ask| matches!(ask, Ask::Read(_))) => replica,
             _ => &mut connection.writes,
         };
-        // One pipeline goes whole, so that the dripped ones after it can be judged.
-        let has_several_writes = asks.iter().filter(|ask| !ask.writes().is_empty()).count() > 1;
-        let is_first =
-            has_several_writes && !std::mem::replace(&mut connection.has_pipelined, true);
-        let (is_dripped, mut began_to_drip) = (self.style.drips() && !is_first, None);
+        let (is_dripped, mut began_to_drip) = (self.style.drips(), None);
         // The pauses are on the scale of a trip inside a region, of a node's turn, or of a commit.
         let scale =
             if is_dripped { [1000, 10_000, 150_000][self.random.random_range(0..3)] } else { 0 };
@@ -406,6 +400,7 @@ impl<'a> Session<'a> {
         }
         let sent = began_to_drip.unwrap_or_else(|| load.recorder.now());
         let mut is_open = socket.flush().is_ok() && waits;
+        let flushed = is_dripped.then(|| load.recorder.now());
         let mut listener = Listener::new(socket, load.recorder, patience);
         let receive = |(place, ask): (usize, Ask)| {
             let next = |_| {
@@ -428,8 +423,19 @@ impl<'a> Session<'a> {
         }
         let replies = calls[calls.len() - count..].iter().map(|call| call.1.clone()).collect();
         let (client, tie) = (self.client, std::mem::take(&mut self.tie));
-        let batch =
-            Batch { client, node, tie, mode, via, is_dripped, opened, sent, calls, silences };
+        let batch = Batch {
+            client,
+            node,
+            tie,
+            mode,
+            via,
+            is_dripped,
+            opened,
+            sent,
+            flushed,
+            calls,
+            silences,
+        };
         match &mut self.story {
             Some(story) => story.push(batch),
             None => load.recorder.add(&Entry::Batch(batch)),

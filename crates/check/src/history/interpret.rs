@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use history::{Command, Effect};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Access, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
+use super::{Access, BRIEF_DRIP, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
 use crate::record::{Answer, Ask, Batch, Call, Tie, Via};
 
@@ -193,6 +193,7 @@ impl History {
             mode,
             via,
             is_dripped,
+            has_dripped_briefly: batch.flushed.is_some_and(|it| it < sent + BRIEF_DRIP),
             line,
             opened,
             sent,

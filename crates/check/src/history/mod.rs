@@ -32,6 +32,9 @@ pub enum Kind {
     Finish,
 }
 
+/// This leaves the network 150 ms of the time for which an error waits for the rest of its pipeline.
+pub const BRIEF_DRIP: Micros = 100 * crate::record::MILLISECOND;
+
 /// A command, a whole transaction, or all the attempts under one `WB.ONCE` id.
 #[derive(Clone, Debug)]
 pub struct Op {
@@ -44,6 +47,8 @@ pub struct Op {
     pub mode: Mode,
     pub via: Via,
     pub is_dripped: bool,
+    /// Its pipeline was dripped, but is known to have left within [`BRIEF_DRIP`].
+    pub has_dripped_briefly: bool,
     /// Its line in the record. With the client, that also names its pipeline.
     pub line: u32,
     pub opened: Micros,

@@ -26,11 +26,9 @@ impl Judge<'_> {
                 // As in Redis, a write that is refused for memory does not stop a later pop.
                 let needs_room = is_strict || matches!(op.kind, Kind::Raise | Kind::Push);
                 let hole = (failed.get(&scope)).or(found_full.get(&scope).filter(|_| needs_room));
-                let is_excused = || {
-                    op.is_dripped
-                        && !is_strict
-                        && (op.answered >= op.sent + ERROR_WAITS || self.has_jumped_during(op))
-                };
+                let may_be_late = !op.has_dripped_briefly && op.answered >= op.sent + ERROR_WAITS;
+                let is_excused =
+                    || op.is_dripped && !is_strict && (may_be_late || self.has_jumped_during(op));
                 match (self.took_effect(op), hole.filter(|_| !is_excused())) {
                     (Some(false), None) if op.outcome == Outcome::Full => {
                         _ = found_full.insert(scope, id)
