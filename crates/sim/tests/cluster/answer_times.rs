@@ -203,3 +203,20 @@ fn a_cut_that_outlasts_the_longest_hold_breaks_no_promise() {
     assert_eq!(script.ask(other, read("LRANGE {0}q 0 -1")), "[i1 i3]");
     script.end();
 }
+
+#[test]
+fn only_a_line_at_its_own_shard_gives_a_write_more_time() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (client, tag) = (script.client(0), script.tag(0));
+    let call = script.send(client, vec![write(format!("APPEND {tag}a 1,"))]).start;
+    script.wait(3000);
+    script.wind_down().unwrap();
+    let is_late = |shard| {
+        let mut history = script.history.clone();
+        let sent = history.calls[call].sent;
+        history.calls[call].answer.as_mut().unwrap().0 = sent + millis(2000);
+        history.crowded_commits.insert((0, sent + millis(1000), shard));
+        judge_history(&history, script.plan()).is_err_and(|it| it.promise == "answer time")
+    };
+    assert_eq!([0, 1].map(is_late), [false, true]);
+}

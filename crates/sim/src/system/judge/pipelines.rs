@@ -113,7 +113,7 @@ fn is_unconfined(model: &Model, call: &Call) -> bool {
 }
 
 /// The id of a `WB.ONCE` may be in any slot too.
-fn only_slot(model: &Model, call: &Call) -> Option<u16> {
+pub fn only_slot(model: &Model, call: &Call) -> Option<u16> {
     let is_confined = !is_unconfined(model, call) && !matches!(call.ask, Ask::Once(..));
     call.ask.key().filter(|_| is_confined).map(|key| model.slot_of(key))
 }

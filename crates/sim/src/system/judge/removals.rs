@@ -7,7 +7,7 @@ use cluster::JobRoute;
 use host::history::{Find, Found, Query, Question, Removal, Watch};
 use order::Time;
 
-use super::model::Model;
+use super::model::{Effect, Model};
 use crate::system::history::FollowUp;
 use crate::system::storage::Hosted;
 use crate::system::workload::large;
@@ -26,7 +26,12 @@ pub fn check(world: &World, model: &Model) -> Verdict<(u64, u64)> {
     let is_whole = shards.values().all(|it| it.gaps.is_empty())
         && records.iter().all(|it| it.item.is_some())
         && world.history.removals.is_empty();
-    Ok((records.len() as u64, check_lost(world, model, &records, is_whole)?))
+    let is_on_record = |take: &Effect| {
+        let is_removed = world.history.removals.iter().any(|&(shard, _)| shard == take.shard);
+        let has_it = |it: &Found| !it.gaps.iter().any(|gap| gap.contains(take.stamp.nanos()));
+        !is_removed && shards.get(&take.shard).is_some_and(has_it)
+    };
+    Ok((records.len() as u64, check_lost(world, model, &records, is_whole, is_on_record)?))
 }
 
 fn read_all(hosted: &Hosted) -> Found {
@@ -69,7 +74,13 @@ fn check_replica(world: &World, model: &Model, shard: usize, found: &Found) -> V
 }
 
 /// Ordinary workers take from the schedulers' keys too, and push nothing. So this judges only the schedulers' items.
-fn check_lost(world: &World, model: &Model, records: &[&Removal], is_whole: bool) -> Verdict<u64> {
+fn check_lost(
+    world: &World,
+    model: &Model,
+    records: &[&Removal],
+    is_whole: bool,
+    is_on_record: impl Fn(&Effect) -> bool,
+) -> Verdict<u64> {
     let history = &world.history;
     let from = history.follow_ups.iter().filter_map(|it| history.calls[it.removal].ask.key());
     let from = BTreeSet::from_iter(from).into_iter().map(String::from).collect::<Vec<_>>();
@@ -84,7 +95,7 @@ fn check_lost(world: &World, model: &Model, records: &[&Removal], is_whole: bool
     let ids = BTreeSet::from_iter(verdicts.lost.iter().map(|(_, id)| id));
     let named = records.iter().filter(|it| ids.contains(&it.id));
     let named = BTreeSet::from_iter(named.map(|it| (it.time, name_of(it))));
-    let mut lost = 0;
+    let (mut lost, mut untraced) = (0, 0);
     for FollowUp { removal, item, push, .. } in &history.follow_ups {
         // A long item is known here only by its beginning.
         let Some((_, taken)) = model.effect_of(*removal).filter(|(_, it)| it.took.contains(item))
@@ -100,8 +111,11 @@ fn check_lost(world: &World, model: &Model, records: &[&Removal], is_whole: bool
         } else if !model.settled.contains(item) {
             // The take's own record may have gone with its shard or its disks. The verdict must then begin later.
             let mut dates = world.hosted().map(|it| it.replica.calendar().date(taken.stamp));
-            let is_too_old = !is_whole && dates.any(|date| Some(date) <= verdicts.whole_since);
-            let is_told = is_named || verdicts.beyond_reach > 0 || is_too_old;
+            let is_too_old =
+                !is_on_record(taken) && dates.any(|date| Some(date) <= verdicts.whole_since);
+            // Any other job that it does not name must be counted among those that it cannot trace.
+            untraced += usize::from(!is_named && !is_too_old);
+            let is_told = untraced <= verdicts.beyond_reach;
             promise!("history", is_told, "{item} is lost, and not named: {}", describe());
             lost += u64::from(is_named);
         }
