@@ -4,7 +4,7 @@ use lab::local::key_in_shard;
 use resp::Reply;
 use serde_json::Value;
 
-use super::{LOST, enqueued, flood, job, jobs, lost_by, patient_client, take, waybill};
+use super::{LOST, enqueued, flood, history, job, jobs, lost_by, patient_client, take, waybill};
 use crate::common::watching::{await_status, get, metric, status};
 use crate::common::{TestCluster, call, eventually, text};
 
@@ -97,6 +97,18 @@ fn jobs_without_ids_are_compared_whole_and_equal_ones_are_counted() {
     }
     let command = "lost --from schedule --from due --into queue --grace 0s";
     assert_eq!(lost_by(&cluster, command), [credit, "twin", follow]);
+}
+
+/// The shard gets the same commands as from a scheduler that pushes on a second connection of its pool.
+#[test]
+fn limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_have_ids() {
+    let cluster = TestCluster::start(1);
+    let (mut scheduler, mut producer) = (patient_client(&cluster, "eu"), cluster.client("eu"));
+    let twin = r#"{"task":"credit","account":17}"#;
+    take(&mut scheduler, &[job(0), twin.into()]);
+    call(&mut producer, &format!("lpush queue {} {twin}", job(1)));
+    assert_eq!(lost_by(&cluster, "lost --from schedule --into queue --grace 0s"), jobs([0]));
+    assert_eq!(history(&cluster, "--key schedule --find credit")[0]["item"], twin);
 }
 
 #[test]
