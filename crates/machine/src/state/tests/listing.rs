@@ -197,6 +197,18 @@ fn a_recalled_item_is_listed_once_however_often_it_is_sent() {
     assert_eq!(rig.labels("q"), vec![Reply::bulk("in-doubt"); 3]);
 }
 
+#[test]
+fn a_recalled_item_is_listed_though_every_replica_has_restarted_since_its_pop() {
+    let mut rig = Rig::new();
+    let receipt = wire::Receipt { key: "q".into(), item: "job".into(), ..Default::default() };
+    let recalled = vec![wire::Recalled { number: 1, popped_at: rig.time, receipt }];
+    rig.hear_of_cold_start(rig.time + SECOND);
+    let settlement = Some(Settlement { recalled, ..Settlement::default() });
+    let batch = Batch { settlement, ..rig.batch(1, &[]) };
+    rig.apply(1, vec![batch]);
+    assert_eq!(rig.labels("q"), [Reply::bulk("in-doubt")]);
+}
+
 /// The pops are all made before any is known to be lost. Each entry has a copy of the key.
 #[test]
 fn open_receipts_count_towards_the_ledgers_bound() {
