@@ -15,7 +15,7 @@ type removal struct{ Key, Item string }
 
 // ask runs a subcommand until it can tell, which it cannot while a replica fills a gap.
 // It records the removals that `read` finds in the output, as pairs of a key and an item.
-func (r *Run) ask(role, node string, read func(*json.Decoder) []removal, cmd ...string) {
+func (r *Run) ask(role, node string, read func(*json.Decoder) ([]removal, error), cmd ...string) {
 	op, args := &Op{Role: role, Node: node, Cmd: cmd, Sent: r.Now()}, []string{}
 	each(cmd, func(word string) { args = append(args, expand(word)) })
 	await(60*sec, func() bool {
@@ -29,7 +29,12 @@ func (r *Run) ask(role, node string, read func(*json.Decoder) []removal, cmd ...
 		}
 		pairs := []any{}
 		for lines := json.NewDecoder(&output); lines.More(); {
-			each(read(lines), func(it removal) { pairs = append(pairs, words(shorten(it.Key), shorten(it.Item))) })
+			found, err := read(lines)
+			if err != nil {
+				op.Err = "UNSENT " + err.Error()
+				return false
+			}
+			each(found, func(it removal) { pairs = append(pairs, words(shorten(it.Key), shorten(it.Item))) })
 		}
 		op.Reply, op.Err = pairs, ""
 		return true
@@ -48,10 +53,10 @@ func (r *Run) readHistory(node string) {
 		return true
 	})
 	if len(cmd) > 1 {
-		r.ask("history", node, func(lines *json.Decoder) []removal {
+		r.ask("history", node, func(lines *json.Decoder) ([]removal, error) {
 			var it removal
-			must(0, lines.Decode(&it))
-			return []removal{it}
+			err := lines.Decode(&it)
+			return []removal{it}, err
 		}, cmd...)
 	}
 }

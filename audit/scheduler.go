@@ -5,6 +5,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -47,10 +48,17 @@ func (r *Run) lookForLostJobs(nodes ...string) {
 		return
 	}
 	cmd := words("lost", "--from", delayed, "--into", ready)
-	read := func(output *json.Decoder) []removal {
-		var verdict struct{ Lost []removal }
-		must(0, output.Decode(&verdict))
-		return verdict.Lost
+	read := func(output *json.Decoder) ([]removal, error) {
+		var verdict struct {
+			Lost       []removal
+			CannotTell int `json:"cannot_tell"`
+			Doubts     []any
+		}
+		err := output.Decode(&verdict)
+		if verdict.CannotTell > 0 {
+			err = fmt.Errorf("of %d jobs: %v", verdict.CannotTell, verdict.Doubts)
+		}
+		return verdict.Lost, err
 	}
 	each(nodes, func(node string) { r.ask("lost.named", node, read, cmd...) })
 	each(nodes, func(node string) { r.ask("lost.put-back", node, read, append(cmd, "--put-back")...) })
