@@ -1,13 +1,14 @@
 # 17. One frozen or fast node ended lives early
 
-**Fixed in part.**
+**Fixed by a redesign**, but for the limits in [lives-by-stopwatch.md](../lives-by-stopwatch.md). No key is ever due now, which also ends the slow and refused
+reads of a cache with short TTLs. The rest of this page is the record of the first fix, whose code now only replays old logs, and of what that left open.
 
 **How it showed.** Two nodes started beside one that had been frozen for an hour, and took its time. After the next cold start, none of 20 keys was left 3 s into a life of 1,800 s, and a `WB.ONCE` push ran twice.
 One fast clock, one slow wall clock and one frozen shard did the like.
 
 **Cause.** Lives ended by order time, which has to leap ahead whenever clocks meet. Each rule about who follows whom was a guess, and a wrong guess deleted keys.
 
-**Fix.** A shard measures its own age, from grants that its replicas put in the log. [docs/lives.md](../../docs/lives.md) has the rules. Four things were changed after a first design.
+**Fix.** A shard measures its own age, from grants that its replicas put in the log. Four things were changed after a first design.
 
 - It had each lane write its own grant, so a shard with lives needed most of its lanes open, and under overload a move never ended. Grants now travel with the heartbeats, and any lane logs them.
   That also puts the readings that show a fall of order time into the very envelope that begins the next life.
@@ -15,7 +16,7 @@ One fast clock, one slow wall clock and one frozen shard did the like.
 - It charged a whole freeze to a life that the frozen node began as it woke, while the shard had no majority. Replicas now say how late each lane's batches came.
 - It added a second to every life that moved, which `waybill check` caught. Both shards now measure through a hand-over, and a life keeps its end.
 
-**Still open.**
+**What the first fix left open.**
 
 - **With no fault, a script in a pipeline across shards, or a move in a long one, can put a job on a list whose time is up.** It reaches its node just before that time, so its gateway waits for nothing, and its shard does not check it. The job is pushed just after,
   and is ordered first. In Redis it would have begun a new list, though one that was pushed a moment sooner would have gone with the old. A script that has come back and is no longer checked can do the same.
