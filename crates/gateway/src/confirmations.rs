@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use crate::config::Rule;
 use crate::freezes::Freezes;
-use crate::popped::{Fate, Popped};
+use crate::popped::Popped;
 use crate::shards::{Shards, WitnessQuestion};
 use crate::suspensions::Suspensions;
 
 #[derive(Default)]
 pub struct Confirmations {
     pub freezes: Freezes,
+    pub suspensions: Suspensions,
     /// Delivered replies, each with the first question that leaves after it arrived. A node that hears no witness
     /// commits nothing, which bounds these.
     unwitnessed: VecDeque<(WitnessQuestion, Popped)>,
@@ -24,19 +25,18 @@ pub struct Confirmations {
 }
 
 impl Confirmations {
-    pub fn note_skip(&mut self, length: Duration, shards: &mut Shards) {
+    pub fn note_skip(&mut self, now: Duration, length: Duration, shards: &mut Shards) {
+        self.suspensions.note_skip(now, length);
         self.skip = Some((shards.witnesses_mut().ask(), length));
     }
 
-    /// Takes a reply with the fate that the monotonic clock gives it.
+    /// Takes a reply that its client's host has acknowledged.
     #[inline]
-    pub fn note(&mut self, (popped, fate): (Popped, Fate), shards: &mut Shards) {
-        match fate {
-            Fate::Delivered => {
-                self.unwitnessed.push_back((shards.witnesses().next_question(), popped));
-            }
-            _ => settle((popped, fate), shards),
+    pub fn note(&mut self, popped: Popped, shards: &mut Shards) {
+        if popped.is_late(Duration::ZERO) {
+            return shards.get_mut(popped.shard).deliveries().doubt(popped.receipt, false);
         }
+        self.unwitnessed.push_back((shards.witnesses().next_question(), popped));
     }
 
     /// Whether [`Confirmations::advance`] has a reply to judge or a question to ask.
@@ -46,18 +46,15 @@ impl Confirmations {
     }
 
     /// Settles the replies that a witness has answered for. A stopping node cannot wait for ever.
-    pub fn advance(
-        &mut self,
-        now: Duration,
-        is_leaving: bool,
-        suspensions: &mut Suspensions,
-        shards: &mut Shards,
-    ) {
+    pub fn advance(&mut self, now: Duration, is_leaving: bool, shards: &mut Shards) {
+        let (earliest, latest) = shards.witnesses().own_bounds();
+        self.suspensions.note_bounds(now, earliest, latest);
+        self.freezes.note_bounds(now, earliest, latest);
         if let Some((question, length)) = self.skip
             && let Some(told) = shards.witnesses().time_told(question)
         {
             if self.freezes.gain(now, told) < length / 2 && Rule::PausesMustFit.is_kept() {
-                suspensions.note_jump();
+                self.suspensions.note_jump();
             }
             self.skip = None;
         }
@@ -70,21 +67,13 @@ impl Confirmations {
             let (_, popped) = self.unwitnessed.pop_front().expect("it was there");
             let is_in_time = told.is_some_and(|told| {
                 let lost = self.freezes.lost(popped.sent, now, told);
-                popped.reached.saturating_add(lost) <= popped.late_after
-                    || !Rule::BoundsShowFreezes.is_kept()
+                !popped.is_late(lost) || !Rule::BoundsShowFreezes.is_kept()
             });
-            let fate = if is_in_time { suspensions.review(now, &popped) } else { Fate::InDoubt };
-            settle((popped, fate), shards);
-        }
-    }
-}
-
-pub fn settle((popped, fate): (Popped, Fate), shards: &mut Shards) {
-    let deliveries = shards.get_mut(popped.shard).deliveries();
-    match fate {
-        Fate::Delivered => deliveries.confirm(popped.receipt),
-        Fate::InDoubt | Fate::NeverSent => {
-            deliveries.doubt(popped.receipt, fate == Fate::NeverSent)
+            let deliveries = shards.get_mut(popped.shard).deliveries();
+            match is_in_time && self.suspensions.confirm(now, popped) {
+                true => deliveries.confirm(popped.receipt),
+                false => deliveries.doubt(popped.receipt, false),
+            }
         }
     }
 }

@@ -8,41 +8,29 @@
 //! A jump of the monotonic clock would hide as much of a freeze. So the ceiling does not run through a skip, and
 //! what the bounds then gain counts for the requests that came after the skip began.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use wire::Time;
 
-use crate::suspensions::{BACKLOG, DRIFT_ONE_IN, ORDER_LEAP_BEYOND};
+use crate::suspensions::{Leap, Leaps, ORDER_LEAP_BEYOND, Reading, total};
 
 /// Gains are left to add up to this, so that steering makes no list of them.
 const GAIN_MIN: Duration = Duration::from_millis(20);
 /// Wider bounds may not have settled after a skip.
 const NARROW: Duration = Duration::from_millis(50);
-/// Beyond this, the oldest gaps are merged.
-const GAPS_MAX: usize = 256;
-
-/// It counts for the requests that came after `after`, if that is given, and up to [`BACKLOG`] after `known`.
-struct Gap {
-    after: Option<Duration>,
-    known: Duration,
-    length: Duration,
-}
 
 #[derive(Default)]
 pub struct Freezes {
-    /// An instant, and the ceiling then.
-    ceiling: Option<(Duration, Time)>,
+    ceiling: Option<Reading>,
     /// When the first skip since the last narrow bounds began, and the length of all.
     skips: Option<(Duration, Duration)>,
-    /// Oldest first.
-    gaps: VecDeque<Gap>,
+    gaps: Leaps,
 }
 
 impl Freezes {
     /// The monotonic clock may just have jumped by `length`.
     pub fn note_skip(&mut self, now: Duration, length: Duration) {
-        self.ceiling = self.ceiling(now).map(|time| (now, time - length));
+        self.ceiling = self.ceiling(now).map(|time| Reading { at: now, time: time - length });
         self.skips.get_or_insert((now.saturating_sub(length), Duration::ZERO)).1 += length;
     }
 
@@ -50,7 +38,7 @@ impl Freezes {
     pub fn note_bounds(&mut self, now: Duration, earliest: Time, latest: Option<Time>) {
         let Some(latest) = latest else { return };
         let Some(ceiling) = self.ceiling(now) else {
-            (self.ceiling, self.skips) = (Some((now, latest)), None);
+            (self.ceiling, self.skips) = (Some(Reading { at: now, time: latest }), None);
             return;
         };
         if self.skips.is_some() && latest.since(earliest) > NARROW {
@@ -58,10 +46,10 @@ impl Freezes {
         }
         let gain = earliest.since(ceiling);
         if gain > GAIN_MIN {
-            self.gaps_of(now, gain).for_each(|gap| self.add(gap));
-            self.ceiling = Some((now, earliest));
+            self.gaps_of(now, gain).for_each(|gap| self.gaps.add(gap));
+            self.ceiling = Some(Reading { at: now, time: earliest });
         } else if latest < ceiling {
-            self.ceiling = Some((now, latest));
+            self.ceiling = Some(Reading { at: now, time: latest });
         }
         self.skips = None;
     }
@@ -73,38 +61,20 @@ impl Freezes {
 
     /// How much older than it seems a request that came at `sent` may be, if a witness has just `told` this time.
     pub fn lost(&self, sent: Duration, now: Duration, told: Time) -> Duration {
-        let counted = |gap: &Gap| match gap.after {
-            Some(after) if sent <= after => Duration::ZERO,
-            _ => gap.length,
-        };
-        let recent = self.gaps.iter().rev().take_while(|gap| sent <= gap.known + BACKLOG);
-        let lengths = self.gaps_of(now, self.gain(now, told)).map(|gap| counted(&gap));
-        lengths.chain(recent.map(counted)).fold(Duration::ZERO, Duration::saturating_add)
+        total(self.gaps_of(now, self.gain(now, told)).chain(self.gaps.since(sent)), sent)
     }
 
     /// Order time counts a long pause for the requests that can have waited through it. Here it counts only as far
     /// as order time would miss it, or every pause would list the pops that follow it.
-    fn gaps_of(&self, known: Duration, gain: Duration) -> impl Iterator<Item = Gap> + use<> {
+    fn gaps_of(&self, known: Duration, gain: Duration) -> impl Iterator<Item = Leap> + use<> {
         let (began, skipped) = self.skips.unwrap_or_default();
         let regained = gain.min(skipped);
         let counted = regained.min(ORDER_LEAP_BEYOND);
         let parts = [(Some(began), counted), (None, gain - regained)].into_iter();
-        parts.filter(|it| !it.1.is_zero()).map(move |(after, length)| Gap { after, known, length })
+        parts.filter(|it| !it.1.is_zero()).map(move |it| Leap::in_hindsight(known, it.1, it.0))
     }
 
     fn ceiling(&self, now: Duration) -> Option<Time> {
-        let (since, time) = self.ceiling?;
-        let elapsed = now.saturating_sub(since);
-        Some(time + (elapsed + elapsed / DRIFT_ONE_IN))
-    }
-
-    fn add(&mut self, gap: Gap) {
-        if self.gaps.len() == GAPS_MAX {
-            let oldest = self.gaps.pop_front().expect("it is full");
-            let next = &mut self.gaps[0];
-            next.after = next.after.min(oldest.after);
-            next.length = next.length.saturating_add(oldest.length);
-        }
-        self.gaps.push_back(gap);
+        self.ceiling.map(|it| it.run_to(now) + it.drift(now))
     }
 }

@@ -1,4 +1,4 @@
-//! The popped items in a reply, and what can become of them.
+//! The popped items in a reply.
 
 use std::time::Duration;
 
@@ -18,10 +18,9 @@ pub struct Popped {
     pub reached: Duration,
 }
 
-/// What became of popped items.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Fate {
-    Delivered,
-    InDoubt,
-    NeverSent,
+impl Popped {
+    /// Whether the reply was late, if so much more time has passed than the monotonic clock shows.
+    pub fn is_late(&self, lost: Duration) -> bool {
+        self.reached.saturating_add(lost) > self.late_after
+    }
 }

@@ -254,7 +254,7 @@ impl Census {
 impl Told {
     /// How many more bytes may be in flight.
     fn room(&self, shard: &Shard) -> usize {
-        IN_FLIGHT_BYTES.min(shard.window_bytes() / 2).saturating_sub(self.in_flight_bytes)
+        IN_FLIGHT_BYTES.min(shard.window().limit() / 2).saturating_sub(self.in_flight_bytes)
     }
 
     /// The topics of the next report.

@@ -10,22 +10,10 @@ use std::time::Duration;
 use wire::Time;
 
 use crate::SKIP;
+use crate::suspensions::Reading;
 
 /// A command that is older than this many skips is charged with the earlier ones in full.
 const SKIPS_MAX: usize = 64;
-
-/// An order time, and the instant at which it held.
-#[derive(Clone, Copy)]
-struct Reading {
-    at: Duration,
-    time: Time,
-}
-
-impl Reading {
-    fn run_to(self, now: Duration) -> Time {
-        self.time + now.saturating_sub(self.at)
-    }
-}
 
 struct Skip {
     began: Reading,

@@ -4,12 +4,11 @@
 //! is left out, since a step of it must refuse nothing. A gap shows in time: a shard rejects a copy whose deadline
 //! was worked out before it, and a later deadline needs a replica's time or a later floor.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{ONCE_WINDOW, Time};
+use wire::Time;
 
-use crate::suspensions::{BACKLOG, Burst, DRIFT_ONE_IN, ORDER_LEAP_BEYOND};
+use crate::suspensions::{Burst, Leap, Leaps, ORDER_LEAP_BEYOND, Reading, total};
 
 /// Replicas have told the time again this long after a skip of the monotonic clock.
 const RELEARN_FOR: Duration = Duration::from_secs(1);
@@ -17,13 +16,12 @@ const RELEARN_FOR: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Standstills {
     /// When a replica last told the time, and the furthest that any had got by then.
-    told: Option<(Duration, Time)>,
+    told: Option<Reading>,
     /// The monotonic clock may have jumped, which would hide as much of any later gap. So `told` begins anew from this
     /// instant on, when the answers that waited out a pause have been read.
     relearns_at: Option<Duration>,
     burst: Burst,
-    /// When each recent gap showed, and its length. Oldest first.
-    gaps: VecDeque<(Duration, Duration)>,
+    gaps: Leaps,
 }
 
 impl Standstills {
@@ -33,29 +31,22 @@ impl Standstills {
 
     /// A replica that takes writes has told the time.
     pub fn note_time(&mut self, now: Duration, time: Time) {
-        let gain = self.told.map_or(Duration::ZERO, |_| time.since(self.least_time(now)));
-        if let Some(gap) = self.burst.add(now, gain, ORDER_LEAP_BEYOND) {
-            self.gaps.retain(|&(shown, _)| shown + ONCE_WINDOW > now);
-            self.gaps.push_back((now, gap));
+        let least = self.least_time(now).unwrap_or(time);
+        if let Some(gap) = self.burst.add(now, time.since(least), ORDER_LEAP_BEYOND) {
+            self.gaps.add(Leap::in_hindsight(now, gap, None));
         }
         let is_anew = self.relearns_at.take_if(|at| now >= *at).is_some();
-        self.told = Some((now, if is_anew { time } else { time.max(self.least_time(now)) }));
+        self.told = Some(Reading { at: now, time: if is_anew { time } else { time.max(least) } });
     }
 
     /// How much longer than it seems the time since that instant may have been. Order time has reached `floor`.
     pub fn lost(&self, since: Duration, now: Duration, floor: Time) -> Duration {
-        let gaps = self.gaps.iter().filter(|&&(shown, _)| since <= shown + BACKLOG);
-        gaps.map(|&(_, length)| length).fold(self.gap_before(now, floor), Duration::saturating_add)
+        let gain = self.least_time(now).map(|least| floor.since(least));
+        let untold = gain.filter(|&gain| gain > ORDER_LEAP_BEYOND).unwrap_or_default();
+        total(self.gaps.since(since), since).saturating_add(untold)
     }
 
-    fn least_time(&self, now: Duration) -> Time {
-        let Some((at, time)) = self.told else { return Time::ZERO };
-        let elapsed = now.saturating_sub(at);
-        time + (elapsed - elapsed / DRIFT_ONE_IN)
-    }
-
-    fn gap_before(&self, now: Duration, time: Time) -> Duration {
-        let gain = time.since(self.least_time(now));
-        if self.told.is_some() && gain > ORDER_LEAP_BEYOND { gain } else { Duration::ZERO }
+    fn least_time(&self, now: Duration) -> Option<Time> {
+        self.told.map(|it| it.run_to(now) - it.drift(now))
     }
 }
