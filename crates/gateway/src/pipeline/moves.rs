@@ -77,7 +77,7 @@ impl Pipeline {
             }
             // The slots may have gone to a shard that was not asked.
             ShardResult::Answered(_) if has_changed && !command.plan().is_write() => {
-                Ok(ShardResult::Void { age: Duration::ZERO })
+                Ok(ShardResult::Void { time: wire::Time::ZERO })
             }
             result => Ok(result),
         }

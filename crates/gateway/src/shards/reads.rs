@@ -142,7 +142,7 @@ impl Reads {
     pub fn bounce(&mut self, completions: &mut Vec<Completion>) {
         let is_poll = |open: &OpenRead| matches!(open.ticket, Ticket::Poll(_));
         for (_, (_, open)) in self.stranded.extract_if(.., |_, (_, open)| !is_poll(open)) {
-            let result = ShardResult::Void { age: Duration::ZERO };
+            let result = ShardResult::Void { time: wire::Time::ZERO };
             completions.push(Completion { ticket: open.ticket, result });
         }
     }

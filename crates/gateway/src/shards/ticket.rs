@@ -1,7 +1,5 @@
 //! How the shard layer reports results without knowing what a command is.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use wire::{OpId, ReceiptId, Time};
 
@@ -67,9 +65,9 @@ pub enum ShardResult {
         op: OpId,
         time: Time,
     },
-    /// The op did nothing, and never will. The shard decided that `age` ago.
+    /// The op did nothing, and never will. The shard decided that at `time`.
     Void {
-        age: Duration,
+        time: Time,
     },
     /// The op may have taken effect, or may yet, but not after the order time `lapses_at`.
     Unknown {

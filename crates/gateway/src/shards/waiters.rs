@@ -17,6 +17,7 @@ const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
 /// A pop that has just parked has only its copy's life, so its first renewal comes sooner.
 const FIRST_RENEWAL: Duration = COPY_LIFE.checked_div(7).unwrap();
 
+#[derive(Default)]
 pub struct Waiters {
     parked: BTreeMap<OpId, Ticket>,
     /// The cancelled ops, each with the end of its stay if it timed out. One is kept until its last outcome comes.
@@ -29,23 +30,9 @@ pub struct Waiters {
     forgotten: BTreeSet<OpId>,
     forgotten_from: u64,
     next_renewal: Duration,
-    pub leases: TimeLimits,
 }
 
 impl Waiters {
-    pub fn new() -> Waiters {
-        Waiters {
-            parked: BTreeMap::new(),
-            cancels: BTreeMap::new(),
-            unsent_cancels: Vec::new(),
-            withdrawn: BTreeSet::new(),
-            forgotten: BTreeSet::new(),
-            forgotten_from: 0,
-            next_renewal: Duration::ZERO,
-            leases: TimeLimits::default(),
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.parked.is_empty() && self.cancels.is_empty()
     }
@@ -117,20 +104,20 @@ impl Waiters {
     }
 
     /// Adds the cancels, and a renewal if one is due. `clock` is the shard's order time.
-    pub fn fill(&mut self, now: Duration, clock: Time, batch: &mut Batch) {
+    pub fn fill(&mut self, now: Duration, clock: Time, batch: &mut Batch, limits: &mut TimeLimits) {
         let mut cancels = std::mem::take(&mut self.unsent_cancels);
         if self.must_renew(now) {
             let all = self.cancels.iter().map(|(&op, &stays_until)| (op, stays_until));
             let until = clock + WAITER_LEASE;
             cancels = all.collect();
             batch.renewal = Some(until);
-            self.leases.add(now, WAITER_LEASE, until);
+            limits.add(now, WAITER_LEASE, until);
             self.next_renewal = now + RENEW_EVERY;
         }
         for (op, stays_until) in cancels {
             batch.cancels.push(stays_until.map_or(Cancel::withdrawal(op), |end| {
                 let stay = end.checked_sub(now);
-                stay.inspect(|&stay| self.leases.add(now, stay, clock + stay));
+                stay.inspect(|&stay| limits.add(now, stay, clock + stay));
                 Cancel::timeout(op, stay.map(|stay| clock + stay))
             }));
         }
