@@ -49,6 +49,7 @@ pub struct Delivery {
     confirmed: u64,
     /// Nothing past here is written until all up to here is confirmed.
     delay_past: u64,
+    wants_look: bool,
 }
 
 impl Delivery {
@@ -56,14 +57,14 @@ impl Delivery {
         self.awaited = end;
     }
 
-    /// Has the last pop's delivery wait for one more look. A client that shuts its socket down and then closes it
+    /// Has the close, but no reply, wait for one more look. A client that shuts its socket down and then closes it
     /// with input unread sends its reset just behind an orderly end.
     pub fn look_again(&mut self) {
-        self.confirmed = self.confirmed.min(self.awaited.saturating_sub(1));
+        self.wants_look = true;
     }
 
     pub fn is_pending(&self) -> bool {
-        self.confirmed < self.awaited
+        self.confirmed < self.awaited || self.wants_look
     }
 
     /// Delays the replies behind the last pop until its delivery is confirmed. Call this when the
@@ -82,7 +83,7 @@ impl Delivery {
     /// Records a look that found no reset. Returns the position that is newly confirmed, if any.
     pub fn look(&mut self, acknowledged: impl FnOnce() -> u64) -> Option<u64> {
         let news = (self.sampled > self.confirmed).then_some(self.sampled);
-        self.confirmed = self.sampled;
+        (self.confirmed, self.wants_look) = (self.sampled, false);
         if self.is_pending() {
             self.sampled = self.sampled.max(acknowledged());
         }
