@@ -62,6 +62,20 @@ fn a_blocking_pop_leaves_its_line_a_commit_before_its_timeout_and_answers_nil_at
     }
 }
 
+/// Nothing is known of the shard's commits until the pop's own.
+#[test]
+fn where_commits_are_quick_a_blocking_pop_waits_nearly_to_its_timeout() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "BLPOP bar 1\r\n");
+    rig.wait(client, 2);
+    answer(&mut rig, 1, Outcome::Parked, "");
+    rig.wait(client, 988);
+    assert!(!has_cancelled(&rig));
+    rig.wait(client, 8);
+    assert!(has_cancelled(&rig));
+}
+
 #[test]
 fn a_pop_that_keeps_its_nil_is_still_blocked() {
     for (how, reply) in [("ERROR", "-UNBLOCKED"), ("TIMEOUT", "*-1")] {

@@ -79,8 +79,7 @@ fn a_pop_served_under_a_renewed_lease_stays_before_the_next_write_though_its_sha
 #[test]
 fn a_pop_that_timed_out_unheard_stays_before_the_next_write_though_its_shard_is_ahead() {
     let mut scene = Scene::new(20_000, 3);
-    // The cancel leaves 245 ms before the timeout.
-    scene.script.wait(2705);
+    scene.script.wait(2950);
     scene.script.cut(1, 0);
     scene.give_up_and_write();
     scene.end(|kind| *kind == StepKind::TimedOut);
