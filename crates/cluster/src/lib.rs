@@ -30,7 +30,7 @@ pub use directory::{Directory, Home, Listing};
 pub use holds::{Clients, Holds, MAX_HOLD};
 pub use ids::{Lane, NodeId, ShardId};
 pub use lost::{JobRoute, LostAlarm};
-pub use patience::{LATE_AFTER, Patience};
+pub use patience::{LATE_AFTER, Patience, closes_with_reset};
 pub use permissions::Permissions;
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};

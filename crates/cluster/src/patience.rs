@@ -20,6 +20,11 @@ const LIBRARIES: [(&str, Option<u64>, u64); 3] = [
     ("ioredis", None, 50),
 ];
 
+/// Whether a library ends even a healthy connection with a reset, but reads each lone reply before it sends more.
+pub fn closes_with_reset(library: &str) -> bool {
+    library.starts_with("jedis")
+}
+
 /// How long a client is sure to wait for a reply.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Patience {

@@ -146,3 +146,31 @@ fn the_cluster_file_can_say_how_long_clients_wait() {
     assert!(!is_doubted(rig(), "GlidePy", "LPOP bar", 400));
     assert!(is_doubted(rig(), "redis-py", "LPOP bar", 400));
 }
+
+/// A worker gets a job, sends another request, and resets its connection at once.
+#[test]
+fn the_reset_with_which_jedis_closes_spares_the_jobs_that_it_has_gone_past() {
+    let part_of_pipeline = "ECHO padding\r\n".repeat(600);
+    for (library, ahead, next, is_in_doubt) in [
+        ("jedis", "", "PING\r\n", false),
+        ("jedis", "", "", true),
+        ("jedis", &part_of_pipeline[..], "PING\r\n", true),
+        ("ioredis", "", "PING\r\n", true),
+    ] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, &format!("CLIENT SETINFO LIB-NAME {library}\r\n{ahead}LPOP bar\r\n"));
+        rig.wait(client, 5);
+        answer(&mut rig, 1, Outcome::Took, JOB);
+        assert_eq!(rig.listen(client, 5), JOB);
+        if !next.is_empty() {
+            rig.send(client, next);
+        }
+        rig.gateway.handle_broken(client);
+        rig.gateway.handle_closed(rig.now, client);
+        rig.wait(client, 1000);
+        let mut settlements = rig.submits.iter().filter_map(|(_, it)| it.batch.settlement.as_ref());
+        let is_listed = settlements.any(|it| !it.doubts.is_empty() || !it.recalled.is_empty());
+        assert_eq!(is_listed, is_in_doubt, "{library} {} {next}", ahead.len());
+    }
+}
