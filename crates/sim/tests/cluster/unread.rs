@@ -65,15 +65,18 @@ fn they_are_listed_after_an_outage_in_which_it_died() {
 
 #[test]
 fn they_are_listed_by_the_shard_to_which_their_key_has_moved() {
-    let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
-    let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
-    let mut script = hang(plan, 15_000);
-    script.wait(1000);
-    let operator = script.client(1);
-    script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
-    script.wait(18_000);
-    assert_eq!(script.freshest(1 - giver).unwrap().stats().unclaimed, 3);
-    assert_eq!(script.end().unclaimed, 3);
+    // Some of the deaths come while the slot is changing hands.
+    for length in (1000..5000).step_by(200).chain([15_000]) {
+        let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+        let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+        let mut script = hang(plan, length);
+        script.wait(1000);
+        let operator = script.client(1);
+        script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
+        script.wait(18_000);
+        assert_eq!(script.freshest(1 - giver).unwrap().stats().unclaimed, 3, "after {length} ms");
+        assert_eq!(script.end().unclaimed, 3);
+    }
 }
 
 #[test]
