@@ -331,22 +331,32 @@ impl<'a> OpDecoder<'a> {
     }
 }
 
+/// A record of a shard's history: its id, its envelope's time, and its place among that envelope's records.
+#[derive(Clone, Copy)]
+pub struct RecordName {
+    pub id: u64,
+    pub time: Time,
+    pub index: u32,
+}
+
 impl Once {
     const SETTLING: &str = "wb.history:";
 
     /// The id under which a record of the history is settled. All users share such ids.
-    pub fn id_to_settle(record: u64) -> String {
-        format!("{}{record:016x}", Once::SETTLING)
+    pub fn id_to_settle(RecordName { id, index, time }: RecordName) -> String {
+        format!("{}{id:016x}:{index:x}:{:x}", Once::SETTLING, time.nanos())
     }
 
     /// The inverse of [`Once::id_to_settle`].
-    pub fn record_settled_by(id: &[u8]) -> Option<u64> {
-        let digits = id.strip_prefix(Once::SETTLING.as_bytes())?;
-        u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    pub fn record_settled_by(id: &[u8]) -> Option<RecordName> {
+        let text = str::from_utf8(id.strip_prefix(Once::SETTLING.as_bytes())?).ok()?;
+        let mut numbers = text.splitn(3, ':').map_while(|it| u64::from_str_radix(it, 16).ok());
+        let (id, index) = (numbers.next()?, numbers.next()?.try_into().ok()?);
+        Some(RecordName { id, index, time: Time::from_nanos(numbers.next()?) })
     }
 
     /// The record of the history that its command settles, if any.
-    pub fn settled_record(&self) -> Option<u64> {
+    pub fn settled_record(&self) -> Option<RecordName> {
         Once::record_settled_by(Database::of_qualified(&self.id).1.strip_prefix(b"\0")?)
     }
 

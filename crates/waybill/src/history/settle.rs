@@ -2,6 +2,7 @@
 //!
 //! The write goes under a `WB.ONCE` id that names the record, and the shard notes that in its history. So an earlier
 //! attempt shows in the search that comes first, and one that overlaps this is stopped by `WB.ONCE`.
+//! The ledger is read before that search, so an entry that someone requeues meanwhile shows in one or the other.
 
 use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use client::Client;
 use host::history::{Find, Query, Question, Removal};
 use resp::Reply;
-use wire::{ONCE_WINDOW, Once};
+use wire::{ONCE_WINDOW, Once, RecordName};
 
 use super::shards::Shards;
 use crate::unclaimed;
@@ -68,43 +69,54 @@ pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Remova
 
 pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Result<Settled> {
     let began = SystemTime::now();
-    let (mut removals, settled) = records(shards, ids, scope)?;
+    let (mut removals, _) = records(shards, ids, scope.clone())?;
     let found = HashSet::<u64>::from_iter(removals.iter().map(|it| it.id));
     if let Some(id) = ids.iter().find(|id| !found.contains(id)) {
         bail!("the history has no item with the id {id:016x}; nothing was changed");
     }
-    removals.retain(|it| !it.is_among(&settled));
     // The last to leave a list goes back first, so that they are in their old order.
     removals.reverse();
     removals.sort_by_key(|it| (it.database, it.key.clone()));
     let mut client = shards.client()?;
+    let mut keys = Vec::new();
     for of_key in removals.chunk_by(|a, b| (a.database, &a.key) == (b.database, &b.key)) {
         client.call_ok(&["SELECT", &of_key[0].database.to_string()])?;
-        let mut ledger = Ledger::read(&mut client, &of_key[0].key)?;
-        for some in of_key.chunks(PIPELINE) {
+        keys.push((of_key, Ledger::read(&mut client, &of_key[0].key)?));
+    }
+    let after = removals.iter().map(|it| it.time.previous()).min().unwrap_or_default();
+    let (_, settled) = records(shards, ids, Query { after, ..scope })?;
+    let mut now = 0;
+    for (of_key, mut ledger) in keys {
+        client.call_ok(&["SELECT", &of_key[0].database.to_string()])?;
+        let open = Vec::from_iter(of_key.iter().filter(|it| !it.is_among(&settled)));
+        for some in open.chunks(PIPELINE) {
             let is_fresh = began.elapsed().is_ok_and(|age| age < ONCE_WINDOW / 2);
             ensure!(is_fresh, "this takes too long to be safe; run it again for the rest");
-            write(&mut client, some, how, &mut ledger)
+            now += write(&mut client, some, how, &mut ledger)
                 .context("not all were settled; it is safe to run this again")?;
         }
     }
-    Ok(Settled { how, now: removals.len(), before: found.len() - removals.len() })
+    Ok(Settled { how, now, before: found.len() - now })
 }
 
+/// Returns how many it has settled. Someone else has taken the others off the ledger meanwhile.
 fn write(
     client: &mut Client,
-    removals: &[Removal],
+    removals: &[&Removal],
     how: Settlement,
     ledger: &mut Ledger,
-) -> Result<()> {
-    for removal in removals {
-        let once = ["WB.ONCE".into(), Once::id_to_settle(removal.id).into()];
-        client.queue(&[&once[..], &command(removal, how, ledger.take(removal))?].concat());
+) -> Result<usize> {
+    let entries = Vec::from_iter(removals.iter().map(|it| ledger.take(it)));
+    for (removal, &entry) in removals.iter().zip(&entries) {
+        let Removal { id, time, index, .. } = **removal;
+        let once = ["WB.ONCE".into(), Once::id_to_settle(RecordName { id, time, index }).into()];
+        client.queue(&[&once[..], &command(removal, how, entry)?].concat());
     }
     client.flush()?;
-    removals.iter().try_for_each(|Removal { id, .. }| match client.receive()? {
-        Reply::Error(why) => bail!("{id:016x}: {why}"),
-        _ => Ok(()),
+    removals.iter().zip(entries).try_fold(0, |count, (removal, entry)| match client.receive()? {
+        Reply::Error(why) => bail!("{:016x}: {why}", removal.id),
+        Reply::Integer(0) if entry.is_some() => Ok(count),
+        _ => Ok(count + 1),
     })
 }
 

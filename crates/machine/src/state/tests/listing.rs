@@ -209,6 +209,29 @@ fn a_recalled_item_is_listed_though_every_replica_has_restarted_since_its_pop() 
     assert_eq!(rig.labels("q"), [Reply::bulk("in-doubt")]);
 }
 
+/// A hung worker has two equal jobs. An operator puts one back from the history, and the worker is killed.
+#[test]
+fn an_item_that_was_put_back_from_the_history_is_not_requeued_as_well() {
+    for is_listed_first in [false, true] {
+        let mut rig = Rig::new();
+        rig.run("rpush q twin twin");
+        rig.state.history.take();
+        rig.run("lpop q 2");
+        let batch = rig.state.history.take().remove(0);
+        let record = keyspace::history::records(&batch.series[0]).last().unwrap();
+        let name = wire::RecordName { id: record.id(), time: record.time, index: record.index };
+        let receipt = ReceiptId { number: rig.received(1), position: 0 };
+        let kill = |rig: &mut Rig| rig.label(receipt, &[None]);
+        is_listed_first.then(|| kill(&mut rig));
+        let id = format!("\0{}", Once::id_to_settle(name)).into();
+        rig.send(2, &[Op::Once(Once { id, digest: "lpush".into() }, words("lpush q twin"))]);
+        rig.restart();
+        kill(&mut rig);
+        (1..=2).for_each(|entry| drop(rig.run(&format!("wb.requeue q {entry}"))));
+        assert_eq!((rig.read("llen q"), rig.labels("q")), (Reply::Integer(2), Vec::new()));
+    }
+}
+
 /// The pops are all made before any is known to be lost. Each entry has a copy of the key.
 #[test]
 fn open_receipts_count_towards_the_ledgers_bound() {
