@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::settle::{self, Settled, Settlement};
 use super::shards::{Shards, each_of};
-use super::{Scope, print};
+use super::{Scope, outages, print};
 use crate::status::CANNOT_TELL;
 
 #[derive(clap::Args)]
@@ -34,9 +34,10 @@ pub struct Args {
     /// For jobs that are not JSON: a regular expression whose first match, or its first group, identifies one
     #[arg(long, value_name = "REGEX", conflicts_with = "id")]
     id_pattern: Option<String>,
-    /// How long a scheduler may hold jobs without delivering any of them
-    #[arg(long, value_name = "TIME", default_value_t = DEFAULT_GRACE.into())]
-    grace: humantime::Duration,
+    /// How long a scheduler may hold jobs without delivering any of them [default: 5s, and for as long as its
+    /// node is silent or cut off]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    grace: Option<Duration>,
     /// Put the lost jobs back where they were taken from. Each goes back only once
     #[arg(long)]
     put_back: bool,
@@ -84,21 +85,18 @@ impl Args {
             JobRoute { from, into, id: self.id.clone(), id_pattern: self.id_pattern.clone() };
         route.id_regex().context("--id-pattern is no regular expression")?;
         let shards = Shards::connect(&self.scope)?;
-        let verdicts = self.judge(route, &shards).context("cannot tell which jobs are lost")?;
-        let (mut lost, mut settled) = (Vec::new(), None);
-        if let Some((oldest, _)) = verdicts.lost.first() {
-            let ids = Vec::from_iter(verdicts.lost.iter().map(|&(_, id)| id));
-            let scope = Query { after: oldest.previous(), ..Query::default() };
-            lost = settle::records(&shards, &ids, scope.clone())?.0;
-            let how = self.put_back.then_some(Settlement::PutBack);
-            let how = how.or(self.dismiss.then_some(Settlement::Dismiss));
-            settled = how.map(|how| settle::settle(&shards, &ids, scope, how)).transpose()?;
+        let mut outcome = self.judge(route, &shards).context("cannot tell which jobs are lost")?;
+        let how = self.put_back.then_some(Settlement::PutBack);
+        if let Some(how) = how.or(self.dismiss.then_some(Settlement::Dismiss))
+            && let Some((ids, scope)) = search_for_lost(&outcome.verdicts)
+        {
+            outcome.settled = Some(settle::settle(&shards, &ids, scope, how)?);
         }
-        Ok(Outcome { doubts: self.doubts(&verdicts), verdicts, lost, settled })
+        Ok(outcome)
     }
 
-    fn judge(&self, route: JobRoute, shards: &Shards) -> Result<Verdicts> {
-        let grace: Duration = self.grace.into();
+    fn judge(&self, route: JobRoute, shards: &Shards) -> Result<Outcome> {
+        let grace = self.grace.unwrap_or(DEFAULT_GRACE);
         let mut watch = Watch::new(route, self.scope.db, grace, self.scope.since);
         let mut look = || {
             let looked = watch.look(&shards.config, &mut |all, query| {
@@ -106,10 +104,35 @@ impl Args {
             });
             looked.map_err(Error::msg)
         };
-        let first = look()?;
-        let Some(wait) = first.look_again_after else { return Ok(first) };
-        std::thread::sleep(wait);
-        look()
+        let mut verdicts = look()?;
+        if let Some(wait) = verdicts.look_again_after {
+            std::thread::sleep(wait);
+            verdicts = look()?;
+        }
+        let (mut lost, mut doubts) = (Vec::new(), self.doubts(&verdicts));
+        if let Some((ids, scope)) = search_for_lost(&verdicts) {
+            lost = settle::records(shards, &ids, scope)?.0;
+        }
+        if self.grace.is_none() && !lost.is_empty() {
+            let stalled = outages::stalled(shards, &lost.iter().map(|it| &it.node[..]).collect());
+            // An outage may have ended only just before its nodes were asked.
+            if self.put_back {
+                std::thread::sleep(grace);
+            }
+            let mut ids = HashSet::<u64>::from_iter(look()?.lost.iter().map(|it| it.1));
+            lost.iter()
+                .filter(|it| stalled.contains(&it.node))
+                .for_each(|it| _ = ids.remove(&it.id));
+            lost.retain(|it| ids.contains(&it.id));
+            verdicts.in_flight += verdicts.lost.extract_if(.., |it| !ids.contains(&it.1)).count();
+            doubts.extend(stalled.iter().map(|node| {
+                format!(
+                    "{node} is silent or cannot write, so the jobs that were taken through it may yet be pushed. \
+                     Ask again when it is back, or give --grace if their scheduler is gone."
+                )
+            }));
+        }
+        Ok(Outcome { verdicts, lost, doubts, settled: None })
     }
 
     fn doubts(&self, verdicts: &Verdicts) -> Vec<String> {
@@ -149,6 +172,11 @@ impl Outcome {
             ),
         }
         self.doubts.iter().for_each(|doubt| println!("{doubt}"));
+        if lost.len() == taken && taken > 1 {
+            println!(
+                "Not one has arrived. Check that --into names every queue, and that --id is right."
+            );
+        }
         match &self.settled {
             Some(settled) => settled.print(false),
             None if lost.is_empty() => {}
@@ -170,6 +198,12 @@ impl Outcome {
         });
         println!("{outcome:#}");
     }
+}
+
+/// The ids of the lost jobs' records, and how far back those are. Absent if none is lost.
+fn search_for_lost(Verdicts { lost, .. }: &Verdicts) -> Option<(Vec<u64>, Query)> {
+    let scope = Query { after: lost.first()?.0.previous(), ..Query::default() };
+    Some((lost.iter().map(|&(_, id)| id).collect(), scope))
 }
 
 fn jobs(count: usize) -> String {

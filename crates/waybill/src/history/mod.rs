@@ -1,6 +1,7 @@
 //! `waybill history`: where did a job go? And `waybill lost`: which jobs has a scheduler dropped?
 
 pub mod lost;
+mod outages;
 mod print;
 mod settle;
 mod shards;

@@ -60,7 +60,11 @@ impl Shards {
     }
 
     pub fn client(&self) -> Result<Client> {
-        redis_client::connect(&self.config, self.node, &self.credentials)
+        self.client_of(self.node)
+    }
+
+    pub fn client_of(&self, node: NodeId) -> Result<Client> {
+        redis_client::connect(&self.config, node, &self.credentials)
     }
 
     /// Each shard's name, and its whole answer to a [`Find`].

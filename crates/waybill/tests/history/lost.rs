@@ -217,3 +217,26 @@ fn a_hot_queue_in_another_shard_hides_no_lost_job() {
     flood(&mut client, 64, &["lpop {schedule}events 999"]);
     assert_eq!(lost_by(&cluster, &format!("lost --from {due} --into {ready} --grace 0s")), ["job"]);
 }
+
+#[test]
+fn jobs_whose_pushes_wait_out_an_outage_are_not_put_back() {
+    let cluster = TestCluster::start_with(1, |it| it.settings = "clients.hold = '10m'".into());
+    let (mut scheduler, by_default) = (cluster.client("eu"), LOST.replace(" --grace 0s", ""));
+    take(&mut scheduler, &jobs(0..2));
+    cluster.cut("eu", None).unwrap();
+    eventually("eu to stop writing", || (get(&cluster, "eu-0", "/ready").0 != 200).then_some(()));
+    scheduler.queue(&["rpush", "queue:a", &job(0)]);
+    scheduler.flush().unwrap();
+    eventually("the grace period to end", || {
+        (lost_by(&cluster, &LOST.replace("0s", "5s")) == jobs(0..2)).then_some(())
+    });
+    let expect_doubt = || {
+        let printed = waybill(&cluster, &format!("{by_default} --put-back"));
+        assert!(printed.code == 3 && printed.output.contains("0 lost, 2 in flight"));
+    };
+    expect_doubt();
+    cluster.pause("eu").unwrap();
+    expect_doubt();
+    cluster.kill("eu").unwrap();
+    assert_eq!(lost_by(&cluster, &by_default), jobs(0..2));
+}
