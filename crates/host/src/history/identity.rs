@@ -39,7 +39,7 @@ impl Identity {
             Identity::WholeItem => Some(item.into()),
             Identity::Pattern(pattern) => {
                 let groups = pattern.captures(item)?;
-                Some(groups.get(1).or(groups.get(0))?.as_bytes().into())
+                Some(groups.get(1).or(groups.get(0)).filter(|it| !it.is_empty())?.as_bytes().into())
             }
             Identity::Field(path) => {
                 let value = path.split('.').try_fold(item, field).filter(|it| *it != b"null")?;
@@ -81,5 +81,7 @@ mod tests {
         let route = JobRoute { id_pattern: Some(r"\x8c.(\d+)".into()), ..JobRoute::default() };
         let pattern = Identity::of(&route).unwrap();
         assert_eq!(id_in(&pattern, b"9\x8c\n17\x94").as_deref(), Some("17"));
+        // All jobs would otherwise be the same one.
+        assert_eq!(id_in(&Identity::Pattern(Regex::new("[0-9]*").unwrap()), b"job 17"), None);
     }
 }
