@@ -43,7 +43,7 @@ impl Unread {
     pub fn note_input(&mut self, arrived: Duration, shards: &mut Shards) {
         self.last_input = arrived;
         while let Some(read) = self.replies.pop_front_if(|it| it.reached < arrived) {
-            shards.get_mut(read.shard).deliveries().recalls().release(read.receipt);
+            shards.get_mut(read.shard).deliveries().recalls.release(read.receipt);
         }
     }
 
@@ -65,8 +65,6 @@ impl Unread {
     }
 
     pub fn note_break(&mut self, shards: &mut Shards) {
-        for Popped { shard, receipt, .. } in self.replies.drain(..) {
-            shards.get_mut(shard).deliveries().recalls().recall(receipt);
-        }
+        shards.broken.extend(self.replies.drain(..).map(|it| (it.shard, it.receipt)));
     }
 }

@@ -15,8 +15,6 @@ const SETTLEMENT_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub struct Recalls {
     copies: BTreeMap<ReceiptId, Vec<Recalled>>,
-    /// The replies whose connections have broken. One may still get a doubt, which lists its items already.
-    wanted: Vec<ReceiptId>,
     /// The items for this shard's ledger, each with the serial of the first batch that carried it.
     outgoing: VecDeque<(Recalled, Option<u64>)>,
     last_number: u64,
@@ -30,7 +28,7 @@ impl Recalls {
 
     /// Whether any item is on its way to a ledger.
     pub fn is_busy(&self) -> bool {
-        !self.wanted.is_empty() || !self.outgoing.is_empty()
+        !self.outgoing.is_empty()
     }
 
     pub fn keep(&mut self, receipt: ReceiptId, items: Vec<Recalled>) {
@@ -43,16 +41,6 @@ impl Recalls {
         let items = self.copies.remove(&receipt).unwrap_or_default();
         self.bytes -= items.iter().map(weight).sum::<usize>();
         items
-    }
-
-    pub fn recall(&mut self, receipt: ReceiptId) {
-        self.wanted.push(receipt);
-    }
-
-    /// Takes the recalled items whose receipts can no longer go to the ledger themselves.
-    pub fn take_due(&mut self, is_confirmed: impl Fn(ReceiptId) -> bool) -> Vec<Recalled> {
-        let due = Vec::from_iter(self.wanted.extract_if(.., |it| is_confirmed(*it)));
-        due.into_iter().flat_map(|receipt| self.release(receipt)).collect()
     }
 
     /// Has this shard list an item, which another may have handed out before its slot moved.
