@@ -209,6 +209,27 @@ fn a_recalled_item_is_listed_though_every_replica_has_restarted_since_its_pop() 
     assert_eq!(rig.labels("q"), [Reply::bulk("in-doubt")]);
 }
 
+#[test]
+fn a_recalled_item_is_not_listed_beside_the_repeat_that_has_got_it() {
+    for is_recalled_first in [false, true] {
+        let mut rig = Rig::new();
+        rig.run("rpush q job");
+        let pop = |rig: &mut Rig, session| rig.send(session, &[once("id", "lpop q")]);
+        pop(&mut rig, 1);
+        let outcomes = rig.state.tables.outcomes_after(1, 0).last().unwrap().clone();
+        let items = wire::Receipt::unpack(outcomes.receipts, outcomes.replies);
+        let recall = |receipt| wire::Recalled { number: 1, popped_at: outcomes.time, receipt };
+        let (through, recalled) = (outcomes.number, items.map(recall).collect());
+        let settlement = Some(Settlement { through, recalled, ..Settlement::default() });
+        (!is_recalled_first).then(|| pop(&mut rig, 2));
+        let batch = Batch { settlement, ..rig.batch(1, &[]) };
+        rig.apply(1, vec![batch]);
+        assert_eq!(rig.labels("q").len(), usize::from(is_recalled_first));
+        pop(&mut rig, 2);
+        assert_eq!(rig.labels("q"), []);
+    }
+}
+
 /// A hung worker has two equal jobs. An operator puts one back from the history, and the worker is killed.
 #[test]
 fn an_item_that_was_put_back_from_the_history_is_not_requeued_as_well() {
