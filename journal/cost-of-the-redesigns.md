@@ -1,0 +1,66 @@
+# What the redesigns cost together
+
+This compares `da9cfe78` with the builds that have the new expiry, pipelines and ledger, and the [history](history-of-removals.md).
+Each benchmark had a fresh, quiet 32-core virtual machine, on which the builds ran in turn with default settings. Every run is here, in the order in which it ran.
+A p99 is in ms, for the worst region. *Stolen* is how many cores the machine's host withheld, and is under 0.2 unless it is given. No run lost or duplicated a job, or gave a wrong answer.
+
+The hot queue is as quick as it was, and a write through a gateway takes one commit where it took two. **At 500,000 pops a second the p99 is worse, though far fewer pops are refused.** Two attempts to mend that failed.
+
+```sh
+waybill measure local closed --bench '--duration 6'                      # and with --up '--shards 3'
+waybill measure local peak --by-second pop --bench '--duration 15'
+waybill measure local mixed mixed-direct --bench '--duration 5'
+waybill measure local load-240 --bench '--keys 1000000 --duration 6'
+waybill measure compare --baseline none --rounds 1 hot-queue --closed --duration 6
+```
+
+## The first comparison
+
+| | `da9cfe78` | `aaf5dacd` |
+|---|---|---|
+| `closed`, one node in each region: pops a second | 28,741; 28,702; 28,850 | 28,686; 28,749; 28,819 |
+| p99 | 186, 188, 188 | 191, 186, 185 |
+| `closed`, three nodes in each region: pops a second | 36,777; 36,704; 36,783 | 36,608; 36,763; 36,755 |
+| p99 | 159, 160, 159 | 162 (0.7 stolen), 160, 160 |
+| `mixed`: write p99, over all regions | 326, 321, 319 | 176, 170, 170 |
+| Read p99 | 31, 5.5, 7.7 | 14, 4.9, 3.6 |
+| Stolen | 6.4, 1.8, 2.1 | 2.8, 0.6, 0.2 |
+| Cores in nodes | 17.3, 20.8, 20.5 | 20.0, 21.6, 22.1 |
+| `peak`: p99 | 182, 417, 306 | **539** (0.4 stolen), **556**, **1,116** |
+| Refused, of 7.5 million | 1,851,698; 0; 1,792,194 | 0; 0; 28,286 |
+| Unknown | 22,502; 0; 21,956 | none |
+| Found the list empty | none | **63,139**; **4,414**; 0 |
+| Cores in the four replicas' loops | 3.08, 3.25, 3.19 | 3.78, 3.52, 3.38 |
+| `load-240`, one run: pops a second, of 25,000 | 84 | 8,133 |
+| Read p50 | 2,232 | 343 |
+
+The reads' tail follows what was stolen, so those rows show no gain. Both builds overload the machine in `load-240`.
+
+## Tracing the peak
+
+Only pops that succeed have a latency, so the old build's best p99s are of runs in which it refused a quarter of them. That is not the whole difference, though.
+
+In every build the first seconds are the slowest, probably because the load begins at its full rate while each gateway's window begins at 128 KiB. A replica's loop is over 80% busy at this rate, so a few percent more work makes a backlog last much longer.
+A profile of a node was flat: copying memory took 11%, and no function over 5%. The gateways take less CPU than they did (2.2 to 2.4 cores, against 2.4 to 2.7), which speaks against their copies of popped items as the cause.
+
+So `88c0aa39` ran with its recorder on and off. In a third variant, each batch of records began with as much room as the last one had needed.
+
+| Three rounds | p99 | Cores in the loops | Refused | Found the list empty | The generator's p99 lag |
+|---|---|---|---|---|---|
+| `da9cfe78` | 346, 452, 437 | 3.25, 3.31, 3.35 | 0; 0; 1,660,097 | 0; 100; 0 | 1.2, 1.3, 1.3 |
+| Recorder off | 330, 409, none | 3.27, 3.47 | 0; 0 | 0; 0 | 1.0, 1.3 |
+| Recorder on | 436, 610, 977 | 3.31, 3.65, 3.67 | 0; 0; 4,050 | 0; 0; 157,512 | 2.8, 4.3, 4.5 |
+| On, with room reserved | 372, 730, 1,278 (2.2 stolen) | 3.24, 3.63, 3.55 | 0; 0; 64,049 | 0; 161,227; 705,171 | 2.7, 3.8, 13.4 |
+
+The last run with the recorder off gave no result, because its generator was not ready in time. In the other two the new build matched the old, so **the history is the likely cause**. Reserving room gained nothing that shows.
+
+The generator's lag suggested a second guess. The history's writer compresses 50 ms of records at a time, which takes 5 ms at this rate, and a thread that wakes on its core may wait. So at `aeeb4893` it was made to write each block of 256 KiB at once.
+
+| Four rounds | p99 | Cores in the writers | Refused | Found the list empty | The generator's p99 lag |
+|---|---|---|---|---|---|
+| Every 50 ms | 629, 375, 722, 851 | 0.41 to 0.44 | 0; 0; 0; 72,900 | 52,900; 0; 0; 114,368 | 3.6, 3.7, 4.0, 4.3 |
+| Each block at once | 461, 573, 814, 866 | 0.54 to 0.58 | 0; 33,600; 0; 0 | 0; 34,264; 41,273; 84,478 | 1.1, 5.1, 1.9, 2.7 |
+
+That lowered the lag in three runs of four, but not the pops' p99, and it cost the writers a third more CPU. Neither change was kept.
+
+The p99 rises with the loops' CPU, which varies by a tenth between runs of one build. Trimming the recorder cannot give the slack that is missing. That needs less work for each op in the loop, or the links' framing and checksums on another thread. Neither has been tried.
