@@ -28,6 +28,18 @@ Real Huey 3.6 (300 jobs) and Sidekiq 6.4 (200) ran on two shards, and their node
 
 Each job of the last row, in the runs that checked it, had reached its queue and was in that queue's ledger: a worker's pop was in doubt. The first two runs went on with `--put-back`, given twice, and no job ran twice.
 
+## An outage is no loss
+
+An independent check cut Huey's region off for 9 s while it held 367 jobs, and ran `--put-back`. All 367 were named and put back, though Huey went on to push them.
+
+| Option | Result |
+|---|---|
+| Add the longest hold to the grace period | Not built. The guides advise ten minutes, and a scheduler whose push fails goes on to the next job, so no time is enough. |
+| Spare the jobs of a node that is silent, or is cut off and has a hold | Right with a hold. Without one, Huey was still failing its way through the batch when the cut healed, and 75 jobs ran twice. |
+| **Spare the jobs of any node that is silent or cut off** | Chosen. The command says that it cannot tell, and an explicit `--grace` overrules that. |
+
+A node that refuses connections has no push waiting, so its jobs are named. The alarm asks no node, and may ring during an outage.
+
 ## Cannot tell
 
 A missing record would make a finished job look lost, and putting that back runs it twice. So a take is not judged if any later part of the history is missing. A flush, a restore and a removed shard count as such parts.
@@ -40,6 +52,11 @@ A shard's gaps do not count if it has owned none of the route's slots since. And
 A table of settled records would be replicated state with a bound of its own. Instead a put-back is a `WB.ONCE` under an id that names the record, and the history notes it.
 `WB.ONCE` stops two attempts within five minutes, and the search that comes first shows any earlier one. An item that the ledger has too goes back by `WB.REQUEUE`, which the history also notes.
 
+That left two ways to put an item back twice. A `WB.REQUEUE` between the search and the reading of the ledger showed in neither, and a race over 3,000 jobs doubled 9. The ledger is now read first.
+And an item could be listed *after* its put-back, as when its hung worker was then killed. So a shard does remember its last 16,384 put-backs after all, and lists none of those. They do not move with a slot.
+
 ## What stays open
 
 A job that someone deletes on purpose looks lost, and an equal job from another producer passes for a lost one. The shard gets the same commands in both cases.
+
+Only the node that took a job is asked about an outage. A pool may have its push waiting at another.

@@ -1,6 +1,6 @@
 # Clients that give up before two seconds
 
-**Decision.** A blocking pop's cancel leads its timeout by one and a half recent commits plus 20 ms, and by a second at most. Its nil waits for the timeout. The time after which a reply is late comes
+**Decision.** A blocking pop's cancel leads its timeout by one and a half recent commits plus 20 ms, and by two and a half commits or a second at most. Its nil waits for the timeout. The time after which a reply is late comes
 from one table of libraries, in `cluster/src/patience.rs`, and the cluster file can change it.
 
 ## The problem
@@ -44,3 +44,16 @@ Input could wait in its socket for 100 ms and count as fresh, which is too much 
 ## What went wrong
 
 A stopping node answered `TRYAGAIN` in place of a nil that it was keeping, though the timeout was in the log. Default seed 21 found that. The nil is now given at its time.
+
+The lead was first worked out only when the pop was sent, and its 20 ms were fixed. A single node so answered nil to 6 of 45 waits whose push had been acknowledged in time, by up to 33 ms, and its first pop stopped waiting 245 ms early.
+The lead is now worked out again when the pop parks, and the margin is no longer than a commit.
+
+## A worker that loops on short timeouts
+
+One worker took 30 jobs across four regions, in one run each on a busy machine. All came in order, no nil came early, and none followed an acknowledged push.
+
+| Timeout | Median from push to job, `da9cfe78` | With the lead |
+|---|---|---|
+| 0.1 s | 224 ms | 273 ms |
+| 0.3 s | 187 ms | 290 ms |
+| 1 s | 179 ms | 180 ms |

@@ -23,6 +23,13 @@ These are single runs, and the older figures are from the check that found the b
 - A follow-up outlasts a write that came in its last beat. The wait for other nodes' news had hidden that it did not, and errors that leave 250 ms later showed it.
 - Gossip says only which nodes are silent, so that a home is pinged sooner.
 
+## What could go afterwards
+
+- A receipt used to wait for both its delivery and its follow-up, so that a sighting could soften its label. Now its first doubt closes it. With one list of leaps for all clocks, that took 158 lines.
+- The age of a `WB.ONCE` was the monotonic time, plus standstills, minus jumps. One list of readings of order time gives it directly, in about 100 lines fewer. A first version did not go back to the last time that a replica had told
+  at a skip, and so let a write leave that was 305 s old. A test of holds showed that.
+- We did not merge that list with the leaps by which replies are judged. Those leave a pause out for earlier requests, which could make a parked pop seem too young.
+
 ## A full ledger
 
 The trial refused pops only on keys with an even share of the *entries*. That was not enough, for two reasons. The ledger counted towards `max_memory`, so pushes to every key failed long before any pop did.

@@ -20,6 +20,18 @@ Only the last was built.
 An item is recalled only once no doubt can follow and the settlements confirm its receipt, and each has a number. So neither a late reply nor a repeated settlement lists it twice.
 
 redis-py shuts its socket down before it closes it, so its reset comes behind an orderly end. A node therefore waits for one more look before it closes such a connection.
+That look first held the last reply back too, which made an error 250 ms late.
+
+A recall waits in its gateway while its slot changes hands, since the giver would drop it. And a shard drops the recall of a `WB.ONCE` pop that has been repeated since.
+At first it made an entry that was tied to no record, so a requeue revoked nothing, and default seed 39400001 handed a job out twice.
+
+## Stock clients
+
+Seven libraries each popped two jobs, and then closed or just exited, at once or after a second. They ran with and without TLS and HAProxy. redis-py, GLIDE, ioredis, node-redis, go-redis and Lettuce left no entry.
+Jedis left some in every case but a `close` under TLS, because it always ends with a reset. That listed all the pops of its last half second.
+
+Jedis reads a lone reply before it sends more, so only its last request is now in doubt. We did not extend that to all clients, since an asynchronous one sends without reading.
+Nor did we spare that last request: a JVM that hangs and is killed sends the same reset.
 
 ## HAProxy
 
@@ -31,3 +43,4 @@ full is reset too: one that left 20 MB unread for 12 s was. HAProxy 2.6 does not
 - A client that always closes with a reset has its last pops listed, unless it sends something first. The node cannot tell it from one that has died.
 - The copies die with their node, and are bounded by 256 MiB for a node and 2 MiB for an item. The history still has those jobs.
 - An item can be listed twice if its shard listed it on its own, during a move while the gateway was cut off, and its connection breaks later.
+- A recall is lost if its batch is held up until its slot has been given away. So is that of a confirmed `WB.ONCE` pop whose repeat is lost as well. The history has both.
