@@ -38,6 +38,16 @@ Nor did we spare that last request: a JVM that hangs and is killed sends the sam
 `tcp-ut 5s` and keep-alives after 2 s make it give up a dead client, and it passes that on as a reset. Keep-alives alone do not run while a reply is unacknowledged. The price is that a live client whose receive buffer stays
 full is reset too: one that left 20 MB unread for 12 s was. HAProxy 2.6 does not pass on a reset that follows an orderly end.
 
+That price is real. One redis-py pipeline of 600,000 pushes got through, but one of 2,000,000 left 3,488,751 items, as redis-py repeats a pipeline whose connection breaks. Sent straight to the node, it left 2,000,000.
+
+| The proxy has | Jobs of 5 vanished workers listed within 8 s | A client that leaves 20 MB unread for 25 s |
+|---|---|---|
+| Neither | 0 | not run |
+| `tcp-ut 5s` | 5 | is reset |
+| `net.ipv4.tcp_retries2=4` | 5 | gets it all |
+
+The last is better, but HAProxy's file cannot set it. So the file keeps `tcp-ut`, and says when to swap them.
+
 ## What is left
 
 - A client that always closes with a reset has its last pops listed, unless it sends something first. The node cannot tell it from one that has died.
