@@ -1,10 +1,11 @@
 //! Who a client is, and what it has chosen for its connection.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Database, Permissions, Role};
+use cluster::{Database, Permissions, Role, ShardId};
 use resp::Protocol;
 
 use super::transaction::Transaction;
@@ -64,6 +65,8 @@ pub struct Profile {
     pub library_version: String,
     /// It has sent a command whose name has no capitals.
     pub writes_lower_case: bool,
+    /// The shards whose keys it has sent here, though their homes, which have been away, are elsewhere.
+    pub bypassed_homes: BTreeSet<ShardId>,
     /// `READONLY` sets this.
     pub allows_stale_reads: bool,
     /// `WB.HOLD` sets this. Until then the user's hold applies.
@@ -101,6 +104,7 @@ impl Profile {
             library: String::new(),
             library_version: String::new(),
             writes_lower_case: false,
+            bypassed_homes: BTreeSet::new(),
             allows_stale_reads: false,
             hold: None,
             is_strict: None,
@@ -116,6 +120,16 @@ impl Profile {
     /// go-redis may give no name, but it spells its commands in lower case, which few others do.
     pub fn may_be_go_redis(&self) -> bool {
         self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
+    }
+
+    /// Whether its library may time a write out by default, and send it again. These three never do.
+    pub fn may_repeat_writes(&self) -> bool {
+        let is_named = |name: &str| {
+            self.library.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name))
+        };
+        self.may_be_go_redis()
+            || !self.library.is_empty()
+                && !["ioredis", "node-redis", "lettuce"].into_iter().any(is_named)
     }
 
     pub fn user_name(&self) -> &[u8] {

@@ -1,7 +1,7 @@
 //! Which shards one node of many asks, for a cluster client's commands that name no key.
 
 use cluster::{Lane, ShardId, SlotSet, slots_of};
-use waybill_gateway::{Entrance, ReplicaId};
+use waybill_gateway::{ClientId, Entrance, ReplicaId};
 use wire::{Holdings, Request, Response, Time};
 
 use super::rig::Rig;
@@ -48,4 +48,43 @@ fn a_node_that_started_after_a_move_lists_the_slots_that_its_shard_once_had() {
     rig.respond(replica(5), Response::Holdings(holdings));
     assert_eq!(shards_asked(&mut rig, "KEYS *"), [1, 5, 6, 7]);
     assert_eq!(shards_asked(&mut rig, "SCAN 0"), [1]);
+}
+
+fn is_refused(rig: &mut Rig, client: ClientId, command: &str) -> bool {
+    rig.send(client, &format!("{command}\r\n"));
+    rig.listen(client, 1).contains("list of masters")
+}
+
+#[test]
+fn a_host_that_got_its_list_in_an_outage_is_told_once_to_reload_it() {
+    for (command, reloads) in [("FLUSHALL", false), ("DBSIZE", false), ("FLUSHALL", true)] {
+        let mut rig = start();
+        let [asker, client] = [(); 2].map(|()| rig.client_at(Entrance::Cluster));
+        rig.gateway.handle_link_down(rig.now, replica(3));
+        rig.advance();
+        assert!(!is_refused(&mut rig, asker, "CLUSTER SLOTS"));
+        rig.open(replica(3), Default::default());
+        rig.advance();
+        assert!(!reloads || !is_refused(&mut rig, asker, "CLUSTER SLOTS"));
+        assert_eq!(is_refused(&mut rig, client, command), !reloads);
+        assert!(!is_refused(&mut rig, client, command));
+    }
+}
+
+#[test]
+fn so_is_a_connection_that_still_brings_the_keys_of_a_home_that_is_back() {
+    let mut rig = start();
+    rig.gateway.handle_link_down(rig.now, replica(3));
+    rig.advance();
+    rig.open(replica(3), Default::default());
+    let mut keys = (0..).map(|number| format!("key{number}"));
+    let key =
+        keys.find(|it| slots_of(ShardId(3), SHARDS).contains(&cluster::slot_of(it.as_bytes())));
+    let [stale, current] = [(); 2].map(|()| rig.client_at(Entrance::Cluster));
+    rig.increment(stale, &key.unwrap());
+    rig.wait(stale, 5);
+    rig.count(replica(3), 1);
+    assert_eq!(rig.wait(stale, 1), [":1"]);
+    assert!(is_refused(&mut rig, stale, "FLUSHALL"));
+    assert!(!is_refused(&mut rig, current, "FLUSHALL"));
 }
