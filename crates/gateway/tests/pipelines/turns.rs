@@ -47,13 +47,20 @@ fn clients_take_turns_at_a_full_window_whichever_connected_first() {
     assert!(order.starts_with("ab") && order.rfind('a') > order.find('c'), "{order}");
 }
 
+fn large_append(letter: &str) -> String {
+    let value = letter.repeat(1 << 20);
+    format!("*3\r\n$6\r\nAPPEND\r\n$3\r\n{FIRST}\r\n${}\r\n{value}\r\n", value.len())
+}
+
 /// Eight clients each send a write that fills the window. The shard commits this many, one every 400 ms.
-fn replies_after_turns(commits: u64, last_hangs_up: bool) -> Vec<String> {
+fn replies_after_turns(commits: u64, last_hangs_up: bool, library: &str) -> Vec<String> {
     let mut rig = Rig::without_uploads();
     let clients = [(); 8].map(|()| rig.client());
-    let value = "x".repeat(1 << 20);
-    let append = format!("*3\r\n$6\r\nAPPEND\r\n$3\r\n{FIRST}\r\n${}\r\n{value}\r\n", value.len());
-    clients.iter().for_each(|&client| rig.send(client, &append));
+    for client in clients.into_iter().filter(|_| !library.is_empty()) {
+        rig.send(client, &format!("CLIENT SETINFO lib-name {library}\r\n"));
+        assert_eq!(rig.wait(client, 1), ["+OK"]);
+    }
+    clients.iter().for_each(|&client| rig.send(client, &large_append("x")));
     if last_hangs_up {
         rig.gateway.handle_eof(rig.now, clients[7]);
     }
@@ -68,15 +75,37 @@ fn replies_after_turns(commits: u64, last_hangs_up: bool) -> Vec<String> {
 
 #[test]
 fn a_write_waits_for_its_turn_for_as_long_as_its_shard_commits() {
-    assert_eq!(replies_after_turns(8, false), [":1"; 8]);
-    let replies = replies_after_turns(5, false);
+    assert_eq!(replies_after_turns(8, false, ""), [":1"; 8]);
+    let replies = replies_after_turns(5, false, "");
     assert_eq!((replies.len(), replies.iter().filter(|it| *it == ":1").count()), (8, 5));
 }
 
 /// It may have sent the write again on another connection.
 #[test]
 fn but_not_once_its_client_has_given_up() {
-    assert_eq!(replies_after_turns(7, true)[6..], [":1", "-TRYAGAIN"]);
+    assert_eq!(replies_after_turns(7, true, "")[6..], [":1", "-TRYAGAIN"]);
+}
+
+/// go-redis would send it again after 3 s, and both copies could be applied.
+#[test]
+fn nor_until_its_library_would_time_it_out() {
+    assert_eq!(replies_after_turns(8, false, "ioredis"), [":1"; 8]);
+    let replies = replies_after_turns(4, false, "go-redis");
+    assert_eq!(replies, [[":1"; 4], ["-TRYAGAIN"; 4]].concat());
+}
+
+#[test]
+fn a_new_connection_passes_none_that_waits() {
+    let mut rig = Rig::without_uploads();
+    let old = rig.client();
+    rig.send(old, &large_append("a").repeat(2));
+    assert_eq!(sent(&mut rig), "a");
+    rig.wait(old, 400);
+    let new = rig.client();
+    rig.send(new, &large_append("b"));
+    assert_eq!(sent(&mut rig), "");
+    rig.count(NEAR[0], 1);
+    assert_eq!(sent(&mut rig), "a");
 }
 
 #[test]
