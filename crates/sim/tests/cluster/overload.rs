@@ -207,8 +207,9 @@ fn each_limit_binds() {
         let mut scene = Scene::new(Plan::finite(1, 2));
         (0..2).for_each(|node| scene.set_capacity(node, capacity));
         scene.add(Traffic::new(0, 0, Command::Set(10), 100.0));
-        scene.run(1000);
-        let span = scene.run(1000);
+        // Behind a narrow way in, the rate takes some seconds to settle.
+        scene.run(5000);
+        let span = scene.run(3000);
         scene.load.measure(&span, |_| true).goodput
     };
     let vm = Capacity::VM;
