@@ -57,3 +57,16 @@ These are the pops of `admission::at_twice_its_load_a_shard_keeps_its_pace_and_s
 At first a batch that had been sent again counted as a commit, which prolonged waits in the middle of a fault.
 The simulator's judge had to learn the rule, since ten of 260 seeds waited over 1.5 s. It counts from the last commit that a node heard
 of while a client waited for that shard. Asking whether the window was full at that moment failed seed 96.
+
+### Clients that time out
+
+An independent check sent 600 pushes of 50 KB at once from stock go-redis, over links of 5 MB/s, beside one light connection. Each row is one run.
+
+| Rule | Answered OK | Applied more than once | The light connection's longest wait |
+|---|---|---|---|
+| `da9cfe78` | 41 | 0 | 0.75 s, and refused |
+| Wait without bound | 600 | 91 | 7.7 s |
+| **Wait until the library's `late_after`** | 75 | 0 | 1.9 s |
+
+go-redis gives up after 3 s and sends the write again, so any longer wait can end with two copies. The wait is now unbounded only for ioredis, node-redis and Lettuce,
+which repeat nothing by default, and for clients that give no name and do not look like go-redis. New connections also went ahead of all that had ever written. They now join the end of the line.

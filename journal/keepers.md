@@ -25,7 +25,18 @@ The price is that cluster clients cannot reach that slot meanwhile, and that tho
 ## Counts and flushes
 
 Over the covered slots, `DBSIZE` would count every key three times for every client, and `FLUSHALL` at one of three nodes would empty the cluster.
-So both are exact for a current list, also during an outage, and leave out a master that the list lacks, as in Redis Cluster.
+So both are exact for a current list, also during an outage.
+
+At first they left out a master that the list lacked, with no error. Now a node refuses once if the last list that it gave the host lacks a master, or if the
+connection has brought it keys of a home that has been away (`gateway/src/old_lists.rs`). These were weighed, and not built:
+
+| Rule | Why not |
+|---|---|
+| Flush what the node has stood in for since the connection opened | It deletes keys that nobody named, misses clients that connect lazily, and cannot serve `DBSIZE`. |
+| Refuse until the host reloads | It may reload at another node, so the refusal has no end. |
+| Refuse every connection that is older than an outage | Most of them have a whole list. |
+
+A client that repeats the command without reloading can still skip a shard. So can one that has sent no such key, if the node that gave its list has since restarted or given its host a newer one.
 
 ## Limits
 
