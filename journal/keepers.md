@@ -40,6 +40,8 @@ A client that repeats the command without reloading can still skip a shard. So c
 
 ## Limits
 
+- ioredis drops each master that restarts, so without a periodic refresh it can lose all keepers of a shard: after three of four nodes had restarted, it found 75 of 300 keys. A connection's `SCAN` therefore also covers the shards
+  whose keys it has brought in place of a home that has been away. One that has brought no key of that shard still scans short.
 - Moves from before level 2, or before a restore, are known only by their first and last owner.
 - A shard that once had every slot, as the only one of a cluster that has since grown, has its keepers scan everything.
 - Giving a shard another home in the cluster file changes its keepers.

@@ -4,6 +4,8 @@
 //! repeat a key, so they cover every slot for which any list may rely on this node. `DBSIZE` must count no key twice,
 //! and `FLUSHALL` must spare the other masters, so they and the rest cover the shards that are advertised here now.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cluster::{ShardId, SlotSet, slot_of};
 use keyspace::Scope;
@@ -21,10 +23,11 @@ const SLOT_SHIFT: u32 = 32;
 pub fn plan(
     planner: &Planner,
     topology: &Topology,
+    bypassed: &BTreeSet<ShardId>,
     command: DataCommand,
 ) -> Result<Planned, Reply> {
     let listed = || {
-        let covered = topology.covered_slots();
+        let covered = topology.covered_slots(bypassed);
         match slot_of_pattern(command.args()) {
             Some(slot) => covered.intersection(&SlotSet::from(slot..slot + 1)),
             None => covered,

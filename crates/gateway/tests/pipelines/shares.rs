@@ -22,6 +22,10 @@ fn start() -> Rig {
 
 fn shards_asked(rig: &mut Rig, command: &str) -> Vec<usize> {
     let client = rig.client_at(Entrance::Cluster);
+    shards_asked_by(rig, client, command)
+}
+
+fn shards_asked_by(rig: &mut Rig, client: ClientId, command: &str) -> Vec<usize> {
     rig.send(client, &format!("{command}\r\n"));
     rig.advance();
     let requests = std::iter::from_fn(|| rig.gateway.poll_request());
@@ -71,8 +75,8 @@ fn a_host_that_got_its_list_in_an_outage_is_told_once_to_reload_it() {
     }
 }
 
-#[test]
-fn so_is_a_connection_that_still_brings_the_keys_of_a_home_that_is_back() {
+/// The home of shard 3 has been away, and a client still brings its keys here.
+fn bypass() -> (Rig, ClientId) {
     let mut rig = start();
     rig.gateway.handle_link_down(rig.now, replica(3));
     rig.advance();
@@ -80,11 +84,26 @@ fn so_is_a_connection_that_still_brings_the_keys_of_a_home_that_is_back() {
     let mut keys = (0..).map(|number| format!("key{number}"));
     let key =
         keys.find(|it| slots_of(ShardId(3), SHARDS).contains(&cluster::slot_of(it.as_bytes())));
-    let [stale, current] = [(); 2].map(|()| rig.client_at(Entrance::Cluster));
+    let stale = rig.client_at(Entrance::Cluster);
     rig.increment(stale, &key.unwrap());
     rig.wait(stale, 5);
     rig.count(replica(3), 1);
     assert_eq!(rig.wait(stale, 1), [":1"]);
+    (rig, stale)
+}
+
+#[test]
+fn so_is_a_connection_that_still_brings_the_keys_of_a_home_that_is_back() {
+    let (mut rig, stale) = bypass();
+    let current = rig.client_at(Entrance::Cluster);
     assert!(is_refused(&mut rig, stale, "FLUSHALL"));
     assert!(!is_refused(&mut rig, current, "FLUSHALL"));
+}
+
+#[test]
+fn such_a_connection_lists_the_keys_of_that_shard_too() {
+    for (command, shards) in [("KEYS *", &[3, 5, 6, 7][..]), ("SCAN 0", &[3])] {
+        let (mut rig, stale) = bypass();
+        assert_eq!(shards_asked_by(&mut rig, stale, command), shards, "{command}");
+    }
 }
