@@ -9,7 +9,7 @@ use super::model::Model;
 use super::pace::Pace;
 use crate::system::history::{Ask, Call, CallId};
 use crate::system::troubles::{Span, Spells};
-use crate::system::workload::large;
+use crate::system::workload::{large, scripted};
 use crate::system::{History, Plan, Verdict, promise};
 
 /// A lane that has flapped backs off for 8 s, and a head start takes as long to follow a route.
@@ -23,7 +23,7 @@ pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     if !plan.bandwidths.is_empty() || plan.max_queued_bytes < usize::MAX {
         return Ok(());
     }
-    let judge = Judge { history, model, plan, unsettled: unsettled(history) };
+    let judge = Judge { history, model, plan, unsettled: unsettled(history, plan) };
     let paces = Vec::from_iter((0..plan.nodes()).map(|node| Pace::at(node, history, plan)));
     let mut answered = vec![Vec::new(); history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
@@ -120,10 +120,12 @@ impl<'a> Judge<'a> {
 
     /// The other calls have only the limits in `contract`.
     fn is_bounded(&self, call: &Call) -> bool {
+        let is_paced = self.plan.paces_writes() && is_write(call);
         call.success().is_some()
             && call.ask.timeout().is_none()
             && !matches!(call.ask, Ask::Setting(_))
-            && !(self.plan.paces_writes() && is_write(call))
+            && !is_long(call)
+            && !is_paced
             && !self.unsettled.touch(call.sent..call.answered())
     }
 }
@@ -132,8 +134,12 @@ fn is_write(call: &Call) -> bool {
     !call.ask.writes().is_empty()
 }
 
+fn is_long(call: &Call) -> bool {
+    matches!(&call.ask, Ask::Read(it) | Ask::Write(it) if scripted::is_long(it))
+}
+
 /// The times at which more than its own work may slow a call.
-fn unsettled(history: &History) -> Spells {
+fn unsettled(history: &History, plan: &Plan) -> Spells {
     let followed_by = |time| move |it: Span| it.start..it.end.saturating_add(time);
     // Each node starts at the time zero, and each lane is closed until its shard has been founded.
     let lanes = || history.closures.values().map(|it| it.iter().map(|&(from, to)| from..to));
@@ -149,7 +155,9 @@ fn unsettled(history: &History) -> Spells {
     let is_large = |it: &&Call| {
         large::bytes_in(&it.ask) + it.success().map_or(0, |it| large::bytes_in_answer(it.1)) > 0
     };
-    let large = history.calls.iter().filter(is_large);
+    // Only on finite nodes does a long request take time that others must wait for.
+    let stalls = |it: &Call| plan.capacity.is_some() && is_long(it);
+    let large = history.calls.iter().filter(|it| is_large(it) || stalls(it));
     let large = large.map(|it| (it.sent, &it.answer));
     let floods = history.broadcasts.messages.iter().filter(|it| it.padding > 0);
     let large = large.chain(floods.map(|it| (it.sent, &it.answer)));

@@ -6,8 +6,8 @@
 
 pub mod broadcast;
 mod cache;
-mod doomed;
 pub mod large;
+mod loners;
 pub mod members;
 mod routers;
 pub mod schedulers;
@@ -19,8 +19,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::cache::Cache;
-use self::doomed::Doomed;
 use self::large::LargeValues;
+use self::loners::Loner;
 use self::routers::Router;
 use self::schedulers::Scheduler;
 use self::streamers::Streamer;
@@ -88,7 +88,7 @@ pub struct Workload {
     routers: Vec<Router>,
     schedulers: Vec<Scheduler>,
     streamer: Option<Streamer>,
-    doomed: Option<Doomed>,
+    loners: Vec<Loner>,
     cache: Option<Cache>,
     /// Those of the client whose turn it is.
     keys: Keys,
@@ -135,7 +135,15 @@ impl Workload {
             large_values: has(Feature::LargeValues)
                 .then(|| LargeValues::new(Dice::new(dice.bits()))),
             streamer: has(Feature::StreamedReads).then(|| Streamer::new(Dice::new(dice.bits()))),
-            doomed: has(Feature::Refusals).then(|| Doomed::new(Dice::new(dice.bits()))),
+            loners: [
+                has(Feature::Refusals)
+                    .then(|| Loner::new(loners::get_refused, Dice::new(dice.bits()))),
+                has(Feature::LongRequests)
+                    .then(|| Loner::new(loners::run_long, Dice::new(dice.bits()))),
+            ]
+            .into_iter()
+            .flatten()
+            .collect(),
             cache: has(Feature::Cache).then(|| Cache::new(Dice::new(dice.bits()))),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
@@ -188,10 +196,9 @@ impl Workload {
             self.stream(&mut streamer, world);
             self.streamer = Some(streamer);
         }
-        if let Some(mut doomed) = self.doomed.take() {
-            self.get_refused(&mut doomed, world);
-            self.doomed = Some(doomed);
-        }
+        let mut loners = std::mem::take(&mut self.loners);
+        loners.iter_mut().for_each(|loner| loner.act(self, world));
+        self.loners = loners;
         if let Some(mut cache) = self.cache.take() {
             self.use_cache(&mut cache, world);
             self.cache = Some(cache);

@@ -36,6 +36,27 @@ const DOOMED: &str = "redis.call('LPOP', ARGV[2]) local steps = { \
     function() load(type) end} \
     pcall(steps[ARGV[3] % #steps + 1]) return 1";
 
+/// These run just beyond the usual limit on work. Their loop has a high price, but is quick to simulate.
+const LONG_TRANSFER: &str = "local item = redis.call('LPOP', ARGV[2]) \
+    for _ = 1, 16000 do tonumber('1e999') end \
+    if item then redis.call('RPUSH', ARGV[3], item) end return item";
+const LONG_LISTING: &str = "for _ = 1, 16000 do tonumber('1e999') end \
+    return redis.call('LRANGE', ARGV[2], 0, -1)";
+
+/// As [`transfer`], in a long request.
+pub fn long_transfer(source: &str, target: &str, number: u64) -> String {
+    format!("LMOVE {source} {target} LONG {number}")
+}
+
+/// A long read of a whole list.
+pub fn long_listing(key: &str) -> String {
+    format!("LRANGE {key} LONG -1")
+}
+
+pub fn is_long(command: &str) -> bool {
+    command.contains(" LONG ")
+}
+
 /// A script that must be refused, and must change nothing.
 pub fn doomed(key: &str, number: u64) -> String {
     format!("DOOMED {key} {number}")
@@ -64,6 +85,10 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
         ["LMPOP", "1", _, _, _] => Some(&FROM_LIST),
         ["ZMPOP", "1", _, _, _] => Some(&FROM_SORTED_SET),
         ["LMOVE", _, _, _] => Some(&TRANSFER),
+        ["LMOVE", _, _, "LONG", _] => Some(&LONG_TRANSFER),
+        ["LRANGE", key, "LONG", _] => {
+            return [vec!["EVAL_RO", LONG_LISTING, "1", key], words].concat();
+        }
         ["DOOMED", _, _] => Some(&DOOMED),
         _ if !may_wrap_any => return words,
         _ => None,
