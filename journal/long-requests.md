@@ -2,20 +2,7 @@
 
 **The problem.** A request could do 32 ms of work, or 48 with a script. Laravel's script that moves due jobs cannot get smaller, so with 9,000 due it was refused for ever. Its client hides errors that begin with `ERR`, so the queue only looked empty.
 
-**The decision.** A request may do `limits.max_work`, 2 s of estimated work by default. One that does more than 48 ms runs up a debt of ten times that, which order time pays off. While the debt is above 10 s, the old limits hold, and a request that needs more is void, so its gateway sends it again until its time runs out. The code is in `machine/src/state/ration.rs`. The limit travels in each envelope, as the memory limit does, so logs of level 1 have none.
-
-**Why 2 s.** Lua's steps are priced near Redis's times, and commands several times higher. So a script's own steps get half. These are single runs on a busy machine, against Redis 8.8's own `SLOWLOG`. Waybill's times are a client's, in four regions.
-
-| Request | Redis, s | Waybill, s |
-|---|---|---|
-| Laravel's script, 100,000 jobs of 300 bytes | 0.39 | 1.23 |
-| 50 million additions | 0.65 | 0.62 |
-| 800,000 calls of `INCR` | 0.38 | 0.90 |
-| 300,000 calls of `SET` | 1.19 | 1.38 |
-| 200,000 JSON round trips | 0.84 | `UNKNOWN` at 1.4 |
-| `SUNIONSTORE` of 300,000 | 0.11 | 0.53 |
-| `SORT` of a million | 0.32 | 0.54 |
-| An endless loop | | `TOOCOSTLY` at 1.17 |
+**The decision.** A request may do `limits.max_work`, 1.25 s of estimated work by default, and a script's own steps 60% of that. One that does more than 48 ms runs up a debt of ten times its work, which order time pays off. While the debt is above five times `max_work`, the old limits hold, and a request that needs more is void, so its gateway sends it again until its time runs out. The code is in `machine/src/state/ration.rs`. The limit travels in each envelope, as the memory limit does, so logs of level 1 have none.
 
 **Options set aside by argument.**
 
@@ -23,9 +10,51 @@
 - Answering with an error during the debt makes each retry cost 48 ms, which is far more than a tenth. So the shard remembers a mark of each request that it has put off, and later attempts get 0.25 ms.
 - With no debt allowed, the second of two scripts of 200 ms would time out.
 
-**A wrong guess.** At first every transaction got the whole limit. Then 1,100 `LINDEX` on a contrived list held a shard for 2.15 s, and 110 copies and deletes of a large string for 1.37 s. Now a transaction of more than 48 commands gets less in proportion, plus 3 µs for each argument, and the hashing of large removed values is priced first.
+## The limit and the prices
 
-**What it costs.**
+The limit must cover half a second of Redis for the work that is priced highest, and the longest stall comes from the work that is priced lowest. At its quickest, Redis 8.8 took 6.6 ns for an addition that is priced at 10, and 380 ns for an `INCR` from a script that was priced at 1,150. A new string was priced at 160 ns and took Redis 470 to 770. The first limit was 2 s. These changes narrowed the spread, so that 1.25 s does as well:
 
-- No node can tell an endless loop from a script of half a second before that time is up. Where a price is too low, the stall is longer: a loop that joins a fraction to a string held reads for 2.8 s. One that copied and split a sorted set took 4.3 s, so `COPY` now has a price in a long request.
-- A long write stalls all replicas at once, and each then stretches its patience. A long read stalls only one, whose lane may be closed for a moment. Sending such reads through the log would mend that, and is not built.
+- Once a request has run long, finding a key or changing a member of a sorted set costs half.
+- A new Lua string costs 300 ns more once there are 65,536.
+- Fractions are written with 128-bit integers. A million joins of one to a string take 0.11 s, and Redis 0.37. Before, they took a quarter longer than in Redis.
+- A script's memory beyond 4 MiB comes in huge pages. This was not measured by itself.
+
+These are seconds of processor time, in single runs of one node on a machine with three times more to run than cores. The discount was 60% in these runs, and is now 50%.
+
+| Request | Redis | Waybill |
+|---|---|---|
+| A script like Laravel's, 100,000 jobs of 300 bytes | 0.42 | 0.57 |
+| Like Huey's, 300,000 jobs | 0.57 | 1.25 |
+| Like BullMQ's drain, 100,000 jobs | 0.71 | 0.83 |
+| Like Asynq's archiving, 100,000 jobs | 0.37 | 0.95 |
+| `MULTI` of 100,000 `SET` | 0.17 | 0.14 |
+| `MULTI` like RQ's `enqueue_many`, 25,000 jobs | 0.23 | 0.17 |
+| `DEL` of 100,000 keys | 0.09 | 0.13 |
+| 50 million additions | 0.40 | 0.41 |
+| 800,000 calls of `INCR` | 0.49 | 0.53 |
+| A million `string.format` | 0.76 | refused at 0.69 |
+| An endless loop: empty; joining a fraction; making strings | | 0.66; 0.26; 0.76 |
+| An endless loop of `LPOP`; `GET`; `SET`; `ZADD` or `XADD` | | 0.69; 1.06; 1.51; 2.3 |
+
+No node can tell an endless loop from a script of half a second before that time is up. But the very same call, once it has used up its own steps, gets only the usual limit for ten minutes. A mark of the script alone would also refuse a retry with a smaller batch.
+
+## Transactions
+
+**Two wrong guesses.** The first was to give a transaction of more than 48 commands less work, because 1,100 `LINDEX` on a contrived list had held a shard for 2.15 s. That also refused a thousand `SMEMBERS` which Redis runs in 0.07 s. Now each group of a list's blocks counts its items, that transaction stalls for 0.01 s, and the rule is gone.
+
+The second was that work was the only limit. A transaction could have 131,072 arguments, so redis-py's default pipeline of 50,000 `SET` was refused. That limit is part of decoding, which knows no level, so a larger transaction has a tag of its own. Across four regions, one of 11 MB then spent its 1.4 s on the way and got `UNKNOWN`. Its time now counts from its last fragment's commit.
+
+## Why lanes closed
+
+An independent check traced three causes in the logs of four regions under a queue's load.
+
+1. **A long read** stopped its replica's heartbeats, so the peers closed that lane after 70 ms. The gateway then took the read to the next replica, whose lane closed too. It now runs on a snapshot, on another thread (`replica/src/long_reads.rs`). The other clients' longest wait fell from 0.81 s to 0.22, and is 0.21 with no such read. Sending it through the log would have stopped all replicas for a read.
+2. **A long write counted as a slow fsync**, since the write in flight was timed from before the stall. The first replica to finish compared that with its peers' old reports, and closed its own lane. The seal then took 1.7 s, as ballots are timed by fsyncs too. The write is now timed from the stall's end.
+3. **A link is dropped after a second of silence**, and a peer with no link got no patience, as if it had died. It now keeps the stretched patience after a long request.
+
+## What it costs
+
+- A stall of more than about a second still gives other clients `TRYAGAIN` or `UNKNOWN`, because a gateway cannot tell it from an outage and must answer in 1.5 s. That takes an endless loop of writes, a script near the limit, or a machine that is short of processors.
+- A replica that takes over four times as long as its peers for one request still has its lane closed.
+- Like a pause, a stall can lengthen the lives that began just before it. On finite simulated nodes, a script of 52 ms put lives off by 39 ms.
+- A restart runs the log's scripts again. So a checkpoint is also due once their work exceeds 2 s, plus 20 ns for each byte of the last checkpoint. After 300,000 calls of a script, a restart used 1 s of processor time.
