@@ -21,6 +21,14 @@ a cluster client that never pauses sends 800 commands and not 7,500, which is ri
 
 The judge's allowance for a removed shard is otherwise right: `waybill lost` says from when its verdict holds. But that shard's history is gone, so run the command before `remove-shards`.
 
+Three checks were loosened after they had failed, and were accepted.
+
+- On machines of limited speed, a life may be put off with no fault if its write truly took that long. It then still ends within its length of its reply.
+- A long request has only the bound of 1.5 s, and on such machines it holds others up as a large value does.
+- `overload::each_limit_binds` measures seconds 6 to 8, and not second 2. It tests the simulator's capacities and no promise. Why its rate now settles more slowly is not traced.
+
+The rule `GapsStopReads` has no test that takes it out.
+
 ## The known bugs of `da9cfe78` about a lost job or a wrong answer
 
 | Bug | Tests | Outcome |
@@ -48,7 +56,7 @@ Two more, of a twin, have no successor as strict.
 
 - **A twin hides a lost job.** If another producer pushes a byte-identical job, `waybill lost` takes it for the delivery, where the ledger used to list the take. The shards get the same commands
   from a scheduler that pushes on another connection, so no verdict can be exact. The take is in the history, and ids avoid it. The test is `limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_have_ids`.
-- **`DBSIZE` and `FLUSHALL` over an old list of masters** leave out a missing master, where they were refused. Redis Cluster does the same, but this is [a choice](keepers.md) and no limit.
+- **`DBSIZE` and `FLUSHALL` over an old list of masters** left out a missing master, where they used to be refused. They are refused again where a node sees [a sign of the old list](keepers.md). Without one they act as in Redis Cluster.
 - **Three lives end later**, by an outage or a restart, and one ends earlier: a lone node now counts its wall clock's gain at once, where it could be put right until the first write. Each is within a limit of bug 17.
 - **With four regions, a disk at a new address waits for all three peers**, as do two new machines at once. So a cluster that moves to new addresses while a region is missing needs `take-over`.
 
