@@ -156,11 +156,23 @@ impl Stopwatch {
         // A shard with no lives ignores repayments, so a debt that outlasted its lives would never be repaid.
         if !state.has_lives() {
             let applied = tables.stamp.max(Time::ZERO + STAMP_LEAD_MAX);
-            for word in self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own]) {
+            for word in self.all_words() {
                 let at = word.at;
                 word.change(Time::ZERO, applied, |it| if it + DEBT_MIN < at { at } else { it });
             }
+        } else if !self.presumes_lives && self.hears_majority() {
+            // Lives that were dated or moved here are not listed. A replica that was away must take those from the quorum
+            // that settled them, and it has done so once it hears a majority.
+            self.all_words().for_each(|it| it.drop_idle_debts(tables));
         }
+    }
+
+    fn hears_majority(&self) -> bool {
+        self.words(self.elapsed.clocks().0).count() > self.heard.len() / 2
+    }
+
+    fn all_words(&mut self) -> impl Iterator<Item = &mut Word> {
+        self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own])
     }
 
     /// The words of this replica and of the peers that it hears, if they have had the same repayments.
@@ -201,7 +213,7 @@ impl Stopwatch {
         self.running_since.get_or_insert(now);
         self.settled_by_words(now, settled.through).inspect(|&it| settled.raise(it));
         self.make_up_lost_time(settled, bounds);
-        for word in self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own]) {
+        for word in self.all_words() {
             if word.repaid_at == state.tables.lives.repaid_at() {
                 word.settle(settled);
             }
@@ -306,8 +318,9 @@ impl Stopwatch {
     pub fn repayment(&mut self, now: Duration, state: &State) -> Option<Repayment> {
         let follows = self.own.repaid_at;
         let is_current = follows == state.tables.lives.repaid_at();
+        let last = state.tables.lives.last_repayment();
         let owed = |laggards| {
-            proposer::owed(self.words(now), self.quorum(now), laggards, follows)
+            proposer::owed(self.words(now), self.quorum(now), laggards, follows, last)
                 .filter(|_| is_current)
         };
         let (least, most) = (owed(Laggards::Count), owed(Laggards::LeaveOut));

@@ -51,12 +51,35 @@ pub enum Laggards {
     LeaveOut,
 }
 
-/// The repayment that would leave `quorum` of these words with no debt.
+/// The repayment that would leave `quorum` of these words with no debt. It `follows` the stamp of the `last` one.
+///
+/// The least that will do may square a different quorum for each range of stamps. That leaves debts in every word, and
+/// they spread when marks are merged. So if the last repayment fell short, this one clears the same words throughout.
 pub fn owed<'a>(
     words: impl Iterator<Item = &'a Word> + Clone,
     quorum: usize,
     laggards: Laggards,
     follows: Time,
+    last: &Repayment,
+) -> Option<Repayment> {
+    let least = owed_by_range(words.clone(), quorum, laggards, follows, &[])?;
+    let overlap = least.put_offs.first().zip(last.put_offs.last());
+    if overlap.is_none_or(|(owed, paid)| paid.through <= owed.after) {
+        return Some(least);
+    }
+    let mut cleared = Vec::from_iter(words.clone());
+    cleared.sort_by_key(|it| it.burden());
+    cleared.truncate(quorum);
+    owed_by_range(words, quorum, laggards, follows, &cleared)
+}
+
+/// Gives each range of stamps what squares some quorum for it, and puts off all that the `cleared` words owe.
+fn owed_by_range<'a>(
+    words: impl Iterator<Item = &'a Word> + Clone,
+    quorum: usize,
+    laggards: Laggards,
+    follows: Time,
+    cleared: &[&Word],
 ) -> Option<Repayment> {
     words.clone().flat_map(Word::debts).next()?;
     let edges = words.clone().flat_map(|it| it.marks.iter().map(|it| it.after).chain([it.horizon]));
@@ -68,9 +91,12 @@ pub fn owed<'a>(
         }
         let holders =
             words.clone().filter(|it| it.horizon >= through || laggards == Laggards::Count);
-        let mut debts = Vec::from_iter(holders.map(|it| it.at.since(it.limit(after))));
+        let debt_of = |word: &Word| word.at.since(word.limit(after));
+        let mut debts = Vec::from_iter(holders.map(debt_of));
         debts.sort_unstable();
-        let debt = debts.get(quorum - 1).filter(|&&it| it > DEBT_MIN);
+        let of_cleared = cleared.iter().filter(|_| after != Time::ZERO).map(|it| debt_of(it));
+        let debt =
+            of_cleared.chain(debts.get(quorum - 1).copied()).max().filter(|&it| it > DEBT_MIN);
         let millis = debt.map_or(0, |it| it.as_millis() as u64 + 1).saturating_sub(owed.write_off);
         if after == Time::ZERO {
             owed.write_off = millis;
@@ -103,10 +129,27 @@ mod tests {
         let (mut late, laggard) = (square.clone(), Word { horizon: second(2), ..square.clone() });
         late.change(second(2), second(3), |_| second(3));
         let (words, mut proposer) = ([square, late, laggard], Proposer::default());
-        let [least, most] =
-            [Laggards::Count, Laggards::LeaveOut].map(|it| owed(words.iter(), 2, it, Time::ZERO));
+        let [least, most] = [Laggards::Count, Laggards::LeaveOut]
+            .map(|it| owed(words.iter(), 2, it, Time::ZERO, &Repayment::default()));
         assert_eq!(proposer.review(Duration::ZERO, least.clone(), most.clone(), true), None);
         let put_offs = proposer.review(WORD_LIFE, least, most, true).unwrap().put_offs;
         assert_eq!(put_offs, [PutOff { after: second(2), through: second(3), millis: 6001 }]);
+    }
+
+    /// All three had the first envelope late, and each had one more late by itself.
+    #[test]
+    fn a_repayment_that_fell_short_is_followed_by_one_that_clears_the_least_burdened_quorum() {
+        let words = [3, 5, 7].map(|late| {
+            let marks = vec![Mark { after: Time::ZERO, limit: second(9) }];
+            let mut word = Word { at: second(9), horizon: second(9), marks, ..Word::default() };
+            word.change(second(1), second(2), |_| second(8));
+            word.change(second(late), second(late + 1), |_| second(late + 1));
+            word
+        });
+        let after = |last| owed(words.iter(), 2, Laggards::Count, Time::ZERO, &last).unwrap();
+        let starts = |it: &Repayment| Vec::from_iter(it.put_offs.iter().map(|it| it.after));
+        let first = after(Repayment::default());
+        assert_eq!(starts(&first), [second(1)]);
+        assert_eq!(starts(&after(first)), [1, 5, 7].map(second));
     }
 }

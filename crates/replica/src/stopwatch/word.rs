@@ -79,6 +79,14 @@ impl Word {
         })
     }
 
+    /// What it would cost to clear this word: each debt times the width of the stamps that it is owed to.
+    pub fn burden(&self) -> u128 {
+        let burden = |(it, through): (Mark, Time)| {
+            self.at.since(it.limit).as_nanos() * through.since(it.after).as_nanos()
+        };
+        self.debts().map(burden).fold(0, u128::saturating_add)
+    }
+
     /// The limit of a life that began just after this stamp.
     pub fn limit(&self, after: Time) -> Time {
         self.marks[self.marks.partition_point(|it| it.after <= after) - 1].limit
@@ -125,6 +133,16 @@ impl Word {
             let (index, _) = costs.min_by_key(|it| it.1).expect("there are several");
             let later = self.marks.remove(index + 1);
             self.marks[index].limit = self.marks[index].limit.min(later.limit);
+        }
+    }
+
+    /// Drops each debt as far as its envelopes have been applied and began no life. A repayment would put nothing off.
+    pub fn drop_idle_debts(&mut self, tables: &Tables) {
+        let idle =
+            self.debts().map(|(it, end)| (it.after, end.min(tables.lifeless_through(it.after))));
+        let at = self.at;
+        for (after, through) in Vec::from_iter(idle.filter(|(after, through)| after < through)) {
+            self.change(after, through, |_| at);
         }
     }
 
