@@ -1,10 +1,11 @@
 # What the redesigns cost together
 
 This compares `da9cfe78` with the builds that have the new expiry, pipelines and ledger, and the [history](history-of-removals.md).
-Each benchmark had a fresh, quiet 32-core virtual machine, on which the builds ran in turn with default settings. Every run is here, in the order in which it ran.
+Each benchmark had a fresh, quiet 32-core virtual machine, on which the builds ran in turn with default settings. Part of its memory was written beforehand: 40 GB for the first comparison, and up to 92 for the others. Every run is here, in the order in which it ran.
 A p99 is in ms, for the worst region. *Stolen* is how many cores the machine's host withheld, and is under 0.2 unless it is given. No run lost or duplicated a job, or gave a wrong answer.
 
-The hot queue is as quick as it was, and a write through a gateway takes one commit where it took two. **At 500,000 pops a second the p99 is worse, though far fewer pops are refused.** Two attempts to mend that failed.
+The hot queue is as quick as it was, and a write through a gateway takes one commit where it took two. **At 500,000 pops a second the p99 is worse**: its median is 610 ms in 13 runs, against 417 in 9. Two attempts to mend that failed.
+The old build refused 22 to 25% of those pops in three runs, and the new ones never more than 1%. But in six runs up to 2% of theirs found the list empty.
 
 ```sh
 waybill measure local closed --bench '--duration 6'                      # and with --up '--shards 3'
@@ -64,3 +65,30 @@ The generator's lag suggested a second guess. The history's writer compresses 50
 That lowered the lag in three runs of four, but not the pops' p99, and it cost the writers a third more CPU. Neither change was kept.
 
 The p99 rises with the loops' CPU, which varies by a tenth between runs of one build. Trimming the recorder cannot give the slack that is missing. That needs less work for each op in the loop, or the links' framing and checksums on another thread. Neither has been tried.
+
+## The last comparison
+
+| | `da9cfe78` | `c9ae6485` |
+|---|---|---|
+| `closed`, one node in each region: pops a second | 28,794; 28,714; 28,777 | 28,751; 28,804; 28,684 |
+| p99 | 189, 188, 186 | 186, 186, 186 |
+| `closed`, three nodes in each region: pops a second | 36,761; 36,776; 36,766 | 36,728; 36,726; 36,756 |
+| p99 | 159, 160, 160 | 160, 160, 160 |
+| Cores in the replicas' loops | 2.78, 2.92, 2.87 | 3.18, 3.10, 3.03 |
+| `mixed`: write p99, over all regions | 318, 319, 328 | 174, 172, 176 |
+| Read p50 | 0.69, 0.67, 3.41 | 1.53, 0.83, 1.28 |
+| Read p99 | 3.4, 3.4, 37 | 12, 4.7, 16 |
+| Stolen | 0.2, 0.1, 6.3 | 1.5, 0.1, 1.8 |
+| `mixed-direct`: write p99, over all regions | not run | 172, 170, 173 |
+| Read p50 | | 1.11, 0.90, 1.15 |
+| Read p99 | | 6.6, 3.7, 8.9 |
+| Stolen | | 0.4, 0.2, 0.9 |
+| `peak`: p99 | 491, 485, 392 | **730**, 475, **523** |
+| Pops that failed | none | **25,173 found the list empty**; 0; 0 |
+| Cores in the four replicas' loops | 3.27, 3.31, 3.30 | 3.80, 3.50, 3.62 |
+| `load-240`, one run: pops a second, of 25,000 | not run | 730 (0.5 stolen) |
+| Read p50 | | 1,489 |
+
+The loops take 5 to 10% more CPU in `closed` and `mixed` too, where the recorder has little to do. So the history is not all that was added, and we have not traced the rest.
+Reads through a gateway may be a little slower. In the runs of both comparisons with 0.2 cores stolen or less, their p99 was 3.4 twice before, and 3.6 and 4.7 after.
+The second run of `load-240` collapsed as the old build's did, so the first shows no gain.
