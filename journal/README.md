@@ -8,6 +8,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [why-lanes.md](why-lanes.md): why each region writes its own lane, and why the protocol is our own
 - [commit-rules.md](commit-rules.md): how many disks a write waits for
+- [former-holders.md](former-holders.md): a replaced machine may only be cut off
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
 - [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
 - [large-messages.md](large-messages.md): large envelopes in pieces, and deadlines that follow progress
@@ -19,6 +20,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [core-and-heuristics.md](core-and-heuristics.md): the safety rules as a type that knows no heuristic, their golden scripts, and the model
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
+- [lives-by-stopwatch.md](lives-by-stopwatch.md): lives by stopwatch
 - [one-clocks-word.md](one-clocks-word.md): why no life ends on one clock's word, and how a suspended machine tells that a reply is late
 - [order-time-and-calendar.md](order-time-and-calendar.md): why order time only counts, and dates are an offset from it
 
@@ -30,6 +32,8 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [waiting-writes.md](waiting-writes.md): slowing a pipeline while its replies flow, in place of refusing it after 700 ms
 - [cutting-one-pipeline.md](cutting-one-pipeline.md): no hole behind a shard's `OOM`, and costly commands that hold up only their own connection
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
+- [fences.md](fences.md): refusals end as the error leaves, and no node redirects
+- [keepers.md](keepers.md): any list of masters finds every key
 - [databases.md](databases.md): databases as more slots, and a hold that the operator sets
 - [queue-libraries.md](queue-libraries.md): what eight job-queue libraries taught, and why a script counts for more than its size
 - [sessions-not-op-ids.md](sessions-not-op-ids.md): exactly once by numbered batches
@@ -50,6 +54,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [sharing-uploads.md](sharing-uploads.md): an upload window that cannot leak, and turns that starve nobody
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
 - [metering.md](metering.md): one meter for every request, in place of marking costly commands
+- [long-requests.md](long-requests.md): long requests
 - [once-records.md](once-records.md): packing `WB.ONCE` records, and a repeated pop after a requeue
 
 **The node**
@@ -60,6 +65,10 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [delivery.md](delivery.md): knowing that a pop's reply arrived
 - [follow-ups.md](follow-ups.md): receipts for what a script removes and returns, and a stopping node that waits for the writes behind it
 - [pools-across-nodes.md](pools-across-nodes.md): gossip about client hosts, so that a push which another node fails is not lost without a trace
+- [finding-lost-jobs.md](finding-lost-jobs.md): finding the jobs that a scheduler has lost
+- [history-of-removals.md](history-of-removals.md): a history of removed items
+- [ledger-keeps-facts.md](ledger-keeps-facts.md): the ledger keeps only what a node knows
+- [unread-replies.md](unread-replies.md): a worker that dies with replies unread
 - [late-replies.md](late-replies.md): a client that times out, keeps its socket and discards the reply
 - [pipeline-retries.md](pipeline-retries.md): an error that made go-redis repeat applied writes
 - [cluster-client-retries.md](cluster-client-retries.md): when cluster clients re-send, and a restart that gave them cause
@@ -110,6 +119,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [draining.md](draining.md): why receipts stay with the giver, and three wrong answers after a move
 - [one-owner.md](one-owner.md): one owner for each slot, through restores, old disks, and shards that come and go
 - [asking-every-shard.md](asking-every-shard.md): why a restarted shard waits for all the others, and what no system could tell
+- [every-shard-logs-a-move.md](every-shard-logs-a-move.md): every active shard logs a move before its slots are given
 - [resizing.md](resizing.md): growing and shrinking with a command that keeps no state
 - [scale.md](scale.md): what grows with the cluster, what breaks at 1,000 nodes, and adding shards
 
@@ -136,5 +146,12 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [reads-at-one-time.md](reads-at-one-time.md): answering a connection's reads as of rising times, from old versions
 - [sharing-a-turn.md](sharing-a-turn.md): writes pass queued reads, and connections share a replica by cost
 - [timing-reads.md](timing-reads.md): what linearizable reads cost, and spinning only for forwarded ones
+- [audit-runs.md](audit-runs.md): what the audit has found
+- [cost-of-the-redesigns.md](cost-of-the-redesigns.md): what the redesigns cost together
+- [repayments-under-jitter.md](repayments-under-jitter.md): why late messages stalled a shard with short TTLs
+- [judging-answer-times.md](judging-answer-times.md): judging how long an answer takes
+- [review-of-changed-tests.md](review-of-changed-tests.md): an independent check of the tests that changed since `da9cfe78`
+- [changes-before-0.1.md](changes-before-0.1.md): changes between `3a93944a` and release 0.1
+- [results-of-0.1.md](results-of-0.1.md): results up to release 0.1
 - [earlier-results.md](earlier-results.md): the results on one machine before that
 - [load-generator.md](load-generator.md): a load generator that cannot flatter

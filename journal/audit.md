@@ -171,7 +171,7 @@ The same person read the changes to tests that only their authors had seen.
 | Calm loads leave the ledger empty; a flooding client is answered or reset; the script for a distant replica is back | Stricter, and the script is the same, line for line. |
 | The simulator's judge counts a cut's lapse from its cause | Stricter: it excuses only histories that it excused before. |
 | The recovery test kills the survivor before the heal | Justified. Tried without the kill: the shard still refused writes at three nodes, and all four replicas ended with the write that the test means to lose, since the heal delivered it. |
-| It expects a disk from before the recovery to retire, rather than follow | A change of behaviour, which [the storage page](../docs/storage.md) states. As strict: the lost write must stay lost, and the rebuilt node must now hold every key alone. |
+| It expects a disk from before the recovery to retire, rather than follow | A change of behaviour, which [the storage page](../docs/internals/storage.md) states. As strict: the lost write must stay lost, and the rebuilt node must now hold every key alone. |
 | The catch-up test waits for the link to drop | Justified. Tried without the wait: no transfer was needed, and the node held every key alone. The limit on bytes is unchanged. |
 | Restarts wait for the new process's log line | Stricter: an old line can no longer pass. |
 | The peer fuzzer allows two deliberate stops | Justified, and so since it first landed: two named messages, between replicas only. It is a real limit, though. A committed envelope that does not decode stops each replica that applies it. That takes a member that lies or has bad memory. |

@@ -3,7 +3,7 @@
 > **Partly replaced.** Its judge of causal order for connections and pools gave way to [one of strict serializability](judging-real-time.md).
 
 `waybill check` was written from the documents by someone who wrote none of the system.
-[docs/testing.md](../docs/testing.md) says how to run it and what each verdict means.
+[docs/testing.md](../docs/internals/testing.md) says how to run it and what each verdict means.
 
 ## How to judge millions of operations
 

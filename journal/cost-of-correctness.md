@@ -56,7 +56,7 @@ The last fixes, of lives, watches, foundings and pipelines, were timed in the sa
 | Their p99, ms | 158 to 159 | 159 |
 | 25,000 pops a second at 1% loss: p99, ms | 159, 159 and 168 | 159, 161 and 162 |
 
-The p99s differ by less than 1 ms in the middle run, or 3 ms with loss, and no pop failed. But **`444768d0` [misses its targets at 500,000 pops a second](../docs/performance.md#the-latest-runs)**, which earlier builds met without witnesses.
+The p99s differ by less than 1 ms in the middle run, or 3 ms with loss, and no pop failed. But **`444768d0` [misses its targets at 500,000 pops a second](results-of-0.1.md#the-latest-runs)**, which earlier builds met without witnesses.
 In one run of two, 29% of the pops were refused with no fault. Its reads miss theirs by more than before, too. No older commit ran those loads beside it, so we do not know what each fix adds to that.
 
 Consumers that take batches by `MULTI`, `LRANGE` and `LTRIM` pay for [their `unseen` entries](bugs/02-silence-cleared-a-receipt.md). Eight of them each pushed and took 2,000 jobs at a time, on a list of its own,

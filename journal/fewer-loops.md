@@ -4,7 +4,7 @@
 
 ## The problem
 
-[The list](../docs/feedback-loops.md) had 25 loops. Each had been tested alone, and nobody could say which were needed. `1e30c54b` puts those of `order` and `replica` behind switches, and the next commit
+[The list](../docs/internals/feedback-loops.md) had 25 loops. Each had been tested alone, and nobody could say which were needed. `1e30c54b` puts those of `order` and `replica` behind switches, and the next commit
 removes the switches. Unless it says otherwise, the numbers are from `waybill-sim overload`, which draws three distances, three jitters and two loads.
 
 ## Removed

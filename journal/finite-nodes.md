@@ -26,7 +26,7 @@ thread holds the lock.
 
 | | Price | From |
 |---|---|---|
-| A read or write of a socket | 6 µs | A `GET` takes 13.0 µs alone and 1.34 µs in a pipeline ([performance](../docs/performance.md#reads)) |
+| A read or write of a socket | 6 µs | A `GET` takes 13.0 µs alone and 1.34 µs in a pipeline ([performance](results-of-0.1.md#reads)) |
 | A command in the gateway, and a read | 0.9 and 0.4 µs | That 1.34 µs. The split is a guess |
 | An applied op, and a byte | 0.6 µs and 1 ns | The replicas' thread is 73% busy at a million ops and 107 MB a second ([two-sides.md](two-sides.md)) |
 | A message on a link, and a peer's message | 0.5 and 4 µs | Guesses |

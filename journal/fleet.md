@@ -2,7 +2,7 @@
 
 **Decision.** `bench` routes as a cluster client does, with a socket from each client to each node, and times plain Redis by the
 same code. An empty replica copies from all its peers at once. We do not recommend the direct route over the gateway for a hot list. The
-numbers are in [docs/scale.md](../docs/scale.md).
+numbers are in [docs/scale.md](results-of-0.1.md).
 
 ## A fair direct route
 

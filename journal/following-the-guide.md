@@ -4,7 +4,7 @@
 
 **The problem.** The operations guide had been followed only on one machine, by its author, with no
 systemd and no balancer. So someone who had not seen the code followed it to the letter on eight
-two-core VMs. [The guide](../docs/operations.md#what-has-been-tried) has the results; this is what
+two-core VMs. The guide has the results; this is what
 went wrong. The protocol gave no trouble. The steps that an operator takes once in years did.
 
 ## Two ways to lock everyone out

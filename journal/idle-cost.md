@@ -58,13 +58,13 @@ command, or after 15 s at 60 shards.
 ## The run of 1,000 simulated nodes
 
 It had never reached its verdict. Beside gossip, two things held it up. The judge of clocks found the median of all wall clocks in every turn of the cold start, and then did not use it. And a starting gateway checked every
-shard's list of shards each time that it heard one, which is 16 million look-ups at 250 shards. That was the product's fault, and would have cost a real node too. [docs/scale.md](../docs/scale.md#a-slot-move-in-a-large-simulated-cluster) has the result.
+shard's list of shards each time that it heard one, which is 16 million look-ups at 250 shards. That was the product's fault, and would have cost a real node too. [docs/scale.md](results-of-0.1.md#a-slot-move-in-a-large-simulated-cluster) has the result.
 
 ## Under load
 
 We have no comparison. We ran `load-240` with `--keys 1000000` three times each at `74a93dfa` and `68d6df58`, in turn, on a quiet 32-core machine. The older build filled it and collapsed every time: at most one pop a second,
 a read p50 of 2.2 to 2.6 s, and over 2,000 seals. The newer build had not finished after the 85 s that we allowed a run, so it may have collapsed too. The comparison needs a lower rate, and no such limit.
-With no such limit, `b8cf72bc` [collapsed too, and was overloaded at half the rate](../docs/performance.md#240-nodes). The older build has not been run at that rate.
+With no such limit, `b8cf72bc` [collapsed too, and was overloaded at half the rate](results-of-0.1.md#240-nodes). The older build has not been run at that rate.
 
 ## A minute for one region
 
@@ -73,4 +73,4 @@ With no such limit, `b8cf72bc` [collapsed too, and was overloaded at half the ra
 ## What is left
 
 - The links and shards of a node are each looked at 10 to 20 times a second. That was under 4% of an idle node's samples at 240 nodes.
-- [QUIC](../docs/transport.md) came at the same time, and made an idle node dearer at every size: 20 ms a second against 12, at 16 nodes. Its 35 heartbeats a second became 212 packets, with parity and acknowledgements. [Most of that is gone](transport.md).
+- [QUIC](../docs/internals/transport.md) came at the same time, and made an idle node dearer at every size: 20 ms a second against 12, at 16 nodes. Its 35 heartbeats a second became 212 packets, with parity and acknowledgements. [Most of that is gone](transport.md).

@@ -83,5 +83,5 @@ cause of refusals, which a redirect is not. That was the judge's mistake, and it
 
 In cluster seed 403679 every node restarts while all traffic to one region is 80 ms late. No node then knows that link's usual RTT, so that
 region's clock is 40 ms behind. A read there misses a write that another region acknowledged 18 ms before. That client changed region faster
-than the link, which [the clock assumes](../docs/clocks.md#what-is-still-assumed) that none does. The judge allows a client's trip only when a wall
+than the link, which [the clock assumes](../docs/internals/clocks.md#what-is-still-assumed) that none does. The judge allows a client's trip only when a wall
 clock is wrong, and so is stricter than the promise here. We have not changed it.

@@ -1,7 +1,7 @@
 # Known bugs
 
 This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
-The [README](../README.md#known-issues) names every numbered bug that is open, and [bugs/](bugs/README.md) has an entry for each.
+The [README](../docs/known-issues.md) names every numbered bug that is open, and [bugs/](bugs/README.md) has an entry for each.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
 ## Seeds that fail
@@ -17,7 +17,7 @@ These ran at `159fef5f`, after the last change to the program. None was reported
 | What happened | Seeds | Cause |
 |---|---|---|
 | A life ended 3.4 s late | 18030147 | Probably [bug 17](bugs/17-lives-ended-early.md), after an older or empty disk. Earlier sweeps had that in about 3 seeds of 1,000 |
-| A write was applied 83 ms before the wall clock reached its stamp | 18030063 | Not established. The bounds had been wide for 10 s, and the cluster's clock then went 0.75 s ahead, which the calendar took up. [That is allowed](../docs/clocks.md#when-clocks-do-not-meet), but the judge does not expect it with right clocks |
+| A write was applied 83 ms before the wall clock reached its stamp | 18030063 | Not established. The bounds had been wide for 10 s, and the cluster's clock then went 0.75 s ahead, which the calendar took up. [That is allowed](../docs/internals/clocks.md#when-clocks-do-not-meet), but the judge does not expect it with right clocks |
 | A held `WB.ONCE` was refused | Nine stormy ones, such as 18120288 | [A jump as its node starts](bugs/new-jump-ends-a-hold.md). For two, that is only inferred |
 | Lanes kept closing | 18121374 | [Slow checkpoints beside a log of 16 KiB](bugs/57-errors-and-stalls.md#what-is-open) |
 | A write was refused in a polite stop | 18030223 | [Bug 13](bugs/13-hole-in-a-pipeline.md) |
@@ -36,7 +36,7 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
 ## A job can be lost without a ledger entry
 
 - **A late reply is missed if both clocks of every node stood still, or of a majority that is out of touch with the rest**, which [nothing can show](bugs/21-one-machines-clock.md).
-  It is also missed if a freeze [undoes a jump at once](bugs/19-late-reply-after-a-freeze.md#what-is-open), and the request waits it out in the network.
+  It is also missed if a freeze undoes a jump at once, and the request waits it out in the network.
 - **A batch consumer whose address also writes, or uses several nodes, has its items put in doubt while a node is away**, which raises the alarm and can fill a small shard. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 - **A copy of a job on its scheduler's own connection can be taken for the push**, and an `unseen` entry gives way in the end. See [bug 2](bugs/02-silence-cleared-a-receipt.md).
 
@@ -63,9 +63,9 @@ One expiry's date differed by 12 ms after moves, a backup and a restore, on a ma
 
 ## Errors with no fault, and stalls
 
-What only costs time is on [the page on performance](../docs/performance.md#other-things-that-are-slow).
+What only costs time is on [the page on performance](results-of-0.1.md#other-things-that-are-slow).
 
-- [A bulk load](../docs/scale.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
+- [A bulk load](results-of-0.1.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
 - A rebuild failed 3 to 6% of the pops elsewhere on full four-core VMs. [Three causes of such failures are fixed](giving-way.md#when-giving-way-gave-up), but those VMs have not been tried again.
 - A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 4`).
 - Commands fail [while every wall clock keeps stepping](bugs/20-stale-reads-after-a-suspension.md#what-is-open), less than a round trip apart.

@@ -1,8 +1,10 @@
 # No life ends on one clock's word
 
+Its rules for ending lives were replaced by [stopwatches](lives-by-stopwatch.md).
+
 **Decision.** A node's own monotonic clock may carry the time forward between two messages, but nothing takes effect by it until something else has borne it out. A replica has one
 time, `reached`, for all writes and expiries. Only its turn moves that, after the node has compared its two clocks, and only as far as a majority of the replicas has reported. A node that has had a gap between two
-turns moves nobody else ahead by its old readings. A gateway counts a suspension towards a reply's age. [docs/clocks.md](../docs/clocks.md#when-a-write-takes-effect) describes the result.
+turns moves nobody else ahead by its old readings. A gateway counts a suspension towards a reply's age. [docs/clocks.md](../docs/internals/clocks.md#when-a-write-takes-effect) describes the result.
 
 ## The problem
 

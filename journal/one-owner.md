@@ -2,7 +2,7 @@
 
 **Decision, which stands in part.** [A restarted shard now asks every shard](asking-every-shard.md), which replaces what this entry says of majorities.
 Every shard logs a map of all owners, with an epoch for each slot. A shard whose replicas have all restarted asks the others before it serves, and gives up what they say it has lost.
-[docs/owners.md](../docs/owners.md) has the rules.
+[docs/owners.md](../docs/internals/owners.md) has the rules.
 
 ## The problem
 

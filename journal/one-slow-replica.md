@@ -9,7 +9,7 @@ leaves a replica whose replies are queued, without waiting for its word.
 While 240 machines were loading, one replica in ap was behind for 179 s with idle CPU, and 43 of ap's 60 loaders gave up. It had happened on [88 machines](fleet.md) too.
 We then fixed two things that we suspected, without reproducing it. One was to have gateways leave a replica that is *left behind*.
 
-This time we ran [drills](../docs/testing.md#overload) that slow one node in each of six ways, under a loader in every region. A node that is short of CPU or disk was
+This time we ran [drills](../docs/internals/testing.md#overload) that slow one node in each of six ways, under a loader in every region. A node that is short of CPU or disk was
 routed around. One whose connections bring it less than the shard writes, as with a small congestion window, gave the fleet's symptoms: idle CPU, a lag that grows without
 end, and errors in its region alone. The fleet left no record of its sockets, so that this was its cause is an inference.
 

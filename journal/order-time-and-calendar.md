@@ -2,7 +2,7 @@
 
 **Decision.** No wall clock moves order time while the cluster runs. Each shard replicates a *calendar*, the date less the order time,
 which steps both ways. A node whose monotonic clock skips has its time confirmed by others, and a replica that is far ahead is fenced off.
-[docs/clocks.md](../docs/clocks.md) describes the result. [The proof](proved-clock.md) is unchanged.
+[docs/clocks.md](../docs/internals/clocks.md) describes the result. [The proof](proved-clock.md) is unchanged.
 
 ## The problem
 
@@ -70,7 +70,7 @@ Found on the way:
 With fewer than most of the cluster's wall clocks in touch, a shard used to believe its own for a stop of up to 10 s, which a minority could thus add to every key's age.
 Always waiting for most is simplest, but a cluster of two shards could then not start one of them alone. So half will do after 2.5 s, since half
 includes a sound clock. With fewer, we first let a short stop go uncounted. A node that restarted while cut off then ran 1.65 s behind with no clock at fault
-(cluster seed 5125), and for nothing, since [a shard that has restarted](../docs/owners.md) does not serve before others answer. It now waits.
+(cluster seed 5125), and for nothing, since [a shard that has restarted](../docs/internals/owners.md) does not serve before others answer. It now waits.
 
 A disk's time counts once its replica has been witnessed, which also confirms its founding. Counting a time that most disks have reached needs no
 help from the order, but with three replicas and one old disk allowed it comes to the highest of all.

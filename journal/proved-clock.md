@@ -4,7 +4,7 @@
 
 **Decision.** Each node runs a steady clock and votes a span around it. A node's bounds on the cluster's
 clock cover what a majority of its shard and a majority of its region vote. Steering is separate from
-the proof, and may be as wrong as it likes. [docs/clocks.md](../docs/clocks.md) describes the result.
+the proof, and may be as wrong as it likes. [docs/clocks.md](../docs/internals/clocks.md) describes the result.
 
 ## The problem
 

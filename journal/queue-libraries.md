@@ -67,3 +67,28 @@ A second push is a second job, as on Redis, and [Sidekiq's page](../docs/librari
 It happened once more after the later fixes, so the trial now records each push that the client repeats, and fails if a job runs more often than it was pushed. It never requeues from the ledger.
 In its next run one job of 838 ran twice, and its push had been repeated. In two runs with 14 cuts of 4 to 15 s each, 14 of 8,232 did. The client had repeated the pushes of 563 jobs, and all 14 were among them.
 An independent check broke a connection just before the reply to a push. With a `network_timeout` above the hold the job was still queued twice, and with `reconnect_attempts: 0` once.
+
+## The trials of faults and restarts at `da9cfe78`
+
+`scripts/queues faults` kills a region with its workers for 15 s, brings it back, and cuts another off for 15 s.
+The cluster has a hold. One run, on a busy machine, gave this:
+
+| Library | Acknowledged | Ran once | Ran twice | In the ledger | Missing |
+|---|---|---|---|---|---|
+| Sidekiq | 838 | 828 | 0 | 10 | 0 |
+| BullMQ | 853 | 853 | 0 | 0 | 0 |
+| Celery | 853 | 852 | 0 | 1 | 0 |
+| RQ | 828 | 828 | 0 | 0 | 0 |
+| Dramatiq | 828 | 828 | 0 | 0 | 0 |
+| Asynq | 842 | 842 | 0 | 0 | 0 |
+| Huey | 828 | 815 | 0 | 13 | 0 |
+| arq | 854 | 854 | 0 | 0 | 0 |
+
+In a second run, one of arq's jobs had not run by the count. That happens when the killed worker has claimed a job, which then stays queued for 310 s. Earlier runs failed too. Without its setting, Celery's worker in the region that was cut off does not resume while the others are busy.
+
+Four earlier runs of `scripts/queues faults sidekiq` each had 839 acknowledged jobs and lost none. They left 6 to 10 in the ledger, and in two of them one job ran twice.
+Sidekiq's client sends a push again after a timeout, which explains every such job that we have traced.
+The trial now records those pushes, and fails if one of Sidekiq's jobs runs more often than it was pushed.
+
+`scripts/queues restarts sidekiq huey` restarts nodes while delayed jobs fall due. In two runs, all 484 jobs of each library ran through six clean restarts. Through six kills,
+each of 480 more ran or was in the ledger. The clean restarts put nothing in doubt. In a run that counted labels, the kills left 58 entries in doubt for Sidekiq, which had 47 jobs that had not run, and 264 for Huey, which had 108. Nearly every other delayed job was `unseen`.

@@ -10,7 +10,7 @@ less than a fifth means nothing. Each number is one run.
 ## What it bought
 
 On a quiet machine, at 25,000 pops a second, the pop p99 is 162 ms with no loss, at 0.1% and at 1%, and 164 in bursts. With no loss that costs 0.98 times TCP's bytes and 1.16 times its CPU,
-and the peak holds with 1.8 cores in the four QUIC threads. [docs/performance.md](../docs/performance.md#links-that-lose-packets) has every run.
+and the peak holds with 1.8 cores in the four QUIC threads. [docs/performance.md](results-of-0.1.md#links-that-lose-packets) has every run.
 
 The comparisons are from the busy machine. The first is `unshare -rn waybill measure lossy --rate 10000 --bench '--duration 10'`, at a load of 35 to 52. The new build was not a release build.
 
@@ -28,7 +28,7 @@ The second has one later build, at a load of 55 to 90, with `--set 'links.transp
 | Redis with `WAIT 2` | 318 (180) | 630 (321) |
 | **QUIC with parity** | 200 (21) | 298 (93) |
 
-On 8 four-core VMs at `25b4f0e4`, with 25,000 pops a second for 15 s, the three took turns. These are the worst region's pop p99s. [docs/scale.md](../docs/scale.md#sixteen-vms-with-ordinary-packets) has later runs on 16.
+On 8 four-core VMs at `25b4f0e4`, with 25,000 pops a second for 15 s, the three took turns. These are the worst region's pop p99s. [docs/scale.md](results-of-0.1.md#sixteen-vms-with-ordinary-packets) has later runs on 16.
 
 | Pop p99 (read p99), ms | No loss | 0.1% | 1% |
 |---|---|---|---|

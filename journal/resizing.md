@@ -48,4 +48,4 @@ Both times the plan gave the hot queue's slot a shard to itself. In the first ru
 ## Large clusters
 
 [scale.md](scale.md) guessed on paper that the hottest shard, links and sessions would be the first to hurt at 1,000 nodes. A profile of 1,000 simulated nodes as they started found a cost that the
-list lacks: at every step, the clock sorts the wall clocks of the whole cluster several times. [docs/scale.md](../docs/scale.md#a-slot-move-in-a-large-simulated-cluster) has the counts.
+list lacks: at every step, the clock sorts the wall clocks of the whole cluster several times. [docs/scale.md](results-of-0.1.md#a-slot-move-in-a-large-simulated-cluster) has the counts.

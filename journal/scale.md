@@ -2,7 +2,7 @@
 
 > **Partly replaced.** [Linearizable reads](visible-time.md) made it safe for clients to [route as with Redis Cluster](cluster-address.md), and that replaced both the grid and the caching of replies.
 
-The numbers here are from two-core VMs; [fleet.md](fleet.md) and [docs/scale.md](../docs/scale.md) have later ones. We meant to measure 16, 64 and 240 separate
+The numbers here are from two-core VMs; [fleet.md](fleet.md) and [docs/scale.md](results-of-0.1.md) have later ones. We meant to measure 16, 64 and 240 separate
 machines, and could never get more than 65 at once in time to use them. So some of this entry is on paper,
 and says so.
 

@@ -2,7 +2,7 @@
 
 **Decision, which stands.** *Give* names the time by which *take* is due. From then on every replica of the giver asks the taker to decline, and the
 slots return once that has committed. The copy is kept, and the move tries again. If passes stop shrinking, gateways slow the connections that
-write to the heaviest slots. [docs/moves.md](../docs/moves.md#how-a-hand-over-is-kept-short) describes it.
+write to the heaviest slots. [docs/moves.md](../docs/internals/moves.md#how-a-hand-over-is-kept-short) describes it.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Moving slots through the two shards' own logs
 
 **Decision, which stands.** The giver's replicas copy the slots through the taker's log, warn the gateways, commit *give*, and send
-what changed meanwhile with *take*. [docs/moves.md](../docs/moves.md) describes the steps. [short-hand-overs.md](short-hand-overs.md) replaces
+what changed meanwhile with *take*. [docs/moves.md](../docs/internals/moves.md) describes the steps. [short-hand-overs.md](short-hand-overs.md) replaces
 how the driver judges its passes, and what happens when it fails.
 
 ## The problem

@@ -7,7 +7,7 @@ Failovers on quiet machines take as long as before.
 
 On 240 machines with no fault, the hot shard closed and reopened lanes every few seconds, and pops took up to 2 s. One node was "slow" for 43 ms.
 
-The [drills](../docs/testing.md#overload) in which all four nodes wait for their cores show the same: 17 seals in 16 drills of 12 s, and a straggler that was one for 114 ms. A surge of load alone closes no lane.
+The [drills](../docs/internals/testing.md#overload) in which all four nodes wait for their cores show the same: 17 seals in 16 drills of 12 s, and a straggler that was one for 114 ms. A surge of load alone closes no lane.
 We had expected to find stragglers. But most seals were for silence, often on one replica's word. The patience was twice the longest recent stall, and a busy machine soon has one that is longer.
 
 ## Options

@@ -2,7 +2,7 @@
 
 Each subscriber has an inbox of references to shared messages. Its patterns are matched, and its output is made, only as its socket takes
 that. Shards count receivers from an allowance of their own, and keep subscriptions apart from `max_memory`. The feed polls the shards that the
-[map of owners](../docs/owners.md) calls active, and ends with a disconnect wherever it could have a gap.
+[map of owners](../docs/internals/owners.md) calls active, and ends with a disconnect wherever it could have a gap.
 
 The rule: **a subscriber can cost only itself, by bounded amounts, and it gets every message or is disconnected.** This amends
 [pubsub.md](pubsub.md), whose tail, polls and census stay.

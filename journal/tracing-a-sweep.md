@@ -61,7 +61,7 @@ A draft of the scene with six nodes had founding shards in three, two and one of
 It did not with the rule, which may be luck. We did not trace that, nor check that a cluster file allows such a shape.
 
 The fourth run fails as before, and we have not traced it. It has one founding region, and both clocks of a shard's only replica jump by 5 s while it is cut off. That looks like a case which
-[the design assumes away](../docs/clocks.md#what-is-still-assumed).
+[the design assumes away](../docs/internals/clocks.md#what-is-still-assumed).
 
 ## The judge was wrong
 
@@ -138,7 +138,7 @@ These failed at `da6deb88`, but for the first, which failed a few commits later.
 | 11028375 | A needless `UNKNOWN` for `FLUSHALL` | The late shard gave slots away 0.2 s or more after its part, and that news passed its answer | A *give* comes no sooner than its warning said |
 | 11020254 | A pop refused with no fault | It waited 0.17 s for room, 0.48 s for a hand-over, and 0.14 s for room again. That counted as one spell of load, under which a write is refused sooner | A hand-over ends the spell. Only the replay of this seed shows that; it has no scene |
 | 11019149 | A move that did not end | As in 9001450, but the data came in later passes, which reach no new slot | A copy of large values gets more time while its taker gains data |
-| 11024290 | A clock 13 ms slow | A pause of 14 ms made an answer late in a cold start, which [then begins early](../docs/clocks.md#finding-the-time). The judge allowed that only for lags | It allows for such pauses |
+| 11024290 | A clock 13 ms slow | A pause of 14 ms made an answer late in a cold start, which [then begins early](../docs/internals/clocks.md#finding-the-time). The judge allowed that only for lags | It allows for such pauses |
 | 11028247 | A home that was not advertised after the heal | Slow checkpoints beside a log of 16 KB had got its lane closed. Half a second after it reopened, it was found late again. We blamed another checkpoint, but there was none, and we did not trace it further | The run waits for that lane before the audit. The system is unchanged |
 
 ## What a seed costs

@@ -1,7 +1,7 @@
 # Parity on a QUIC stream
 
 **Decision.** Live messages between regions go on one QUIC stream, with Reed-Solomon parity in datagrams beside it. Against bursts the sender repeats itself 15 ms later.
-TCP stays open, and the two carriers share one numbering. [docs/transport.md](../docs/transport.md) describes it, and [congestion.md](congestion.md) has the controller.
+TCP stays open, and the two carriers share one numbering. [docs/transport.md](../docs/internals/transport.md) describes it, and [congestion.md](congestion.md) has the controller.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Linearizable reads without a round trip
 
 **A write's order time is the moment at which it becomes visible. No replica applies it sooner, and a read includes every
-write up to the latest time that the clock could show.** This stands. [docs/consistency.md](../docs/consistency.md) teaches it.
+write up to the latest time that the clock could show.** This stands. [docs/consistency.md](../docs/internals/consistency.md) teaches it.
 
 ## The problem
 

@@ -91,7 +91,7 @@ It also found [another way for dates to move](new-starved-nodes-lengthen-lives.m
 **A command could still find a key that was due, with no fault.** A pop or a read in a pipeline across shards did, and a push there if the life was shorter than its replica's lag. So did a script that made up the key's name,
 a write that had waited for 0.6 s, a `WATCH` and its `EXEC`, a parked `BLMOVE` with its destination, a read of that destination, and a read-only script. A job that was pushed so went with its list.
 
-Now [one rule](../../docs/lives.md#keys-that-are-due) covers all writes: either the shard checks each key as the write comes to it, or the gateway has its replica's word that all keys have ended whose time was up when the write came.
+Now [one rule](../../docs/internals/expiry.md) covers all writes: either the shard checks each key as the write comes to it, or the gateway has its replica's word that all keys have ended whose time was up when the write came.
 That replaced the time limit of 0.6 s, and the status in which replicas announced their next expiry. See `crates/sim/tests/cluster/due_keys.rs`.
 
 - Every command in a pipeline across shards, other than a plain `SET`, waits for that word. It takes an RTT inside the region, and as long as the replica is behind. Where keys expire all the time, it takes about 0.2 s.
@@ -113,7 +113,7 @@ An independent check ran that on real processes, with random lines of blocked mo
 A move that had been sent twice before it parked was not checked when it was sent again, since its gateway went by what it had learnt then. A pop that comes back from its place in line now counts as new.
 See `so_does_one_whose_move_had_been_sent_again_before_it_parked`.
 
-It also lost jobs that overtook an unchecked move in a pipeline across shards: 106 and 29 of 768 when it aimed at that moment, with round trips of 4 and 60 ms. A move in [a short pipeline](../../docs/lives.md#keys-that-are-due) now keeps to its shard,
+It also lost jobs that overtook an unchecked move in a pipeline across shards: 106 and 29 of 768 when it aimed at that moment, with round trips of 4 and 60 ms. A move in [a short pipeline](../../docs/internals/expiry.md) now keeps to its shard,
 where it is checked, and any move stays checked when it comes back. The same runs then lost none. That costs a commit for each change of shard: five moves that alternate between two shards take 0.62 s instead of 0.13 s,
 and on a connection that sends ten such moves a second, the median went from 0.12 to 0.35 s. A move whose keys are due at every attempt is refused, which is new, and is kept because a lost job is worse. On real processes, an independent check had 59 of 243 refused
 whose destination lived 5 ms at a time, and none at 300 ms. Of transactions that also read keys which others kept setting with lives of 0.1 to 3 s, 11 to 72% were. It found no hole, hang, or lost or doubled job.
@@ -177,7 +177,7 @@ That may be why a date once differed by 12 ms after moves and a restore on a sta
 
 **Two cut-off nodes of five, in a cluster of one region, bore out each other's fast clocks** and ended their shards' lives early. All that they see is as if the other three had died, so they cannot both go on and be right.
 A shard's only replica now stops serving while it hears under half of the nodes of its region that it has ever heard, as it did while it heard none. **That costs availability: if three nodes of five are down, the other two refuse commands too**,
-until one returns or they are restarted [with an excuse](../../docs/owners.md#what-this-costs). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
+until one returns or they are restarted [with an excuse](../../docs/recovery.md#starting-while-a-shard-is-down). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
 `with_right_clocks_all_the_time_counts_in_which_an_only_replica_heard_no_majority`.
 
 **An independent check of those** swept 150 stormy seeds with moves and wrong clocks, and found no slot with two owners, no lost key and no stuck move. It found [a leap that a taker was not told of](new-more-ends-of-lives.md), and the older life that is open above.

@@ -6,7 +6,7 @@
 
 **Cause.** The node kept its proof of the cluster's clock. After a suspension its `latest` was too early, and after a jump its `earliest` was too late.
 
-**Fix.** [Evidence against a clock](../../docs/clocks.md#evidence-against-a-clock) suspends what rests on it. The monotonic clock includes the kernel's sleep. After a leap of the wall clock the replicas' requests wait until the peers have answered new pings (`host/freezes.rs`). They wait and are not rejected, since a batch that is sent again can lose its place in a pipeline. A gap between two turns does not count for `earliest` until then either.
+**Fix.** [Evidence against a clock](../../docs/internals/clocks.md#evidence-against-a-clock) suspends what rests on it. The monotonic clock includes the kernel's sleep. After a leap of the wall clock the replicas' requests wait until the peers have answered new pings (`host/freezes.rs`). They wait and are not rejected, since a batch that is sent again can lose its place in a pipeline. A gap between two turns does not count for `earliest` until then either.
 
 **Cost.** A step of a wall clock, either way, holds that node's commands for a round trip. A stall of over 50 ms delays its commits by up to a round trip more. Each reading of the monotonic clock reads two more clocks, and a node with peers takes a turn at least every 30 ms.
 

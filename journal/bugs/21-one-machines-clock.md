@@ -6,7 +6,7 @@
 
 **Cause.** Such a machine has no evidence that its bounds on the cluster's clock are wrong.
 
-**Fix.** [A second machine vouches for the time](../../docs/consistency.md#a-second-machine-vouches-for-the-time) of each read, of each write if there are several shards, and of each reply (`gateway/shards/witnesses.rs`). Reading the peers' sockets first would not do: a frozen VM's kernel is frozen too, so their news need not be queued ahead of a read.
+**Fix.** [A second machine vouches for the time](../../docs/internals/consistency.md#a-second-machine-vouches-for-the-time) of each read, of each write if there are several shards, and of each reply (`gateway/shards/witnesses.rs`). Reading the peers' sockets first would not do: a frozen VM's kernel is frozen too, so their news need not be queued ahead of a read.
 
 **Cost.** An RTT inside the region. With one node in a region, or two of which one is slow, a read takes an RTT to the next region and a write up to 50 ms more. A node that reaches no other refuses commands, even for a shard of which it is the only replica.
 

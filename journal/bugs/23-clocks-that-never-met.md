@@ -7,7 +7,7 @@ never agreed with the sound one. A cluster whose shards were in different region
 
 **Cause.** While lives ended by order time, no rule could risk going to the later of two clocks. Where the wall clocks did not decide, each rule waited.
 
-**Fix.** A leap ahead is harmless since [bug 17](17-lives-ended-early.md). So when a shard has had no majority that can use the time for 10 s, [the latest time wins](../../docs/clocks.md#when-clocks-do-not-meet).
+**Fix.** A leap ahead is harmless since [bug 17](17-lives-ended-early.md). So when a shard has had no majority that can use the time for 10 s, [the latest time wins](../../docs/internals/clocks.md#when-clocks-do-not-meet).
 The calendar then takes the earliest date, or one fast node could make `EXPIREAT` delete a key at once. Counting every region's wall clocks at every node would also have ended the third case, and is not needed.
 
 **Cost.** Such a stall still lasts 10 s and an overlap. `TIME` can be behind for 20 s afterwards. A shard that is restored with a time far ahead now takes the cluster's clock along, where it used to wait. Pongs have two new fields.

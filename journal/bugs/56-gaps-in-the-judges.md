@@ -7,7 +7,7 @@ In a stormy run the simulator accepted any `TRYAGAIN` or `UNKNOWN`, even before 
 
 **Cause.** Allowances were added after failing runs, where the system should have been fixed.
 
-**Fix.** `waybill check` has the verdict [`answer-time`](../../docs/testing.md#the-verdicts), which takes the kernel's word for how long a node was kept from running. It asks that a late pop's item is in the ledger, and draws
+**Fix.** `waybill check` has the verdict [`answer-time`](../../docs/internals/testing.md#the-verdicts), which takes the kernel's word for how long a node was kept from running. It asks that a late pop's item is in the ledger, and draws
 `suspend`, `freeze` and `clock-nudge`. A held write may no longer fail for a bad disk or an overload, on the cluster address, or in a pipeline of one shard. After an earlier failure it may fail only with the error that says so,
 and one such refusal no longer excuses the next. No key may go early under `clock-all`.
 
@@ -29,7 +29,7 @@ At a load of 380, short runs failed as `UNTESTED` because no scan had ended. A s
 
 **Later,** each fault came to excuse only what it can have caused. Until then, a storm's first fault excused every later error, wait and dropped subscriber.
 
-- The simulator records when each fault was in force and whom it struck, and [holds errors, waits, hand-overs and dropped subscribers against that](../../docs/testing.md#the-judge). A sound node with a sound majority may refuse nothing.
+- The simulator records when each fault was in force and whom it struck, and [holds errors, waits, hand-overs and dropped subscribers against that](../../docs/internals/testing.md#the-judge). A sound node with a sound majority may refuse nothing.
 - A life may be put off, or end late under wrong clocks, only by the time that faults have lasted. A calendar may be only as far ahead as half of the wall clocks have been in the last minute.
 - In `waybill check`, a failed reply gives the writes behind it no more time. Its clients stopped watching a key 0.5 s after its time, so no later end could be seen. So the limit of 0.5 s under `clock-nudge` could never be broken. They now watch until it goes, and that limit holds, apart from outages. A key whose slot has moved too, or that lives under `clock-all`, gets the 2 s of a leap.
 
@@ -51,10 +51,10 @@ See `a_stale_read_long_after_the_last_fault_is_named`.
 | Stormy 18100021 at `aef93c37`, with `--only --clocks --pubsub` | A shard took 3.1 s to start after a power loss, so a write came 3.2 s late | For a put-off, a fault lasts until the lanes that it closed in that shard are open |
 | Stormy 2107, in [bug 17](17-lives-ended-early.md) | A lone node was joined as it started, with every wall clock 2 s ahead | Its lanes' first readings are held against the date of its last envelope, as the shard holds them |
 | 18000253 at `aef93c37`, and calm 16 at `73ade058` with `--only --moves --redirects` | An `EXEC` could not tell whether a watched key had changed, and a job that its connection had just taken was put in doubt | That error counts as a failed write, of its own connection alone |
-| 18000603 at `aef93c37` | A node of three restarted while another was out of reach, and refused a read 3.1 s later | A restarted node counts as away while [too few peers](../../docs/operations.md#restarting-while-a-region-is-down) are in its reach for it to start. Seeds 18100001 and 18100292 showed that a stalled peer is out of reach too |
+| 18000603 at `aef93c37` | A node of three restarted while another was out of reach, and refused a read 3.1 s later | A restarted node counts as away while [too few peers](../../docs/recovery.md#restarting-while-a-region-is-down) are in its reach for it to start. Seeds 18100001 and 18100292 showed that a stalled peer is out of reach too |
 
 **Short runs of `waybill check` ended as `UNTESTED` on busy machines**, and so failed tests now and then. They lacked a commit under `WATCH`, a read of a deleted key, or 50 writes in a region.
-The clients now [go on until they have the evidence](../../docs/testing.md#the-verdicts), and no verdict needs less. A cut in which no `READONLY` read is answered still leaves a run untested. That was seen once, at a load of 260 on 32 cores.
+The clients now [go on until they have the evidence](../../docs/internals/testing.md#the-verdicts), and no verdict needs less. A cut in which no `READONLY` read is answered still leaves a run untested. That was seen once, at a load of 260 on 32 cores.
 
 **An independent check** reviewed each of these changes, and the others that were made to fault tests with them. It tightened four.
 

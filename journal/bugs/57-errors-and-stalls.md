@@ -24,7 +24,7 @@ An independent check ran six of those drills on a later build, with both changes
 
 ## What was no bug, or was gone
 
-- **An overloaded witness in a region of two nodes** delays its neighbour, and fails nothing. Only another region could stand in for it, and the delay is less than that trip. So it is [only slow](../../docs/performance.md#other-things-that-are-slow).
+- **An overloaded witness in a region of two nodes** delays its neighbour, and fails nothing. Only another region could stand in for it, and the delay is less than that trip. So it is [only slow](../results-of-0.1.md#other-things-that-are-slow).
   One test allows the shortest such trip. The older one, which asks for no delay at all, is kept and expected to fail, since that delay is a cost of witnesses.
 - **A large write that shares a new window with larger ones** is in time on links with 30 ms of jitter, and a test in `uploads.rs` keeps that. We take it that [bug 51](51-large-writes-refused.md) cured it.
 

@@ -3,13 +3,13 @@
 One file for each bug that was known at `3a93944a` or has been found since: how it showed, its cause, its fix, what that cost, and its test.
 Bugs 1 to 25 lose data or give a wrong answer, 26 to 46 crash, hang or let someone in, and the rest break a promise and lose nothing.
 
-A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It asserts what should hold, and is marked to fail at just that assertion.
+Most open bugs have a test named `known_bug_NN_…`. It asserts what should hold, and is marked to fail at just that assertion.
 `cargo test --workspace known_bug` runs them all.
 
 | | What happens | |
 |---|---|---|
 | 1 | [A refusal that only Waybill makes half applied a script or transaction](01-half-applied-requests.md) | Fixed |
-| 2 | [A scheduler's job was lost with no entry in the ledger](02-silence-cleared-a-receipt.md) | **Fixed in part** |
+| 2 | [A scheduler's job was lost with no entry in the ledger](02-silence-cleared-a-receipt.md) | Fixed |
 | 3 | [A restored shard took slots from a healthy one](03-restore-overrules.md) | Fixed |
 | 4 | [A restored lone replica erased itself if its manifest was missing](04-missing-manifest.md) | Fixed |
 | 5 | [A backup that began as its node woke lacked acknowledged writes](05-backup-of-a-woken-node.md) | Fixed |
@@ -18,18 +18,18 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | 8 | [A data folder of an older build was replayed with a new meaning](08-old-folder-replayed.md) | Fixed |
 | 9 | [A mirror kept finished jobs, and an import left out wide streams](09-import-kept-finished-jobs.md) | Fixed |
 | 10 | [`adopt` brought back popped jobs](10-adopt-brings-back-jobs.md) | Fixed |
-| 11 | [After a repeated restore, `undo-restore` put back the backup](11-undo-of-a-repeated-restore.md) | **Fixed in part** |
+| 11 | [After a repeated restore, `undo-restore` put back the backup](11-undo-of-a-repeated-restore.md) | Fixed |
 | 12 | [`status --can-stop` said "Safe" from a stale cluster file](12-can-stop-from-a-stale-file.md) | Fixed |
-| 13 | [A pipeline in one slot got a hole](13-hole-in-a-pipeline.md) | **Fixed in part** |
+| 13 | [A pipeline in one slot got a hole](13-hole-in-a-pipeline.md) | Closed by a narrower promise |
 | 14 | [A checkpoint could mix two states](14-checkpoint-of-two-states.md) | Fixed |
 | 15 | [A cluster client's `SCAN` came short, and a stopping node answered nil too soon](15-short-scans-and-early-nil.md) | **Fixed in part** |
-| 16 | [A slot had two owners after an operator excused its owner, or turned all older shards back](16-two-owners.md) | **Fixed in part** |
+| 16 | [A slot had two owners after an operator excused its owner, or turned all older shards back](16-two-owners.md) | Fixed, but for a limit |
 | 17 | [One frozen or fast node ended lives early](17-lives-ended-early.md) | **Fixed in part** |
 | 18 | [A restore ended lives early](18-restore-ended-lives-early.md) | Fixed |
-| 19 | [A late reply was in no ledger after a freeze](19-late-reply-after-a-freeze.md) | **Fixed in part** |
+| 19 | [A late reply was in no ledger after a freeze](19-late-reply-after-a-freeze.md) | Fixed, but for a limit |
 | 20 | [Reads were stale, and writes out of order, after one node's suspension or jump](20-stale-reads-after-a-suspension.md) | Fixed |
 | 21 | [Answers rested on one machine's clock](21-one-machines-clock.md) | **Fixed in part** |
-| 22 | [`UNSUBSCRIBE` skipped messages after a suspension](22-unsubscribe-skipped-messages.md) | **Fixed in part** |
+| 22 | [`UNSUBSCRIBE` skipped messages after a suspension](22-unsubscribe-skipped-messages.md) | Fixed |
 | 23 | [One frozen node stopped a majority, and two clocks never met](23-clocks-that-never-met.md) | Fixed |
 | 24 | [A clock that was set back stalled writes for eight times as long](24-set-back-clock-stalled-writes.md) | Fixed |
 | 25 | [The simulator's judges excused wrong answers after a clock fault](25-judges-excused-clock-faults.md) | Fixed |
@@ -65,7 +65,7 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | 53 | [After a suspension a lane was closed again for no reason](53-lane-closed-after-a-suspension.md) | Fixed |
 | 54 | [On narrow links, pipelined pops were late and their jobs were listed](54-late-pops-on-narrow-links.md) | **Fixed in part** |
 | 55 | [A move lets later blocked pops go first](55-move-reorders-blocked-pops.md) | Fixed |
-| 56 | [The judges allow more than the promises do](56-gaps-in-the-judges.md) | **Fixed in part** |
+| 56 | [The judges allow more than the promises do](56-gaps-in-the-judges.md) | **Fixed in the simulator** |
 | 57 | [Other errors with no fault, and stalls](57-errors-and-stalls.md) | **Fixed in part** |
 | New | [A greedy subscriber got other clients' writes refused on its node](new-census-fills-the-window.md) | Fixed |
 | New | [A node that starts on a lopsided link draws the cluster's clock 20 ms ahead](new-clock-starts-ahead.md) | Fixed |
@@ -84,3 +84,7 @@ A bug that is open, wholly or in part, has a test named `known_bug_NN_…`. It a
 | New | [The trial of faults stopped before it had counted three libraries' jobs](new-trial-of-faults.md) | Fixed |
 | New | [Clients that read no replies stalled their node](new-unread-replies-stall-a-node.md) | Fixed |
 | New | [A region that woke from a suspension let one wrong wall clock step the calendar](new-waking-region-steps-the-calendar.md) | Fixed |
+| New | [A job was popped twice after a machine that was only cut off had been replaced](new-former-holder.md) | Fixed |
+| New | [`status` said HEALTHY while every push got `OOM`](new-healthy-while-full.md) | Fixed |
+| New | [An import trusted `INFO`](new-import-trusted-info.md) | Fixed |
+| New | [A script's `HSET` stayed when its `HPEXPIRE` was unknown](new-newer-commands-half-apply.md) | Fixed |

@@ -2,7 +2,7 @@
 //!
 //! A *link* is a TCP connection that the caller has opened, and a QUIC connection that this crate
 //! runs beside it. Whichever of them carries a message, the other end gets it once and in order.
-//! `docs/transport.md` explains the design.
+//! `docs/internals/transport.md` explains the design.
 //!
 //! ```text
 //! endpoint       all links, and which of them a packet is for

@@ -1,6 +1,6 @@
 //! Names the script in which a node died or is stuck, and refuses a `stop_scripts` that may come too late.
 //!
-//! `replica::Oversight` explains the whole procedure, and docs/scripting.md the operator's part.
+//! `replica::Oversight` explains the whole procedure, and docs/recovery.md the operator's part.
 
 mod note;
 
@@ -78,7 +78,7 @@ pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config
         bail!(
             "this node cannot show that it never answered call {} of shard {shard}: {why}. If the \
              shard has got past that call already, add `vouched = true` to its `stop_scripts` \
-             table. If not, that could lose a write; see docs/scripting.md",
+             table. If not, that could lose a write; see docs/recovery.md",
             config.name_of_call(shard, call)
         );
     }
@@ -128,7 +128,7 @@ fn machine_boot() -> u64 {
 fn report(config: &Config, shard: ShardId, event: &str, running: Running, what: &str) {
     let (script, call) =
         (running.script, running.call.map(|call| config.name_of_call(shard, call)));
-    warn!(event, %shard, %script, call, "{what}; see docs/scripting.md");
+    warn!(event, %shard, %script, call, "{what}; see docs/recovery.md");
 }
 
 /// Runs on a thread of its own, so that it notices a script wherever that is stuck.

@@ -9,7 +9,7 @@ use cluster::ShardId;
 use super::node::Process;
 use super::{Side, World, cluster_file};
 
-/// For how long after its end a fault may still be felt, by docs/edge-cases.md.
+/// For how long after its end a fault may still be felt, by docs/internals/testing.md.
 pub const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// With a greater error, commits wait so long for the clock that writes run out of time.

@@ -23,7 +23,7 @@ const REDIS_PORT: u16 = 7379;
 ///
 /// `plan` runs once, and makes a folder to copy to every machine. Each other step runs on all the
 /// machines at once, which is up to you, except for the faults, which run on the machine that is to
-/// suffer them. The first machine gathers the results and prints them. docs/scale.md has an example.
+/// suffer them. The first machine gathers the results and prints them. docs/internals/benchmarks.md has an example.
 ///
 /// The folder holds every key and password, and anyone may read or change the results, so this is
 /// for benchmarks only.

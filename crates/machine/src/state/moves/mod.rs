@@ -1,4 +1,4 @@
-//! A shard's part in moving slots, as giver and as taker. docs/moves.md explains the protocol.
+//! A shard's part in moving slots, as giver and as taker. docs/internals/moves.md explains the protocol.
 //!
 //! ```text
 //!   giver   Start ── Warn ── Give ───────────── Release ───────────── End
