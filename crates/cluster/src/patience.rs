@@ -6,7 +6,7 @@ use crate::Config;
 use crate::holds::{Clients, MAX_HOLD};
 use crate::validate::Mistake;
 
-/// Jedis waits for this long, and every stock client that is not in [`LIBRARIES`] waits for longer.
+/// Jedis waits for this long, and every stock client that is not in `LIBRARIES` waits for longer.
 pub const LATE_AFTER: Duration = Duration::from_secs(2);
 
 /// The libraries that give up sooner, by the start of the name that they send with `CLIENT SETINFO`.
