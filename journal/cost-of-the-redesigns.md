@@ -92,3 +92,13 @@ The p99 rises with the loops' CPU, which varies by a tenth between runs of one b
 The loops take 5 to 10% more CPU in `closed` and `mixed` too, where the recorder has little to do. So the history is not all that was added, and we have not traced the rest.
 Reads through a gateway may be a little slower. In the runs of both comparisons with 0.2 cores stolen or less, their p99 was 3.4 twice before, and 3.6 and 4.7 after.
 The second run of `load-240` collapsed as the old build's did, so the first shows no gain.
+
+## Beside Redis
+
+These two rounds are of `82e0738b`, with 5,000 workers and one node in each region. The generator fell behind in both of Redis's first runs, with a p99 lag of 10 to 12 ms.
+
+| | Pops a second | p99 in us-east / us-west / eu / ap |
+|---|---|---|
+| Waybill | 28,816; 28,753 | 175 / 175 / 188 / 187; 177 / 176 / 190 / 184 |
+| Redis 7.0, `WAIT 2`, 4 I/O threads | 26,956; 27,991 | 166 / 223 / 244 / 326; 178 / 236 / 259 / 324 |
+| Redis 7.0, `WAIT 2` | 19,871; 17,912 | 274 / 363 / 404 / 438; 303 / 375 / 380 / 496 |
