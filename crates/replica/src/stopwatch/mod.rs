@@ -46,6 +46,8 @@ pub struct Stopwatch {
     /// A second stopwatch, which was started before the cluster's clock got to `after`.
     spare: Mark,
     proposer: Proposer,
+    /// Since when settling has trailed what a quorum holds by more than a word's life.
+    trailing_since: Option<Duration>,
     /// When it first knew the cluster's time.
     running_since: Option<Duration>,
     presumes_lives: bool,
@@ -82,6 +84,7 @@ impl Stopwatch {
             spare: Mark { after: Time::MAX, limit: Time::ZERO },
             proposer: Proposer::default(),
             presumes_lives: config.presumes_lives,
+            trailing_since: None,
             running_since: None,
             own,
         }
@@ -319,13 +322,24 @@ impl Stopwatch {
         let follows = self.own.repaid_at;
         let is_current = follows == state.tables.lives.repaid_at();
         let last = state.tables.lives.last_repayment();
+        let sweep = self.sweep(now);
         let owed = |laggards| {
-            proposer::owed(self.words(now), self.quorum(now), laggards, follows, last)
+            proposer::owed(self.words(now), self.quorum(now), laggards, sweep, follows, last)
                 .filter(|_| is_current)
         };
         let (least, most) = (owed(Laggards::Count), owed(Laggards::LeaveOut));
         let hears_all = self.words(now).count() == self.heard.len();
         self.proposer.review(now, least, most, hears_all)
+    }
+
+    /// A sweep makes some lives longer than is owed. So there is none until exact repayments have had their chance, and
+    /// the shard is on its way to a gap, in which it would reject every batch.
+    fn sweep(&mut self, now: Duration) -> Duration {
+        let held = nth_highest(self.words(now).map(|it| it.horizon.min(it.at)), self.quorum(now));
+        let trails = held.since(self.own.settled.through) > WORD_LIFE;
+        self.trailing_since = trails.then(|| self.trailing_since.unwrap_or(now));
+        let is_due = self.trailing_since.is_some_and(|since| now >= since + WORD_LIFE);
+        if is_due { proposer::sweep(self.words(now), self.quorum(now)) } else { Duration::ZERO }
     }
 }
 

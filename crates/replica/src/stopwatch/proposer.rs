@@ -10,6 +10,9 @@ use order::Time;
 use super::word::{DEBT_MIN, Word};
 use super::{GRACE, WORD_LIFE};
 
+/// Busy machines and uneven links make debts up to this size all the time.
+const JITTER_MAX: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub struct Proposer {
     owed_since: Option<Duration>,
@@ -51,18 +54,32 @@ pub enum Laggards {
     LeaveOut,
 }
 
+/// The least that, if every unsettled life gets it, rids `quorum` of these words of all the debts that jitter explains.
+/// One amount for all is enough however the marks are merged before it is applied.
+pub fn sweep<'a>(words: impl Iterator<Item = &'a Word>, quorum: usize) -> Duration {
+    // No put-off helps a word that owes the settled lives.
+    let mut needs = Vec::from_iter(words.map(|word| {
+        let debts = word.debts().map(|(it, _)| word.at.since(it.limit));
+        (word.square_through() == Time::ZERO, debts.filter(|&it| it <= JITTER_MAX).max())
+    }));
+    needs.sort_unstable();
+    needs.iter().take(quorum).filter_map(|it| it.1).max().unwrap_or_default()
+}
+
 /// The repayment that would leave `quorum` of these words with no debt. It `follows` the stamp of the `last` one.
 ///
 /// The least that will do may square a different quorum for each range of stamps. That leaves debts in every word, and
 /// they spread when marks are merged. So if the last repayment fell short, this one clears the same words throughout.
+/// No unsettled life gets less than `sweep`.
 pub fn owed<'a>(
     words: impl Iterator<Item = &'a Word> + Clone,
     quorum: usize,
     laggards: Laggards,
+    sweep: Duration,
     follows: Time,
     last: &Repayment,
 ) -> Option<Repayment> {
-    let least = owed_by_range(words.clone(), quorum, laggards, follows, &[])?;
+    let least = owed_by_range(words.clone(), quorum, laggards, sweep, follows, &[])?;
     let overlap = least.put_offs.first().zip(last.put_offs.last());
     if overlap.is_none_or(|(owed, paid)| paid.through <= owed.after) {
         return Some(least);
@@ -70,7 +87,7 @@ pub fn owed<'a>(
     let mut cleared = Vec::from_iter(words.clone());
     cleared.sort_by_key(|it| it.burden());
     cleared.truncate(quorum);
-    owed_by_range(words, quorum, laggards, follows, &cleared)
+    owed_by_range(words, quorum, laggards, sweep, follows, &cleared)
 }
 
 /// Gives each range of stamps what squares some quorum for it, and puts off all that the `cleared` words owe.
@@ -78,6 +95,7 @@ fn owed_by_range<'a>(
     words: impl Iterator<Item = &'a Word> + Clone,
     quorum: usize,
     laggards: Laggards,
+    sweep: Duration,
     follows: Time,
     cleared: &[&Word],
 ) -> Option<Repayment> {
@@ -94,9 +112,9 @@ fn owed_by_range<'a>(
         let debt_of = |word: &Word| word.at.since(word.limit(after));
         let mut debts = Vec::from_iter(holders.map(debt_of));
         debts.sort_unstable();
-        let of_cleared = cleared.iter().filter(|_| after != Time::ZERO).map(|it| debt_of(it));
-        let debt =
-            of_cleared.chain(debts.get(quorum - 1).copied()).max().filter(|&it| it > DEBT_MIN);
+        let extra =
+            cleared.iter().map(|it| debt_of(it)).chain([sweep]).filter(|_| after != Time::ZERO);
+        let debt = extra.chain(debts.get(quorum - 1).copied()).max().filter(|&it| it > DEBT_MIN);
         let millis = debt.map_or(0, |it| it.as_millis() as u64 + 1).saturating_sub(owed.write_off);
         if after == Time::ZERO {
             owed.write_off = millis;
@@ -130,7 +148,7 @@ mod tests {
         late.change(second(2), second(3), |_| second(3));
         let (words, mut proposer) = ([square, late, laggard], Proposer::default());
         let [least, most] = [Laggards::Count, Laggards::LeaveOut]
-            .map(|it| owed(words.iter(), 2, it, Time::ZERO, &Repayment::default()));
+            .map(|it| owed(words.iter(), 2, it, Duration::ZERO, Time::ZERO, &Repayment::default()));
         assert_eq!(proposer.review(Duration::ZERO, least.clone(), most.clone(), true), None);
         let put_offs = proposer.review(WORD_LIFE, least, most, true).unwrap().put_offs;
         assert_eq!(put_offs, [PutOff { after: second(2), through: second(3), millis: 6001 }]);
@@ -146,7 +164,9 @@ mod tests {
             word.change(second(late), second(late + 1), |_| second(late + 1));
             word
         });
-        let after = |last| owed(words.iter(), 2, Laggards::Count, Time::ZERO, &last).unwrap();
+        let after = |last| {
+            owed(words.iter(), 2, Laggards::Count, Duration::ZERO, Time::ZERO, &last).unwrap()
+        };
         let starts = |it: &Repayment| Vec::from_iter(it.put_offs.iter().map(|it| it.after));
         let first = after(Repayment::default());
         assert_eq!(starts(&first), [second(1)]);
