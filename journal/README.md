@@ -147,6 +147,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [sharing-a-turn.md](sharing-a-turn.md): writes pass queued reads, and connections share a replica by cost
 - [timing-reads.md](timing-reads.md): what linearizable reads cost, and spinning only for forwarded ones
 - [audit-runs.md](audit-runs.md): what the audit has found
+- [quick-tests.md](quick-tests.md): one build and one runner for all tests
 - [cost-of-the-redesigns.md](cost-of-the-redesigns.md): what the redesigns cost together
 - [repayments-under-jitter.md](repayments-under-jitter.md): why late messages stalled a shard with short TTLs
 - [judging-answer-times.md](judging-answer-times.md): judging how long an answer takes

@@ -1,8 +1,27 @@
 # Known bugs
 
-This is the list of what is known to be wrong today, worst first. The linked entries have the details and some lesser limits.
-The [README](../docs/known-issues.md) names every numbered bug that is open, and [bugs/](bugs/README.md) has an entry for each.
+[The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
+
+## After the redesigns of expiry, pipelines and the ledger
+
+At `c9ae6485`, 904 default seeds from 39600000 finished, and 15 failed. None lost or repeated a job, or ended a life early. About 20 more were still running when the sweep was stopped.
+[Two fixes to repayments](repayments-under-jitter.md) came later. The causes below are inferred from traces, and no cure has been tried.
+
+| Seed 39600... | What happened | Cause |
+|---|---|---|
+| 128 | A taker rejected every batch for 25 s, so a move did not end | Settling stood still, and the shard kept its gap. Why is not known |
+| 184 | Lives ended 4.7 s late | Only one surviving disk had the write in time. The judge does not know that limit |
+| 238, 379 | Lives ended 5 and 9 s late | A shard of two had both disks wiped in turn, so none had the write in time |
+| 196 | Lives were put off by 21 s | All wall clocks gained 18 s across a power loss, before the envelope from which the judge counts |
+| 414 | Dates moved by 60 ms | Three old disks with drifts of 30 ms |
+| 634 | A needless entry in doubt | The calendar followed a step of the wall clocks 2.2 s late |
+| 669, 753, 805, 869 | Lives were put off, by 26 ms to 20 s | Not traced |
+| 717, 747, 813, 913 | A slow answer, or a refusal just after a heal | Not traced |
+
+On earlier builds, seeds 41 and 39500083 did not finish in 19 and 8 minutes. The first makes slow progress through constant checkpoints of a 16 KiB log.
+
+The rest of this page is the state at `da9cfe78`.
 
 ## Seeds that fail
 
