@@ -47,3 +47,32 @@ The promises changed, so some checks had to. Each that was retired has a success
 A fixed limit on a call's time says little on a busy machine. So `calm-read` and `calm-write` also compare each node's median with that of a lone write beside it.
 
 One first reading was wrong. `fence` demanded an error for every write behind an `UNKNOWN`, and objected three times in one run. Each time that write had been applied, and those behind it were already in flight. That is no hole, so a write now counts as failed only if it was not applied.
+
+## What the new checks found
+
+Seeds 8101 to 8104 came first, as the redesigns landed. Two findings were fixed at once.
+
+- **A second outage after each outage.** With many short TTLs, a shard that had lacked a majority for 12 s took no write for 13.5 s more. The build before the redesign, run beside it, took 0.4 s. A debt had outlived the lives that it was owed to. `be35e0f3` drops it, and a shard now waits only for the short lives that were in flight, which is about 2 s.
+- **A restart dropped dead workers' jobs.** 14 workers died while their shard was down, and none of their jobs reached the ledger. Any start of a whole shard counted as a restore that had undone the pop. `23c4d4b7` lists them, and the same seed then kept that promise.
+
+Seed 8207 followed. `metadata`, `hoarders` and `churn` did not run, for lack of time. The first start of `disks` could not write its keys within 20 s. `tls` did not recover, so its final contents were not judged.
+
+| Build | Profiles |
+|---|---|
+| `aeeb4893` | moves, crashes, links, shared, polite, double, tls, resize, full, database, cache, hot, heal, stalls, clocks |
+| `2b48d881` | disks, frozen, lives, ageing, drips, strict, ledger, steps, costly, redirects, holds, twins, backups, aside, masters |
+| `82e0738b` | polite and shared again, quorum, subscribers, line |
+
+| Breach | Evidence |
+|---|---|
+| `popped-once`, 1, in `moves` | The job was popped once, and had two entries with one time and node. Our guess is that the hand-over listed its open receipt, and the recall listed it again. This is open. |
+| `broken-connection`, 36, in `moves`, `resize` and `clocks` | `055f6a0f` came later, and holds a recall through a move. With it, `moves` on seed 8208 still missed 5 of 259. The 3 in `clocks` were popped while all wall clocks were 2 s behind, and no slot moved. This is open. |
+| `linearizable`, `serial`, `session`, `registers`, `ended` | Only in `frozen` and `ageing`. Each case that was read came with a freeze of a whole region and both its clocks. |
+| `fence`, 32, in `clocks` | The error left 63 ms after its write, as that node's clock jumped by 3 s. |
+| `lost`, 2, in `resize` | A removed shard takes its history along. |
+| `pubsub`, 1,504 | No subscriber skipped a message and got a later one. Each gave up after 4 s of silence at the end of its run, which followed an endless script. |
+| `healed`, `polite-stop`, `progress`, `recovers`, `owners`, `deadline` | Each endless script took a turn of up to 13 s. The rule that gives such a call one long run does not apply, since its arguments differ. But `polite` sends none, and it too failed at a load of 150. It passed at 60 with `82e0738b`, which ends a livelock of repayments, so load and that bug are not told apart. |
+| `calm-write`, 26 | A starved node's lane was closed, at a load of 200. Seed 8103 passed at 90. |
+| `ledger-facts`, 259 | Those in `tls` that were read are GLIDE's, at just under 200 ms. 218 in `frozen` and 22 in `moves` are not traced. |
+
+`moves` scatters the slots, and a cluster client's `SCAN` then takes a page for each run of them. Rounds took minutes, though each was whole.
