@@ -142,7 +142,9 @@ pub fn writer_outruns_the_copy(plan: Plan) -> Verdict {
     let mut writers =
         [Writer::new(&mut world, 2, 100, rename), Writer::counting(&mut world, 2, &calm)];
     call(&mut world, format!("WB.MOVE START 0 1 {},{}", slots[0], slots[1]))?;
+    let writers_stop = world.now() + 30 * SECOND;
     write_during_the_move(&mut world, 30 * SECOND, &mut writers)?;
+    require(world.now() < writers_stop, "progress", || "the move outlasted its writers".into())?;
     check_hand_overs(&world)?;
     assert!(writers[1].slowest(&mut world) < 2 * HAND_OVER_MAX);
     Ok(())
