@@ -102,3 +102,5 @@ These two rounds are of `82e0738b`, with 5,000 workers and one node in each regi
 | Waybill | 28,816; 28,753 | 175 / 175 / 188 / 187; 177 / 176 / 190 / 184 |
 | Redis 7.0, `WAIT 2`, 4 I/O threads | 26,956; 27,991 | 166 / 223 / 244 / 326; 178 / 236 / 259 / 324 |
 | Redis 7.0, `WAIT 2` | 19,871; 17,912 | 274 / 363 / 404 / 438; 303 / 375 / 380 / 496 |
+
+The two changes that were not kept are [the reserved room](trials/history-room-reserved.patch) and [the whole blocks](trials/history-whole-blocks.patch).
