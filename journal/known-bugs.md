@@ -19,6 +19,19 @@ At `c9ae6485`, 904 default seeds from 39600000 finished, and 15 failed. None los
 | 669, 753, 805, 869 | Lives were put off, by 26 ms to 20 s | Not traced |
 | 717, 747, 813, 913 | A slow answer, or a refusal just after a heal | Not traced |
 
+At `73f40035`, whose seeds also draw long requests, the first 870 from 39800000 to finish had 76 failures. No job was lost or popped twice. None of these is traced.
+
+| Seed 39800... | What happened |
+|---|---|
+| 443, 749 | **An item of a blocking pop is in the ledger twice.** [The audit](audit-runs.md) saw one such job too. The suspect is the recall of a broken connection's pops, which lists an item without asking whether its receipt has been listed |
+| 454 | **A hole** behind a refused `WB.ONCE SPOP` |
+| 457, 891; 437, 493, 876 | Lives ended 5 and 9 s late; or were put off by 27 to 60 ms |
+| 49 seeds, such as 000 and 249 | A long request got an error with no fault. Most are on finite nodes |
+| 11 seeds, such as 298 and 456 | Another command was refused with no fault. The six that were looked at draw long requests |
+| 168 | A hand-over took 12 s |
+| 085, 447 | A held `WB.ONCE` was refused |
+| 5 seeds, such as 021 and 170 | A slow answer, or a refusal just after a heal |
+
 On earlier builds, seeds 41 and 39500083 did not finish in 19 and 8 minutes. The first makes slow progress through constant checkpoints of a 16 KiB log.
 
 The rest of this page is the state at `da9cfe78`.
