@@ -19,11 +19,11 @@ At `c9ae6485`, 904 default seeds from 39600000 finished, and 15 failed. None los
 | 669, 753, 805, 869 | Lives were put off, by 26 ms to 20 s | Not traced |
 | 717, 747, 813, 913 | A slow answer, or a refusal just after a heal | Not traced |
 
-At `73f40035`, whose seeds also draw long requests, the first 870 from 39800000 to finish had 76 failures. No job was lost or popped twice. None of these is traced.
+At `73f40035`, whose seeds also draw long requests, the first 870 from 39800000 to finish had 76 failures. No job was lost or popped twice. Only 749 has been looked into.
 
 | Seed 39800... | What happened |
 |---|---|
-| 443, 749 | **An item of a blocking pop is in the ledger twice.** [The audit](audit-runs.md) saw one such job too. The suspect is the recall of a broken connection's pops, which lists an item without asking whether its receipt has been listed |
+| 443, 749 | **An item of a blocking pop is in the ledger twice.** [The audit](audit-runs.md) saw one such job too. In 749 the worker died while its gateway's settlement could not commit. The item got one entry, apparently as its receipt lapsed, and a second with the recall, which does not ask whether the receipt has been listed |
 | 454 | **A hole** behind a refused `WB.ONCE SPOP` |
 | 457, 891; 437, 493, 876 | Lives ended 5 and 9 s late; or were put off by 27 to 60 ms |
 | 49 seeds, such as 000 and 249 | A long request got an error with no fault. Most are on finite nodes |

@@ -10,3 +10,9 @@
 - The upgrade test opens stored folders, and needs no second build.
 
 **What is still slow.** A default seed of the cluster simulator costs about 11 s of CPU, with a flat profile.
+
+**What running side by side showed.** `a_client_that_never_reads_is_cut_off` failed once in three runs among other clusters. The logs fit a collapse in which every forwarded read of 16 MB timed out for 90 s, so that
+the client's output never filled. A replica that was stopped for 97% of the time likewise answered none of 105,000 such reads. The read window shrinks only on an answer, which may be why it lasts. That is not fixed.
+The test is unchanged, and no other test of real clusters now runs beside it.
+
+**The result.** From a fresh clone on 32 cores, `scripts/test` takes about 7 minutes.
