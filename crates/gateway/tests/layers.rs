@@ -8,17 +8,20 @@ use std::path::{Path, PathBuf};
 fn no_modules_import_each_other() {
     let src = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
     assert_no_cycle(&src, "crate::");
-    for folder in entries(&src).into_iter().filter(|path| path.is_dir()) {
-        assert_no_cycle(&folder, "super::");
-    }
 }
 
-/// Checks the modules in `folder`, which name each other with `prefix`.
+/// Checks the modules in `folder`, whose path is `prefix`, and those within them.
 fn assert_no_cycle(folder: &Path, prefix: &str) {
     let mut imports = BTreeMap::new();
     for path in entries(folder) {
         let module = path.file_stem().unwrap().to_str().unwrap().to_owned();
-        imports.insert(module, names_after(prefix, &code_of(&path)));
+        let mut names = names_after(prefix, &code_of(&path));
+        if path.is_dir() {
+            assert_no_cycle(&path, &format!("{prefix}{module}::"));
+        } else {
+            names.extend(names_after("super::", &code_of(&path)));
+        }
+        imports.insert(module, names);
     }
     // Remove the modules that import none of the others. Only a cycle can keep any from going.
     while !imports.is_empty() {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::failure::Failure;
-use crate::plan::Change;
+use super::plan::Change;
 
 /// The least time from a write's arrival to its error. It is more than TCP needs to send a lost segment again.
 pub const ERROR_WAITS: Duration = Duration::from_millis(250);

@@ -6,8 +6,8 @@ use super::Pipeline;
 use super::command::Command;
 use super::dispatch::Wait;
 use super::failure::Failure;
+use super::plan::Work;
 use crate::config::Rule;
-use crate::plan::Work;
 use crate::shards::{ShardResult, Shards};
 
 impl Pipeline {

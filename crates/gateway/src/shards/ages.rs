@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use wire::Time;
 
-use crate::suspensions::{BACKLOG, ORDER_LEAP_BEYOND, Reading};
+use crate::delivery::suspensions::{BACKLOG, ORDER_LEAP_BEYOND, Reading};
 
 const READINGS_MAX: usize = 1024;
 

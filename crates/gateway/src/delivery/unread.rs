@@ -1,0 +1,70 @@
+//! The pops that one connection has been given since it last sent anything.
+//!
+//! Its next input, or an orderly end, is taken to show that it has read them. If it breaks first, they
+//! go to the ledger, from the copies that `shards/recalls.rs` keeps.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::delivery::popped::Popped;
+use crate::shards::Shards;
+
+/// The most memory that a node spends on those copies. Beyond it, an item is only in the history.
+const COPIES_BYTES_MAX: usize = 256 << 20;
+
+/// A client that has sent more than this at once may be in the middle of a pipeline.
+const WHOLE_REQUEST_BYTES: u64 = 512;
+
+#[derive(Default)]
+pub struct Unread {
+    replies: VecDeque<Popped>,
+    /// The earliest time at which the connection's last input may have arrived.
+    last_input: Duration,
+    /// Where in the input its last request began, and how much output it had read by then.
+    request_start: u64,
+    read: u64,
+}
+
+impl Unread {
+    pub fn is_empty(&self) -> bool {
+        self.replies.is_empty()
+    }
+
+    /// Call this before the reply is confirmed.
+    #[inline]
+    pub fn note_delivered(&mut self, popped: Popped, shards: &mut Shards) {
+        if popped.reached >= self.last_input && shards.recallable_bytes() < COPIES_BYTES_MAX {
+            shards.get_mut(popped.shard).deliveries().keep_copy(popped.receipt);
+            self.replies.push_back(popped);
+        }
+    }
+
+    #[inline]
+    pub fn note_input(&mut self, arrived: Duration, shards: &mut Shards) {
+        self.last_input = arrived;
+        while let Some(read) = self.replies.pop_front_if(|it| it.reached < arrived) {
+            shards.get_mut(read.shard).deliveries().recalls.release(read.receipt);
+        }
+    }
+
+    /// Input has come from a client that has been sent the answer to all that it had asked.
+    pub fn note_request(&mut self, received: u64, written: u64) {
+        if received - std::mem::replace(&mut self.request_start, received) <= WHOLE_REQUEST_BYTES {
+            self.read = written;
+        }
+    }
+
+    /// How much output the client has read, if it waits for each request's replies.
+    pub fn read_in_turn(&self) -> u64 {
+        self.read
+    }
+
+    /// The socket is gone, and what [`Unread::note_break`] has not taken counts as read.
+    pub fn note_end(&mut self, shards: &mut Shards) {
+        self.note_input(Duration::MAX, shards);
+    }
+
+    pub fn note_break(&mut self, shards: &mut Shards) {
+        shards.broken.extend(self.replies.drain(..).map(|it| (it.shard, it.receipt)));
+    }
+}

@@ -1,0 +1,977 @@
+//! One client: joins its connection's bytes to its pipeline of commands.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::{Patience, ShardId};
+use keyspace::{Guard, Listing, Meter};
+use resp::{Args, ProtocolError, Reply};
+use wire::{Found, Question, Watch};
+
+use crate::conduct::Conduct;
+use crate::config::Config;
+use crate::delivery::confirmations::Confirmations;
+use crate::delivery::popped::Popped;
+use crate::delivery::unread::Unread;
+use crate::event::Event;
+use crate::follow_ups::{FollowUps, Peer, Written};
+use crate::front::commands::clients::Summary;
+use crate::front::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
+use crate::front::connection::{Input, Login, Output, PasswordCheck, Profile, Timing, Vouching};
+use crate::grace::Departure;
+use crate::node::latency::Kind;
+use crate::node::pubsub::{Delivery, Loss, PubSub};
+use crate::node::server::{Server, Usage};
+use crate::pipeline::plan::{Finish, Plan, Planned, WriteKind};
+use crate::pipeline::{
+    Arrival, Command, Failure, Interruption, Pacer, Parts, Pipeline, Policy, Stage, Traffic, Wait,
+    are_committing,
+};
+use crate::shards::{Shards, WitnessQuestion};
+
+/// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
+/// that the gateway makes itself counts as one more command for every so many bytes.
+const TURN_COMMANDS: usize = 4096;
+const REPLY_BYTES_PER_COMMAND: usize = 64;
+
+/// A client counts as a reader until its first write, and again after this many reads with none.
+const READER_AFTER: u8 = 16;
+
+/// How long a *stranger*, a client that has not logged in, may take to do so, and how much output
+/// it may leave unread until then.
+const LOGIN_WITHIN: Duration = Duration::from_secs(10);
+const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
+
+/// How long a node that is leaving goes on taking commands of a pipeline that it has begun.
+const FINISH_PIPELINE_WITHIN: Duration = Duration::from_millis(500);
+
+/// On a crowded node, each connection is sure of one in so many parts of the memory for commands.
+const CROWDED_SHARES: usize = 1024;
+
+/// A full node still takes one command of this size from each connection, which may hold as much unparsed anyway.
+const OVERDRAFT_BYTES: usize = 64 << 10;
+
+/// Once all clients together have this many times one client's limit unread, that limit drops.
+const SHARED_OUTPUT_FACTOR: usize = 4;
+const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
+
+/// A subscriber's input is left unparsed while this many of its changes have not taken effect.
+const PENDING_CHANGES_MAX: usize = 4096;
+
+/// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
+pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
+
+/// What all the clients of a gateway share.
+pub struct Shared {
+    pub server: Server,
+    pub shards: Shards,
+    pub pacer: Pacer,
+    pub confirmations: Confirmations,
+    pub pubsub: PubSub,
+    pub follow_ups: FollowUps,
+    pub events: VecDeque<Event>,
+    pub attempts: VecDeque<Attempt>,
+}
+
+/// When a client that has been served must be served again.
+pub struct Served {
+    pub wait: Wait,
+    pub timeout: Duration,
+    /// A `CLIENT` command that the gateway must run, and answer with [`Client::answer_later`].
+    pub survey: Option<Args>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Life {
+    Open,
+    /// The client has sent all that it will. What is in the input is still run.
+    InputEnded,
+    /// Nothing more is parsed. The connection closes when its pipeline is empty.
+    Draining,
+    /// The gateway's caller has been asked to close it.
+    Closing,
+}
+
+pub struct Client {
+    pub profile: Profile,
+    pub input: Input,
+    pub output: Output,
+    pub pipeline: Pipeline,
+    life: Life,
+    departure: Departure,
+    pub conduct: Conduct,
+    pub patience: Patience,
+    pub unread: Unread,
+    /// [`PubSub`] may know of it.
+    is_subscriber: bool,
+    /// The position in the output at which its last notice ends. It gets no more until then.
+    notices_end: u64,
+    wait: Wait,
+    reads_since_write: u8,
+    vouching: Vouching,
+    /// Its share of the node's totals, as last counted.
+    usage: Usage,
+}
+
+impl Client {
+    pub fn new(now: Duration, profile: Profile, config: &Config) -> Client {
+        let mut client = Client {
+            conduct: Conduct::new(Peer {
+                host: profile.peer.ip().to_canonical(),
+                client: profile.id,
+            }),
+            patience: config.clients.patience_of(&profile.library),
+            pipeline: Pipeline::new(now, profile.id, config),
+            profile,
+            input: Input::new(now),
+            output: Output::default(),
+            unread: Unread::default(),
+            life: Life::Open,
+            departure: Departure::Staying,
+            is_subscriber: false,
+            notices_end: 0,
+            wait: Wait::default(),
+            reads_since_write: READER_AFTER,
+            vouching: Vouching::default(),
+            usage: Usage::default(),
+        };
+        client.apply_profile(config);
+        client
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.life == Life::Open
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.reads_since_write >= READER_AFTER
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.output.is_closed() && self.pipeline.is_empty()
+    }
+
+    pub fn counted_usage(&self) -> Usage {
+        self.usage
+    }
+
+    fn usage(&self) -> Usage {
+        let bytes = self.pipeline.bytes() - self.waiting_bytes();
+        let is_held = self.pipeline.holds_writes();
+        Usage {
+            queued_bytes: if is_held { 0 } else { bytes },
+            held_bytes: if is_held { bytes } else { 0 },
+            // `PubSub` counts the messages that its subscribers share.
+            output_bytes: if self.is_subscriber {
+                self.output.unshared()
+            } else {
+                self.output.len()
+            },
+            blocked_clients: self.pipeline.is_blocked().into(),
+        }
+    }
+
+    pub fn summary<'a>(&'a self, pubsub: &'a PubSub) -> Summary<'a> {
+        let subscriber = pubsub.subscriber(self.profile.id);
+        Summary {
+            profile: &self.profile,
+            last_input: self.input.last_heard(),
+            input_bytes: self.input.len(),
+            output_bytes: self.output.len() + subscriber.map_or(0, |it| it.backlog_bytes()),
+            unanswered: self.pipeline.len(),
+            is_blocked: self.pipeline.is_blocked(),
+            subscriber,
+            wait: self.wait.name(),
+        }
+    }
+
+    /// Moves every command as far as it can go. `now` must have been read after the input arrived.
+    pub fn serve(&mut self, now: Duration, shared: &mut Shared, local: ReadLocal) -> Served {
+        let had_output = !self.output.is_empty();
+        let deliveries = self.output.deliveries();
+        let mut budget = TURN_COMMANDS;
+        let mut survey = None;
+        let mut notices_due = Duration::MAX;
+        if self.is_open() {
+            let Client { profile, patience, .. } = self;
+            let silence_max =
+                || if profile.may_repeat_writes() { patience.reply } else { Duration::MAX };
+            self.pipeline.extend_wait_for_turn(silence_max, &shared.shards);
+        }
+        self.pipeline.expire(now, &mut shared.shards);
+        self.write_replies(now, shared);
+        loop {
+            if shared.follow_ups.is_stopping() {
+                self.review_leaving(now, shared);
+            }
+            survey = survey.or_else(|| self.take_commands(now, &mut budget, shared, local));
+            if self.is_time_to_leave(now) {
+                self.dismiss(now, true);
+            }
+            self.wait = self.pipeline.dispatch(now, &mut shared.shards, &mut shared.pacer);
+            let has_notices =
+                self.is_subscriber && self.write_notices(now, shared, &mut notices_due);
+            if !self.write_replies(now, shared) && !has_notices {
+                break;
+            }
+        }
+        if !shared.follow_ups.is_empty() {
+            self.conduct.report_waiting(self.pipeline.oldest_arrival(), &mut shared.follow_ups);
+        }
+        shared.server.errors.absorb(&mut self.output.errors);
+        let id = self.profile.id;
+        if !had_output && !self.output.is_empty() {
+            shared.events.push_back(Event::Output(id));
+        }
+        if self.output.deliveries() > deliveries {
+            shared.events.push_back(Event::AwaitDelivery(id));
+        }
+        if self.input.end_turn(now) {
+            shared.events.push_back(Event::Resume(id));
+        }
+        self.review_fences();
+        let mut timeout =
+            self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
+        timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
+        timeout = timeout.min(self.vouching.hold_ends().unwrap_or(timeout));
+        if self.must_be_dropped(now, &shared.server) {
+            self.abort(now, shared);
+            timeout = now;
+        } else if budget == 0 {
+            timeout = now;
+        } else if survey.is_none() && self.has_answered_all() && !self.input.is_stalled() {
+            self.rest(shared);
+        }
+        if self.is_subscriber {
+            self.review_subscriptions(now, shared);
+        }
+        self.count_usage(&mut shared.server);
+        Served { wait: self.wait, timeout, survey }
+    }
+
+    /// Queues a reply that is written the next time that the client is served.
+    pub fn answer_later(&mut self, now: Duration, reply: Reply) {
+        // No reply may pass a read that waits. Only the error that ends a connection can meet one, and then answers it.
+        self.vouching.take_held();
+        self.pipeline.push_reply(reply, Arrival::at(now));
+    }
+
+    #[inline]
+    pub fn receive(&mut self, now: Duration, bytes: &[u8], shards: &mut Shards) {
+        if self.is_open() {
+            if self.has_answered_all() && self.input.is_empty() && self.output.is_empty() {
+                self.unread.note_request(self.input.received(), self.output.written());
+            }
+            self.unread.note_input(self.input.receive(now, bytes), shards);
+        }
+    }
+
+    /// The connection was reset or has timed out.
+    pub fn note_break(&mut self, shared: &mut Shared) {
+        if cluster::closes_with_reset(&self.profile.library) {
+            self.confirm_delivery(self.unread.read_in_turn(), shared);
+        }
+        self.unread.note_break(&mut shared.shards);
+    }
+
+    /// The socket has taken more output.
+    pub fn note_written(&mut self, now: Duration, bytes: usize) {
+        self.output.consume(now, bytes);
+        self.review_fences();
+    }
+
+    /// Gives a subscriber its next notices, if the socket has taken the last. Returns whether it must
+    /// then be served.
+    #[inline]
+    pub fn refill(&mut self, now: Duration, shared: &mut Shared) -> bool {
+        if !self.is_subscriber {
+            return false;
+        }
+        let (unconfirmed, mut due) = (self.unconfirmed(&shared.pubsub), Duration::MAX);
+        self.write_notices(now, shared, &mut due);
+        due < Duration::MAX || self.unconfirmed(&shared.pubsub) < unconfirmed
+    }
+
+    /// Closes the connection of a subscriber that would otherwise miss messages.
+    pub fn lose_subscriptions(&mut self, now: Duration, loss: Loss, shared: &mut Shared) {
+        match loss {
+            Loss::TooSlow => self.abort(now, shared),
+            Loss::Gap { reply } => {
+                reply.into_iter().for_each(|reply| self.answer_later(now, reply));
+                self.dismiss(now, false);
+            }
+        }
+    }
+
+    /// Closes the connection, and drops its output.
+    fn abort(&mut self, now: Duration, shared: &mut Shared) {
+        shared.events.push_back(Event::Abort(self.profile.id));
+        self.unread.note_break(&mut shared.shards);
+        self.stop_parsing();
+        self.disconnect(now, &mut shared.shards);
+    }
+
+    pub fn confirm_delivery(&mut self, position: u64, shared: &mut Shared) {
+        let Shared { confirmations, shards, .. } = shared;
+        for popped in self.output.confirm(position) {
+            self.unread.note_delivered(popped, shards);
+            confirmations.note(popped, shards);
+        }
+    }
+
+    /// The client will send no more. Nobody is there to wait for a job, or through an outage.
+    pub fn end_input(&mut self, now: Duration, shards: &mut Shards) {
+        if self.is_open() {
+            self.life = Life::InputEnded;
+        }
+        self.profile.hold = Some(Duration::ZERO);
+        self.pipeline.end_hold(now, false);
+        // As in Redis, nothing behind the blocking pop runs.
+        if self.pipeline.withdraw_blocking_pop(shards) {
+            self.stop_parsing();
+        }
+    }
+
+    /// The socket is gone.
+    pub fn disconnect(&mut self, now: Duration, shards: &mut Shards) {
+        for (popped, was_never_sent) in self.output.close() {
+            shards.get_mut(popped.shard).deliveries().doubt(popped.receipt, was_never_sent);
+        }
+        self.unread.note_end(shards);
+        self.vouching.take_held();
+        self.pipeline.withdraw_reads(shards);
+        self.end_input(now, shards);
+    }
+
+    /// A stopping node serves a client as usual while there are follow-ups, unless it asks for work.
+    fn review_leaving(&mut self, now: Duration, shared: &mut Shared) {
+        self.pipeline.stop_sending_at(shared.follow_ups.grace_ends());
+        self.conduct.report_pop(now, &mut shared.follow_ups);
+        // The pop may yet get an item, and the connection then stays for the follow-up.
+        if shared.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
+            self.pipeline.interrupt_for_stop(now);
+        }
+        match (shared.follow_ups.keep_node_up(), self.departure) {
+            (false, Departure::Staying) => {
+                self.departure = Departure::Leaving { by: self.finish_pipeline(now) };
+            }
+            (true, Departure::Leaving { .. }) if self.life < Life::Draining => {
+                self.departure = Departure::Staying;
+                self.apply_profile(&shared.server.config);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns when to close the connection, at the latest. If a pipeline were cut in the middle, some
+    /// clients would send all of it again, with the writes that have been applied.
+    fn finish_pipeline(&mut self, now: Duration) -> Duration {
+        let is_held = self.pipeline.holds_writes();
+        self.pipeline.end_hold(now, true);
+        if is_held { now } else { now + FINISH_PIPELINE_WITHIN }
+    }
+
+    fn has_answered_all(&self) -> bool {
+        self.pipeline.is_empty() && self.vouching.hold_ends().is_none()
+    }
+
+    fn pending_leave(&self) -> Option<Duration> {
+        self.departure.deadline().filter(|_| self.life < Life::Draining)
+    }
+
+    fn is_time_to_leave(&self, now: Duration) -> bool {
+        self.pending_leave().is_some_and(|deadline| {
+            let is_idle = self.has_answered_all() && self.input.is_empty();
+            (is_idle || self.pipeline.is_blocked() || now >= deadline)
+                && !self.pipeline.awaits_removal()
+        })
+    }
+
+    /// Closes the connection once the commands in flight are answered.
+    pub fn dismiss(&mut self, now: Duration, is_node_leaving: bool) {
+        self.stop_parsing();
+        self.pipeline.end_hold(now, is_node_leaving);
+        if is_node_leaving {
+            self.pipeline.interrupt_for_stop(now);
+        } else {
+            self.pipeline.interrupt(now, Interruption::Close);
+        }
+    }
+
+    /// The memory held for a command or a transaction that the client has not finished sending, or that is blocked.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.input.unfinished_bytes() + self.profile.transaction.bytes() + self.waiting_bytes()
+    }
+
+    /// A blocked command may never end. So it counts as unfinished, since that memory can be taken away,
+    /// and not as queued, for which others would be refused. Once it has been told to end, it is queued again.
+    fn waiting_bytes(&self) -> usize {
+        if self.life < Life::Draining { self.pipeline.waiting_bytes() } else { 0 }
+    }
+
+    /// Frees that memory, and closes the connection.
+    pub fn evict(&mut self, now: Duration) {
+        const EVICTED: &str =
+            "OOM this node holds too many unfinished commands, and this was the oldest";
+        self.profile.transaction = Default::default();
+        if self.life < Life::Draining && self.pipeline.has_room(true) {
+            self.answer_later(now, Reply::error(EVICTED));
+        }
+        self.dismiss(now, false);
+        self.pipeline.interrupt(now, Interruption::Refusal(Failure::Overloaded));
+    }
+
+    /// See [`crate::Gateway::handle_certificate`].
+    pub fn show_certificate(&mut self, user: Option<&str>, server: &mut Server) {
+        let log_in =
+            |name| commands::log_in_by_certificate(&mut self.profile, &server.config, name);
+        if user.is_some_and(log_in) {
+            self.apply_profile(&server.config);
+        } else {
+            server.stats.wrong_certificates += 1;
+        }
+    }
+
+    /// Passes on to the pipeline what the client and its user have chosen.
+    fn apply_profile(&mut self, config: &Config) {
+        let Profile { hold, is_strict, allows_stale_reads, ref user, .. } = self.profile;
+        let settings = config.users.iter().find(|it| it.name == *user);
+        let is_stale_reader = settings.is_some_and(|it| it.stale_reads);
+        let is_strict = is_strict.unwrap_or(settings.is_some_and(|it| it.strict_writes));
+        // A client that cannot send `WB.HOLD` may not survive a refused read either.
+        let holds_reads = hold.is_none();
+        let hold = hold.unwrap_or_else(|| config.holds.of(user));
+        let may_hold = self.is_open() && self.profile.role().is_some();
+        let hold = if may_hold { hold } else { Duration::ZERO };
+        let allows_stale_reads = allows_stale_reads || is_stale_reader;
+        self.patience = config.clients.patience_of(&self.profile.library);
+        self.output.is_muted = self.profile.is_muted;
+        self.pipeline.set_policy(Policy { hold, holds_reads, is_strict, allows_stale_reads });
+    }
+
+    pub fn count_usage(&mut self, server: &mut Server) {
+        let new = self.usage();
+        server.stats.usage.replace(std::mem::replace(&mut self.usage, new), new);
+    }
+
+    /// Parses and runs commands while there is room for them. Returns one that needs a survey.
+    fn take_commands(
+        &mut self,
+        now: Duration,
+        budget: &mut usize,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> Option<Args> {
+        if let Some(ends) = self.vouching.hold_ends() {
+            let question = self.vouching.question();
+            let may_wait = now < ends && self.life < Life::Draining;
+            if may_wait && !self.pipeline.is_vouched_for(question, &shared.shards) {
+                self.input.stall();
+                return None;
+            }
+            let (read, arrival) = self.vouching.take_held().expect("it has an end");
+            let reply_bytes = self.send(read, question, arrival, shared, local);
+            *budget = budget.saturating_sub(reply_bytes / REPLY_BYTES_PER_COMMAND);
+        }
+        while self.life < Life::Draining {
+            if self.vouching.hold_ends().is_some() {
+                self.input.stall();
+                return None;
+            }
+            if *budget == 0 || !self.has_room(shared) || self.departure.is_due(now) {
+                self.input.stall();
+                return None;
+            } else if self.crowds_node(&shared.server) {
+                self.input.hold_back();
+                return None;
+            }
+            let limits =
+                self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
+            self.review_fences();
+            let (parsed, waiting_since) = self.input.next(limits)?;
+            let was_held_back = self.input.was_held_back(now, waiting_since);
+            let found_connection_idle = self.pipeline.is_empty() && self.output.is_empty();
+            if found_connection_idle {
+                self.pipeline.note_idle();
+            }
+            let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
+            let action = match parsed {
+                Ok(args) => self.interpret(now, args, shared),
+                Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
+                    self.profile.transaction.spoil(error.reply()).into()
+                }
+                Err(error) => Action::Close(error.reply()),
+            };
+            let reply_bytes = match action {
+                Action::Survey(args) => {
+                    self.input.stall();
+                    return Some(args);
+                }
+                action => self.act(action, arrival, shared, local),
+            };
+            *budget = budget.saturating_sub(1 + reply_bytes / REPLY_BYTES_PER_COMMAND);
+            self.count_usage(&mut shared.server);
+        }
+        None
+    }
+
+    fn has_room(&self, Shared { server, pubsub, .. }: &Shared) -> bool {
+        let unconfirmed = self.unconfirmed(pubsub);
+        let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
+        let is_deferring = self.profile.password_check == PasswordCheck::Pending
+            || matches!(self.profile.search, crate::front::connection::SearchState::Pending)
+            || self.input.has_deferred() && (!self.pipeline.is_empty() || unconfirmed > 0);
+        let is_throttled = unconfirmed >= PENDING_CHANGES_MAX
+            && pubsub.pending_changes(self.profile.id) >= PENDING_CHANGES_MAX;
+        !is_deferring && !is_throttled && self.pipeline.has_room(may_hold_more)
+    }
+
+    /// Whether its pipeline must shrink before it may grow. The other half of the node's memory for
+    /// commands is thus left to clients that ask little, and once that is full too, each has one command at a time.
+    #[inline]
+    fn crowds_node(&self, server: &Server) -> bool {
+        let limit = server.config.max_queued_bytes;
+        let queued = server.stats.usage.queued_bytes;
+        let share = if queued < limit { limit / CROWDED_SHARES } else { 0 };
+        queued >= limit / 2 && self.usage.queued_bytes > share && !self.pipeline.is_aborting()
+    }
+
+    #[inline]
+    fn interpret(&mut self, now: Duration, args: Args, shared: &mut Shared) -> Action {
+        let Shared { server, shards, pubsub, follow_ups, .. } = shared;
+        self.profile.writes_lower_case |= !args[0].iter().any(u8::is_ascii_uppercase);
+        let may_be_push = self.conduct.may_be_push(&args, follow_ups);
+        let mut call = Call { now, profile: &mut self.profile, server, shards, pubsub };
+        let action = commands::interpret(&mut call, args, self.pipeline.is_empty());
+        if may_be_push && matches!(&action, Action::Reply(reply) if reply.is_error()) {
+            follow_ups.note_write(self.conduct.peer(), Written::Rejected, shards);
+        }
+        action
+    }
+
+    /// Returns the size of the reply that was made on the spot, if any.
+    #[inline]
+    fn act(
+        &mut self,
+        action: Action,
+        arrival: Arrival,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> usize {
+        let (reply, kept_bytes) = match action {
+            Action::Send(planned) => {
+                shared.server.stats.commands += 1;
+                shared.server.sampler.note(&planned, self.profile.database);
+                return self.send_when_vouched_for(planned, arrival, shared, local);
+            }
+            Action::Confirm { rest } => {
+                shared.server.stats.commands += 1;
+                self.is_subscriber = true;
+                self.output.skips_reply = false;
+                rest.into_iter().for_each(|rest| self.input.defer(rest, arrival.waiting_since));
+                return 0;
+            }
+            Action::SkipReply => {
+                self.output.skips_reply = true;
+                return 0;
+            }
+            Action::Reply(reply) if self.unconfirmed(&shared.pubsub) > 0 => {
+                shared.pubsub.reply_in_turn(arrival.now, self.profile.id, reply);
+                return 0;
+            }
+            Action::Defer(args) => {
+                self.input.defer(args, arrival.waiting_since);
+                return 0;
+            }
+            Action::CheckPassword(attempt, args) => {
+                shared.attempts.push_back(attempt);
+                self.input.defer(args, arrival.waiting_since);
+                return 0;
+            }
+            Action::Survey(_) => unreachable!("the caller takes it"),
+            Action::Reply(reply) => (reply, 0),
+            Action::Queued { reply, kept_bytes } => (reply, kept_bytes),
+            Action::BeginPipeline(reply) => {
+                self.pipeline.forget_failures();
+                (reply, 0)
+            }
+            Action::Close(reply) => {
+                self.stop_parsing();
+                (reply, 0)
+            }
+        };
+        shared.server.stats.commands += 1;
+        let reply_bytes = reply.weight() + kept_bytes;
+        if self.pipeline.is_empty() {
+            // Only a command that finds the pipeline empty can change the profile.
+            self.apply_profile(&shared.server.config);
+            self.output.push_reply(&reply, self.profile.protocol);
+        } else {
+            self.pipeline.push_reply(reply, arrival);
+        }
+        reply_bytes
+    }
+
+    /// As [`Client::send`], but a read for this node's own replica first waits for a witness that is near.
+    #[inline]
+    fn send_when_vouched_for(
+        &mut self,
+        planned: Planned,
+        arrival: Arrival,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> usize {
+        let shards = &mut shared.shards;
+        let allows_stale_reads = self.pipeline.allows_stale_reads();
+        let question =
+            self.vouching.question_for(&planned, allows_stale_reads, &self.input, shards);
+        if let Planned::Read { slot, .. } = planned
+            && self.pipeline.is_empty()
+            && !self.pipeline.is_vouched_for(question, shards)
+            && shards.witnesses().is_at_hand(shards.map().owner(slot))
+        {
+            shards.witnesses_mut().await_answer(self.profile.id, question);
+            self.vouching.hold(planned, arrival);
+            return 0;
+        }
+        self.send(planned, question, arrival, shared, local)
+    }
+
+    /// Returns the size of the reply, if this node's own replica gave it at once.
+    #[inline]
+    fn send(
+        &mut self,
+        planned: Planned,
+        to_witness: WitnessQuestion,
+        arrival: Arrival,
+        shared: &mut Shared,
+        local: ReadLocal,
+    ) -> usize {
+        let Shared { server, shards, follow_ups, .. } = shared;
+        let database = self.profile.database;
+        let is_write = matches!(&planned, Planned::Other(plan) if plan.is_write());
+        self.reads_since_write =
+            if is_write { 0 } else { self.reads_since_write.saturating_add(1) };
+        let mut plan = match planned {
+            Planned::Other(plan) => plan,
+            Planned::Read { slot, op } => {
+                let is_vouched_for = self.pipeline.is_vouched_for(to_witness, shards);
+                let floor = shards.floor().max(self.pipeline.vouched_floor());
+                let question = Question { op: &op, database, floor, arrived: arrival.now };
+                let shard = shards.map().owner(slot);
+                if self.pipeline.is_empty()
+                    && is_vouched_for
+                    && let Some(found) = local(shard, question)
+                    && shards.witnesses().may_show(shard, found.stamp)
+                    && found.valid_until >= found.stamp
+                {
+                    // The local route: the reply is written at once, and the pipeline never has it.
+                    self.pipeline.raise_floor(found.stamp, shards);
+                    self.output.push_reply(&found.reply, self.profile.protocol);
+                    server.latencies.record(Kind::Read, Duration::ZERO);
+                    return found.reply.weight();
+                }
+                Plan::read(slot, op.encode_in(database, self.profile.protocol))
+            }
+        };
+        let is_watched = !follow_ups.is_empty() || follow_ups.is_stopping();
+        if is_watched && !self.admit(&plan, arrival, follow_ups) {
+            self.dismiss(arrival.now, true);
+            return 0;
+        }
+        self.conduct.note_queued(&plan);
+        plan.locate_keys(database);
+        plan.question = to_witness;
+        if !self.pipeline.is_empty() {
+            // It need not wait for its turn to ask. One that is alone may do without.
+            shards.witnesses_mut().want(to_witness);
+        }
+        let is_overloaded = server.stats.usage.queued_bytes >= server.config.max_queued_bytes;
+        let may_wait = || {
+            self.pipeline.is_empty()
+                && plan.bytes() <= OVERDRAFT_BYTES
+                && are_committing(&plan, arrival.now, shards)
+        };
+        if is_overloaded && !self.pipeline.holds_writes() && !may_wait() {
+            self.pipeline.push_refused(plan, arrival, Failure::Overloaded, shards);
+        } else {
+            self.pipeline.push(plan, arrival);
+        }
+        if self.life == Life::InputEnded && self.pipeline.withdraw_blocking_pop(shards) {
+            self.stop_parsing();
+        }
+        0
+    }
+
+    /// Returns false if a stopping node does not run the command. A pipeline that has begun is not cut
+    /// for that, but its connection is closed soon after.
+    fn admit(&mut self, plan: &Plan, arrival: Arrival, follow_ups: &mut FollowUps) -> bool {
+        if !self.conduct.asks_too_much(plan, follow_ups) {
+            return true;
+        }
+        let by = self.departure.deadline().unwrap_or_else(|| self.finish_pipeline(arrival.now));
+        self.departure = Departure::TurnedAway { by };
+        // The replies to `MULTI` and its commands may still be in the output.
+        let is_first =
+            if plan.takes() { arrival.found_connection_idle } else { self.pipeline.is_empty() };
+        !is_first
+    }
+
+    /// How many replies it is owed as a subscriber.
+    #[inline]
+    fn unconfirmed(&self, pubsub: &PubSub) -> usize {
+        let subscriber = self.is_subscriber.then(|| pubsub.subscriber(self.profile.id)).flatten();
+        subscriber.map_or(0, |subscriber| subscriber.unanswered())
+    }
+
+    /// Writes its next messages and confirmations, and sets when more are `due`. Returns whether
+    /// there were any.
+    fn write_notices(&mut self, now: Duration, shared: &mut Shared, due: &mut Duration) -> bool {
+        if self.output.written() < self.notices_end {
+            return false;
+        }
+        let (protocol, mut has_written) = (self.profile.protocol, false);
+        *due = shared.pubsub.take_notices(now, self.profile.id, |delivery| {
+            has_written = true;
+            match delivery {
+                Delivery::Reply(reply) => self.output.push_reply(reply, protocol),
+                Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
+                Delivery::Message { words, payload, time } => {
+                    self.pipeline.raise_floor(time, &mut shared.shards);
+                    self.output.push_message(words, payload, protocol);
+                }
+            }
+        });
+        if has_written {
+            self.notices_end = self.output.written() + self.output.len() as u64;
+        }
+        has_written
+    }
+
+    fn review_subscriptions(&mut self, now: Duration, shared: &mut Shared) {
+        if self.life >= Life::Draining || self.output.is_closed() {
+            shared.pubsub.remove(self.profile.id);
+        }
+        self.is_subscriber = shared.pubsub.subscriber(self.profile.id).is_some();
+        shared.pubsub.report(now, &mut shared.shards);
+    }
+
+    /// Writes the replies that are ready, in order. Returns whether the pipeline has moved.
+    fn write_replies(&mut self, now: Duration, shared: &mut Shared) -> bool {
+        let before = self.pipeline.progress();
+        while self.pipeline.resolve_head(now, &mut shared.shards) {
+            let command = self.pipeline.pop(now, &mut shared.shards);
+            if command.plan().setup.is_some() || command.plan().finish.is_some() {
+                self.record_watches(&command);
+                record_scripts(&command, &mut shared.shards);
+            }
+            self.conduct.report_result(&command, &mut shared.follow_ups, &mut shared.shards);
+            let protocol = self.profile.protocol;
+            match command.stage() {
+                Stage::Read(parts) | Stage::Applied(parts) => {
+                    self.write_answer(now, &command, parts, shared);
+                    self.record_latency(now, &command, shared);
+                }
+                Stage::Replied(reply) => self.output.push_reply(reply, protocol),
+                Stage::Cancelled if shared.follow_ups.is_stopping() => self.dismiss(now, true),
+                &Stage::Failed { failure, .. } => {
+                    self.write_failure(&command, failure, &mut shared.server);
+                    self.record_if_slow(now, &command, shared);
+                }
+                _ => {}
+            }
+        }
+        self.count_usage(&mut shared.server);
+        self.pipeline.progress() != before
+    }
+
+    #[inline]
+    fn write_answer(
+        &mut self,
+        now: Duration,
+        command: &Command,
+        parts: &Parts,
+        shared: &mut Shared,
+    ) {
+        let (plan, protocol) = (command.plan(), self.profile.protocol);
+        let listing = match plan.finish.as_deref() {
+            Some(&Finish::List(listing)) => Some(listing),
+            _ => None,
+        };
+        if let Some(merge) = plan.work.merge() {
+            let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
+            let salt = shared.server.stats.commands;
+            return self.write_decoded(merge.merge(replies.collect(), salt), listing);
+        }
+        let (shard, answer) = parts.answers().next().expect("it has one part");
+        let home = shared.shards.get(shard).home();
+        if self.profile.entrance.is_cluster() && !home.is_hosted_here() {
+            shared.server.stats.forwarded += 1;
+            if home.has_been_unwell()
+                && !self.profile.bypassed_homes.contains(&shard)
+                && plan.is_routed_by_key()
+            {
+                self.profile.bypassed_homes.insert(shard);
+            }
+        }
+        if listing.is_some() {
+            return self.write_decoded(decode(&answer.reply), listing);
+        }
+        let popped = answer.receipt.map(|receipt| {
+            // A blocking pop is the last command parsed, so any input came after it.
+            let followed = (!self.input.is_empty()).then(|| self.input.last_heard());
+            let blocking = command.blocked_since().zip(plan.blocks_for());
+            // A user's hold is the operator's choice, and says nothing of the client's patience.
+            let hold = self.profile.hold.unwrap_or_default();
+            let sent = command.waiting_since();
+            let lost = |at| shared.confirmations.suspensions.lost(shard, sent, at);
+            let followed = followed.map(|at| at.saturating_add(lost(at)));
+            let late_after = Timing { sent, hold, blocking, followed }.late_after(self.patience);
+            Popped { shard, receipt, sent, late_after, reached: now }
+        });
+        let spliced = match plan.finish.as_deref() {
+            Some(Finish::Splice(splice)) => splice.apply(&answer.reply, protocol),
+            _ => None,
+        };
+        let Shared { follow_ups, shards, .. } = shared;
+        if self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped) {
+            self.conduct.report_answer(now, (command, answer, popped), follow_ups, shards);
+        } else if let Some(popped) = popped {
+            shards.get_mut(shard).deliveries().doubt(popped.receipt, true);
+        }
+    }
+
+    fn write_decoded(&mut self, mut reply: Reply, listing: Option<Listing>) {
+        if let (Some(listing), Some(permissions)) = (listing, &self.profile.permissions) {
+            Guard::new(permissions, &Meter::default()).conceal(listing, &mut reply);
+        }
+        self.output.push_reply(&reply, self.profile.protocol);
+    }
+
+    fn write_failure(&mut self, command: &Command, failure: Failure, server: &mut Server) {
+        match failure {
+            Failure::Unknown => server.stats.unknown += 1,
+            _ => server.stats.refused += 1,
+        }
+        // go-redis repeats a whole pipeline, applied writes and all, if its first reply is Redis's `TRYAGAIN`.
+        let reply = if !command.begins_pipeline() || !self.profile.may_be_go_redis() {
+            failure.reply()
+        } else if self.profile.entrance.is_cluster() && !self.profile.is_go_redis() {
+            failure.bare_reply()
+        } else {
+            failure.reply_with_tab()
+        };
+        self.output.push_reply(&reply, self.profile.protocol);
+    }
+
+    fn record_watches(&mut self, command: &Command) {
+        let Some(Finish::Watch(keys)) = command.plan().finish.as_deref() else { return };
+        let transaction = &mut self.profile.transaction;
+        match command.stage() {
+            Stage::Read(parts) | Stage::Applied(parts) => {
+                for (key, (_, answer)) in keys.iter().zip(parts.answers()) {
+                    match Watch::from_answer(key.clone(), &answer.reply, answer.time) {
+                        Some(watch) => transaction.watch(self.profile.database, watch),
+                        None => transaction.lose_watch(),
+                    }
+                }
+            }
+            _ => transaction.lose_watch(),
+        }
+    }
+
+    #[inline]
+    fn record_latency(&self, now: Duration, command: &Command, shared: &mut Shared) {
+        let kind = match command.plan().write_kind() {
+            _ if command.parked_at().is_some() => Kind::ParkedPop,
+            Some(WriteKind::Pop) => Kind::Pop,
+            Some(_) => Kind::Write,
+            None => Kind::Read,
+        };
+        shared.server.latencies.record(kind, now.saturating_sub(command.began()));
+        self.record_if_slow(now, command, shared);
+    }
+
+    #[inline]
+    fn record_if_slow(&self, now: Duration, command: &Command, shared: &mut Shared) {
+        let took = now.saturating_sub(command.began());
+        if took >= shared.server.config.slow_after
+            && self.profile.hold.is_none_or(|hold| hold.is_zero())
+            && command.plan().blocks_for().is_none()
+            && let Some(op) = command.plan().work.op(0)
+        {
+            let time_of_day = shared.shards.time_of_day(now).unwrap_or_default();
+            let client = (self.profile.peer, &self.profile.name[..]);
+            shared.server.slow_log.record(now, time_of_day, took, op, client);
+        }
+    }
+
+    #[inline]
+    fn review_fences(&mut self) {
+        if self.pipeline.has_fences() {
+            self.pipeline.review_fences(Traffic {
+                arrived: self.input.arrived(),
+                taken_up: self.input.taken_up(),
+                produced: self.output.written() + self.output.len() as u64,
+                written: self.output.written(),
+            });
+        }
+    }
+
+    fn login_deadline(&self) -> Duration {
+        match self.profile.login {
+            Login::Stranger { since } if !self.output.is_closed() => since + LOGIN_WITHIN,
+            _ => Duration::MAX,
+        }
+    }
+
+    /// Whether the client has not logged in in time, or is not reading its replies.
+    fn must_be_dropped(&self, now: Duration, server: &Server) -> bool {
+        let limit = server.config.max_output_bytes;
+        let is_crowded =
+            server.stats.usage.output_bytes > limit.saturating_mul(SHARED_OUTPUT_FACTOR);
+        let limit = match self.profile.login {
+            Login::Stranger { .. } => STRANGER_OUTPUT_BYTES,
+            Login::Known(_) if is_crowded => CROWDED_OUTPUT_BYTES,
+            Login::Known(_) => limit,
+        };
+        now >= self.login_deadline() || self.output.len() > limit
+    }
+
+    fn stop_parsing(&mut self) {
+        if self.life < Life::Draining {
+            self.life = Life::Draining;
+        }
+        self.input.discard();
+    }
+
+    /// Nothing is left to do. Frees spare memory, and closes a connection that is to take no more.
+    fn rest(&mut self, shared: &mut Shared) {
+        self.pipeline.shrink();
+        self.input.shrink();
+        let has_ended = self.life == Life::InputEnded && self.unconfirmed(&shared.pubsub) == 0;
+        if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
+            self.life = Life::Closing;
+            shared.events.push_back(Event::Close(self.profile.id));
+        }
+    }
+}
+
+fn decode(reply: &[u8]) -> Reply {
+    match Reply::decode(reply) {
+        Ok(Some((reply, _))) => reply,
+        _ => Reply::error("ERR a replica sent a malformed reply"),
+    }
+}
+
+/// Notes what a command has done to the scripts of all shards.
+fn record_scripts(command: &Command, shards: &mut Shards) {
+    let Plan { setup, finish, .. } = command.plan();
+    if let Some(Finish::ForgetScripts) = finish.as_deref() {
+        shards.scripts_mut().forget();
+    } else if let Some(spreading) = setup.as_ref().and_then(|setup| setup.spreading.as_ref())
+        && let Stage::Applied(_) = command.stage()
+    {
+        shards.scripts_mut().finish(spreading);
+    }
+}

@@ -1,0 +1,80 @@
+//! What a command that the gateway runs itself can see, and what it can ask for.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use resp::{Args, Reply};
+
+use crate::event::ClientId;
+use crate::front::connection::Profile;
+use crate::node::pubsub::PubSub;
+use crate::node::server::Server;
+use crate::pipeline::plan::{Plan, Planned, Planner};
+use crate::shards::Shards;
+
+pub struct Call<'a> {
+    pub now: Duration,
+    pub profile: &'a mut Profile,
+    pub server: &'a mut Server,
+    pub shards: &'a Shards,
+    pub pubsub: &'a mut PubSub,
+}
+
+impl Call<'_> {
+    pub fn planner(&self) -> Planner<'_> {
+        let Profile { database, protocol, .. } = *self.profile;
+        Planner { map: self.shards.map(), database, protocol }
+    }
+}
+
+/// A password for the gateway's caller to check. It has no `Debug`, so that it cannot end up in a log.
+pub struct Attempt {
+    pub client: ClientId,
+    pub from: IpAddr,
+    pub user: Bytes,
+    pub password: Bytes,
+}
+
+/// What the connection must do for a command.
+pub enum Action {
+    Reply(Reply),
+    /// Reply `QUEUED`. The transaction keeps a reply of this size, which took time to make.
+    Queued {
+        reply: Reply,
+        kept_bytes: usize,
+    },
+    /// Reply, and forget the failures of earlier writes.
+    BeginPipeline(Reply),
+    /// Reply, and then close.
+    Close(Reply),
+    /// Do not reply, to this command or the next.
+    SkipReply,
+    Send(Planned),
+    /// Its replies will be among the connection's notices. A command with very many names is done in
+    /// parts, and the `rest` is deferred.
+    Confirm {
+        rest: Option<Args>,
+    },
+    /// Try again once every earlier command has been answered.
+    Defer(Args),
+    /// Try again once the password has been checked.
+    CheckPassword(Attempt, Args),
+    /// Have the gateway run a `CLIENT` command that needs to see connections from outside.
+    Survey(Args),
+}
+
+impl From<Reply> for Action {
+    fn from(reply: Reply) -> Action {
+        Action::Reply(reply)
+    }
+}
+
+impl From<Plan> for Action {
+    fn from(plan: Plan) -> Action {
+        Action::Send(Planned::Other(plan))
+    }
+}
+
+/// An `Err` is a reply like any other, so that `?` can return one.
+pub type Handled = Result<Action, Reply>;

@@ -1,0 +1,114 @@
+//! `CLUSTER` and `ASKING`, in the forms that cluster clients parse.
+//!
+//! Every node is a master with no replicas, since the replicas are in other regions.
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use cluster::{Listing, SLOTS, slot_of};
+use resp::Reply;
+use sha2::{Digest, Sha256};
+
+use super::call::{Call, Handled};
+use crate::node::topology::{Assignment, Topology};
+use crate::words::{help, is, misused};
+
+const VERBS: &[&str] = &["INFO", "KEYSLOT key", "MYID", "NODES", "SHARDS", "SLOTS"];
+
+/// Clients know these words, and choose their mode by them.
+pub const DISABLED: &str = "ERR This instance has cluster support disabled";
+
+pub fn cluster(call: &mut Call, args: &[Bytes]) -> Handled {
+    let topology = Topology::at(call.profile.entrance, &call.server.config, call.shards);
+    let topology = &topology.ok_or(Reply::error(DISABLED))?;
+    if matches!(args, [_, verb] if ["slots", "shards", "nodes"].iter().any(|it| is(verb, it))) {
+        call.server.lists.note(call.profile.peer.ip(), &mut call.profile.bypassed_homes, topology);
+    }
+    let directory = topology.directory;
+    let reply = match &args[1..] {
+        [verb] if is(verb, "slots") => {
+            Reply::Array(topology.assignments().iter().map(|it| slot_range(topology, it)).collect())
+        }
+        [verb] if is(verb, "shards") => {
+            Reply::Array(masters(topology).map(|node| shard(topology, node)).collect())
+        }
+        [verb] if is(verb, "nodes") => Reply::Verbatim(nodes(topology).into()),
+        [verb] if is(verb, "info") => Reply::Verbatim(info(masters(topology).count()).into()),
+        [verb] if is(verb, "myid") => Reply::bulk(id(&directory.nodes[directory.me])),
+        [verb, key] if is(verb, "keyslot") => Reply::Integer(slot_of(key).into()),
+        [verb] if is(verb, "help") => help("CLUSTER", VERBS),
+        _ => return Err(misused(args, VERBS)),
+    };
+    Ok(reply.into())
+}
+
+/// No node ever answers `ASK`, so there is nothing to remember.
+pub fn asking(call: &mut Call, _: &[Bytes]) -> Handled {
+    if call.profile.entrance.is_cluster() {
+        Ok(Reply::OK.into())
+    } else {
+        Err(Reply::error(DISABLED))
+    }
+}
+
+/// The nodes that have slots. Clients would connect to any other that was listed, and it may be down.
+fn masters(topology: &Topology) -> impl Iterator<Item = usize> {
+    (0..topology.directory.nodes.len()).filter(|&node| topology.slots_at(node).next().is_some())
+}
+
+fn id(node: &Listing) -> String {
+    Sha256::digest(&node.name)[..20].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn slot_range(topology: &Topology, Assignment { slots, node }: &Assignment) -> Reply {
+    let node = &topology.directory.nodes[*node];
+    let port = Reply::Integer(node.address.port().into());
+    let master = vec![Reply::bulk(node.address.host()), port, Reply::bulk(id(node))];
+    let [first, last] = [slots.start, slots.end - 1].map(|slot| Reply::Integer(slot.into()));
+    Reply::Array(vec![first, last, Reply::Array(master)])
+}
+
+fn shard(topology: &Topology, position: usize) -> Reply {
+    let node = &topology.directory.nodes[position];
+    let host = || Reply::bulk(node.address.host());
+    let master = map([
+        ("id", Reply::bulk(id(node))),
+        ("port", Reply::Integer(node.address.port().into())),
+        ("ip", host()),
+        ("endpoint", host()),
+        ("role", Reply::bulk("master")),
+        ("replication-offset", Reply::Integer(0)),
+        ("health", Reply::bulk("online")),
+    ]);
+    let borders = topology.slots_at(position).flat_map(|slots| [slots.start, slots.end - 1]);
+    let slots = Reply::Array(borders.map(|slot| Reply::Integer(slot.into())).collect());
+    map([("slots", slots), ("nodes", Reply::Array(vec![master]))])
+}
+
+fn map<const N: usize>(fields: [(&'static str, Reply); N]) -> Reply {
+    Reply::Map(fields.map(|(name, value)| (Reply::bulk(name), value)).into())
+}
+
+fn nodes(topology: &Topology) -> String {
+    let me = topology.directory.me;
+    let mut text = String::new();
+    for position in masters(topology).filter(|&node| node != me).chain([me]) {
+        let node = &topology.directory.nodes[position];
+        let (id, host, port) = (id(node), node.address.host(), node.address.port());
+        let flags = if position == me { "myself,master" } else { "master" };
+        _ = write!(text, "{id} {host}:{port}@0 {flags} - 0 0 {} connected", position + 1);
+        for slots in topology.slots_at(position) {
+            _ = write!(text, " {}-{}", slots.start, slots.end - 1);
+        }
+        text.push('\n');
+    }
+    text
+}
+
+fn info(masters: usize) -> String {
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{masters}\r\n\
+         cluster_size:{masters}\r\n"
+    )
+}

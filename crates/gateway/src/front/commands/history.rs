@@ -1,0 +1,27 @@
+//! `WB.HISTORY`, by which `waybill history` and `waybill lost` search a shard's history as some user.
+//!
+//! A search reads files, so the gateway's caller makes it. The command is deferred meanwhile, with all behind it,
+//! and runs a second time once the answer is in.
+
+use bytes::Bytes;
+use cluster::ShardId;
+use resp::Reply;
+
+use super::call::{Action, Call, Handled};
+use crate::event::Search;
+use crate::front::connection::SearchState;
+
+pub fn search(call: &mut Call, args: &[Bytes]) -> Handled {
+    if let SearchState::Done(reply) = std::mem::take(&mut call.profile.search) {
+        return Ok((*reply).into());
+    }
+    let shard = resp::parse_integer(&args[1]).and_then(|it| it.try_into().ok());
+    call.server.searches.push_back(Search {
+        client: call.profile.id,
+        shard: ShardId(shard.ok_or(Reply::error("ERR WB.HISTORY takes a shard's number"))?),
+        query: args[2].clone(),
+        permissions: call.profile.permissions.as_deref().cloned(),
+    });
+    call.profile.search = SearchState::Pending;
+    Ok(Action::Defer(args.into()))
+}

@@ -1,0 +1,201 @@
+//! `INFO`, `CONFIG`, `FUNCTION` and `TIME`: what clients and monitoring tools ask about a server.
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use keyspace::glob_matches;
+use resp::Reply;
+
+use super::call::{Call, Handled};
+use crate::node::slowlog;
+use crate::words::{help, is, misused};
+
+/// The Redis whose replies we give. Clients choose their commands by it.
+pub const REDIS_VERSION: &str = "7.0.15";
+
+const SECTIONS: [&str; 10] = [
+    "Server",
+    "Clients",
+    "Memory",
+    "Persistence",
+    "Stats",
+    "Replication",
+    "CPU",
+    "Errorstats",
+    "Cluster",
+    "Keyspace",
+];
+
+pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
+    let is_asked = |name| args[1..].iter().any(|word| is(word, name));
+    let wants_all = args.len() == 1 || ["all", "default", "everything"].into_iter().any(is_asked);
+    let extra =
+        call.server.node_info.iter().map(|(name, _)| *name).filter(|it| !SECTIONS.contains(it));
+    let mut text = String::new();
+    for section in SECTIONS.into_iter().chain(extra).filter(|name| wants_all || is_asked(name)) {
+        let gap = if text.is_empty() { "" } else { "\r\n" };
+        _ = write!(text, "{gap}# {section}\r\n");
+        let given = call.server.node_info.iter().filter(|(name, _)| *name == section);
+        let given: Vec<_> = given.flat_map(|(_, fields)| fields).collect();
+        for (name, value) in own_fields(section, call) {
+            if given.iter().all(|(other, _)| other != name) {
+                _ = write!(text, "{name}:{value}\r\n");
+            }
+        }
+        for (code, count) in call.server.errors.by_code().filter(|_| section == "Errorstats") {
+            _ = write!(text, "errorstat_{code}:count={count}\r\n");
+        }
+        given.iter().for_each(|(name, value)| _ = write!(text, "{name}:{value}\r\n"));
+    }
+    Ok(Reply::Verbatim(text.into()).into())
+}
+
+/// Every node calls itself a master that is not loading. To a client that is the truth: it may send
+/// any command here, and must not wait or look for a primary.
+fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
+    let stats = &call.server.stats;
+    let fields: &[(_, &dyn ToString)] = match section {
+        "Server" => &[
+            ("redis_version", &REDIS_VERSION),
+            ("redis_mode", &call.profile.entrance.mode()),
+            ("waybill_version", &env!("CARGO_PKG_VERSION")),
+            ("waybill_node", &call.server.config.name),
+        ],
+        "Clients" => &[
+            ("connected_clients", &stats.clients),
+            ("blocked_clients", &stats.usage.blocked_clients),
+            ("pubsub_clients", &call.pubsub.subscribers()),
+            ("pubsub_backlog_bytes", &call.pubsub.backlog_bytes()),
+            ("queued_command_bytes", &stats.usage.queued_bytes),
+            ("held_write_bytes", &stats.usage.held_bytes),
+            ("unread_reply_bytes", &stats.usage.output_bytes),
+        ],
+        "Memory" => &[
+            ("maxmemory_policy", &"noeviction"),
+            ("number_of_cached_scripts", &call.shards.scripts().count()),
+        ],
+        "Persistence" => &[("loading", &0), ("aof_enabled", &1)],
+        "Stats" => &[
+            ("total_connections_received", &stats.connections),
+            ("total_commands_processed", &stats.commands),
+            ("total_error_replies", &call.server.errors.total()),
+            ("evicted_keys", &0),
+            ("refused_commands", &stats.refused),
+            ("unknown_outcomes", &stats.unknown),
+            ("redirected_commands", &0),
+            ("forwarded_cluster_commands", &stats.forwarded),
+            ("batch_resends", &stats.resends),
+        ],
+        "Replication" => &[("role", &"master"), ("connected_slaves", &0)],
+        "Cluster" => &[
+            ("cluster_enabled", &u8::from(call.profile.entrance.is_cluster())),
+            ("waybill_shards", &call.shards.map().shard_count()),
+        ],
+        _ => &[],
+    };
+    fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
+}
+
+pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
+    const VERBS: &[&str] = &["GET pattern [pattern ...]", "RESETSTAT"];
+    match &args[1..] {
+        [verb, patterns @ ..] if is(verb, "get") && !patterns.is_empty() => {
+            let patterns =
+                patterns.iter().take(1024).map(|it| it[..it.len().min(256)].to_ascii_lowercase());
+            let patterns: Vec<_> = patterns.collect();
+            let found = settings(call).into_iter().filter(|(name, _)| {
+                patterns.iter().any(|pattern| glob_matches(pattern, name.as_bytes()))
+            });
+            let found = found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value)));
+            Ok(Reply::Map(found.collect()).into())
+        }
+        [verb, pairs @ ..] if is(verb, "set") && changes_nothing(call, pairs) => {
+            Ok(Reply::OK.into())
+        }
+        [verb, ..] if is(verb, "set") || is(verb, "rewrite") => {
+            Err(Reply::error("ERR settings cannot be changed by command; edit the cluster file"))
+        }
+        // The other counters are also metrics, which must never fall.
+        [verb] if is(verb, "resetstat") => {
+            call.server.errors = Default::default();
+            Ok(Reply::OK.into())
+        }
+        [verb] if is(verb, "help") => Ok(help("CONFIG", VERBS).into()),
+        _ => Err(misused(args, VERBS)),
+    }
+}
+
+/// Redis's settings that only tell it how to lay out values in memory, or how soon to answer `BUSY`
+/// during a script. Setting one does nothing here, where there is no such layout or reply.
+/// `CONFIG GET` does not list them, since they have no value.
+const HINTS: &[&str] = &[
+    "busy-reply-threshold",
+    "hash-max-listpack-entries",
+    "hash-max-listpack-value",
+    "hash-max-ziplist-entries",
+    "hash-max-ziplist-value",
+    "list-compress-depth",
+    "list-max-listpack-size",
+    "list-max-ziplist-size",
+    "lua-time-limit",
+    "set-max-intset-entries",
+    "stream-node-max-bytes",
+    "stream-node-max-entries",
+    "zset-max-listpack-entries",
+    "zset-max-listpack-value",
+    "zset-max-ziplist-entries",
+    "zset-max-ziplist-value",
+];
+
+/// Whether a `CONFIG SET` gives only hints, and values that the settings already have.
+fn changes_nothing(call: &Call, pairs: &[Bytes]) -> bool {
+    let settings = settings(call);
+    let is_idle = |[name, value]: &[Bytes; 2]| {
+        HINTS.iter().any(|hint| is(name, hint))
+            || settings.iter().any(|(setting, current)| is(name, setting) && is(value, current))
+    };
+    matches!(pairs.as_chunks(), (pairs @ [_, ..], []) if pairs.iter().all(is_idle))
+}
+
+/// There are never any functions, so there are none to list or to flush.
+pub fn function(_: &mut Call, args: &[Bytes]) -> Handled {
+    match &args[1..] {
+        [verb, ..] if is(verb, "list") => Ok(Reply::Array(Vec::new()).into()),
+        [verb] if is(verb, "flush") => Ok(Reply::OK.into()),
+        [verb, mode] if is(verb, "flush") && (is(mode, "sync") || is(mode, "async")) => {
+            Ok(Reply::OK.into())
+        }
+        _ => Err(Reply::error("ERR functions are not supported")),
+    }
+}
+
+/// Redis's settings that have a true answer here.
+fn settings(call: &Call) -> Vec<(&'static str, String)> {
+    let config = &call.server.config;
+    let fields: [(_, &dyn ToString); _] = [
+        ("appendfsync", &"always"),
+        ("appendonly", &"yes"),
+        ("client-query-buffer-limit", &config.limits.max_request_bytes),
+        ("cluster-enabled", &if call.profile.entrance.is_cluster() { "yes" } else { "no" }),
+        ("databases", &::cluster::DATABASES),
+        ("maxclients", &config.max_clients),
+        ("maxmemory", &config.max_memory),
+        ("maxmemory-policy", &"noeviction"),
+        ("notify-keyspace-events", &""),
+        ("proto-max-bulk-len", &config.limits.max_bulk_bytes),
+        ("save", &""),
+        ("slowlog-log-slower-than", &config.slow_after.as_micros()),
+        ("slowlog-max-len", &slowlog::MAX_RECORDS),
+        ("timeout", &0),
+    ];
+    fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
+}
+
+/// The date by the cluster's calendar, rather than by this machine's wall clock.
+pub fn time(call: &mut Call, _: &[Bytes]) -> Handled {
+    // Not `TRYAGAIN`, on which some clients would repeat the writes of a pipeline or transaction.
+    let unknown = Reply::error("ERR this node has not yet learnt the time from a replica");
+    let micros = call.shards.time_of_day(call.now).ok_or(unknown)?.nanos() / 1000;
+    let parts = [micros / 1_000_000, micros % 1_000_000];
+    Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
+}

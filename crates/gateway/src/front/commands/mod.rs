@@ -1,0 +1,182 @@
+//! Decides what a command means, and runs those that concern only its connection or this node.
+//!
+//! `table` lists those commands, and the other files hold their handlers. A data command is only
+//! authorized here, and handed to the planner.
+
+mod acl;
+mod call;
+mod catalog;
+pub mod clients;
+mod cluster;
+mod guarantees;
+mod handshake;
+mod history;
+mod info;
+mod login;
+mod moves;
+mod permissions;
+mod scripts;
+mod subscriptions;
+mod table;
+mod transaction;
+
+use bytes::Bytes;
+use resp::{Args, Reply};
+
+use crate::front::connection::Transaction;
+use crate::node::topology::Topology;
+use crate::pipeline::plan::{DataCommand, Recognised};
+use crate::words::{is, unknown, wrong_arity};
+pub use call::{Action, Attempt, Call};
+pub use catalog::Description;
+pub use login::{STRANGER_LIMITS, log_in_by_certificate};
+pub use table::catalog;
+use table::{COMMANDS, InMulti, LocalCommand};
+
+/// `is_idle` says that every earlier command of the connection has been answered.
+#[inline]
+pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
+    if call.pubsub.subscriber(call.profile.id).is_some() {
+        match subscriptions::admits(call, &args[0]) {
+            Ok(true) => {}
+            Ok(false) => return Action::Defer(args),
+            Err(refusal) => return refusal.into(),
+        }
+    }
+    let handled = match DataCommand::recognise(args) {
+        Recognised::Data(command) => return interpret_data(call, command),
+        Recognised::Malformed(error) => Err(login::refuse_stranger(call.profile).unwrap_or(error)),
+        Recognised::Other(args) => interpret_local(call, args, is_idle),
+    };
+    handled.unwrap_or_else(|error| call.profile.transaction.spoil(error).into())
+}
+
+#[inline]
+fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
+    if let Some(row) = row_in_catalog(&command) {
+        call.server.calls.note(row);
+    }
+    let allowed = login::authorize(call.profile, &command.args()[0], Some(command.role()));
+    let listing = match allowed.and_then(|()| permissions::check_data(call.profile, &command)) {
+        Ok(listing) => listing,
+        Err(refusal) => return call.profile.transaction.spoil(refusal).into(),
+    };
+    if command.is_scripting() {
+        if let Err(refusal) = scripts::authorize(call, &command) {
+            return call.profile.transaction.spoil(refusal).into();
+        }
+        if !call.profile.transaction.is_open() {
+            return scripts::plan(call, command).unwrap_or_else(Action::Reply);
+        }
+    }
+    if call.profile.transaction.is_open() {
+        let max_bytes = call.server.config.limits.max_request_bytes;
+        return call.profile.transaction.queue(command, max_bytes).into();
+    }
+    // A cluster client does not know our own commands, and sends them to only one node.
+    let is_added_up = !command.scope().is_keyed() && command.spec().is_some();
+    let topology = || Topology::at(call.profile.entrance, &call.server.config, call.shards);
+    let planned = match is_added_up.then(topology).flatten() {
+        Some(topology) => {
+            if ["dbsize", "flushall", "flushdb"].iter().any(|it| is(&command.args()[0], it))
+                && let Err(refusal) = call.server.lists.check(
+                    call.profile.peer.ip(),
+                    &mut call.profile.bypassed_homes,
+                    &topology,
+                )
+            {
+                return refusal.into();
+            }
+            crate::front::share::plan(
+                &call.planner(),
+                &topology,
+                &call.profile.bypassed_homes,
+                command,
+            )
+        }
+        None => call.planner().command(command),
+    };
+    match (planned, listing) {
+        (Ok(planned), None) => Action::Send(planned),
+        (Ok(planned), Some(listing)) => call.planner().filter(planned, listing).into(),
+        (Err(reply), _) => reply.into(),
+    }
+}
+
+#[inline]
+fn row_in_catalog(command: &DataCommand) -> Option<usize> {
+    let row = command.spec().and_then(|spec| keyspace::commands().element_offset(spec));
+    // The catalog begins with that table. The few data commands that it lacks are rarely sent.
+    row.or_else(|| catalog().position(|it| is(&command.args()[0], it.name)))
+}
+
+/// An `Err` also spoils the open transaction.
+fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action, Reply> {
+    let Some(row) = COMMANDS.iter().position(|it| is(&args[0], it.description.name)) else {
+        let is_across_databases = is(&args[0], "move") || is(&args[0], "swapdb");
+        let error = login::refuse_stranger(call.profile)
+            .or(is_across_databases.then_some(keyspace::errors::OTHER_DATABASE))
+            .unwrap_or_else(|| unknown(&args));
+        // A web page can make a browser send HTTP here, with commands in the body.
+        let is_http = is(&args[0], "post") || is(&args[0], "host:");
+        return if is_http { Ok(Action::Close(error)) } else { Err(error) };
+    };
+    let handled = run_local(call, &COMMANDS[row], args, is_idle);
+    // A command that is put off comes here again.
+    if !matches!(handled, Ok(Action::Defer(_) | Action::CheckPassword(..))) {
+        // These commands end the catalog.
+        call.server.calls.note(call.server.calls.rows() - COMMANDS.len() + row);
+    }
+    handled
+}
+
+fn run_local(
+    call: &mut Call,
+    command: &LocalCommand,
+    args: Args,
+    is_idle: bool,
+) -> Result<Action, Reply> {
+    login::authorize(call.profile, &args[0], command.role)?;
+    if !keyspace::fits_arity(command.description.arity, &args) {
+        return Err(refuse_arity(call, command));
+    }
+    if call.profile.transaction.is_open() && command.in_multi != InMulti::Runs {
+        return queue_in_transaction(call, command, &args);
+    }
+    if command.waits_for_replies && !is_idle {
+        return Ok(Action::Defer(args));
+    }
+    Ok((command.run)(call, &args).unwrap_or_else(Action::Reply))
+}
+
+fn refuse_arity(call: &mut Call, command: &LocalCommand) -> Reply {
+    if command.description.name != "exec" {
+        return wrong_arity(command.description.name);
+    }
+    call.profile.transaction = Transaction::default();
+    Reply::error(
+        "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command",
+    )
+}
+
+fn queue_in_transaction(
+    call: &mut Call,
+    command: &LocalCommand,
+    args: &[Bytes],
+) -> Result<Action, Reply> {
+    if command.in_multi == InMulti::Refused {
+        let name = command.description.name;
+        return Err(Reply::error(format!("ERR '{name}' is not supported inside MULTI")));
+    }
+    let (Ok(Action::Reply(kept)) | Err(kept)) = (command.run)(call, args) else {
+        unreachable!("a command that can be queued answers at once")
+    };
+    // What Redis might have run, such as `CONFIG SET`, must not fail while the rest is applied.
+    let fails_in_redis_too =
+        command.description.name == "ping" || kept == Reply::error(cluster::DISABLED);
+    if kept.is_error() && !fails_in_redis_too {
+        return Err(kept);
+    }
+    let (kept_bytes, max_bytes) = (kept.weight(), call.server.config.limits.max_request_bytes);
+    Ok(Action::Queued { reply: call.profile.transaction.queue_reply(kept, max_bytes), kept_bytes })
+}

@@ -1,0 +1,60 @@
+//! `MULTI`, `EXEC`, `WATCH` and their opposites.
+
+use bytes::Bytes;
+use resp::Reply;
+
+use super::call::{Call, Handled};
+use super::permissions;
+use super::scripts;
+use crate::front::connection::{Exec, Transaction};
+
+pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
+    if call.profile.transaction.is_open() {
+        return Err(Reply::error("ERR MULTI calls can not be nested"));
+    }
+    call.profile.transaction.open();
+    Ok(Reply::OK.into())
+}
+
+pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
+    match call.profile.transaction.exec(call.profile.database) {
+        Exec::Reply(reply) => Ok(reply.into()),
+        Exec::Send { watches, mut commands, splice } => {
+            let mut needs = scripts::Needs::default();
+            commands.iter_mut().for_each(|command| needs.admit(call, command));
+            needs.add_to(call.planner().transaction(watches, commands, splice)?, call)
+        }
+    }
+}
+
+pub fn discard(call: &mut Call, _: &[Bytes]) -> Handled {
+    if !call.profile.transaction.is_open() {
+        return Err(Reply::error("ERR DISCARD without MULTI"));
+    }
+    call.profile.transaction = Transaction::default();
+    Ok(Reply::OK.into())
+}
+
+pub fn watch(call: &mut Call, args: &[Bytes]) -> Handled {
+    let allowed = permissions::check(call.profile, |guard, it| guard.check_keys(it, &args[1..]));
+    let transaction = &mut call.profile.transaction;
+    if transaction.is_open() {
+        return Err(Reply::error("ERR WATCH inside MULTI is not allowed"));
+    }
+    allowed.inspect_err(|_| transaction.lose_watch())?;
+    if !transaction.has_room_to_watch(&args[1..], call.server.config.limits.max_request_bytes) {
+        transaction.lose_watch();
+        return Err(Reply::error("ERR too many keys are watched"));
+    }
+    // Copied, or each key would keep its whole request alive.
+    let keys = args[1..].iter().map(|key| Bytes::copy_from_slice(key));
+    Ok(call.planner().watch(keys.collect()).into())
+}
+
+pub fn unwatch(call: &mut Call, _: &[Bytes]) -> Handled {
+    // Inside a transaction it comes too late to matter: `EXEC` checks the watches first.
+    if !call.profile.transaction.is_open() {
+        call.profile.transaction = Transaction::default();
+    }
+    Ok(Reply::OK.into())
+}

@@ -1,0 +1,24 @@
+//! The top layer: turns a connection's bytes into commands, and replies into bytes.
+//!
+//! ```text
+//! input        unparsed bytes, and backpressure on the socket
+//! output       unwritten replies, and the popped items in them that are not yet confirmed
+//! lateness     when a reply is so late that its popped items are in doubt
+//! profile      who the client is, and what it has chosen
+//! transaction  what MULTI and WATCH have gathered
+//! vouching     which question to the witnesses covers its commands
+//! ```
+
+mod input;
+mod lateness;
+mod output;
+mod profile;
+mod transaction;
+mod vouching;
+
+pub use input::Input;
+pub use lateness::Timing;
+pub use output::Output;
+pub use profile::{Login, PasswordCheck, Profile, SearchState, Verdict};
+pub use transaction::{Exec, Transaction};
+pub use vouching::Vouching;

@@ -1,0 +1,190 @@
+//! Which keys this gateway's commands name most, from a sample.
+//!
+//! The sample has about the same size at any load, so a busy gateway pays little more than one
+//! subtraction for each command.
+
+use std::hash::Hash;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::Database;
+use resp::Reply;
+use rustc_hash::FxHashMap;
+use wire::Op;
+
+use crate::pipeline::plan::Planned;
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// The samples that a window should have.
+const SAMPLES: usize = 512;
+/// How many of the hottest slots, and of the hottest keys, are kept.
+const HOTTEST: usize = 16;
+/// Fewer samples than this may be chance.
+const HOT_SAMPLES: u32 = 4;
+const KEY_BYTES_MAX: usize = 128;
+
+/// Commands a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Rate {
+    pub reads: f32,
+    pub writes: f32,
+    samples: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Key {
+    /// The key's slot, or the first slot of its database if that is undivided.
+    pub slot: u16,
+    /// The key, or only its start if it is long.
+    pub name: Bytes,
+}
+
+/// The commands of the last full window. Each counts for its first key.
+#[derive(Clone, Debug, Default)]
+pub struct Load {
+    /// Every slot that was sampled, hottest first.
+    pub slots: Vec<(u16, Rate)>,
+    /// The hottest few, in the same order.
+    pub keys: Vec<(Key, Rate)>,
+}
+
+struct Sample {
+    key: Key,
+    is_write: bool,
+    /// How many commands it stands for.
+    weight: u32,
+}
+
+#[derive(Default)]
+pub struct Sampler {
+    /// The commands to pass over before the next sample.
+    countdown: u32,
+    /// The mean of that number. It is drawn at random, so that no pattern of commands can hide.
+    skip: u32,
+    dice: u64,
+    began: Duration,
+    samples: Vec<Sample>,
+    last: Load,
+}
+
+impl Sampler {
+    #[inline]
+    pub fn note(&mut self, command: &Planned, database: Database) {
+        match self.countdown.checked_sub(1) {
+            Some(countdown) => self.countdown = countdown,
+            None => self.sample(command, database),
+        }
+    }
+
+    #[cold]
+    fn sample(&mut self, command: &Planned, database: Database) {
+        let (name, is_write) = match command {
+            Planned::Read { op, .. } => (first_key(op), false),
+            Planned::Other(plan) => {
+                let op = plan.work.op(0).and_then(|op| Op::decode(op.clone()).ok());
+                (op.and_then(|(op, _)| first_key(&op)), plan.is_write())
+            }
+        };
+        if let Some(name) = name {
+            let is_whole = database.is_undivided();
+            let slot = if is_whole { database.slots().start } else { database.slot_of(&name) };
+            let name = Bytes::copy_from_slice(&name[..name.len().min(KEY_BYTES_MAX)]);
+            self.samples.push(Sample { key: Key { slot, name }, is_write, weight: self.skip + 1 });
+            if self.samples.len().is_multiple_of(SAMPLES) {
+                // The load has risen since the last window.
+                self.skip = (2 * self.skip + 1).min(1 << 20);
+            }
+        }
+        self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        self.countdown = (self.dice >> 32) as u32 % (2 * self.skip + 1);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now < self.began + WINDOW {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.began, now)).as_secs_f32();
+        let mut keys = self.tally(seconds, |key| key.clone());
+        keys.truncate(HOTTEST);
+        keys.retain(|(_, rate)| rate.is_sure());
+        self.last = Load { slots: self.tally(seconds, |key| key.slot), keys };
+        let commands: usize = self.samples.drain(..).map(|sample| sample.weight as usize).sum();
+        self.skip = (commands / SAMPLES).min(1 << 20) as u32;
+        self.countdown = self.countdown.min(2 * self.skip);
+    }
+
+    pub fn load(&self) -> &Load {
+        &self.last
+    }
+
+    fn tally<T: Hash + Ord>(&self, seconds: f32, group: impl Fn(&Key) -> T) -> Vec<(T, Rate)> {
+        let mut rates: FxHashMap<T, Rate> = FxHashMap::default();
+        for sample in &self.samples {
+            let rate = rates.entry(group(&sample.key)).or_default();
+            rate.samples += 1;
+            let count = if sample.is_write { &mut rate.writes } else { &mut rate.reads };
+            *count += sample.weight as f32 / seconds;
+        }
+        let mut rates = Vec::from_iter(rates);
+        rates.sort_unstable_by(|a, b| b.1.total().total_cmp(&a.1.total()).then(a.0.cmp(&b.0)));
+        rates
+    }
+}
+
+impl Rate {
+    fn total(self) -> f32 {
+        self.reads + self.writes
+    }
+
+    fn is_sure(self) -> bool {
+        self.samples >= HOT_SAMPLES
+    }
+}
+
+impl Load {
+    pub fn hottest_slots(&self) -> impl Iterator<Item = (u16, Rate)> {
+        self.slots.iter().copied().take(HOTTEST).filter(|(_, rate)| rate.is_sure())
+    }
+
+    /// The reply to `WB.HOTKEYS`.
+    pub(crate) fn hot_keys(&self) -> Reply {
+        let row = |(key, rate): &(Key, Rate)| {
+            let database = Database::of_slot(key.slot).number();
+            let numbers = [database.into(), key.slot.into(), rate.reads as i64, rate.writes as i64];
+            let name = Reply::Bulk(key.name.clone());
+            Reply::Array([name].into_iter().chain(numbers.map(Reply::Integer)).collect())
+        };
+        Reply::Array(self.keys.iter().map(row).collect())
+    }
+}
+
+fn first_key(op: &Op) -> Option<Bytes> {
+    let of = |args: &[Bytes]| Some((*keyspace::lookup(&args[0])?.keys(args).first()?).clone());
+    match op {
+        Op::Command(args) | Op::Once(_, args) => of(args),
+        Op::Transaction { commands, .. } => commands.iter().find_map(|args| of(args)),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_sample_finds_the_hot_key_and_its_rate_even_in_a_fixed_pattern() {
+        let mut sampler = Sampler::default();
+        for window in 1..=2 {
+            for turn in 0..400_000 {
+                let key = if turn % 4 == 0 { "hot".into() } else { format!("cold{turn}").into() };
+                let op = Op::Command(["GET".into(), key].into_iter().collect());
+                sampler.note(&Planned::Read { slot: 0, op }, Database::ZERO);
+            }
+            assert!(sampler.samples.len() < if window == 1 { 11 * SAMPLES } else { 2 * SAMPLES });
+            sampler.tick(window * WINDOW);
+            let [(key, rate)] = &sampler.load().keys[..] else { panic!("{:?}", sampler.last.keys) };
+            assert_eq!(key.name, "hot");
+            assert!((40_000.0..60_000.0).contains(&rate.reads), "{rate:?}");
+        }
+    }
+}

@@ -1,0 +1,424 @@
+//! This node's subscribers. Publishing is an ordinary write, and does not pass through here.
+//!
+//! ```text
+//! feed         the messages of all shards, merged by order time
+//! routes       which subscribers get a message
+//! subscribers  all of them, and the bounds on their backlogs
+//!   subscriber   one connection's subscriptions
+//!   inbox        its notices, and the matching of its patterns
+//!   notice       messages or a reply that wait, and the memory of all such
+//! census       tells the shards how many subscribers there are
+//! ```
+//!
+//! Subscribing or unsubscribing is a *change*. Like a read, it takes its place in the serial order
+//! at a time that the cluster's clock had not passed when the command came. It is carried out when
+//! the feed reaches that time, between the messages before and after it.
+
+mod census;
+mod feed;
+mod inbox;
+mod notice;
+mod routes;
+mod subscriber;
+mod subscribers;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::ShardId;
+use keyspace::errors::CHANNEL_TOO_LONG;
+use keyspace::{Topic, TopicKind};
+use level::Level;
+use resp::Reply;
+use wire::Time;
+
+use crate::config::{Config, Rule};
+use crate::event::ClientId;
+use crate::shards::{ShardResult, Shards, Vouched, WitnessQuestion};
+use census::{Census, Version};
+use feed::{Feed, Gap, Question, STALL_LIMIT};
+pub use inbox::SHARED_BYTES_MIN;
+pub use notice::Delivery;
+use notice::{Content, Counted, Effect};
+use routes::{Routed, Routes};
+pub use subscriber::Subscriber;
+use subscriber::{Listing, Remnant, SubscriberId};
+use subscribers::Subscribers;
+
+/// How long a confirmation waits for the shards to count its subscription.
+const COUNTED_WITHIN: Duration = Duration::from_secs(1);
+
+/// The subscriptions of one node, and the part of them that the shards are told of.
+const SUBSCRIPTION_BYTES: usize = 32 << 20;
+const CENSUS_BYTES: usize = 8 << 20;
+
+/// What a connection may always subscribe to, and have counted, whatever the others have taken.
+const SHARE_BYTES: usize = 8 << 10;
+
+/// The work of one call to [`PubSub::advance`], and its prices, in estimated nanoseconds.
+const TURN_WORK: usize = 1_000_000;
+const ROUTE_WORK: usize = 100;
+const CHANGE_WORK: usize = 1000;
+
+/// Why a subscriber's connection must be closed.
+pub enum Loss {
+    /// It has left too much unread.
+    TooSlow,
+    /// This node cannot get all messages. If a command was unanswered, this is its `reply`.
+    Gap { reply: Option<Reply> },
+}
+
+struct Change {
+    subscriber: SubscriberId,
+    question: Question,
+    /// Its question to the witnesses, which is asked at the end of the turn in which it came.
+    to_witness: Option<WitnessQuestion>,
+    /// The end of a subscription follows the commits of this version of the census. Clocks alone could
+    /// place it before a message that was published while its whole region was frozen.
+    follows: Option<Version>,
+    /// Its place in the order, which is known once those commits and both answers have come.
+    time: Option<Time>,
+}
+
+pub struct PubSub {
+    subscribers: Subscribers,
+    changes: VecDeque<Change>,
+    feed: Feed,
+    routes: Routes,
+    census: Census,
+    subscription_bytes: usize,
+    /// What is left of the subscribers that have gone. One can have too much to undo in a turn.
+    remnants: VecDeque<(SubscriberId, Box<dyn Iterator<Item = Remnant> + Send>)>,
+    has_work_left: bool,
+    vouched: Vouched,
+}
+
+impl PubSub {
+    pub fn new(config: &Config) -> PubSub {
+        PubSub {
+            subscribers: Subscribers::new(config.max_backlog_bytes),
+            changes: VecDeque::new(),
+            feed: Feed::default(),
+            routes: Routes::default(),
+            census: Census::default(),
+            subscription_bytes: 0,
+            remnants: VecDeque::new(),
+            has_work_left: false,
+            vouched: Vouched::default(),
+        }
+    }
+
+    /// It has nothing to do, and need not be called.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.subscribers.is_empty()
+            && !self.feed.is_running()
+            && self.census.is_idle()
+            && !self.has_work_left()
+    }
+
+    /// [`PubSub::advance`] must be called again at once.
+    #[inline]
+    pub fn has_work_left(&self) -> bool {
+        self.has_work_left || !self.remnants.is_empty() || self.subscribers.has_queue()
+    }
+
+    /// Present while the connection has subscriptions or notices.
+    #[inline]
+    pub fn subscriber(&self, client: ClientId) -> Option<&Subscriber> {
+        self.subscribers.get(client)
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.subscribers.len()
+    }
+
+    /// The memory of all that waits for subscribers.
+    pub fn backlog_bytes(&self) -> usize {
+        self.subscribers.backlog_bytes()
+    }
+
+    pub fn pending_changes(&self, client: ClientId) -> usize {
+        self.subscriber(client).map_or(0, Subscriber::pending_changes)
+    }
+
+    /// Fails unless the connection may subscribe to all these.
+    pub fn check_room(&self, client: ClientId, names: &[Bytes]) -> Result<(), Reply> {
+        if names.iter().any(|name| name.len() > Level::FIRST.limits().channel_bytes()) {
+            return Err(CHANNEL_TOO_LONG);
+        }
+        let wanted: usize = names.iter().map(|name| Topic::bytes_with(name)).sum();
+        let own = self.subscriber(client).map_or(0, Subscriber::topic_bytes);
+        if self.subscription_bytes + wanted > SUBSCRIPTION_BYTES && own + wanted > SHARE_BYTES {
+            return Err(Reply::error("OOM this node has too many subscriptions"));
+        }
+        Ok(())
+    }
+
+    pub fn subscribe(&mut self, now: Duration, client: ClientId, kind: TopicKind, names: &[Bytes]) {
+        for topic in topics(kind, names) {
+            let subscriber = self.subscribers.get_or_add(client);
+            let (is_new, mut version) = (!subscriber.has(&topic), 0);
+            if is_new {
+                let is_counted = subscriber.topic_bytes() + topic.bytes() <= SHARE_BYTES
+                    || self.census.bytes() < CENSUS_BYTES
+                    || self.census.has(&topic);
+                subscriber
+                    .add(&topic, if is_counted { Listing::Counted } else { Listing::LeftOut });
+                self.subscription_bytes += topic.bytes();
+                if is_counted {
+                    version = self.census.add(&topic);
+                }
+            }
+            let content = subscriber.confirmation(kind, "subscribe", Some(topic.name.clone()));
+            self.answer(now, client, content, is_new.then_some(Effect::Join(topic)), version);
+        }
+    }
+
+    /// With no names, it confirms that there was nothing to end.
+    pub fn unsubscribe(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        kind: TopicKind,
+        names: &[Bytes],
+    ) {
+        if names.is_empty() {
+            let content =
+                self.subscribers.get_or_add(client).confirmation(kind, "unsubscribe", None);
+            self.answer(now, client, content, None, 0);
+        }
+        for topic in topics(kind, names) {
+            let subscriber = self.subscribers.get_or_add(client);
+            let listing = subscriber.remove(&topic);
+            let content = subscriber.confirmation(kind, "unsubscribe", Some(topic.name.clone()));
+            let version = listing.map_or(0, |listing| {
+                self.uncount(&topic, listing);
+                self.census.await_commits(&topic)
+            });
+            self.answer(now, client, content, listing.map(|_| Effect::Leave(topic)), version);
+        }
+    }
+
+    /// Queues a reply behind the connection's confirmations.
+    pub fn reply_in_turn(&mut self, now: Duration, client: ClientId, reply: Reply) {
+        self.answer(now, client, Content::Reply(reply), None, 0);
+    }
+
+    /// Ends the connection's subscriptions at once, and drops its notices.
+    pub fn remove(&mut self, client: ClientId) {
+        if let Some((id, remnants)) = self.subscribers.remove(client) {
+            self.remnants.push_back((id, Box::new(remnants)));
+            // So that a `PUBLISH` behind a `RESET` does not count the few that are usual.
+            self.clear_remnants(16 * CHANGE_WORK);
+        }
+    }
+
+    /// Passes the connection's next notices to `write`. Its socket must have taken the last ones.
+    ///
+    /// Call it again when the socket has taken these, when [`PubSub::take_woken`] names the
+    /// connection, and at the time that it returns.
+    pub fn take_notices(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        write: impl FnMut(Delivery),
+    ) -> Duration {
+        self.subscribers.take_batch(now, client, self.census.confirmed(), write)
+    }
+
+    pub fn take_woken(&mut self) -> impl Iterator<Item = ClientId> {
+        self.subscribers.take_woken()
+    }
+
+    pub fn take_poll_result(&mut self, shard: ShardId, number: u64, result: ShardResult) {
+        self.feed.take_result(shard, number, result);
+    }
+
+    pub fn take_census_result(
+        &mut self,
+        shard: ShardId,
+        number: u64,
+        result: ShardResult,
+        shards: &mut Shards,
+    ) {
+        self.census.take_result(shard, number, result, shards);
+    }
+
+    /// Sends the census. Call it after a change, so that a later `PUBLISH` of this node counts it.
+    pub fn report(&mut self, now: Duration, shards: &mut Shards) {
+        if self.census.has_news() {
+            self.census.report(now, shards);
+        }
+    }
+
+    /// Hands out messages, and sends what is due. Returns the connections that must be closed before
+    /// they are served again. They are no longer subscribers.
+    pub fn advance(&mut self, now: Duration, shards: &mut Shards) -> Vec<(ClientId, Loss)> {
+        let (mut losses, mut work) = (Vec::new(), TURN_WORK);
+        if !self.subscribers.is_empty() {
+            match self.feed.review(now, shards).and_then(|()| self.ask_witnesses(now, shards)) {
+                Ok(()) => self.release(now, &mut work, shards),
+                Err(gap) => self.drop_all(gap, &mut losses),
+            }
+        }
+        self.has_work_left = work == 0;
+        self.drop_slow(&mut losses);
+        self.clear_remnants(TURN_WORK / 2);
+        if self.subscribers.is_empty() {
+            self.feed.stop(shards);
+            self.changes = VecDeque::new();
+            self.census.await_nothing();
+        } else {
+            self.feed.poll(now, self.changes.front().and_then(|change| change.time), shards);
+        }
+        self.census.report(now, shards);
+        self.subscribers.begin_turn(self.census.confirmed());
+        losses
+    }
+
+    fn answer(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        content: Content,
+        effect: Option<Effect>,
+        version: Version,
+    ) {
+        let follows = matches!(effect, Some(Effect::Leave(_))).then_some(version);
+        let follows = follows.filter(|_| Rule::SubscriptionsNeedWitnesses.is_kept());
+        let counted = Counted { version, or_at: now + COUNTED_WITHIN };
+        if let Some(subscriber) = self.subscribers.answer(client, content, effect, counted) {
+            self.changes.push_back(Change {
+                subscriber,
+                question: self.feed.ask_time(),
+                to_witness: None,
+                follows,
+                time: None,
+            });
+        }
+    }
+
+    fn uncount(&mut self, topic: &Topic, listing: Listing) {
+        self.subscription_bytes -= topic.bytes();
+        if matches!(listing, Listing::Counted) {
+            self.census.remove(topic);
+        }
+    }
+
+    /// Has a second machine vouch for the times of the new changes.
+    fn ask_witnesses(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Gap> {
+        let witnesses = shards.witnesses_mut();
+        let is_needed = !witnesses.is_off() && Rule::SubscriptionsNeedWitnesses.is_kept();
+        for change in self.changes.iter_mut().rev().take_while(|it| it.to_witness.is_none()) {
+            change.to_witness =
+                Some(if is_needed { witnesses.ask() } else { WitnessQuestion::default() });
+        }
+        let is_stalled = witnesses.awaited_since().is_some_and(|since| now >= since + STALL_LIMIT);
+        let is_waiting = self.changes.back().is_some_and(|it| it.time.is_none());
+        if is_stalled && is_waiting { Err(Gap::Stalled) } else { Ok(()) }
+    }
+
+    /// Hands out the messages and carries out the changes, as far as the feed has come and the
+    /// `work` allows.
+    fn release(&mut self, now: Duration, work: &mut usize, shards: &mut Shards) {
+        let Some((question, time)) = self.feed.time() else { return };
+        let timed = self.changes.partition_point(|change| change.time.is_some());
+        for change in self.changes.range_mut(timed..).take_while(|it| it.question <= question) {
+            if !change.to_witness.is_some_and(|it| self.vouched.covers(it, shards.witnesses())) {
+                break;
+            }
+            let committed =
+                change.follows.map_or(Some(Time::ZERO), |it| self.census.committed_at(it));
+            let Some(committed) = committed else { break };
+            // Later messages may have been released while it waited for its witness.
+            change.time = Some(time.max(committed).max(self.vouched.floor).max(shards.floor()));
+        }
+        let reached = self.feed.reached().min(shards.witnesses().showable());
+        let next =
+            self.feed.next_time().into_iter().chain(self.changes.front().and_then(|it| it.time));
+        if reached < self.feed.reached() && next.min().is_some_and(|it| it <= self.feed.reached()) {
+            shards.witnesses_mut().await_showing(now, self.feed.reached(), None);
+        }
+        let mut routed = Routed::default();
+        while *work > 0 {
+            let next = self.changes.front().and_then(|it| it.time).filter(|&it| it <= reached);
+            let spent = if let Some(message) = self.feed.pop(now, next.unwrap_or(reached)) {
+                shards.raise_floor(message.time);
+                let dealing =
+                    if routed.has_room_for(&message) { 0 } else { self.deal(&mut routed) };
+                let copying = Level::OF_THIS_BUILD.prices().copy(message.payload.len());
+                dealing + copying + self.routes.route(message, &mut routed) * ROUTE_WORK
+            } else if let Some(time) = next {
+                let dealing = self.deal(&mut routed);
+                // A read through this node then misses only what the subscription gets, with any clocks.
+                shards.raise_floor(time);
+                let id = self.changes.pop_front().expect("it gave the time").subscriber;
+                self.subscribers.release(id, |effect| match effect {
+                    Effect::Join(topic) => self.routes.add(topic, id),
+                    Effect::Leave(topic) => self.routes.remove(topic, id),
+                });
+                dealing + CHANGE_WORK
+            } else {
+                break;
+            };
+            *work = work.saturating_sub(spent);
+        }
+        self.deal(&mut routed);
+    }
+
+    /// Empties `routed` into the inboxes. Returns the work that it took.
+    fn deal(&mut self, routed: &mut Routed) -> usize {
+        if routed.messages().is_empty() {
+            return 0;
+        }
+        let routed = std::mem::take(routed);
+        let (parts, subscriptions) = self.routes.parts(&routed);
+        self.subscribers.deal(routed.messages(), parts);
+        subscriptions * ROUTE_WORK
+    }
+
+    fn drop_all(&mut self, gap: Gap, losses: &mut Vec<(ClientId, Loss)>) {
+        for client in self.subscribers.clients() {
+            let awaits_reply = self.subscriber(client).is_some_and(|it| it.unanswered() > 0);
+            losses.push((client, Loss::Gap { reply: awaits_reply.then(|| gap.reply()) }));
+            self.remove(client);
+        }
+    }
+
+    fn drop_slow(&mut self, losses: &mut Vec<(ClientId, Loss)>) {
+        for client in self.subscribers.take_overflowed() {
+            losses.push((client, Loss::TooSlow));
+            self.remove(client);
+        }
+        for client in self.subscribers.laggards() {
+            if self.subscribers.has_room_again() {
+                break;
+            }
+            losses.push((client, Loss::TooSlow));
+            self.remove(client);
+        }
+    }
+
+    fn clear_remnants(&mut self, mut work: usize) {
+        // The newest come first, since the older ones are those that are large.
+        while let Some((id, remnants)) = self.remnants.back_mut().filter(|_| work > 0) {
+            work = work.saturating_sub(CHANGE_WORK);
+            let id = *id;
+            match remnants.next() {
+                Some(Remnant::Route(topic)) => self.routes.remove(&topic, id),
+                Some(Remnant::Subscription(topic, listing)) => {
+                    self.routes.remove(&topic, id);
+                    self.uncount(&topic, listing);
+                }
+                None => _ = self.remnants.pop_back(),
+            }
+        }
+    }
+}
+
+/// The names are copied, or each would keep its whole request in memory.
+fn topics(kind: TopicKind, names: &[Bytes]) -> impl Iterator<Item = Topic> {
+    names.iter().map(move |name| Topic { kind, name: Bytes::copy_from_slice(name) })
+}

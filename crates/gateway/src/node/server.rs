@@ -1,0 +1,101 @@
+//! What a gateway knows of its own node, for commands such as `INFO` to show.
+
+use std::collections::VecDeque;
+
+use crate::config::Config;
+use crate::event::Search;
+use crate::node::calls::CallCounts;
+use crate::node::error_counts::ErrorCounts;
+use crate::node::latency::Latencies;
+use crate::node::load::Sampler;
+use crate::node::old_lists::GivenLists;
+use crate::node::slowlog::SlowLog;
+
+/// Fields for `INFO` that only the node knows, by section.
+pub type NodeInfo = Vec<(&'static str, Vec<(String, String)>)>;
+
+pub struct Server {
+    pub config: Config,
+    pub stats: Stats,
+    pub calls: CallCounts,
+    pub errors: ErrorCounts,
+    pub latencies: Latencies,
+    pub sampler: Sampler,
+    pub slow_log: SlowLog,
+    pub node_info: NodeInfo,
+    pub lists: GivenLists,
+    /// Those that the gateway's caller has yet to take.
+    pub searches: VecDeque<Search>,
+}
+
+impl Server {
+    pub fn new(config: Config, calls: CallCounts) -> Server {
+        Server {
+            config,
+            stats: Stats::default(),
+            calls,
+            errors: ErrorCounts::default(),
+            latencies: Latencies::default(),
+            sampler: Sampler::default(),
+            slow_log: SlowLog::default(),
+            node_info: NodeInfo::new(),
+            lists: GivenLists::default(),
+            searches: VecDeque::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub clients: usize,
+    pub connections: u64,
+    pub commands: u64,
+    /// Logins that were answered with `WRONGPASS`.
+    pub wrong_passwords: u64,
+    /// Client certificates that were invalid, or for no user who may log in by one.
+    pub wrong_certificates: u64,
+    /// Commands that were answered with `TRYAGAIN` or `OOM`.
+    pub refused: u64,
+    /// Writes that were answered with `UNKNOWN`.
+    pub unknown: u64,
+    /// Commands of cluster clients that another node's replica answered.
+    pub forwarded: u64,
+    /// The times that a shard's open batches were sent again.
+    pub resends: u64,
+    /// Connections that were closed for the unfinished commands that they held.
+    pub evictions: u64,
+    pub usage: Usage,
+}
+
+/// What one connection holds, or all of them together.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    /// The memory of unanswered commands, without and with `WB.HOLD`.
+    pub queued_bytes: usize,
+    pub held_bytes: usize,
+    /// Replies that wait to be written.
+    pub output_bytes: usize,
+    pub blocked_clients: usize,
+}
+
+impl Usage {
+    /// Changes a total in which one connection's share has gone from `old` to `new`.
+    pub fn replace(&mut self, old: Usage, new: Usage) {
+        self.queued_bytes = self.queued_bytes + new.queued_bytes - old.queued_bytes;
+        self.held_bytes = self.held_bytes + new.held_bytes - old.held_bytes;
+        self.output_bytes = self.output_bytes + new.output_bytes - old.output_bytes;
+        self.blocked_clients = self.blocked_clients + new.blocked_clients - old.blocked_clients;
+    }
+}
+
+/// The number of active shards, and of those in which the nearest replica can be used.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    pub shards: usize,
+    pub readable: usize,
+    pub writable: usize,
+    /// Some active shard is not in this node's cluster file.
+    pub lacks_a_shard: bool,
+    /// No node of its region vouches for its clock, so its reads wait for another region.
+    pub has_far_witness: bool,
+}

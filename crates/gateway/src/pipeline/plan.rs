@@ -1,0 +1,721 @@
+//! The routing layer: turns a data command into ops, each for one hash slot.
+//!
+//! A plan names slots and not shards. The slot map is consulted when the plan is sent, so a command
+//! that has waited goes to the shard that owns its slot by then.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{DATABASES, Database, Role, ShardId, SlotMap, SlotSet, slot_of};
+use keyspace::{Command, Group, Listing, Merge, Scope};
+use resp::{Args, Protocol, Reply};
+use script::Sha;
+use sha2::{Digest, Sha256};
+use smallvec::{SmallVec, smallvec};
+use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in};
+
+use super::splice::Splice;
+use crate::shards::Spreading;
+use crate::shards::WitnessQuestion;
+
+const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot; \
+    give them a common {tag}, as in {jobs}:ready and {jobs}:active, or SELECT a database other than 0";
+
+const MAX_ONCE_ID_BYTES: usize = 256;
+
+/// An encoded op, and the slot whose shard must run it.
+pub struct Piece {
+    pub slot: u16,
+    pub op: Bytes,
+}
+
+/// What the shards must do for a command. Each shard's share of it is a *part*.
+#[derive(Default)]
+pub enum Work {
+    #[default]
+    Nothing,
+    One(Piece),
+    Split(Box<[Piece]>, Merge),
+    /// The same op in every shard but some.
+    Everywhere {
+        op: Bytes,
+        merge: Merge,
+        /// Present on the cluster address.
+        within: Option<Box<Share>>,
+        /// The shards in which it has already run.
+        skipped: Box<[ShardId]>,
+        has_run: bool,
+        /// The version of the owners when it was last sent to all of them.
+        version: u32,
+    },
+    /// An op for one shard, whichever slots that owns.
+    At {
+        shard: ShardId,
+        op: Bytes,
+    },
+}
+
+/// The shards for which one node answers a cluster client.
+pub enum Share {
+    Shards(Vec<ShardId>),
+    /// Whichever have any of these slots when the command is sent.
+    OwnersOf(SlotSet),
+}
+
+impl Work {
+    /// The shard of each part.
+    pub fn shards<'a>(&'a self, map: &'a SlotMap) -> impl Iterator<Item = ShardId> {
+        let (named, skipped) = match self {
+            Work::Everywhere { skipped, .. } => (map.shard_list(), &skipped[..]),
+            Work::At { shard, .. } => (std::slice::from_ref(shard), &[][..]),
+            _ => (&[][..], &[][..]),
+        };
+        let owners = self.pieces().iter().map(|piece| map.owner(piece.slot));
+        let share =
+            if let Work::Everywhere { within, .. } = self { within.as_deref() } else { None };
+        let is_within = move |shard: &ShardId| match share {
+            Some(Share::Shards(shards)) => shards.contains(shard),
+            Some(Share::OwnersOf(slots)) => !map.slots(*shard).is_disjoint(slots),
+            None => true,
+        };
+        owners.chain(named.iter().copied().filter(move |it| is_within(it) && !skipped.contains(it)))
+    }
+
+    /// The ops that go wherever their slots are.
+    pub fn pieces(&self) -> &[Piece] {
+        match self {
+            Work::One(piece) => std::slice::from_ref(piece),
+            Work::Split(pieces, _) => pieces,
+            _ => &[],
+        }
+    }
+
+    /// As [`Work::shards`], for a caller that must let go of the map.
+    #[inline]
+    pub fn shard_list(&self, map: &SlotMap) -> SmallVec<[ShardId; 1]> {
+        match self.only_shard(map) {
+            Some(shard) => SmallVec::from_buf([shard]),
+            None => self.shards(map).collect(),
+        }
+    }
+
+    /// The op of one part.
+    pub fn op(&self, part: usize) -> Option<&Bytes> {
+        match self {
+            Work::Nothing => None,
+            Work::One(Piece { op, .. }) | Work::At { op, .. } | Work::Everywhere { op, .. } => {
+                Some(op)
+            }
+            Work::Split(pieces, _) => Some(&pieces[part].op),
+        }
+    }
+
+    /// The shard that does all the work, if there is only one part.
+    pub fn only_shard(&self, map: &SlotMap) -> Option<ShardId> {
+        match self {
+            Work::One(piece) => Some(map.owner(piece.slot)),
+            Work::At { shard, .. } => Some(*shard),
+            _ => None,
+        }
+    }
+
+    /// How the parts' replies make one, if there can be several.
+    pub fn merge(&self) -> Option<Merge> {
+        match self {
+            Work::Nothing | Work::One(_) | Work::At { .. } => None,
+            Work::Split(_, merge) | Work::Everywhere { merge, .. } => Some(*merge),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        /// What the gateway keeps for each part of a split command, beside its op.
+        const PART_BYTES: usize = 160;
+        match self {
+            Work::Split(pieces, _) => pieces.iter().map(|it| it.op.len() + PART_BYTES).sum(),
+            _ => self.op(0).map_or(0, Bytes::len),
+        }
+    }
+}
+
+/// Whether a write may add data.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Growth {
+    #[default]
+    None,
+    /// It has a script whose grant says that the shard is full. It passes like a pop, but may get `OOM`.
+    Denied,
+    /// It has a script whose grant says that there is room. So it is refused behind an `OOM`, where
+    /// it could leave a hole.
+    Granted,
+    /// It is also refused whenever memory is full.
+    Likely,
+}
+
+impl Growth {
+    /// Whether the write is refused behind one that got `OOM`.
+    pub fn needs_room(self) -> bool {
+        matches!(self, Growth::Granted | Growth::Likely)
+    }
+}
+
+/// The kinds of write that the gateway treats differently.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum WriteKind {
+    #[default]
+    Plain,
+    /// It takes items out of a collection, and returns them.
+    Pop,
+    /// `ZREM`, with which a scheduler takes a job that it has read.
+    Removal,
+    /// It publishes a message, alone or in a transaction.
+    Publish,
+    /// It runs a script that may write and publish, alone or in a transaction.
+    Script,
+}
+
+/// What a write may change.
+#[derive(Default)]
+pub struct Change {
+    /// The slot that it changes. Absent if it may change several.
+    pub slot: Option<u16>,
+    /// Fingerprints of its keys.
+    pub keys: SmallVec<[u32; 2]>,
+    pub growth: Growth,
+    pub kind: WriteKind,
+    /// It has a `WB.ONCE` id.
+    pub is_once: bool,
+    /// It is one command, which may give its key a time to live.
+    pub may_set_ttl: bool,
+}
+
+/// Whether a command needs other shards to have taken its scripts.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum LoadsNeed {
+    #[default]
+    Required,
+    /// It is an `EVAL`, which brings its own shard the script anyway.
+    Optional,
+    /// It has waited for long enough, and its loads are no longer sent.
+    Skipped,
+}
+
+/// Ops for other shards, which must succeed before a command's work is sent. They change no key.
+#[derive(Default)]
+pub struct Setup {
+    /// The ops that give other shards the command's scripts.
+    pub loads: Vec<(ShardId, Bytes)>,
+    pub need: LoadsNeed,
+    /// The scripts that every shard has once the command is applied.
+    pub spreading: Option<Spreading>,
+    /// The op that binds a `WB.ONCE` id to the command, in the id's own shard.
+    pub binding: Option<Piece>,
+}
+
+impl Setup {
+    /// The shard of each op.
+    pub fn shards(&self, work: &Work, map: &SlotMap) -> impl Iterator<Item = ShardId> {
+        // A shard may have turned out to be closed, and never answer. Its load goes to one that
+        // is needed anyway, where a second copy changes nothing.
+        let loads = self.wanted_loads().iter().map(|&(shard, _)| {
+            let mut choices = work.shards(map).chain(map.shards());
+            let is_active = map.shard_list().contains(&shard);
+            if is_active { shard } else { choices.next().unwrap_or(shard) }
+        });
+        loads.chain(self.binding.iter().map(|binding| map.owner(binding.slot)))
+    }
+
+    pub fn op(&self, index: usize) -> Option<&Bytes> {
+        let load = self.wanted_loads().get(index).map(|(_, op)| op);
+        load.or(self.binding.as_ref().map(|binding| &binding.op))
+    }
+
+    fn wanted_loads(&self) -> &[(ShardId, Bytes)] {
+        if self.need == LoadsNeed::Skipped { &[] } else { &self.loads }
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Setup>() + self.loads.iter().map(|(_, op)| op.len()).sum::<usize>()
+    }
+}
+
+/// How a command ends, unless the gateway just passes on the shards' reply.
+pub enum Finish {
+    /// If the command finds nothing, it waits this long for something to come.
+    Block(Duration),
+    /// The connection watches these keys, each from the time in one part's answer.
+    Watch(Vec<Bytes>),
+    /// `EXEC` adds the gateway's own replies to the shard's.
+    Splice(Splice),
+    /// The reply is a list of names, some of which its user must not see.
+    List(Listing),
+    /// `SCRIPT FLUSH` makes the gateway forget which scripts the shards have.
+    ForgetScripts,
+}
+
+impl Finish {
+    fn bytes(&self) -> usize {
+        size_of::<Finish>() + if let Finish::Splice(splice) = self { splice.bytes() } else { 0 }
+    }
+}
+
+/// What few commands have is boxed, so that millions of held writes stay small.
+#[derive(Default)]
+pub struct Plan {
+    pub setup: Option<Box<Setup>>,
+    pub work: Work,
+    /// Absent for a read.
+    pub change: Option<Change>,
+    pub finish: Option<Box<Finish>>,
+    /// It is not sent until a witness has answered this. The default needs no answer.
+    pub question: WitnessQuestion,
+}
+
+impl Plan {
+    pub fn read(slot: u16, op: Bytes) -> Plan {
+        Plan { work: Work::One(Piece { slot, op }), ..Plan::default() }
+    }
+
+    pub fn finishing(self, finish: Finish) -> Plan {
+        Plan { finish: Some(Box::new(finish)), ..self }
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.change.is_some()
+    }
+
+    /// Absent for a read.
+    #[inline]
+    pub fn write_kind(&self) -> Option<WriteKind> {
+        self.change.as_ref().map(|change| change.kind)
+    }
+
+    pub fn is_once(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.is_once)
+    }
+
+    pub fn publishes(&self) -> bool {
+        matches!(self.write_kind(), Some(WriteKind::Publish | WriteKind::Script))
+    }
+
+    pub fn runs_script(&self) -> bool {
+        self.write_kind() == Some(WriteKind::Script)
+    }
+
+    /// Whether it is a transaction or a script that may write, and so may remove and return items.
+    pub fn is_compound(&self) -> bool {
+        self.runs_script() || self.work.op(0).is_some_and(|op| Op::is_transaction(op))
+    }
+
+    pub fn may_begin_life(&self) -> bool {
+        self.change.as_ref().is_some_and(|it| it.may_set_ttl) || self.is_compound()
+    }
+
+    /// Whether a worker may take a job with it.
+    #[inline]
+    pub fn takes(&self) -> bool {
+        matches!(self.write_kind(), Some(WriteKind::Pop | WriteKind::Removal))
+    }
+
+    /// Whether it may put an item into the store.
+    #[inline]
+    pub fn may_store(&self) -> bool {
+        self.change
+            .as_ref()
+            .is_some_and(|change| change.growth == Growth::Likely || self.runs_script())
+    }
+
+    /// The op of a command that has only one.
+    pub fn decode(&self) -> Option<Op> {
+        Some(Op::decode(self.work.op(0)?.clone()).ok()?.0)
+    }
+
+    /// Whether it is one of Redis's commands and names a key, by which a cluster client chooses its node.
+    pub fn is_routed_by_key(&self) -> bool {
+        let Some(Op::Command(args)) = self.decode() else { return false };
+        keyspace::lookup(&args[0]).is_some_and(|spec| !spec.keys(&args).is_empty())
+    }
+
+    /// Whether some ops must succeed before its work is sent.
+    #[inline]
+    pub fn needs_setup(&self) -> bool {
+        self.setup.as_ref().is_some_and(|setup| setup.op(0).is_some())
+    }
+
+    /// A blocking command's timeout, which is `MAX` if it waits for ever.
+    pub fn blocks_for(&self) -> Option<Duration> {
+        match self.finish.as_deref() {
+            Some(&Finish::Block(timeout)) => Some(timeout),
+            _ => None,
+        }
+    }
+
+    /// Turns the fingerprints of the keys that it writes into those of their database.
+    pub fn locate_keys(&mut self, database: Database) {
+        let keys = self.change.iter_mut().flat_map(|change| &mut change.keys);
+        keys.for_each(|key| *key = fingerprint_in(database, *key));
+    }
+
+    /// Whether nothing behind it may be parsed before it is answered.
+    pub fn is_barrier(&self) -> bool {
+        use Finish::{Block, ForgetScripts, Watch};
+        matches!(self.finish.as_deref(), Some(Block(_) | Watch(_) | ForgetScripts))
+    }
+
+    /// The memory that it holds, beside its own size.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.setup.as_deref().map_or(0, Setup::bytes)
+            + self.work.bytes()
+            + self.finish.as_deref().map_or(0, Finish::bytes)
+    }
+}
+
+/// A command that reads or writes data, with the right number of arguments.
+pub struct DataCommand {
+    /// Absent for the commands on the unclaimed ledger.
+    spec: Option<&'static Command>,
+    args: Args,
+    is_write: bool,
+}
+
+/// What a client's words turn out to be.
+pub enum Recognised {
+    Data(DataCommand),
+    Malformed(Reply),
+    Other(Args),
+}
+
+impl DataCommand {
+    #[inline]
+    pub fn recognise(args: Args) -> Recognised {
+        let spec = keyspace::lookup(&args[0]);
+        let is_write = match spec {
+            Some(spec) => spec
+                .check_arity(&args, level::Level::OF_THIS_BUILD.limits())
+                .map(|()| spec.access == keyspace::Access::Write),
+            None => match LedgerCommand::parse(&args) {
+                Some(parsed) => parsed.map(|command| command.is_write()),
+                None => return Recognised::Other(args),
+            },
+        };
+        match is_write {
+            Ok(is_write) => Recognised::Data(DataCommand { spec, args, is_write }),
+            Err(reply) => Recognised::Malformed(reply),
+        }
+    }
+
+    pub fn args(&self) -> &[Bytes] {
+        &self.args
+    }
+
+    /// The least role that may run it. Only admins may change keys that they do not name.
+    pub fn role(&self) -> Role {
+        match (self.is_write, self.scope().is_keyed()) {
+            (false, _) => Role::ReadOnly,
+            (true, true) => Role::ReadWrite,
+            (true, false) => Role::Admin,
+        }
+    }
+
+    /// Copies the arguments, which otherwise keep alive all the input that was read with them.
+    pub fn detach_from_input(&mut self) {
+        self.args.iter_mut().for_each(|arg| *arg = Bytes::copy_from_slice(arg));
+    }
+
+    pub fn into_args(self) -> Args {
+        self.args
+    }
+
+    pub fn spec(&self) -> Option<&'static Command> {
+        self.spec
+    }
+
+    #[inline]
+    pub fn is_scripting(&self) -> bool {
+        self.spec.is_some_and(|spec| spec.group == Group::Scripting)
+    }
+
+    pub fn append(&mut self, argument: Bytes) {
+        self.args.push(argument);
+    }
+
+    /// Makes a write of a command whose row in the table calls it a read.
+    pub fn send_through_log(&mut self) {
+        self.is_write = true;
+    }
+
+    pub fn scope(&self) -> Scope {
+        match self.spec {
+            Some(spec) => spec.scope,
+            None if self.args.len() == 1 => Scope::AllShards(Merge::Concat),
+            None => Scope::Keys,
+        }
+    }
+
+    #[inline]
+    fn keys(&self) -> SmallVec<[&Bytes; 2]> {
+        match self.spec {
+            Some(spec) => spec.keys(&self.args),
+            None => self.args.get(1).into_iter().collect(),
+        }
+    }
+
+    #[inline]
+    fn write_kind(&self) -> WriteKind {
+        match self.spec {
+            Some(spec) if spec.pops => WriteKind::Pop,
+            Some(spec) if spec.publishes() => WriteKind::Publish,
+            Some(spec) if spec.name == "zrem" => WriteKind::Removal,
+            _ => WriteKind::Plain,
+        }
+    }
+
+    /// What chooses the shard of a pub/sub command that is sent alone. Any would do.
+    fn channel(&self) -> Option<&Bytes> {
+        self.spec.filter(|spec| spec.group == keyspace::Group::PubSub).map(|_| &self.args[1])
+    }
+
+    /// The fingerprints of what it may change, if it names no key.
+    fn any_keys(&self) -> impl Iterator<Item = u32> + use<> {
+        let count = if self.spans_databases() { DATABASES } else { 1 };
+        Database::all().take(count).map(|database| fingerprint_in(database, ANY_KEY))
+    }
+
+    fn spans_databases(&self) -> bool {
+        self.spec.is_some_and(Command::spans_databases)
+    }
+
+    fn growth(&self) -> Growth {
+        if self.spec.is_some_and(|spec| spec.grows) { Growth::Likely } else { Growth::None }
+    }
+}
+
+pub enum Planned {
+    /// A read of one shard. It is not encoded yet, because this node's own replica may answer it.
+    Read {
+        slot: u16,
+        op: Op,
+    },
+    Other(Plan),
+}
+
+pub struct Planner<'a> {
+    pub map: &'a SlotMap,
+    pub database: Database,
+    pub protocol: Protocol,
+}
+
+impl Planner<'_> {
+    #[inline]
+    pub fn command(&self, command: DataCommand) -> Result<Planned, Reply> {
+        let slot = match command.scope() {
+            Scope::AllShards(merge) => return Ok(Planned::Other(self.everywhere(command, merge))),
+            _ if command.is_write => {
+                return self.write(command, None).map(Planned::Other);
+            }
+            Scope::Keys if command.channel().is_some() => {
+                let work = Work::One(
+                    self.piece(self.confine(&[])?.unwrap_or(0), Op::Command(command.args)),
+                );
+                let plan = Plan { work, ..Plan::default() };
+                return Ok(Planned::Other(plan));
+            }
+            _ if self.database.is_undivided() => self.first_slot(),
+            Scope::Cursor => keyspace::cursor_slot(&command.args)?,
+            Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
+            Scope::EachKey(merge) => match self.confine(&command.keys()) {
+                Ok(Some(slot)) => slot,
+                Ok(None) if self.map.listed().len() == 1 => 0,
+                // Even if one shard has them all now, it may not when the read is sent.
+                _ => return Ok(Planned::Other(self.split(&command, merge))),
+            },
+        };
+        if let Some(spec) = command.spec.filter(|spec| spec.blocking) {
+            return self.blocking_read(slot, spec, command.args);
+        }
+        Ok(Planned::Read { slot, op: Op::Command(command.args) })
+    }
+
+    fn blocking_read(&self, slot: u16, spec: &Command, args: Args) -> Result<Planned, Reply> {
+        let timeout = spec.timeout(&args)?.unwrap_or(Duration::MAX);
+        if timeout.is_zero() {
+            return Ok(Planned::Read { slot, op: Op::Command(args) });
+        }
+        let plan = Plan::read(slot, self.piece(slot, Op::Command(args)).op);
+        Ok(Planned::Other(plan.finishing(Finish::Block(timeout))))
+    }
+
+    /// `WB.ONCE id command...`. Ids are kept apart by user and by database.
+    pub fn once(&self, user: &[u8], id: &[u8], command: DataCommand) -> Result<Plan, Reply> {
+        if id.is_empty() || id.len() > MAX_ONCE_ID_BYTES {
+            return Err(Reply::error("ERR a WB.ONCE id has 1 to 256 bytes"));
+        }
+        // Two operators must not both put back one item of the history.
+        let user = if Once::record_settled_by(id).is_some() { &[] } else { user };
+        let full_id = self.database.qualify(&[user, b"\0", id].concat()).into_owned();
+        let once = Once { id: full_id.into(), digest: digest(&command) };
+        let mut plan = self.write(command, Some(once.clone()))?;
+        // Only the id's own shard sees every use of it, whatever the keys.
+        let home = self.slot(id);
+        if plan.work.only_shard(self.map) != Some(self.map.owner(home)) {
+            plan.setup.get_or_insert_default().binding = Some(self.piece(home, Op::Bind(once)));
+        }
+        Ok(plan)
+    }
+
+    /// `EXEC`. Even one that only reads goes through the log, which makes it atomic.
+    pub fn transaction(
+        &self,
+        watches: Vec<Watch>,
+        commands: Vec<DataCommand>,
+        splice: Splice,
+    ) -> Result<Plan, Reply> {
+        let is_confined = commands.iter().all(|command| self.is_confined(command));
+        if !is_confined && self.map.shard_count() > 1 {
+            return Err(Reply::error(CROSS_SLOT));
+        }
+        let named = commands.iter().flat_map(DataCommand::keys);
+        let all: Vec<_> = named.chain(watches.iter().map(|watch| &watch.key)).collect();
+        let slot = self.confine(&all)?.filter(|_| is_confined);
+        let writes = commands.iter().filter(|command| command.is_write);
+        let written = writes.flat_map(DataCommand::keys).map(|key| fingerprint(key));
+        let keyless = commands.iter().filter(|it| it.is_write && !it.scope().is_keyed());
+        let keys = written.chain(keyless.flat_map(DataCommand::any_keys)).collect();
+        let growth = commands.iter().map(DataCommand::growth).max().unwrap_or_default();
+        let publishes = commands.iter().any(|it| it.write_kind() == WriteKind::Publish);
+        let kind = if publishes { WriteKind::Publish } else { WriteKind::Plain };
+        let commands = commands.into_iter().map(|command| command.args).collect();
+        let op = Op::Transaction { watches, commands };
+        Ok(Plan {
+            question: WitnessQuestion::default(),
+            setup: None,
+            work: Work::One(self.piece(slot.unwrap_or(self.first_slot()), op)),
+            change: Some(Change { slot, keys, growth, kind, ..Change::default() }),
+            finish: (!splice.is_empty()).then(|| Box::new(Finish::Splice(splice))),
+        })
+    }
+
+    /// Has a read's reply filtered by its user's permissions.
+    pub fn filter(&self, planned: Planned, listing: Listing) -> Plan {
+        let plan = match planned {
+            Planned::Read { slot, op } => Plan::read(slot, self.piece(slot, op).op),
+            Planned::Other(plan) => plan,
+        };
+        plan.finishing(Finish::List(listing))
+    }
+
+    /// `WATCH`: reads the stamp of each key.
+    pub fn watch(&self, keys: Vec<Bytes>) -> Plan {
+        let pieces = keys.iter().map(|key| self.piece(self.slot(key), Op::Stamp(key.clone())));
+        let work = Work::Split(pieces.collect(), Merge::Ok);
+        Plan { work, ..Plan::default() }.finishing(Finish::Watch(keys))
+    }
+
+    #[inline]
+    fn write(&self, command: DataCommand, once: Option<Once>) -> Result<Plan, Reply> {
+        let blocking = command.spec.filter(|spec| spec.blocking);
+        let timeout = blocking.map(|spec| spec.timeout(&command.args)).transpose()?;
+        let (keys, channel) = (command.keys(), command.channel());
+        let change = Change {
+            slot: self.confine(channel.as_ref().map_or(&keys, std::slice::from_ref))?,
+            keys: keys.iter().map(|key| fingerprint(key)).collect(),
+            growth: command.growth(),
+            kind: command.write_kind(),
+            is_once: once.is_some(),
+            may_set_ttl: command.spec.is_some_and(|spec| spec.may_set_ttl(&command.args)),
+        };
+        drop(keys);
+        let op = match once {
+            Some(once) => Op::Once(once, command.args),
+            None => Op::Command(command.args),
+        };
+        let work = Work::One(self.piece(change.slot.unwrap_or(0), op));
+        let finish = timeout.map(|it| Box::new(Finish::Block(it.unwrap_or(Duration::MAX))));
+        Ok(Plan { work, change: Some(change), finish, ..Plan::default() })
+    }
+
+    pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
+        // Every shard has the scripts, whatever the database.
+        let is_confined = self.is_confined(&command) && !command.is_scripting();
+        let slot = is_confined.then(|| self.first_slot());
+        let change = Change { slot, keys: command.any_keys().collect(), ..Change::default() };
+        let op = Op::Command(command.args).encode_in(self.database, self.protocol);
+        let work = if slot.is_some() {
+            Work::One(Piece { slot: self.first_slot(), op })
+        } else {
+            Work::Everywhere {
+                op,
+                merge,
+                within: None,
+                skipped: Box::default(),
+                has_run: false,
+                version: 0,
+            }
+        };
+        Plan { work, change: command.is_write.then_some(change), ..Plan::default() }
+    }
+
+    /// Whether its keys or its database say which shards it needs.
+    fn is_confined(&self, command: &DataCommand) -> bool {
+        command.scope().is_keyed() || self.database.is_undivided() && !command.spans_databases()
+    }
+
+    /// Makes one command of each key.
+    fn split(&self, command: &DataCommand, merge: Merge) -> Plan {
+        let pieces = command.keys().into_iter().map(|key| {
+            self.piece(slot_of(key), Op::Command(smallvec![command.args[0].clone(), key.clone()]))
+        });
+        Plan { work: Work::Split(pieces.collect(), merge), ..Plan::default() }
+    }
+
+    /// The one slot of these keys, which are to be read or changed atomically. A cluster of one
+    /// shard allows several, and then there is none to return.
+    #[inline]
+    fn confine(&self, keys: &[&Bytes]) -> Result<Option<u16>, Reply> {
+        let mut slots = keys.iter().map(|key| self.slot(key));
+        // A malformed command may name no key. Any shard can say what is wrong with it.
+        let first = slots.next().unwrap_or(self.first_slot());
+        if slots.all(|slot| slot == first) {
+            Ok(Some(first))
+        } else if self.map.shard_count() == 1 {
+            Ok(None)
+        } else {
+            Err(Reply::error(CROSS_SLOT))
+        }
+    }
+
+    /// The slot by which a key is routed. The first slot of an undivided database stands for them
+    /// all, so any of its keys may be used together, and a fault cuts a pipeline in all at once.
+    #[inline]
+    fn slot(&self, key: &[u8]) -> u16 {
+        if self.database.is_undivided() { self.first_slot() } else { slot_of(key) }
+    }
+
+    #[inline]
+    fn first_slot(&self) -> u16 {
+        self.database.slots().start
+    }
+
+    #[inline]
+    fn piece(&self, slot: u16, op: Op) -> Piece {
+        Piece { slot, op: op.encode_in(self.database, self.protocol) }
+    }
+}
+
+/// Identifies a command, so that a `WB.ONCE` id which is used for another can be refused.
+///
+/// A script is the same command by its text or by its name, and whatever its grant.
+fn digest(command: &DataCommand) -> Bytes {
+    let mut hash = Sha256::new();
+    let name = command.args[0].to_ascii_lowercase();
+    let (name, rest) = match (&name[..], &command.args[1..]) {
+        (b"eval", [source, rest @ .., _]) => (Sha::of(source).to_string().into_bytes(), rest),
+        (b"evalsha", [sha, rest @ .., _]) => (sha.to_ascii_lowercase(), rest),
+        (_, rest) => (name, rest),
+    };
+    for arg in [&Bytes::from(name)].into_iter().chain(rest) {
+        hash.update((arg.len() as u64).to_le_bytes());
+        hash.update(arg);
+    }
+    Bytes::copy_from_slice(&hash.finalize()[..16])
+}
