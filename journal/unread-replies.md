@@ -46,7 +46,11 @@ That price is real. One redis-py pipeline of 600,000 pushes got through, but one
 | `tcp-ut 5s` | 5 | is reset |
 | `net.ipv4.tcp_retries2=4` | 5 | gets it all |
 
-The last is better, but HAProxy's file cannot set it. So the file keeps `tcp-ut`, and says when to swap them.
+The last is better, but HAProxy's file cannot set it. So a systemd drop-in sets it, with a variable that takes `tcp-ut` out of the file, and the guide installs that.
+The file alone keeps `tcp-ut`, since it would otherwise find a dead worker only after 15 minutes. `scripts/check-proxy` tries both.
+
+Three ways to need no drop-in were considered, and none was built. Linux counts a closed window against `tcp-ut` even while the client's own data arrives, so no timeout tells the two apart.
+A node that held back replies while input is waiting would make every pop on a busy shared connection late. One that read a whole pipeline ahead would only move the limit, at the price of its size in memory.
 
 ## What is left
 
