@@ -12,7 +12,7 @@ use std::hint::black_box;
 use std::io::Write;
 use std::time::{Duration, Instant};
 use timestamp::Time;
-use waybill_keyspace::{Effects, Keyspace, Meter, SlotBuilder, lookup};
+use waybill_keyspace::{Context, Keyspace, Meter, SlotBuilder, lookup};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -57,7 +57,7 @@ fn item(load: &str, n: usize) -> (Vec<Bytes>, Vec<Bytes>) {
 
 #[derive(Default)]
 struct Driver {
-    effects: Effects,
+    context: Context,
     time: u64,
 }
 
@@ -68,12 +68,12 @@ impl Driver {
             lookup(&args[0]).unwrap(),
             args,
             Time::from_nanos(self.time),
-            &mut self.effects,
+            &mut self.context,
         );
         assert!(!black_box(reply).is_error());
-        self.effects.taken.clear();
-        self.effects.ready.clear();
-        self.effects.meter = Meter::default();
+        self.context.effects.taken.clear();
+        self.context.effects.ready.clear();
+        self.context.meter = Meter::default();
     }
 }
 

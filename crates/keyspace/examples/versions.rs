@@ -5,7 +5,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use cluster::Database;
 use timestamp::Time;
-use waybill_keyspace::{Effects, Keyspace, Versions, lookup};
+use waybill_keyspace::{Context, Keyspace, Versions, lookup};
 
 const WRITES: u64 = 1_000_000;
 /// An envelope of so many writes is applied in each millisecond.
@@ -18,25 +18,25 @@ fn cost(command: &str, keys: u64, are_read: bool) -> u64 {
         text.split(' ').map(|word| Bytes::copy_from_slice(word.as_bytes())).collect()
     };
     let all = Vec::from_iter((0..WRITES).map(args));
-    let (mut keyspace, mut effects) = (Keyspace::new(0..16384), Effects::default());
+    let (mut keyspace, mut context) = (Keyspace::new(0..16384), Context::default());
     let (versions, exists) =
         (Box::<Versions>::default(), lookup(b"exists").expect("it is a command"));
     for args in all.iter().take(if are_read { keys as usize } else { 0 }) {
         let (args, meter) = (["exists".into(), args[1].clone()], Default::default());
         keyspace.read_as_of(&versions, (Database::ZERO, Time::ZERO), exists, &args, 0, &meter);
     }
-    effects.versions = Some(versions);
+    context.carried.versions = Some(versions);
     let began = Instant::now();
     for (envelope, writes) in (1..).zip(all.chunks(ENVELOPE as usize)) {
         let time = Time::from_nanos(envelope * 1_000_000);
-        let versions = effects.versions.as_mut().expect("they were just put there");
+        let versions = context.carried.versions.as_mut().expect("they were just put there");
         versions.advance(time);
         versions.begin(time);
         for args in writes {
-            effects.meter = Default::default();
-            effects.ready.clear();
+            context.meter = Default::default();
+            context.effects.ready.clear();
             let command = lookup(&args[0]).expect("it is a command");
-            assert!(!keyspace.execute(command, args, time, &mut effects).is_error());
+            assert!(!keyspace.execute(command, args, time, &mut context).is_error());
         }
     }
     began.elapsed().as_nanos() as u64 / WRITES

@@ -24,6 +24,7 @@ mod chunks;
 mod collections;
 mod command;
 mod commands;
+mod context;
 mod demand;
 pub mod errors;
 mod guard;
@@ -42,7 +43,7 @@ mod undo;
 mod value;
 mod versions;
 
-pub use access::{Effects, Reading};
+pub use access::Reading;
 pub use audience::{Audience, Listener, Published, Topic, TopicKind};
 pub use by_prefix::{ByPrefix, Visit, prefix_of};
 pub use chunks::{ChunkError, SlotBuilder};
@@ -52,6 +53,7 @@ pub use command::{
 };
 pub use commands::streams::Resumption;
 pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal, parse_database};
+pub use context::{Carried, Context, Effects, Turn};
 pub use guard::{Guard, Listing};
 pub use keyspace::{KeyCounts, Keyspace, Lineage};
 pub use level::{LaterLevel, Level};

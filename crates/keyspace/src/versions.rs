@@ -163,7 +163,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::{Effects, Keyspace};
+    use crate::{Context, Keyspace};
 
     /// Runs a command once a millisecond, and returns the most memory that the versions held.
     fn peak(first: &[&[u8]], command: &[&[u8]], count: u64) -> usize {
@@ -178,11 +178,12 @@ mod tests {
             }
             let words = if step == 1 { first } else { command };
             let args = Vec::from_iter(words.iter().map(|it| Bytes::copy_from_slice(it)));
-            let mut effects = Effects { versions: versions.take(), ..Effects::default() };
+            let mut context = Context::default();
+            context.carried.versions = versions.take();
             let reply =
-                keyspace.execute(crate::lookup(&args[0]).unwrap(), &args, time, &mut effects);
+                keyspace.execute(crate::lookup(&args[0]).unwrap(), &args, time, &mut context);
             assert!(!reply.is_error(), "{reply:?}");
-            versions = effects.versions;
+            versions = context.carried.versions;
             versions.as_ref().unwrap().bytes
         };
         (1..=count).map(run).max().unwrap()

@@ -6,7 +6,7 @@ use crate::redis;
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};
-use keyspace::{Effects, Keyspace};
+use keyspace::{Context, Keyspace};
 use redis::{Redis, Server};
 use resp::{Protocol, Reply};
 use std::collections::BTreeSet;
@@ -37,8 +37,8 @@ impl Server for Ours {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
         self.time = self.time.max(now);
         let command = keyspace::lookup(&args[0]).unwrap();
-        let mut effects = Effects { database: self.database, ..Effects::default() };
-        let reply = self.keyspace.execute(command, args, Time::from_nanos(self.time), &mut effects);
+        let mut context = Context { database: self.database, ..Context::default() };
+        let reply = self.keyspace.execute(command, args, Time::from_nanos(self.time), &mut context);
         let mut bytes = Vec::new();
         reply.encode(self.protocol, &mut bytes);
         Reply::decode(&bytes).unwrap().unwrap().0

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use keyspace::{Command, Effects, Keyspace, Level, Meter, commands, lookup};
+use keyspace::{Command, Context, Keyspace, Level, Meter, commands, lookup};
 use timestamp::Time;
 use waybill_keyspace as keyspace;
 
@@ -23,8 +23,8 @@ fn options_at(command: &Command, level: Level) -> BTreeSet<&str> {
 fn call_accepted_at(level: Level, command: &Command, option: &str) -> Option<Vec<Bytes>> {
     let (mut generator, mut keyspace) = (Generator::new(1, "", false), Keyspace::new(0..16384));
     let mut run = |command, args: &[Bytes]| {
-        let effects = &mut Effects { meter: Meter::at(level), ..Effects::default() };
-        keyspace.execute(command, args, Time::from_nanos(1), effects)
+        let context = &mut Context { meter: Meter::at(level), ..Context::default() };
+        keyspace.execute(command, args, Time::from_nanos(1), context)
     };
     (0..3000).find_map(|_| {
         let (other, args) = generator.command();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use timestamp::Time;
-use waybill_keyspace::{Effects, Keyspace, lookup};
+use waybill_keyspace::{Context, Keyspace, lookup};
 
 struct Counting;
 
@@ -70,8 +70,8 @@ impl Scale {
 
     fn run(&mut self, line: &str) {
         let args = Vec::from_iter(line.split(' ').map(|word| Bytes::from(word.to_owned())));
-        let (command, effects) = (lookup(&args[0]).unwrap(), &mut Effects::default());
-        let reply = self.keyspace.execute(command, &args, Time::from_nanos(self.time), effects);
+        let (command, context) = (lookup(&args[0]).unwrap(), &mut Context::default());
+        let reply = self.keyspace.execute(command, &args, Time::from_nanos(self.time), context);
         assert!(!reply.is_error(), "{line:.80}: {reply:?}");
     }
 

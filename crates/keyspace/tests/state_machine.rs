@@ -7,7 +7,9 @@ use arbtest::arbtest;
 use bytes::Bytes;
 use cluster::ShardId;
 use generate::Generator;
-use keyspace::{Access, ChunkError, Effects, Keyspace, SlotBuilder, UndoLog, commands, lookup};
+use keyspace::{
+    Access, ChunkError, Context, Effects, Keyspace, SlotBuilder, UndoLog, commands, lookup,
+};
 use rand::RngExt;
 use resp::Reply;
 use std::collections::BTreeSet;
@@ -23,11 +25,11 @@ fn words(line: &str) -> Vec<Bytes> {
     line.split(' ').map(|word| Bytes::from(word.to_string())).collect()
 }
 
-fn execute(keyspace: &mut Keyspace, args: &[Bytes], time: u64) -> (Reply, Effects) {
-    let mut effects = Effects::default();
+fn execute(keyspace: &mut Keyspace, args: &[Bytes], time: u64) -> (Reply, Context) {
+    let mut context = Context::default();
     (
-        keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(time), &mut effects),
-        effects,
+        keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(time), &mut context),
+        context,
     )
 }
 
@@ -67,8 +69,14 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
         time += generator.rng.random_range(0..2) * 700_000;
         let (_, args) = generator.command();
         let [ours, theirs] = [&mut ran, &mut loaded].map(|keyspace| {
-            let (reply, effects) = execute(keyspace, &args, time);
-            (reply, effects.meter, effects.taken, effects.ready, effects.blocked_on)
+            let (reply, context) = execute(keyspace, &args, time);
+            (
+                reply,
+                context.meter,
+                context.effects.taken,
+                context.effects.ready,
+                context.effects.blocked_on,
+            )
         });
         assert_eq!(ours, theirs, "{args:?}");
         if step % 37 == 0 {
@@ -100,17 +108,17 @@ fn a_rollback_restores_contents_and_stamps() {
         time += MS / 3;
         execute(&mut keyspace, &generator.command().1, time);
         let before = summary(&keyspace, slot);
-        let mut effects = Effects { undo: Some(UndoLog::default()), ..Effects::default() };
+        let mut context = Context { undo: Some(UndoLog::default()), ..Context::default() };
         for step in 0..8 {
             let args = if round % 10 == step { words("flushall") } else { generator.command().1 };
             keyspace.execute(
                 lookup(&args[0]).unwrap(),
                 &args,
                 Time::from_nanos(time + 1),
-                &mut effects,
+                &mut context,
             );
         }
-        effects.undo.unwrap().roll_back(&mut keyspace);
+        context.undo.unwrap().roll_back(&mut keyspace);
         assert_eq!(summary(&keyspace, slot), before);
     }
 }
@@ -126,13 +134,13 @@ fn a_command_that_the_meter_stops_has_changed_nothing() {
         let mut unlimited = keyspace.clone();
         let (expected, _) = execute(&mut unlimited, &args, time);
         let before = summary(&keyspace, slot);
-        let mut effects = Effects::default();
-        effects.meter.charge(LEVEL.limits().work() - generator.rng.random_range(0..1000));
-        let reply = keyspace.execute(command, &args, Time::from_nanos(time), &mut effects);
-        if let Err(excess) = effects.meter.check() {
+        let mut context = Context::default();
+        context.meter.charge(LEVEL.limits().work() - generator.rng.random_range(0..1000));
+        let reply = keyspace.execute(command, &args, Time::from_nanos(time), &mut context);
+        if let Err(excess) = context.meter.check() {
             assert_eq!(
                 (reply, summary(&keyspace, slot)),
-                (effects.meter.reply_for(excess), before),
+                (context.meter.reply_for(excess), before),
                 "{args:?}"
             );
             stopped += 1;
@@ -174,7 +182,7 @@ fn only_named_keys_change_and_every_change_is_stamped() {
             keys.iter().map(|key| observe(&keyspace, key, Time::from_nanos(time))).collect();
         let (command, args) = generator.command();
         let earlier = keyspace.clone();
-        let (reply, effects) = execute(&mut keyspace, &args, time);
+        let (reply, context) = execute(&mut keyspace, &args, time);
         for ((key, seen), before) in keys.iter().zip(&mut seen).zip(before) {
             assert!(before.1 > seen.1 || before == *seen, "{key} expired without a new stamp");
             *seen = observe(&keyspace, key, Time::from_nanos(time));
@@ -188,7 +196,10 @@ fn only_named_keys_change_and_every_change_is_stamped() {
             let [was, is] =
                 [&earlier, &keyspace].map(|it| it.kind_of(key.as_bytes(), Time::from_nanos(time)));
             if was != is && is.is_some_and(keyspace::Kind::may_be_awaited) {
-                assert!(effects.ready.iter().any(|ready| ready == key), "{args:?} woke nobody");
+                assert!(
+                    context.effects.ready.iter().any(|ready| ready == key),
+                    "{args:?} woke nobody"
+                );
             }
         }
     }
@@ -360,7 +371,7 @@ fn expiry_follows_order_time_and_needs_no_read() {
 #[test]
 fn pops_report_what_they_took_and_moves_do_not() {
     let mut keyspace = whole();
-    let mut effects = |line| execute(&mut keyspace, &words(line), START).1;
+    let mut effects = |line| execute(&mut keyspace, &words(line), START).1.effects;
     let taken = |effects: Effects| -> Vec<_> {
         let strings = effects.taken.iter().flat_map(|(key, item, _)| [key, item]);
         strings.map(Bytes::copy_from_slice).collect()
@@ -422,10 +433,10 @@ fn random_fields_are_fair_and_distinct() {
 fn random_members_are_fair_even_if_a_transaction_pops_and_adds_them_back() {
     let (mut keyspace, mut times) = (whole(), [0; 10]);
     run(&mut keyspace, "sadd s 0 1 2 3 4 5 6 7 8 9", START);
-    let mut effects = Effects::default();
+    let mut context = Context::default();
     for _ in 0..1000 {
         let mut run = |args: &[Bytes]| {
-            keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(START), &mut effects)
+            keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(START), &mut context)
         };
         let Reply::Bulk(member) = run(&words("spop s")) else { panic!() };
         times[usize::from(member[0] - b'0')] += 1;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};
-use keyspace::{Effects, Keyspace};
+use keyspace::{Context, Keyspace};
 use order::Time;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,7 +44,7 @@ impl History {
             command,
             &args,
             self.time,
-            &mut Effects { database, ..Effects::default() },
+            &mut Context { database, ..Context::default() },
         );
     }
 

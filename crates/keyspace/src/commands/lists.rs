@@ -58,7 +58,7 @@ pub fn push(db: &mut Writer, key: &Bytes, end: End, items: &[Bytes]) -> Outcome 
     let mut list = List::default();
     items.iter().for_each(|item| list.push(end, item));
     db.put(place, Entry::of_list(db.label(place, None), list));
-    db.effects.ready.push(key.clone());
+    db.context.effects.ready.push(key.clone());
     Ok(count(items.len()))
 }
 
@@ -179,7 +179,7 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
         removals.note_copies(place.key, &args[3], copies, meter)
     });
     db.edit(place, |entry| Ok(entry.list_mut()?.remove(&args[3], end, copies)))?;
-    (0..copies).for_each(|_| db.effects.history.note(place.key, Origin::List, &args[3]));
+    (0..copies).for_each(|_| db.context.carried.history.note(place.key, Origin::List, &args[3]));
     Ok(count(copies))
 }
 

@@ -160,7 +160,7 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
     let mut set = SortedSet::default();
     let reply = change(&mut set)?;
     db.put(place, Entry::of_sorted_set(db.label(place, None), set));
-    db.effects.ready.push(args[1].clone());
+    db.context.effects.ready.push(args[1].clone());
     Ok(reply)
 }
 

@@ -1,7 +1,7 @@
 //! The replicated side of publish and subscribe: the gateways' reports of their subscribers, and
 //! the messages that an envelope publishes.
 
-use keyspace::{Audience, Effects, Listener, Topic, TopicKind};
+use keyspace::{Audience, Context, Listener, Topic, TopicKind};
 use prost::Message;
 use resp::Reply;
 use timestamp::Time;
@@ -59,10 +59,10 @@ impl State {
     }
 
     /// Keeps what the op with this index has published, now that it cannot be rolled back.
-    pub(super) fn keep_published(&mut self, batch: &Batch, index: u32, effects: &mut Effects) {
+    pub(super) fn keep_published(&mut self, batch: &Batch, index: u32, context: &mut Context) {
         let found = batch.ranks.binary_search_by_key(&index, |rank| rank.index);
         let rank = found.map_or(0, |position| batch.ranks[position].rank);
-        self.publications.extend(effects.published.drain(..).map(|it| Publication {
+        self.publications.extend(context.effects.published.drain(..).map(|it| Publication {
             rank,
             is_sharded: it.is_sharded,
             channel: it.channel,
@@ -75,13 +75,13 @@ impl State {
         &mut self,
         session: u64,
         census: &Census,
-        effects: &mut Effects,
+        context: &mut Context,
     ) -> Reply {
         let limits = self.limits();
         if census.topics.len() > limits.census_topics() {
             return Reply::error("ERR a census with too many topics");
         }
-        effects.meter.charge_request(2 * self.prices().lookup() * census.topics.len());
+        context.meter.charge_request(2 * self.prices().lookup() * census.topics.len());
         let audience = &mut self.tables.audience;
         if census.starts_over {
             audience.forget(session);
@@ -94,17 +94,17 @@ impl State {
             counts(&census.topics),
             limits,
         );
-        effects.audience = self.tables.audience.clone();
+        context.carried.audience = self.tables.audience.clone();
         Reply::Integer(1)
     }
 
     /// Stops counting the subscribers of a gateway that has fallen silent.
-    pub(super) fn forget_lapsed_listener(&mut self, effects: &mut Effects) {
+    pub(super) fn forget_lapsed_listener(&mut self, context: &mut Context) {
         if let Some((until, session)) = self.tables.audience.next_lapse()
             && until <= self.tables.stamp
         {
             self.tables.audience.forget(session);
-            effects.audience = self.tables.audience.clone();
+            context.carried.audience = self.tables.audience.clone();
         }
     }
 }

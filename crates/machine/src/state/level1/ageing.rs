@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use keyspace::Effects;
+use keyspace::Context;
 use level::fixed::format::LANES_MAX;
 use prost::Message;
 use timestamp::{Ageing, Calendar, Time};
@@ -563,9 +563,9 @@ impl State {
     }
 
     /// Comes after an envelope's batches. It has an `author` if it has any.
-    pub(in crate::state) fn note_unvouched(&mut self, author: Option<usize>, effects: &Effects) {
+    pub(in crate::state) fn note_unvouched(&mut self, author: Option<usize>, context: &Context) {
         let Some(lane) = author.and_then(|it| self.tables.grants.lanes.get_mut(it)) else { return };
-        let expiries = crate::state::lives::expiries_of(&effects.lives);
+        let expiries = crate::state::lives::expiries_of(&context.effects.lives);
         lane.unvouched.note(self.tables.stamp, &expiries);
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cluster::Database;
-use keyspace::{Command, Effects, Group, Kind};
+use keyspace::{Command, Context, Group, Kind};
 use resp::{Args, Reply};
 use timestamp::Time;
 use wire::{LedgerCommand, Op};
@@ -72,9 +72,9 @@ impl State {
     pub(in crate::state) fn wakes_move_to_due_key(
         &self,
         made: &[Bytes],
-        effects: &Effects,
+        context: &Context,
     ) -> bool {
-        let (waiters, database) = (&self.tables.waiters, effects.database);
+        let (waiters, database) = (&self.tables.waiters, context.database);
         let Some(age) = self.due_through().filter(|_| waiters.has_moves()) else { return false };
         let length = |key: &Bytes| {
             let op = Op::Command([Bytes::from_static(b"llen"), key.clone()].into_iter().collect());
@@ -95,7 +95,7 @@ impl State {
             while items > 0
                 && let Some(waiter) = line.next()
             {
-                effects.meter.charge_request(self.prices().lookup() * waiter.keys.len());
+                context.meter.charge_request(self.prices().lookup() * waiter.keys.len());
                 items -= usize::from(self.would_take_from(waiter, &key));
                 let Some(destination) = &waiter.destination else { continue };
                 if self.is_due(database, Database::of_qualified(destination).1, age) {
