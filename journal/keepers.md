@@ -38,6 +38,28 @@ connection has brought it keys of a home that has been away (`gateway/src/old_li
 
 A client that repeats the command without reloading can still skip a shard. So can one that has sent no such key, if the node that gave its list has since restarted or given its host a newer one.
 
+### Why the rest stays open
+
+[No rule is exact](bugs/15-short-scans-and-early-nil.md) while a list can lack a master: a client with a short list and one with a whole list send the same bytes
+until the second asks the last master. We looked again for a way round that, and took none.
+
+| Rule | Why not |
+|---|---|
+| Any node's `FLUSHALL` empties every shard, or the three that it keeps | The fan-out would be whole. But `da9cfe78` and Redis both say that it empties one master, so a program that flushes one would lose the others' jobs. A client that asks 60 masters in turn would also erase others' writes 60 times over. |
+| The repeat of a refused `FLUSHALL` covers the missing shard | It deletes on a guess: the sign may be another process's on the same host. |
+| Refuse a connection until it reloads at this node | Every client that worked through an outage has brought keys to a stand-in, and redis-py reloads at one node only. Healthy clients would fail for good. |
+| Name stand-ins by their plain address | `FLUSHALL` and `SCAN` would be whole, but `DBSIZE` would count every key again. |
+| An ioredis connection scans each shard whose keepers have all restarted in its life | ioredis connects lazily, so the connection may be new. Without that condition it scans all 60 shards at every master. |
+
+Redis 7.0.15, with three masters, 300 keys and a stock ioredis 6.2, gave no error in either case:
+
+| | `DBSIZE` | `SCAN` | Left by `FLUSHALL` |
+|---|---|---|---|
+| One master has restarted | 198 | 198 | not tried |
+| A fourth has been added, with 2,000 slots | 262 | 262 | 38 |
+
+A list from an outage is our own case. Redis goes on listing a dead master, whose slots are then out of reach. We prefer to serve them.
+
 ## Limits
 
 - ioredis drops each master that restarts, so without a periodic refresh it can lose all keepers of a shard: after three of four nodes had restarted, it found 75 of 300 keys. A connection's `SCAN` therefore also covers the shards
