@@ -1,0 +1,85 @@
+//! What goes with a request through its commands, parted by who writes it and how long it lasts.
+
+use bytes::Bytes;
+use cluster::Database;
+
+use crate::audience::{Audience, Published};
+use crate::history::Recorder;
+use crate::meter::Meter;
+use crate::removals::Removals;
+use crate::taken::Taken;
+use crate::undo::UndoLog;
+use crate::versions::Versions;
+use crate::{CountingDebt, Life};
+
+/// The terms on which a request runs. The caller sets them for each request.
+#[derive(Default)]
+pub struct Context {
+    pub meter: Meter,
+    pub database: Database,
+    pub turn: Turn,
+    /// With an undo log, the meter can stop a request at any point, and the caller must then roll
+    /// it back. Without one, it can stop a request only before its first change.
+    pub undo: Option<UndoLog>,
+    /// Present while a script or transaction runs. Its pops go here, since it may not return them.
+    pub removals: Option<Box<Removals>>,
+    pub effects: Effects,
+    pub carried: Carried,
+}
+
+/// How a blocking command stands to those that wait with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Turn {
+    /// It has just arrived, and may take what there is.
+    #[default]
+    Arrived,
+    /// It must wait even if there is an item, since that is owed to another.
+    Queued,
+    /// It has waited. As in Redis, a pop then passes over a key that has become something other
+    /// than what it waits for.
+    Woken,
+}
+
+/// What commands have done beyond replying. They only add to these lists, and the caller drains them.
+///
+/// The keys are the command's own arguments, so copy any that are to be kept for long.
+#[derive(Default)]
+pub struct Effects {
+    /// Items that a pop, rather than a move, handed to the client.
+    pub taken: Taken,
+    /// Keys that became something that a command can wait for.
+    pub ready: Vec<Bytes>,
+    /// The keys that a blocking command found empty.
+    pub blocked_on: Vec<Bytes>,
+    /// The messages to deliver, unless the request is rolled back.
+    pub published: Vec<Published>,
+    /// The hashes of the keys of streams that have new entries. Only this replica's readers care.
+    pub grown_streams: Vec<u64>,
+    /// The lives that commands have given a length, or passed on to another key. Those given as dates are left out.
+    pub lives: Vec<Life>,
+}
+
+/// The parts of the shard that the caller lends to every request in turn.
+#[derive(Default)]
+pub struct Carried {
+    /// Every item that leaves a list, set or sorted set.
+    pub history: Recorder,
+    /// Where to keep what is overwritten. Only this replica's readers care.
+    pub versions: Option<Box<Versions>>,
+    /// Who is subscribed. The caller keeps this up to date, and commands only read it.
+    pub audience: Audience,
+    pub counting_debt: CountingDebt,
+    /// The position of the string that was last edited in place, which is known not to be shared.
+    /// The caller must clear this whenever a snapshot may have been taken.
+    pub unshared_string: Option<u64>,
+}
+
+impl Context {
+    /// Whether nothing is left of the last request.
+    pub fn is_drained(&self) -> bool {
+        let Effects { taken, ready, blocked_on, published, .. } = &self.effects;
+        let has_keys = !ready.is_empty() || !blocked_on.is_empty();
+        let is_open = self.undo.is_some() || self.removals.is_some();
+        !has_keys && !is_open && published.is_empty() && taken.iter().len() == 0
+    }
+}
