@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use wire::Time;
 
-use crate::delivery::suspensions::{Leap, Leaps, ORDER_LEAP_BEYOND, Reading, total};
+use crate::delivery::suspensions::{Leap, Leaps, total};
+use crate::shards::{ORDER_LEAP_BEYOND, Reading};
 
 /// Gains are left to add up to this, so that steering makes no list of them.
 const GAIN_MIN: Duration = Duration::from_millis(20);

@@ -23,45 +23,18 @@ use wire::{Calendar, Time};
 use crate::config::Rule;
 use crate::delivery::popped::Popped;
 use crate::event::ReplicaId;
+use crate::shards::{BACKLOG, ORDER_LEAP_BEYOND, Reading};
 
 /// A wall clock that gains less than this in one turn may just have been read later.
 const LEAP_BEYOND: i128 = 20_000_000;
 /// A wall clock that moves by more than this in one turn has been set.
 const SET_BEYOND: i128 = 300_000_000;
-/// Input that is read this soon after a leap may have waited in its socket all through it.
-pub const BACKLOG: Duration = Duration::from_millis(250);
-/// A replica's time may gain this much without a suspension, as its head start grows.
-pub const ORDER_LEAP_BEYOND: Duration = Duration::from_millis(600);
-/// A monotonic clock drifts from order time by less than one part in this many.
-const DRIFT_ONE_IN: u32 = 2500;
 /// A confirmation can be taken back until a reply that came this much later is confirmed.
 const RETRACTABLE_FOR: Duration = Duration::from_secs(1);
 /// A skip was a jump if a replica tells the time this long after it, and order time has not gained.
 const PAUSE_SHOWS_WITHIN: Duration = Duration::from_secs(1);
 /// Beyond this, the oldest leaps are merged.
 const LEAPS_MAX: usize = 256;
-
-/// What another clock showed at an instant of the monotonic one.
-#[derive(Clone, Copy)]
-pub struct Reading {
-    pub at: Duration,
-    pub time: Time,
-}
-
-impl Reading {
-    pub fn run_to(self, now: Duration) -> Time {
-        self.time + now.saturating_sub(self.at)
-    }
-
-    pub fn least(self, now: Duration) -> Time {
-        self.run_to(now) - self.drift(now)
-    }
-
-    /// How far the two clocks may have drifted apart since.
-    pub fn drift(self, now: Duration) -> Duration {
-        now.saturating_sub(self.at) / DRIFT_ONE_IN
-    }
-}
 
 /// Between two readings of the monotonic clock, another clock gained `length` on it.
 #[derive(Clone, Copy)]

@@ -10,9 +10,35 @@ use std::time::Duration;
 
 use wire::Time;
 
-use crate::delivery::suspensions::{BACKLOG, ORDER_LEAP_BEYOND, Reading};
-
+/// Input that is read this soon after a leap may have waited in its socket all through it.
+pub const BACKLOG: Duration = Duration::from_millis(250);
+/// A replica's time may gain this much without a suspension, as its head start grows.
+pub const ORDER_LEAP_BEYOND: Duration = Duration::from_millis(600);
+/// A monotonic clock drifts from order time by less than one part in this many.
+const DRIFT_ONE_IN: u32 = 2500;
 const READINGS_MAX: usize = 1024;
+
+/// What another clock showed at an instant of the monotonic one.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub at: Duration,
+    pub time: Time,
+}
+
+impl Reading {
+    pub fn run_to(self, now: Duration) -> Time {
+        self.time + now.saturating_sub(self.at)
+    }
+
+    pub fn least(self, now: Duration) -> Time {
+        self.run_to(now) - self.drift(now)
+    }
+
+    /// How far the two clocks may have drifted apart since.
+    pub fn drift(self, now: Duration) -> Duration {
+        now.saturating_sub(self.at) / DRIFT_ONE_IN
+    }
+}
 
 #[derive(Default)]
 pub struct Ages {
