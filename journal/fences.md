@@ -38,6 +38,19 @@ rollout that waits for health would wait for ever.
 - It gave every client a tab behind `TRYAGAIN`, which costs redis-py its `TryAgainError`. Only go-redis gets one, and only in a
   pipeline's first reply. That also replaces the `UNKNOWN` which [disguised a refusal](pipeline-retries.md).
 
+## When has input arrived?
+
+Seed 39800454 had a hole. Behind a blocking pop the node had left 1.4 MB in the socket, and the fence ended in the middle of that.
+Two flags said that a socket had more: one that any read cleared, and one that the end of each line of sockets set. The error made the connection
+a writer, so it changed lines between two reads, and had neither flag for one turn.
+
+Now there is one flag. The look at the socket just before an error sets it, and only a read that empties the socket clears it. With that alone, the seed
+replays as before up to the hole, and is clean. The second flag and its rule are gone.
+
+Our first guess was wrong for the seed, since simulated sockets are boundless, but it is a hole on real ones. What a full socket cannot take waits in the
+client, and the socket looks empty for a moment when it is read again. So a node now reads on while an error waits, up to the 32 MiB that a connection may have queued, and the 250 ms count from when it
+was last behind with the socket. An error may pass its deadline by 50 ms for that. To prolong the refusals instead would cut the client's next pipeline in two. This part is tested by a script, and not on real sockets.
+
 ## Load
 
 A write that found its shard's window full was refused after 750 ms, unless replies ahead of it flowed. Now each commit of that shard

@@ -198,6 +198,9 @@ impl Client {
                 || if profile.may_repeat_writes() { patience.reply } else { Duration::MAX };
             self.pipeline.extend_wait_for_turn(silence_max, &shared.shards);
         }
+        if self.input.is_socket_paused() {
+            self.pipeline.note_behind(now);
+        }
         self.pipeline.expire(now, &mut shared.shards);
         self.write_replies(now, shared);
         loop {
@@ -226,10 +229,10 @@ impl Client {
         if self.output.deliveries() > deliveries {
             shared.events.push_back(Event::AwaitDelivery(id));
         }
-        if self.input.end_turn(now) {
+        self.review_fences();
+        if self.input.end_turn(now, self.pipeline.awaited_input()) {
             shared.events.push_back(Event::Resume(id));
         }
-        self.review_fences();
         let mut timeout =
             self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
         timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
@@ -262,7 +265,11 @@ impl Client {
             if self.has_answered_all() && self.input.is_empty() && self.output.is_empty() {
                 self.unread.note_request(self.input.received(), self.output.written());
             }
-            self.unread.note_input(self.input.receive(now, bytes), shards);
+            let since = self.input.receive(now, bytes);
+            if since < now {
+                self.pipeline.note_behind(now);
+            }
+            self.unread.note_input(since, shards);
         }
     }
 

@@ -4,6 +4,9 @@
 //! fails, so does every later write to its slot that reaches the node before that error leaves. The error waits
 //! for [`ERROR_WAITS`], so a pipeline that arrives within that time has no hole.
 //!
+//! The node itself can be why a pipeline has not arrived: once a socket is full, the rest waits in the client. So while an
+//! error waits, the socket is read on, and the wait counts from when the node was last behind with it.
+//!
 //! A refusal raises no fence of its own, so a connection is served again once the error has left, however busy it is.
 //! A strict connection says where its pipelines end, and until then all its writes are refused.
 
@@ -14,7 +17,9 @@ use super::failure::Failure;
 use super::plan::Change;
 
 /// The least time from a write's arrival to its error. It is more than TCP needs to send a lost segment again.
-pub const ERROR_WAITS: Duration = Duration::from_millis(250);
+const ERROR_WAITS: Duration = Duration::from_millis(250);
+/// Where the node has held the rest of a pipeline up, an error may wait this much past its deadline.
+const OVERTIME: Duration = Duration::from_millis(50);
 
 /// How far a connection's two byte streams have got, in bytes since it opened.
 #[derive(Clone, Copy)]
@@ -59,6 +64,10 @@ pub struct Fences {
     ended: VecDeque<(u64, Fence)>,
     /// The first failed write of a strict pipeline.
     strict_from: Option<u64>,
+    /// Since when some error has been in the pipeline.
+    queued_since: Duration,
+    /// When the node was last behind with the socket.
+    behind_at: Option<Duration>,
 }
 
 impl Fences {
@@ -73,9 +82,25 @@ impl Fences {
         self.ends.len() > self.ended.len()
     }
 
-    /// Whether this write's error must wait for the rest of its pipeline.
-    pub fn awaits_tail_of(&self, number: u64) -> bool {
-        self.queued.contains_key(&number) && self.strict_from.is_none()
+    /// Whether some error waits for the rest of its pipeline.
+    #[inline]
+    pub fn await_input(&self) -> bool {
+        !self.queued.is_empty() && self.strict_from.is_none()
+    }
+
+    #[inline]
+    pub fn note_behind(&mut self, now: Duration) {
+        self.behind_at = Some(now);
+    }
+
+    /// When the error of this write may leave, if it must wait for the rest of its pipeline.
+    pub fn error_due(&self, number: u64, began: Duration, deadline: Duration) -> Option<Duration> {
+        if !self.await_input() || !self.queued.contains_key(&number) {
+            return None;
+        }
+        let overtime = deadline.max(self.queued_since).saturating_add(OVERTIME);
+        let caught_up = self.behind_at.map(|at| overtime.min(at + ERROR_WAITS));
+        Some(deadline.min(began + ERROR_WAITS).max(caught_up.unwrap_or_default()))
     }
 
     /// Why this write must be refused, if it must.
@@ -95,6 +120,7 @@ impl Fences {
     /// A write has failed, or has been refused behind one that did.
     pub fn note_failure(
         &mut self,
+        now: Duration,
         number: u64,
         change: &Change,
         failure: Failure,
@@ -109,6 +135,9 @@ impl Fences {
         let is_refusal = is_fenced && self.stops(number, change) == Some(failure);
         if is_refusal || failure == Failure::BehindStrictWrite {
             return;
+        }
+        if self.queued.is_empty() {
+            self.queued_since = now;
         }
         let fence = Fence { stops, slot: change.slot, cause: number };
         if let Some(former) = self.queued.insert(number, fence) {

@@ -1,6 +1,7 @@
 //! What follows a failed write.
 
 use waybill_gateway::{ClientId, Entrance};
+use wire::{OpId, Outcome, Outcomes, Response};
 
 use super::rig::{FIRST, NEAR, Rig, SECOND};
 
@@ -33,9 +34,12 @@ fn a_write_is_refused_if_and_only_if_it_comes_before_the_error_leaves() {
 #[test]
 fn input_that_waits_in_the_socket_has_come_before_the_error() {
     let (mut rig, client) = failed_write();
-    rig.gateway.handle_unpolled_input(client);
+    rig.gateway.handle_socket_filled(client);
     assert_eq!(rig.wait(client, 300), ["-OOM"]);
     rig.increment(client, FIRST);
+    assert_eq!(rig.wait(client, 1), ["-OOM"]);
+    rig.increment(client, FIRST);
+    rig.gateway.handle_socket_emptied(client);
     assert_eq!(rig.wait(client, 1), ["-OOM"]);
     rig.increment(client, FIRST);
     rig.wait(client, 1);
@@ -75,6 +79,29 @@ fn a_write_is_refused_if_only_its_beginning_came_before_the_error() {
     assert_eq!(rig.wait(client, 3000), ["-OOM"]);
     rig.send(client, &format!(" {FIRST}\r\n"));
     assert_eq!(rig.wait(client, 1), ["-OOM"]);
+}
+
+/// A socket that was full looks empty for a moment, while the rest of the pipeline comes from the client's buffer.
+#[test]
+fn a_pipeline_that_the_node_has_left_in_its_client_gets_its_time_to_arrive() {
+    // The write fails long after it came, before its deadline or at it.
+    for (fails_at, rest_takes) in [(1000, 200), (1400, 40)] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, &format!("INCR {FIRST}\r\nBLPOP {FIRST} 0\r\n"));
+        rig.wait(client, 1);
+        rig.send(client, &format!("INCR {FIRST}\r\n").repeat(10_000));
+        assert!(rig.wait(client, fails_at - 1).is_empty() && !rig.gateway.wants_input(client));
+        if fails_at < 1400 {
+            let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Superseded.code(0); 2]);
+            let outcomes = Outcomes { number: 1, first, codes, ..Outcomes::default() };
+            rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        }
+        assert!(rig.wait(client, rest_takes).is_empty() && rig.gateway.wants_input(client));
+        rig.increment(client, FIRST);
+        let replies = rig.wait(client, 90);
+        assert_eq!((replies.len(), &replies[10_002][..]), (10_003, "-TRYAGAIN"));
+    }
 }
 
 #[test]

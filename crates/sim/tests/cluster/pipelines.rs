@@ -226,12 +226,27 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
     run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
-        // After so long a stall, either rule keeps the pipeline whole.
-        use gateway::Rule::{ErrorsLookForInput, UnreadInputIsNoPause};
-        run(|| switch::take_out([ErrorsLookForInput])).unwrap();
-        let broken =
-            run(|| switch::take_out([ErrorsLookForInput, UnreadInputIsNoPause])).unwrap_err();
+        let broken = run(|| switch::take_out([gateway::Rule::ErrorsLookForInput])).unwrap_err();
         assert_eq!(broken.promise, "no holes");
+    }
+}
+
+/// Seed 39800454. The rest takes several reads, and between two of them the connection goes from the line of
+/// readers to that of writers. The gateway then took its socket for empty.
+#[test]
+fn a_pipeline_has_not_ended_until_its_socket_has_been_emptied() {
+    for pause in [1100, 1500] {
+        let mut script = Script::new(Plan::new(1, 3));
+        let (client, tag) = (script.client(0), script.tag(0));
+        script.cut_off(0);
+        script.wait(600);
+        let commands = ["APPEND {}a 1,", "BLPOP {}q 0.1", "RPUSH {}q i2*300000*", "APPEND {}a 3,"];
+        let calls = script.send(client, commands.map(|it| write(it.replace("{}", &tag))).into());
+        script.wait(10);
+        script.heal();
+        script.pause(0, 0, millis(pause));
+        script.finish(calls);
+        script.end();
     }
 }
 

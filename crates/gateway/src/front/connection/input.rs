@@ -34,11 +34,11 @@ pub struct Input {
     deferred: Option<(Args, Duration)>,
     /// Parsing has stopped for another reason than a lack of input.
     is_stalled: bool,
+    /// How much may wait while it is stalled.
+    backlog_max: usize,
     holdup: Holdup,
-    /// The socket has more, which the node has not had time to read.
-    is_passed_over: bool,
-    /// The socket has been found to have input, and has not been read since.
-    is_unpolled: bool,
+    /// The socket has been found to have input, and no read has emptied it since.
+    is_socket_filled: bool,
     /// Where in the input the command that was parsed last begins.
     last_start: u64,
     /// [`Input::wants_more`] has been false, so the socket may have been left unread.
@@ -58,9 +58,9 @@ impl Input {
             arrivals: Arrivals::default(),
             deferred: None,
             is_stalled: false,
+            backlog_max: BACKLOG_BYTES,
             holdup: Holdup::Never,
-            is_passed_over: false,
-            is_unpolled: false,
+            is_socket_filled: false,
             last_start: 0,
             is_socket_paused: false,
             last_heard: now,
@@ -82,7 +82,7 @@ impl Input {
 
     /// All the bytes that have reached the machine, unless some are still in the socket.
     pub fn arrived(&self) -> Option<u64> {
-        (!self.is_passed_over && !self.is_unpolled).then_some(self.received)
+        (!self.is_socket_filled).then_some(self.received)
     }
 
     /// Where in the input the next command begins.
@@ -90,13 +90,8 @@ impl Input {
         if self.has_deferred() { self.last_start } else { self.received - self.len() as u64 }
     }
 
-    /// The socket has input that no poll has reported.
-    pub fn note_unpolled(&mut self) {
-        self.is_unpolled = true;
-    }
-
-    pub fn set_passed_over(&mut self, is_passed_over: bool) {
-        self.is_passed_over = is_passed_over;
+    pub fn set_socket_filled(&mut self, is_filled: bool) {
+        self.is_socket_filled = is_filled;
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -108,7 +103,11 @@ impl Input {
     }
 
     pub fn wants_more(&self) -> bool {
-        !self.is_stalled || self.buffer.len() < BACKLOG_BYTES
+        !self.is_stalled || self.buffer.len() < self.backlog_max
+    }
+
+    pub fn is_socket_paused(&self) -> bool {
+        self.is_socket_paused
     }
 
     pub fn last_heard(&self) -> Duration {
@@ -134,7 +133,6 @@ impl Input {
         self.peak_bytes = self.peak_bytes.max(self.buffer.len());
         self.is_socket_paused |= !self.wants_more();
         self.last_heard = now;
-        self.is_unpolled = false;
         self.arrivals.receive(now, bytes.len())
     }
 
@@ -184,7 +182,9 @@ impl Input {
     }
 
     /// Call this after parsing. If a socket that was left unread must be read again, returns true.
-    pub fn end_turn(&mut self, now: Duration) -> bool {
+    /// It is read at least until `awaited_bytes` are unparsed.
+    pub fn end_turn(&mut self, now: Duration, awaited_bytes: usize) -> bool {
+        self.backlog_max = BACKLOG_BYTES.max(awaited_bytes);
         if self.peak_bytes > LARGE_BUFFER_BYTES && self.buffer.len() < self.peak_bytes / 4 {
             self.renew_buffer();
         }
@@ -221,7 +221,7 @@ mod tests {
         input.receive(Duration::ZERO, request.as_bytes());
         let mut args = input.next(Limits::default()).unwrap().0.unwrap();
         assert!(input.next(Limits::default()).is_none());
-        input.end_turn(Duration::ZERO);
+        input.end_turn(Duration::ZERO, 0);
 
         let message = args.pop().unwrap();
         drop(args);
