@@ -72,7 +72,7 @@ impl Driver {
         );
         assert!(!black_box(reply).is_error());
         self.context.effects.taken.clear();
-        self.context.effects.ready.clear();
+        self.context.effects.changed.clear();
         self.context.meter = Meter::default();
     }
 }

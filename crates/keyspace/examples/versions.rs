@@ -34,7 +34,7 @@ fn cost(command: &str, keys: u64, are_read: bool) -> u64 {
         versions.begin(time);
         for args in writes {
             context.meter = Default::default();
-            context.effects.ready.clear();
+            context.effects.changed.clear();
             let command = lookup(&args[0]).expect("it is a command");
             assert!(!keyspace.execute(command, args, time, &mut context).is_error());
         }

@@ -1,9 +1,9 @@
 //! What goes with a request through its commands, parted by who writes it and how long it lasts.
 
-use bytes::Bytes;
 use cluster::Database;
 
 use crate::audience::{Audience, Published};
+use crate::changes::Changes;
 use crate::history::Recorder;
 use crate::meter::Meter;
 use crate::removals::Removals;
@@ -41,20 +41,13 @@ pub enum Turn {
 }
 
 /// What commands have done beyond replying. They only add to these lists, and the caller drains them.
-///
-/// The keys are the command's own arguments, so copy any that are to be kept for long.
 #[derive(Default)]
 pub struct Effects {
     /// Items that a pop, rather than a move, handed to the client.
     pub taken: Taken,
-    /// Keys that became something that a command can wait for.
-    pub ready: Vec<Bytes>,
-    /// The keys that a blocking command found empty.
-    pub blocked_on: Vec<Bytes>,
+    pub changed: Changes,
     /// The messages to deliver, unless the request is rolled back.
     pub published: Vec<Published>,
-    /// The hashes of the keys of streams that have new entries. Only this replica's readers care.
-    pub grown_streams: Vec<u64>,
     /// The lives that commands have given a length, or passed on to another key. Those given as dates are left out.
     pub lives: Vec<Life>,
 }
@@ -77,9 +70,8 @@ pub struct Carried {
 impl Context {
     /// Whether nothing is left of the last request.
     pub fn is_drained(&self) -> bool {
-        let Effects { taken, ready, blocked_on, published, .. } = &self.effects;
-        let has_keys = !ready.is_empty() || !blocked_on.is_empty();
+        let Effects { taken, changed, published, .. } = &self.effects;
         let is_open = self.undo.is_some() || self.removals.is_some();
-        !has_keys && !is_open && published.is_empty() && taken.iter().len() == 0
+        changed.is_empty() && !is_open && published.is_empty() && taken.iter().len() == 0
     }
 }

@@ -20,6 +20,7 @@
 mod access;
 mod audience;
 mod by_prefix;
+mod changes;
 mod chunks;
 mod collections;
 mod command;
@@ -33,6 +34,7 @@ mod keyspace;
 mod life;
 mod listing;
 mod meter;
+mod needs;
 mod patch;
 mod reaper;
 mod removals;
@@ -46,7 +48,9 @@ mod versions;
 pub use access::Reading;
 pub use audience::{Audience, Listener, Published, Topic, TopicKind};
 pub use by_prefix::{ByPrefix, Visit, prefix_of};
+pub use changes::{ChangedKey, Changes, How};
 pub use chunks::{ChunkError, SlotBuilder};
+pub use collections::position_of;
 pub use command::{
     Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, commands, fits_arity, lookup,
     lookup_at,
@@ -60,6 +64,7 @@ pub use level::{LaterLevel, Level};
 pub use life::Life;
 pub use listing::{Contents, Elements, Listed};
 pub use meter::{Excess, Meter};
+pub use needs::{Need, Needs, Readiness};
 pub use patch::{Patch, SlotChunks};
 pub use removals::Removals;
 pub use slot::Slot;

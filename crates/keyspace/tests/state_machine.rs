@@ -8,7 +8,8 @@ use bytes::Bytes;
 use cluster::ShardId;
 use generate::Generator;
 use keyspace::{
-    Access, ChunkError, Context, Effects, Keyspace, SlotBuilder, UndoLog, commands, lookup,
+    Access, ChunkError, Context, Effects, How, Keyspace, Kind, SlotBuilder, UndoLog, commands,
+    lookup,
 };
 use rand::RngExt;
 use resp::Reply;
@@ -27,6 +28,7 @@ fn words(line: &str) -> Vec<Bytes> {
 
 fn execute(keyspace: &mut Keyspace, args: &[Bytes], time: u64) -> (Reply, Context) {
     let mut context = Context::default();
+    context.effects.changed = keyspace::Changes::of_every_key();
     (
         keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(time), &mut context),
         context,
@@ -70,13 +72,7 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
         let (_, args) = generator.command();
         let [ours, theirs] = [&mut ran, &mut loaded].map(|keyspace| {
             let (reply, context) = execute(keyspace, &args, time);
-            (
-                reply,
-                context.meter,
-                context.effects.taken,
-                context.effects.ready,
-                context.effects.blocked_on,
-            )
+            (reply, context.meter, context.effects.taken, context.effects.changed)
         });
         assert_eq!(ours, theirs, "{args:?}");
         if step % 37 == 0 {
@@ -195,11 +191,14 @@ fn only_named_keys_change_and_every_change_is_stamped() {
             assert!(named || command.name.starts_with("flush"), "{args:?} changed {key}");
             let [was, is] =
                 [&earlier, &keyspace].map(|it| it.kind_of(key.as_bytes(), Time::from_nanos(time)));
-            if was != is && is.is_some_and(keyspace::Kind::may_be_awaited) {
-                assert!(
-                    context.effects.ready.iter().any(|ready| ready == key),
-                    "{args:?} woke nobody"
-                );
+            let changes = context.effects.changed.as_slice().iter();
+            let mut hows =
+                changes.filter(|it| it.key == key || it.how == How::Flushed).map(|it| it.how);
+            assert!(hows.clone().next().is_some(), "{args:?} did not list {key}");
+            if was != is && matches!(is, Some(Kind::List | Kind::SortedSet)) {
+                assert!(hows.any(How::may_give_item), "{args:?} woke nobody");
+            } else if was == Some(Kind::Stream) || is == Some(Kind::Stream) {
+                assert!(hows.any(How::concerns_stream), "{args:?} woke no consumer");
             }
         }
     }
@@ -376,19 +375,27 @@ fn pops_report_what_they_took_and_moves_do_not() {
         let strings = effects.taken.iter().flat_map(|(key, item, _)| [key, item]);
         strings.map(Bytes::copy_from_slice).collect()
     };
-    assert_eq!(effects("blpop p q 0").blocked_on, words("p q"));
-    assert_eq!(effects("blmpop 0 2 p q left").blocked_on, words("p q"));
-    assert_eq!(effects("blmove q p left left 0").blocked_on, words("q"));
+    let made = |effects: &Effects| -> Vec<_> {
+        let made = effects.changed.as_slice().iter().filter(|it| it.how.may_give_item());
+        made.map(|it| it.key.clone()).collect()
+    };
+    let needed = |line| -> Vec<_> {
+        let args = words(line);
+        lookup(&args[0]).unwrap().needs(&args).into_iter().map(|it| it.0.clone()).collect()
+    };
+    assert_eq!(needed("blpop p q 0"), words("p q"));
+    assert_eq!(needed("blmpop 0 2 p q left"), words("p q"));
+    assert_eq!(needed("blmove q p left left 0"), words("q"));
     let idle = effects("lpop q");
-    assert!(idle.blocked_on.is_empty() && idle.ready.is_empty() && taken(idle).is_empty());
-    assert_eq!(effects("rpush q 1 2 3 4 5 6 7").ready, words("q"));
+    assert!(needed("lpop q").is_empty() && idle.changed.is_empty() && taken(idle).is_empty());
+    assert_eq!(made(&effects("rpush q 1 2 3 4 5 6 7")), words("q"));
     assert_eq!(taken(effects("lpop q")), words("q 1"));
     assert_eq!(taken(effects("rpop q 2")), words("q 7 q 6"));
     assert_eq!(taken(effects("blpop p q 0")), words("q 2"));
     assert_eq!(taken(effects("blmpop 0 2 p q left count 2")), words("q 3 q 4"));
     let moved = effects("brpoplpush q p 0");
-    assert_eq!(moved.ready, words("p"));
-    assert!(moved.blocked_on.is_empty() && taken(moved).is_empty());
+    assert_eq!(made(&moved), words("p"));
+    assert!(taken(moved).is_empty());
 }
 
 #[test]

@@ -58,7 +58,6 @@ pub fn push(db: &mut Writer, key: &Bytes, end: End, items: &[Bytes]) -> Outcome 
     let mut list = List::default();
     items.iter().for_each(|item| list.push(end, item));
     db.put(place, Entry::of_list(db.label(place, None), list));
-    db.context.effects.ready.push(key.clone());
     Ok(count(items.len()))
 }
 

@@ -216,7 +216,7 @@ pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
         let rest = set.range(0..gone.start, meter).chain(set.range(gone.end..set.len(), meter));
         let label = db.label(place, entry.label().expiry);
         let rest = Entry::of_sorted_set(label, assemble(rest, meter));
-        db.removing_ranks(place, std::slice::from_ref(&gone), |db| db.put_shared(place, rest));
+        db.removing_ranks(place, std::slice::from_ref(&gone), |db| db.put_remainder(place, rest));
     } else {
         meter.expect(
             Excess::Work,

@@ -160,7 +160,6 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
     let mut set = SortedSet::default();
     let reply = change(&mut set)?;
     db.put(place, Entry::of_sorted_set(db.label(place, None), set));
-    db.context.effects.ready.push(args[1].clone());
     Ok(reply)
 }
 

@@ -16,7 +16,7 @@ use crate::command::Group::{Hash, Key, List, Set, SortedSet, String};
 use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Scope::AllShards;
 use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
-use crate::command::{ReadFn, TimeoutFn, WriteFn};
+use crate::command::{NeedsFn, ReadFn, TimeoutFn, WriteFn};
 use level::Level;
 
 #[rustfmt::skip]
@@ -108,7 +108,8 @@ pub static TABLE: &[Command] = &[
     write(Bitmap, "setbit", 4, bits::setbit).grows()
         .doc("key offset bit", "Sets or clears one bit of a string."),
 
-    write(List, "blmove", 6, pops::blmove).at(TWO).blocks(pops::blmove_timeout)
+    write(List, "blmove", 6, pops::blmove).at(TWO)
+        .blocks(pops::blmove_timeout).needing(pops::item_in_source)
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout",
              "LMOVE, waiting for an item."),
     write(List, "blmpop", -5, |db, args| FROM_LISTS.run_or_block(db, args))
@@ -123,7 +124,8 @@ pub static TABLE: &[Command] = &[
         .at(ALL_BUT_LAST).blocks(pops::last_timeout)
         .doc("key [key ...] timeout",
              "Takes the last item of the first list that has one, waiting if none has."),
-    write(List, "brpoplpush", 4, pops::brpoplpush).at(TWO).blocks(pops::last_timeout)
+    write(List, "brpoplpush", 4, pops::brpoplpush).at(TWO)
+        .blocks(pops::last_timeout).needing(pops::item_in_source)
         .doc("source destination timeout", "RPOPLPUSH, waiting for an item."),
     read(List, "lindex", 3, lists::lindex)
         .doc("key index", "Returns the item at an index."),
@@ -448,6 +450,7 @@ const fn row(
         summary: "",
         handler,
         timeout: None,
+        needs: None,
     }
 }
 
@@ -473,8 +476,13 @@ impl Command {
         Command { key_spec: KeySpec::None, scope, ..self }
     }
 
+    /// A pop that waits for an item in any of its keys.
     const fn blocks(self, timeout: TimeoutFn) -> Self {
-        self.pops().waits(timeout)
+        self.pops().waits(timeout).needing(pops::item_in_any)
+    }
+
+    const fn needing(self, needs: NeedsFn) -> Self {
+        Command { needs: Some(needs), ..self }
     }
 
     const fn waits(self, timeout: TimeoutFn) -> Self {

@@ -1,7 +1,7 @@
 //! The types of value, without their contents.
 
 /// Checkpoints hold the numbers, as the kinds that waiters wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     List = 0,
     String = 1,
@@ -22,10 +22,5 @@ impl Kind {
             Kind::SortedSet => "zset",
             Kind::Stream => "stream",
         }
-    }
-
-    /// Whether a blocking command can wait for a key to become this.
-    pub fn may_be_awaited(self) -> bool {
-        matches!(self, Kind::List | Kind::SortedSet)
     }
 }

@@ -19,7 +19,7 @@ use super::waiters::Waiter;
 pub struct KeptLine {
     #[prost(bytes = "bytes", tag = "1")]
     key: Bytes,
-    /// See [`Waiter::awaits`].
+    /// The number of the [`keyspace::Kind`] that its pops wait for.
     #[prost(uint32, tag = "2")]
     awaits: u32,
     /// The [`Waiter::since`] of each pop, the latest first.
@@ -43,8 +43,9 @@ impl KeptPlaces {
 
     /// Keeps the places of these pops in the slots that are being given, with any that are kept there already.
     pub fn keep<'a>(&mut self, waiters: impl Iterator<Item = &'a Waiter>, slots: &SlotSet) {
-        for &Waiter { ref keys, awaits, since, .. } in waiters {
-            for key in keys.iter().filter(|key| slots.contains(slot_of_qualified(key))) {
+        for &Waiter { ref wait, since, .. } in waiters.filter(|it| it.wait.is_pop()) {
+            for (key, kind) in wait.items().filter(|it| slots.contains(slot_of_qualified(it.0))) {
+                let awaits = kind as u32;
                 let empty = || KeptLine { key: key.clone(), awaits, ..KeptLine::default() }.into();
                 let line = self.lines.entry((key.clone(), awaits)).or_insert_with(empty);
                 Arc::make_mut(line).places.push(since);

@@ -1,71 +1,200 @@
-//! Blocked pops, waiting their turn. They are replicated so that a push finds the longest-waiting
+//! Blocked writes, waiting their turn. They are replicated so that a push finds the longest-waiting
 //! worker of any region within its own commit.
 //!
 //! A waiter takes effect only under a *lease*. That is its batch's deadline at first, and is
 //! renewed only by a gateway that knows of it and still wants it. So the gateway can always name a
 //! time after which a pop that it has given up does nothing, whatever has become of the cancel.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cluster::Database;
 use imbl::{OrdMap, OrdSet};
-use keyspace::Kind;
+use keyspace::{Command, Kind, Need, Needs};
 use level::fixed::size;
 use prost::Message;
+use smallvec::SmallVec;
 use timestamp::Time;
-use wire::OpId;
+use wire::{Malformed, Op, OpId};
 
-#[derive(Clone, Message)]
+use super::deadlines::{Deadline, Deadlines};
+use super::qualified;
+
+#[derive(Clone)]
 pub struct Waiter {
     /// Breaks ties between waiters with the same `since`.
-    #[prost(uint64, tag = "1")]
     pub ticket: u64,
-    #[prost(fixed64, tag = "2")]
     pub session: u64,
-    #[prost(message, required, tag = "3")]
     pub id: OpId,
-    /// The encoded op. It is run again when one of `keys` has an item.
-    #[prost(bytes = "bytes", tag = "4")]
+    /// The encoded op. It is run again when one of its needs is met.
     pub op: Bytes,
-    #[prost(bytes = "bytes", repeated, tag = "5")]
-    pub keys: Vec<Bytes>,
+    pub wait: Wait,
     /// Its `WB.ONCE` id, or empty.
-    #[prost(bytes = "bytes", tag = "6")]
     pub once: Bytes,
-    /// The list to which it will push, if it is a move.
-    #[prost(bytes = "bytes", optional, tag = "7")]
-    pub destination: Option<Bytes>,
     /// When it first parked. It may have been dismissed since, while its gateway was out of touch.
-    #[prost(message, required, tag = "8")]
     pub since: Time,
     /// The deadline of the copy that parked it. Only a renewal lets it take effect later.
-    #[prost(message, required, tag = "9")]
     pub deadline: Time,
     /// The number of the outcomes that say that it is parked.
-    #[prost(uint64, tag = "10")]
     pub parked_in: u64,
-    /// The number of the [`Kind`] that it waits for one of its keys to become.
-    #[prost(uint32, tag = "11")]
-    pub awaits: u32,
-    /// It gets nil as soon as its keys have no item. Its lease ends at `deadline`, whatever is renewed.
-    #[prost(bool, tag = "12")]
+    /// It gets nil as soon as none of its needs is met. Its lease ends at `deadline`, whatever is renewed.
     pub has_timed_out: bool,
 }
 
-impl Waiter {
-    /// Whether a key that holds this would end the wait.
-    pub fn is_served_by(&self, kind: Option<Kind>) -> bool {
-        kind.is_some_and(|kind| kind as u32 == self.awaits)
+/// What a command waits for. It follows from the arguments alone. The keys are qualified.
+#[derive(Clone)]
+pub struct Wait {
+    pub needs: SmallVec<[(Bytes, Need); 1]>,
+    /// The keys that it may change when another key wakes it, such as a move's destination.
+    pub destinations: Vec<Bytes>,
+}
+
+impl Wait {
+    /// `None` if the command does not wait. See [`Command::needs`].
+    pub fn of(database: Database, command: &Command, args: &[Bytes]) -> Option<Wait> {
+        let needs: Needs = Some(command.needs(args)).filter(|it| !it.is_empty())?;
+        // A key that it needs an item of is empty until a write names it.
+        let (keys, empty) = (command.keys(args), needs.iter().filter_map(|it| it.1.item()).count());
+        let destinations = if keys.len() > 1 { &keys[empty..] } else { &[] };
+        Some(Wait {
+            destinations: destinations.iter().map(|key| qualified(database, key)).collect(),
+            needs: needs.into_iter().map(|(key, need)| (qualified(database, key), need)).collect(),
+        })
     }
 
-    fn place_in_line(&self, key: &Bytes) -> PlaceInLine {
-        (key.clone(), self.awaits, self.since, self.ticket)
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.needs.iter().map(|it| &it.0)
+    }
+
+    /// The keys that it needs an item of, each with its kind.
+    pub fn items(&self) -> impl Iterator<Item = (&Bytes, Kind)> {
+        self.needs.iter().filter_map(|(key, need)| Some((key, need.item()?)))
+    }
+
+    /// Its other keys, once for each need.
+    fn streams(&self) -> impl Iterator<Item = &Bytes> {
+        self.needs.iter().filter(|it| it.1.item().is_none()).map(|it| &it.0)
+    }
+
+    /// Whether it needs nothing but items.
+    pub fn is_pop(&self) -> bool {
+        self.streams().next().is_none()
+    }
+
+    /// The memory that its waiter takes, roughly.
+    pub fn bytes(&self, op_bytes: usize) -> usize {
+        size::WAITER + size::WAITER_KEY * self.needs.len() + 2 * op_bytes
     }
 }
 
-/// A key has a line for each kind of value that is awaited, so that a pop from a list never stands
-/// in the way of one from a sorted set.
-type PlaceInLine = (Bytes, u32, Time, u64);
+/// A [`Waiter`] in a checkpoint. Its wait is worked out from its op, and only release 0.1 reads tags 5, 7 and 11.
+#[derive(Message)]
+pub struct SavedWaiter {
+    #[prost(uint64, tag = "1")]
+    ticket: u64,
+    #[prost(fixed64, tag = "2")]
+    pub session: u64,
+    #[prost(message, required, tag = "3")]
+    id: OpId,
+    #[prost(bytes = "bytes", tag = "4")]
+    op: Bytes,
+    #[prost(bytes = "bytes", repeated, tag = "5")]
+    keys: Vec<Bytes>,
+    #[prost(bytes = "bytes", tag = "6")]
+    once: Bytes,
+    #[prost(bytes = "bytes", optional, tag = "7")]
+    destination: Option<Bytes>,
+    #[prost(message, required, tag = "8")]
+    since: Time,
+    #[prost(message, required, tag = "9")]
+    deadline: Time,
+    #[prost(uint64, tag = "10")]
+    parked_in: u64,
+    #[prost(uint32, tag = "11")]
+    awaits: u32,
+    #[prost(bool, tag = "12")]
+    has_timed_out: bool,
+}
+
+impl Waiter {
+    pub fn save(&self) -> SavedWaiter {
+        let Waiter { ticket, session, id, since, deadline, parked_in, has_timed_out, .. } = *self;
+        SavedWaiter {
+            ticket,
+            session,
+            id,
+            op: self.op.clone(),
+            keys: self.wait.items().map(|it| it.0.clone()).collect(),
+            once: self.once.clone(),
+            destination: self.wait.destinations.first().cloned(),
+            since,
+            deadline,
+            parked_in,
+            awaits: self.wait.items().next().map_or(0, |it| it.1 as u32),
+            has_timed_out,
+        }
+    }
+
+    pub fn load(saved: SavedWaiter) -> Result<Waiter, Malformed> {
+        let SavedWaiter {
+            ticket,
+            session,
+            id,
+            op,
+            once,
+            since,
+            deadline,
+            parked_in,
+            has_timed_out,
+            ..
+        } = saved;
+        let wait = match Op::decode(op.clone())?.0 {
+            Op::Command(args) | Op::Once(_, args) => keyspace::lookup(&args[0])
+                .filter(|command| command.timeout(&args).is_ok())
+                .and_then(|command| Wait::of(Op::database_of(&op), command, &args)),
+            _ => None,
+        };
+        let wait = wait.ok_or(Malformed::Content("a waiter whose command does not wait"))?;
+        Ok(Waiter {
+            ticket,
+            session,
+            id,
+            op,
+            wait,
+            once,
+            since,
+            deadline,
+            parked_in,
+            has_timed_out,
+        })
+    }
+
+    fn places(&self) -> impl Iterator<Item = PlaceInLine> {
+        let needs = self.wait.needs.iter().cloned();
+        needs.map(|(key, need)| (key, need, self.since, self.ticket))
+    }
+}
+
+/// A key has a line for each [`Need`], so that no waiter stands in the way of one that needs something else.
+type PlaceInLine = (Bytes, Need, Time, u64);
+
+/// How often each key occurs.
+#[derive(Clone, Default)]
+struct KeyCounts(OrdMap<Bytes, usize>);
+
+impl KeyCounts {
+    fn add(&mut self, key: &Bytes) {
+        *self.0.entry(key.clone()).or_default() += 1;
+    }
+
+    /// Returns whether that was the last.
+    fn remove(&mut self, key: &Bytes) -> bool {
+        let count = self.0.get_mut(key).expect("it was added");
+        *count -= 1;
+        *count == 0 && self.0.remove(key).is_some()
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct Waiters {
@@ -74,14 +203,12 @@ pub struct Waiters {
     by_once: OrdMap<Bytes, Arc<Waiter>>,
     timed_out: OrdSet<(u64, OpId)>,
     pub last_ticket: u64,
-    /// How many parked moves will push to each list.
-    destinations: OrdMap<Bytes, usize>,
+    destinations: KeyCounts,
+    /// The keys of which something other than an item is needed.
+    streams: KeyCounts,
+    /// When time alone may make a waiter for one of those ready.
+    pub alarms: Deadlines,
     bytes: usize,
-}
-
-/// The memory that a waiter with this many keys takes, roughly.
-pub fn bytes(keys: usize, op_bytes: usize) -> usize {
-    size::WAITER + size::WAITER_KEY * keys + 2 * op_bytes
 }
 
 impl Waiters {
@@ -93,16 +220,15 @@ impl Waiters {
 
     pub fn restore(&mut self, waiter: Waiter) {
         let waiter = Arc::new(waiter);
-        for key in &waiter.keys {
-            self.lines.insert(waiter.place_in_line(key), waiter.clone());
+        for place in waiter.places() {
+            self.lines.insert(place, waiter.clone());
         }
         if !waiter.once.is_empty() {
             self.by_once.insert(waiter.once.clone(), waiter.clone());
         }
-        self.bytes += bytes(waiter.keys.len(), waiter.op.len());
-        if let Some(key) = &waiter.destination {
-            *self.destinations.entry(key.clone()).or_default() += 1;
-        }
+        self.bytes += waiter.wait.bytes(waiter.op.len());
+        waiter.wait.destinations.iter().for_each(|key| self.destinations.add(key));
+        waiter.wait.streams().for_each(|key| self.streams.add(key));
         if waiter.has_timed_out {
             self.timed_out.insert((waiter.session, waiter.id));
         }
@@ -111,44 +237,65 @@ impl Waiters {
 
     pub fn remove(&mut self, session: u64, id: OpId) {
         let waiter = self.by_op.remove(&(session, id)).expect("the caller found it");
-        for key in &waiter.keys {
-            self.lines.remove(&waiter.place_in_line(key));
+        for place in waiter.places() {
+            self.lines.remove(&place);
         }
-        self.by_once.remove(&waiter.once);
-        self.timed_out.remove(&(session, id));
-        if let Some(key) = &waiter.destination
-            && let Some(count @ 2..) = self.destinations.remove(key)
-        {
-            self.destinations.insert(key.clone(), count - 1);
+        if !waiter.once.is_empty() {
+            self.by_once.remove(&waiter.once);
         }
-        self.bytes -= bytes(waiter.keys.len(), waiter.op.len());
+        if waiter.has_timed_out {
+            self.timed_out.remove(&(session, id));
+        }
+        for key in &waiter.wait.destinations {
+            self.destinations.remove(key);
+        }
+        for key in waiter.wait.streams() {
+            if self.streams.remove(key) {
+                self.alarms.set(key, None);
+            }
+        }
+        self.bytes -= waiter.wait.bytes(waiter.op.len());
     }
 
     pub fn get(&self, session: u64, id: OpId) -> Option<&Arc<Waiter>> {
         self.by_op.get(&(session, id))
     }
 
-    pub fn first_for(&self, key: &Bytes, kind: Kind) -> Option<Arc<Waiter>> {
-        let (found, waiter) = self.lines.get_next(&(key.clone(), kind as u32, Time::ZERO, 0))?;
-        (found.0 == key && found.1 == kind as u32).then(|| waiter.clone())
+    /// The key's first waiter whose need lies beyond `from`, with that need.
+    pub fn first_from(&self, key: &Bytes, from: Bound<Need>) -> Option<(&Need, &Arc<Waiter>)> {
+        let start = match from {
+            Bound::Unbounded => (key.clone(), Need::FIRST, Time::ZERO, 0),
+            Bound::Included(need) => (key.clone(), need, Time::ZERO, 0),
+            Bound::Excluded(need) => (key.clone(), need, Time::MAX, u64::MAX),
+        };
+        let ((found, need, ..), waiter) = self.lines.get_next(&start)?;
+        (found == key).then_some((need, waiter))
     }
 
     /// Those that wait for this key to become of this kind, first to last.
-    pub fn line(&self, key: Bytes, kind: Kind) -> impl Iterator<Item = &Waiter> {
-        let (first, last) =
-            ((key.clone(), kind as u32, Time::ZERO, 0), (key, kind as u32, Time::MAX, u64::MAX));
+    pub fn line(&self, key: Bytes, kind: Kind) -> impl Iterator<Item = &Waiter> + use<'_> {
+        let first = (key.clone(), Need::Item(kind), Time::ZERO, 0);
+        let last = (key, Need::Item(kind), Time::MAX, u64::MAX);
         self.lines.range(first..=last).map(|(_, waiter)| waiter.as_ref())
     }
 
     #[inline]
     pub fn has_moves(&self) -> bool {
-        !self.destinations.is_empty()
+        !self.destinations.0.is_empty()
     }
 
     pub fn is_awaited(&self, key: &Bytes) -> bool {
-        self.lines
-            .get_next(&(key.clone(), 0, Time::ZERO, 0))
-            .is_some_and(|(found, _)| found.0 == key)
+        self.first_from(key, Bound::Unbounded).is_some()
+    }
+
+    /// Whether something other than an item is needed of this key.
+    #[inline]
+    pub fn is_awaited_stream(&self, key: &[u8]) -> bool {
+        self.streams.0.contains_key(key)
+    }
+
+    pub fn awaited_streams(&self) -> impl Iterator<Item = &Bytes> {
+        self.streams.0.keys()
     }
 
     pub fn first_of(&self, session: u64) -> Option<OpId> {
@@ -170,7 +317,7 @@ impl Waiters {
     }
 
     pub fn is_destination(&self, key: &[u8]) -> bool {
-        self.destinations.contains_key(key)
+        self.destinations.0.contains_key(key)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Waiter> {
@@ -187,18 +334,19 @@ impl Waiters {
     }
 
     pub fn check_invariants(&self) {
-        for ((key, ..), waiter) in &self.lines {
-            assert!(waiter.keys.contains(key) && self.get(waiter.session, waiter.id).is_some());
+        for (place, waiter) in &self.lines {
+            assert!(waiter.places().any(|it| it == *place));
+            assert!(self.get(waiter.session, waiter.id).is_some());
         }
-        for waiter in self.iter() {
-            let place = |key| waiter.place_in_line(key);
-            assert!(waiter.keys.iter().all(|key| self.lines.contains_key(&place(key))));
-        }
+        assert!(self.iter().flat_map(Waiter::places).all(|it| self.lines.contains_key(&it)));
         assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
         assert_eq!(self.timed_out.len(), self.iter().filter(|it| it.has_timed_out).count());
-        let moves = self.iter().filter(|it| it.destination.is_some()).count();
-        assert_eq!(self.destinations.values().sum::<usize>(), moves);
-        assert_eq!(self.bytes, self.iter().map(|it| bytes(it.keys.len(), it.op.len())).sum());
+        let destinations = self.iter().map(|it| it.wait.destinations.len()).sum();
+        assert_eq!(self.destinations.0.values().sum::<usize>(), destinations);
+        let streams = self.iter().flat_map(|it| it.wait.streams()).count();
+        assert_eq!(self.streams.0.values().sum::<usize>(), streams);
+        assert!(self.alarms.iter().all(|Deadline { key, .. }| self.is_awaited_stream(&key)));
+        assert_eq!(self.bytes, self.iter().map(|it| it.wait.bytes(it.op.len())).sum());
     }
 }
 

@@ -116,7 +116,7 @@ pub fn xread(db: &mut Reader, args: &[Bytes]) -> Outcome {
 pub struct Resumption {
     /// A command that finds what comes later, on any replica: each `$` has become the id it stood for.
     pub args: Vec<Bytes>,
-    /// Its keys, as [`crate::Effects::grown_streams`] names them.
+    /// Its keys, as [`crate::position_of`] hashes them.
     pub streams: Vec<u64>,
 }
 

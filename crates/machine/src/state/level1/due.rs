@@ -14,7 +14,7 @@ use wire::{LedgerCommand, Op};
 
 use crate::state::execute::Decoded;
 use crate::state::waiters::Waiter;
-use crate::state::{State, qualified};
+use crate::state::{State, blocking, qualified};
 
 impl State {
     /// Whether the op that is about to run must be void for a key that it names. A script's keys are checked as it comes to them.
@@ -69,25 +69,20 @@ impl State {
 
     /// Whether the op that has just run must be void, since an item of the lists that it has made would be moved
     /// to a key that is due. Each woken move can wake another.
-    pub(in crate::state) fn wakes_move_to_due_key(
-        &self,
-        made: &[Bytes],
-        context: &Context,
-    ) -> bool {
+    pub(in crate::state) fn wakes_move_to_due_key(&self, context: &Context) -> bool {
         let (waiters, database) = (&self.tables.waiters, context.database);
         let Some(age) = self.due_through().filter(|_| waiters.has_moves()) else { return false };
         let length = |key: &Bytes| {
-            let op = Op::Command([Bytes::from_static(b"llen"), key.clone()].into_iter().collect());
+            let key = key.slice_ref(Database::of_qualified(key).1);
+            let op = Op::Command([Bytes::from_static(b"llen"), key].into_iter().collect());
             match self.read(database, &op, self.tables.stamp, 0).reply {
                 Reply::Integer(length) => length as usize,
                 _ => 0,
             }
         };
-        let awaited = made
-            .iter()
-            .map(|key| (key, qualified(database, key)))
-            .filter(|it| waiters.is_awaited(&it.1));
-        let mut pushes = Vec::from_iter(awaited.map(|(key, qualified)| (qualified, length(key))));
+        let made = context.effects.changed.as_slice().iter().filter(|it| it.how.may_give_item());
+        let awaited = made.map(|it| &it.key).filter(|key| waiters.is_awaited(key));
+        let mut pushes = Vec::from_iter(awaited.map(|key| (key.clone(), length(key))));
         let mut lines = BTreeMap::new();
         while let Some((key, mut items)) = pushes.pop() {
             let first = || waiters.line(key.clone(), Kind::List);
@@ -95,9 +90,9 @@ impl State {
             while items > 0
                 && let Some(waiter) = line.next()
             {
-                context.meter.charge_request(self.prices().lookup() * waiter.keys.len());
+                context.meter.charge_request(self.prices().lookup() * waiter.wait.needs.len());
                 items -= usize::from(self.would_take_from(waiter, &key));
-                let Some(destination) = &waiter.destination else { continue };
+                let Some(destination) = waiter.wait.destinations.first() else { continue };
                 if self.is_due(database, Database::of_qualified(destination).1, age) {
                     return true;
                 }
@@ -110,15 +105,15 @@ impl State {
     /// Whether this pop would take an item of that list when its turn came, and not leave it to the next.
     fn would_take_from(&self, waiter: &Waiter, list: &Bytes) -> bool {
         let kind = |key: &Bytes| self.keyspace.kind_of(key, self.tables.stamp);
-        self.may_be_woken(waiter)
-            && waiter.keys.iter().all(|key| key == list || kind(key) != Some(Kind::List))
-            && waiter.destination.as_ref().and_then(kind).is_none_or(|it| it == Kind::List)
+        blocking::may_be_woken(self, waiter)
+            && waiter.wait.keys().all(|key| key == list || kind(key) != Some(Kind::List))
+            && waiter.wait.destinations.first().and_then(kind).is_none_or(|it| it == Kind::List)
     }
 
     /// Whether this is a move whose item would go with its destination. [`State::wakes_move_to_due_key`] cannot foresee
     /// all that the pops ahead of it will do, so this is asked again as it is woken.
     pub(in crate::state) fn moves_to_due_key(&self, waiter: &Waiter) -> bool {
-        waiter.destination.as_ref().is_some_and(|destination| {
+        waiter.wait.destinations.first().is_some_and(|destination| {
             let (database, key) = Database::of_qualified(destination);
             self.due_at_stamp().is_some_and(|age| self.is_due(database, key, age))
         })

@@ -1,0 +1,105 @@
+//! The list of changed keys. A [`Writer`](crate::access::Writer) and the sweep make it, so no command has to.
+
+use bytes::Bytes;
+use cluster::Database;
+
+use crate::value::Kind;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ChangedKey {
+    /// Qualified by its database.
+    pub key: Bytes,
+    pub how: How,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum How {
+    /// It has been given a new value, in place of any that it had.
+    Stored {
+        kind: Kind,
+        replaced: Option<Kind>,
+    },
+    /// Its value or its expiry has changed. A collection that this has emptied is gone.
+    Edited(Kind),
+    /// It is a stream, and its last id has changed.
+    Appended,
+    Removed(Kind),
+    /// It has been freed. It has read as absent since its life ended.
+    Expired(Kind),
+    /// All the keys of the database are gone. The key itself is empty.
+    Flushed,
+}
+
+impl How {
+    #[inline]
+    pub(crate) fn stored(kind: Kind, replaced: Option<Kind>) -> How {
+        How::Stored { kind, replaced }
+    }
+
+    /// Whether a blocked pop may now have an item. One that waits has found its key absent or of another kind.
+    #[inline]
+    pub fn may_give_item(self) -> bool {
+        matches!(self, How::Stored { kind: Kind::List | Kind::SortedSet, .. })
+    }
+
+    /// Whether the key is or was a stream.
+    #[inline]
+    pub fn concerns_stream(self) -> bool {
+        match self {
+            How::Stored { kind, replaced } => {
+                kind == Kind::Stream || replaced == Some(Kind::Stream)
+            }
+            How::Edited(kind) | How::Removed(kind) | How::Expired(kind) => kind == Kind::Stream,
+            How::Appended | How::Flushed => true,
+        }
+    }
+
+    /// Whether the key is a stream that may have entries which it did not have.
+    pub fn may_give_entry(self) -> bool {
+        matches!(self, How::Appended | How::Stored { kind: Kind::Stream, .. })
+    }
+}
+
+/// The changes in the order in which they were made. Listing one copies its key, so by default it has only those that
+/// a blocked command can be waiting for.
+#[derive(Debug, Default, PartialEq)]
+pub struct Changes {
+    list: Vec<ChangedKey>,
+    has_every_change: bool,
+}
+
+impl Changes {
+    pub fn of_every_key() -> Changes {
+        Changes { list: Vec::new(), has_every_change: true }
+    }
+
+    #[inline]
+    pub(crate) fn note(&mut self, database: Database, key: &[u8], how: How) {
+        if how.may_give_item() || how.concerns_stream() || self.has_every_change {
+            self.push(database, key, how);
+        }
+    }
+
+    #[inline(never)]
+    fn push(&mut self, database: Database, key: &[u8], how: How) {
+        self.list.push(ChangedKey { key: database.qualify(key).into_owned().into(), how });
+    }
+
+    #[inline]
+    pub fn as_slice(&self) -> &[ChangedKey] {
+        &self.list
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.list.is_empty()
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = ChangedKey> {
+        self.list.drain(..)
+    }
+
+    pub fn clear(&mut self) {
+        self.list.clear();
+    }
+}

@@ -1,0 +1,93 @@
+//! What a blocking write waits for.
+//!
+//! Nothing waits here. A command that can block answers nil when it has nothing, and its row says what it then needs
+//! of which keys. The shard parks it, and runs it again once [`Keyspace::readiness`] says that one need is met.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cluster::Database;
+use smallvec::SmallVec;
+use timestamp::Time;
+
+use crate::access::{Place, Present};
+use crate::keyspace::Keyspace;
+use crate::value::Kind;
+
+/// Any one of these ends a command's wait. The keys that it needs an item of come first, as in its arguments.
+pub type Needs<'a> = SmallVec<[(&'a Bytes, Need); 2]>;
+
+/// The waiters of a key stand in this order. Those in one *line* have the same need, except for its idle time. So if
+/// the first of a line is not ready, none of it is, and a change to a key costs the same however many wait.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// That the key is a list or a sorted set, which is never empty.
+    Item(Kind),
+    /// That the stream has an entry which this group has not been given, or no longer has the group.
+    NewEntry(Arc<Bytes>),
+    /// That one of the group's pending entries has been idle for so many milliseconds.
+    IdleEntry(Arc<Bytes>, u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Readiness {
+    /// Running the command would get it a reply, or bring it nearer to one.
+    Now,
+    /// It will be ready at this date, in Unix milliseconds, unless the key changes first.
+    At(u64),
+    /// Only a change to the key can make it ready.
+    NotYet,
+}
+
+impl Need {
+    pub const FIRST: Need = Need::Item(Kind::List);
+
+    /// The need of the last waiter that can stand in this one's line.
+    pub fn end_of_line(self) -> Need {
+        match self {
+            Need::IdleEntry(group, _) => Need::IdleEntry(group, u64::MAX),
+            other => other,
+        }
+    }
+
+    /// Whether time alone can meet it.
+    pub fn is_timed(&self) -> bool {
+        matches!(self, Need::IdleEntry(..))
+    }
+
+    /// The kind, if this is a need for an item.
+    #[inline]
+    pub fn item(&self) -> Option<Kind> {
+        if let Need::Item(kind) = self { Some(*kind) } else { None }
+    }
+}
+
+impl Keyspace {
+    /// The date that a command sees at this order time, in Unix milliseconds.
+    pub fn date_at(&self, time: Time) -> u64 {
+        Present::new(self, time.nanos()).unix_millis()
+    }
+
+    /// An order time before which no command sees this date, unless the calendar steps.
+    pub fn time_of_date(&self, date: u64) -> Time {
+        let millis = self.calendar().order_millis(date.min(i64::MAX as u64) as i64);
+        Time::from_nanos((millis.max(0) as u64).saturating_mul(1_000_000))
+    }
+
+    /// Whether a qualified key meets a need at `time`.
+    pub fn readiness(&self, qualified: &[u8], need: &Need, time: Time) -> Readiness {
+        let (database, key) = Database::of_qualified(qualified);
+        let Some(Place { slot, position, .. }) = Place::if_owned(self, database, key) else {
+            return Readiness::NotYet;
+        };
+        let age = self.ageing().measured_at(time.nanos());
+        let entry = self.slot(slot).entries.get(position, key);
+        let entry = entry.filter(|entry| entry.label().is_alive(age));
+        match need {
+            Need::Item(kind) if entry.is_some_and(|it| it.kind() == *kind) => Readiness::Now,
+            Need::Item(_) => Readiness::NotYet,
+            // No stream has a group, so the command gets its error.
+            Need::NewEntry(_) | Need::IdleEntry(..) => Readiness::Now,
+        }
+    }
+}
