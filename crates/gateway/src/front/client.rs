@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::{Patience, ShardId};
 use keyspace::{Guard, Listing, Meter};
 use resp::{Args, ProtocolError, Reply};
-use wire::{Found, Question, Watch};
+use wire::{Found, Op, Question, Watch};
 
 use crate::conduct::Conduct;
 use crate::config::Config;
@@ -22,12 +22,12 @@ use crate::grace::Departure;
 use crate::node::latency::Kind;
 use crate::node::pubsub::{Delivery, Loss, PubSub};
 use crate::node::server::{Server, Usage};
-use crate::pipeline::plan::{Finish, Plan, Planned, WriteKind};
+use crate::pipeline::plan::{Finish, Piece, Plan, Planned, WriteKind};
 use crate::pipeline::{
     Arrival, Command, Failure, Interruption, Pacer, Parts, Pipeline, Policy, Stage, Traffic, Wait,
     are_committing,
 };
-use crate::shards::{Shards, WitnessQuestion};
+use crate::shards::{Shards, WitnessQuestion, Write};
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
 /// that the gateway makes itself counts as one more command for every so many bytes.
@@ -201,7 +201,7 @@ impl Client {
         if self.input.is_socket_paused() {
             self.pipeline.note_behind(now);
         }
-        self.pipeline.expire(now, &mut shared.shards);
+        shared.shards.show(|view| self.pipeline.expire(now, view));
         self.write_replies(now, shared);
         loop {
             if shared.follow_ups.is_stopping() {
@@ -211,7 +211,7 @@ impl Client {
             if self.is_time_to_leave(now) {
                 self.dismiss(now, true);
             }
-            self.wait = self.pipeline.dispatch(now, &mut shared.shards, &mut shared.pacer);
+            self.wait = self.dispatch(now, shared);
             let has_notices =
                 self.is_subscriber && self.write_notices(now, shared, &mut notices_due);
             if !self.write_replies(now, shared) && !has_notices {
@@ -236,13 +236,12 @@ impl Client {
         let mut timeout =
             self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
         timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
-        timeout = timeout.min(self.vouching.hold_ends().unwrap_or(timeout));
         if self.must_be_dropped(now, &shared.server) {
             self.abort(now, shared);
             timeout = now;
         } else if budget == 0 {
             timeout = now;
-        } else if survey.is_none() && self.has_answered_all() && !self.input.is_stalled() {
+        } else if survey.is_none() && self.pipeline.is_empty() && !self.input.is_stalled() {
             self.rest(shared);
         }
         if self.is_subscriber {
@@ -254,15 +253,13 @@ impl Client {
 
     /// Queues a reply that is written the next time that the client is served.
     pub fn answer_later(&mut self, now: Duration, reply: Reply) {
-        // No reply may pass a read that waits. Only the error that ends a connection can meet one, and then answers it.
-        self.vouching.take_held();
         self.pipeline.push_reply(reply, Arrival::at(now));
     }
 
     #[inline]
     pub fn receive(&mut self, now: Duration, bytes: &[u8], shards: &mut Shards) {
         if self.is_open() {
-            if self.has_answered_all() && self.input.is_empty() && self.output.is_empty() {
+            if self.pipeline.is_empty() && self.input.is_empty() && self.output.is_empty() {
                 self.unread.note_request(self.input.received(), self.output.written());
             }
             let since = self.input.receive(now, bytes);
@@ -334,7 +331,7 @@ impl Client {
         self.profile.hold = Some(Duration::ZERO);
         self.pipeline.end_hold(now, false);
         // As in Redis, nothing behind the blocking pop runs.
-        if self.pipeline.withdraw_blocking_pop(shards) {
+        if shards.show(|view| self.pipeline.withdraw_blocking_pop(view)) {
             self.stop_parsing();
         }
     }
@@ -345,8 +342,7 @@ impl Client {
             shards.get_mut(popped.shard).deliveries().doubt(popped.receipt, was_never_sent);
         }
         self.unread.note_end(shards);
-        self.vouching.take_held();
-        self.pipeline.withdraw_reads(shards);
+        shards.show(|view| self.pipeline.withdraw_reads(view));
         self.end_input(now, shards);
     }
 
@@ -378,17 +374,13 @@ impl Client {
         if is_held { now } else { now + FINISH_PIPELINE_WITHIN }
     }
 
-    fn has_answered_all(&self) -> bool {
-        self.pipeline.is_empty() && self.vouching.hold_ends().is_none()
-    }
-
     fn pending_leave(&self) -> Option<Duration> {
         self.departure.deadline().filter(|_| self.life < Life::Draining)
     }
 
     fn is_time_to_leave(&self, now: Duration) -> bool {
         self.pending_leave().is_some_and(|deadline| {
-            let is_idle = self.has_answered_all() && self.input.is_empty();
+            let is_idle = self.pipeline.is_empty() && self.input.is_empty();
             (is_idle || self.pipeline.is_blocked() || now >= deadline)
                 && !self.pipeline.awaits_removal()
         })
@@ -469,26 +461,16 @@ impl Client {
         shared: &mut Shared,
         local: ReadLocal,
     ) -> Option<Args> {
-        if let Some(ends) = self.vouching.hold_ends() {
-            let question = self.vouching.question();
-            let may_wait = now < ends && self.life < Life::Draining;
-            if may_wait && !self.pipeline.is_vouched_for(question, &shared.shards) {
-                self.input.stall();
-                return None;
-            }
-            let (read, arrival) = self.vouching.take_held().expect("it has an end");
-            let reply_bytes = self.send(read, question, arrival, shared, local);
-            *budget = budget.saturating_sub(reply_bytes / REPLY_BYTES_PER_COMMAND);
+        if self.wait == Wait::Witness {
+            *budget = budget.saturating_sub(
+                self.resume_local_read(now, shared, local) / REPLY_BYTES_PER_COMMAND,
+            );
         }
         while self.life < Life::Draining {
-            if self.vouching.hold_ends().is_some() {
-                self.input.stall();
-                return None;
-            }
             if *budget == 0 || !self.has_room(shared) || self.departure.is_due(now) {
                 self.input.stall();
                 return None;
-            } else if self.crowds_node(&shared.server) {
+            } else if self.crowds_node(&shared.server) || self.awaits_local_read(&shared.shards) {
                 self.input.hold_back();
                 return None;
             }
@@ -520,6 +502,69 @@ impl Client {
             self.count_usage(&mut shared.server);
         }
         None
+    }
+
+    /// Whether its only command waits for a near witness, and can then be answered on this node. What came with that
+    /// command is left unparsed until then, so that it can take the local route too.
+    #[inline]
+    fn awaits_local_read(&mut self, shards: &Shards) -> bool {
+        let Some((&Piece { slot, .. }, question)) = self.pipeline.lone_read() else { return false };
+        shards.witnesses().is_at_hand(shards.map().owner(slot))
+            && !self.pipeline.is_vouched_for(question, shards)
+    }
+
+    /// Returns the size of that read's reply, if it now has one.
+    fn resume_local_read(&mut self, now: Duration, shared: &mut Shared, local: ReadLocal) -> usize {
+        let Some((Piece { slot, op }, question)) = self.pipeline.lone_read() else { return 0 };
+        let (slot, (op, _)) = (*slot, Op::decode(op.clone()).expect("it was encoded here"));
+        let arrived = self.pipeline.oldest_arrival().expect("it is queued");
+        let read = self.read_locally((slot, &op), question, arrived, shared, local);
+        read.inspect(|_| shared.shards.show(|view| self.pipeline.drop_lone_read(now, view)))
+            .unwrap_or(0)
+    }
+
+    /// The local route: this node's own replica answers at once, straight into the output. Returns the reply's size.
+    #[inline]
+    fn read_locally(
+        &mut self,
+        (slot, op): (u16, &Op),
+        to_witness: WitnessQuestion,
+        arrived: Duration,
+        Shared { server, shards, .. }: &mut Shared,
+        local: ReadLocal,
+    ) -> Option<usize> {
+        if !self.pipeline.is_vouched_for(to_witness, shards) {
+            return None;
+        }
+        let (shard, database) = (shards.map().owner(slot), self.profile.database);
+        let floor = shards.floor().max(self.pipeline.vouched_floor());
+        let found = local(shard, Question { op, database, floor, arrived })?;
+        if !shards.witnesses().may_show(shard, found.stamp) || found.valid_until < found.stamp {
+            return None;
+        }
+        shards.show(|view| self.pipeline.raise_floor(found.stamp, view));
+        self.output.push_reply(&found.reply, self.profile.protocol);
+        server.latencies.record(Kind::Read, Duration::ZERO);
+        Some(found.reply.weight())
+    }
+
+    /// Sends all that the pipeline's order and the shards allow.
+    fn dispatch(&mut self, now: Duration, Shared { shards, pacer, .. }: &mut Shared) -> Wait {
+        loop {
+            match shards.show(|view| self.pipeline.dispatch(now, view, pacer)) {
+                Ok(()) => {}
+                Err(Wait::Upload(_)) => {
+                    let (shard, applicant) = self.pipeline.applicant(now);
+                    if let Err(until) = shards.get_mut(shard).admit_fragment(now, applicant) {
+                        return Wait::Upload(until);
+                    }
+                    let (ticket, op) = self.pipeline.take_fragment();
+                    let write = Write::keyless(ticket, &op);
+                    shards.write_fragment(now, shard, write, applicant.fragment_bytes);
+                }
+                Err(wait) => return wait,
+            }
+        }
     }
 
     fn has_room(&self, Shared { server, pubsub, .. }: &Shared) -> bool {
@@ -569,7 +614,7 @@ impl Client {
             Action::Send(planned) => {
                 shared.server.stats.commands += 1;
                 shared.server.sampler.note(&planned, self.profile.database);
-                return self.send_when_vouched_for(planned, arrival, shared, local);
+                return self.send(planned, arrival, shared, local);
             }
             Action::Confirm { rest } => {
                 shared.server.stats.commands += 1;
@@ -619,42 +664,18 @@ impl Client {
         reply_bytes
     }
 
-    /// As [`Client::send`], but a read for this node's own replica first waits for a witness that is near.
-    #[inline]
-    fn send_when_vouched_for(
-        &mut self,
-        planned: Planned,
-        arrival: Arrival,
-        shared: &mut Shared,
-        local: ReadLocal,
-    ) -> usize {
-        let shards = &mut shared.shards;
-        let allows_stale_reads = self.pipeline.allows_stale_reads();
-        let question =
-            self.vouching.question_for(&planned, allows_stale_reads, &self.input, shards);
-        if let Planned::Read { slot, .. } = planned
-            && self.pipeline.is_empty()
-            && !self.pipeline.is_vouched_for(question, shards)
-            && shards.witnesses().is_at_hand(shards.map().owner(slot))
-        {
-            shards.witnesses_mut().await_answer(self.profile.id, question);
-            self.vouching.hold(planned, arrival);
-            return 0;
-        }
-        self.send(planned, question, arrival, shared, local)
-    }
-
     /// Returns the size of the reply, if this node's own replica gave it at once.
     #[inline]
     fn send(
         &mut self,
         planned: Planned,
-        to_witness: WitnessQuestion,
         arrival: Arrival,
         shared: &mut Shared,
         local: ReadLocal,
     ) -> usize {
-        let Shared { server, shards, follow_ups, .. } = shared;
+        let allows_stale_reads = self.pipeline.allows_stale_reads();
+        let to_witness =
+            self.vouching.question_for(&planned, allows_stale_reads, &self.input, &shared.shards);
         let database = self.profile.database;
         let is_write = matches!(&planned, Planned::Other(plan) if plan.is_write());
         self.reads_since_write =
@@ -662,25 +683,16 @@ impl Client {
         let mut plan = match planned {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => {
-                let is_vouched_for = self.pipeline.is_vouched_for(to_witness, shards);
-                let floor = shards.floor().max(self.pipeline.vouched_floor());
-                let question = Question { op: &op, database, floor, arrived: arrival.now };
-                let shard = shards.map().owner(slot);
                 if self.pipeline.is_empty()
-                    && is_vouched_for
-                    && let Some(found) = local(shard, question)
-                    && shards.witnesses().may_show(shard, found.stamp)
-                    && found.valid_until >= found.stamp
+                    && let Some(bytes) =
+                        self.read_locally((slot, &op), to_witness, arrival.now, shared, local)
                 {
-                    // The local route: the reply is written at once, and the pipeline never has it.
-                    self.pipeline.raise_floor(found.stamp, shards);
-                    self.output.push_reply(&found.reply, self.profile.protocol);
-                    server.latencies.record(Kind::Read, Duration::ZERO);
-                    return found.reply.weight();
+                    return bytes;
                 }
                 Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
+        let Shared { server, shards, follow_ups, .. } = shared;
         let is_watched = !follow_ups.is_empty() || follow_ups.is_stopping();
         if is_watched && !self.admit(&plan, arrival, follow_ups) {
             self.dismiss(arrival.now, true);
@@ -700,11 +712,14 @@ impl Client {
                 && are_committing(&plan, arrival.now, shards)
         };
         if is_overloaded && !self.pipeline.holds_writes() && !may_wait() {
-            self.pipeline.push_refused(plan, arrival, Failure::Overloaded, shards);
+            shards
+                .show(|view| self.pipeline.push_refused(plan, arrival, Failure::Overloaded, view));
         } else {
             self.pipeline.push(plan, arrival);
         }
-        if self.life == Life::InputEnded && self.pipeline.withdraw_blocking_pop(shards) {
+        if self.life == Life::InputEnded
+            && shards.show(|view| self.pipeline.withdraw_blocking_pop(view))
+        {
             self.stop_parsing();
         }
         0
@@ -744,7 +759,7 @@ impl Client {
                 Delivery::Reply(reply) => self.output.push_reply(reply, protocol),
                 Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
                 Delivery::Message { words, payload, time } => {
-                    self.pipeline.raise_floor(time, &mut shared.shards);
+                    shared.shards.show(|view| self.pipeline.raise_floor(time, view));
                     self.output.push_message(words, payload, protocol);
                 }
             }
@@ -766,8 +781,7 @@ impl Client {
     /// Writes the replies that are ready, in order. Returns whether the pipeline has moved.
     fn write_replies(&mut self, now: Duration, shared: &mut Shared) -> bool {
         let before = self.pipeline.progress();
-        while self.pipeline.resolve_head(now, &mut shared.shards) {
-            let command = self.pipeline.pop(now, &mut shared.shards);
+        while let Some(command) = shared.shards.show(|view| self.pipeline.pop_answered(now, view)) {
             if command.plan().setup.is_some() || command.plan().finish.is_some() {
                 self.record_watches(&command);
                 record_scripts(&command, &mut shared.shards);

@@ -16,7 +16,7 @@ use wire::{Fragment, Op, UploadId};
 use super::Pipeline;
 use super::command::Deadline;
 use super::dispatch::Wait;
-use crate::shards::{Applicant, Purpose, Remnant, ShardResult, Shards, Write};
+use crate::shards::{Applicant, Order, Purpose, Remnant, ShardResult, Shards, Ticket, View};
 
 /// How far the connection's next command has been uploaded. The shard checks all of this itself.
 pub struct Upload {
@@ -32,77 +32,91 @@ pub struct Upload {
 }
 
 impl Pipeline {
-    /// Sends what it may of the next command, which is large. Succeeds once that is all of it.
+    /// Succeeds once all of the next command, which is large, has been sent.
     pub(super) fn await_upload(
         &mut self,
         now: Duration,
         shard: ShardId,
-        shards: &mut Shards,
+        shards: &mut View,
     ) -> Result<(), Wait> {
         let number = self.queue.cursor();
         let known = self.upload.take().filter(|it| (it.number, it.shard) == (number, shard));
         let mut upload = known.unwrap_or_else(|| self.begin_upload(now, shard, shards));
-        let sent = self.send_fragments(now, &mut upload, shards);
+        let sent = self.review_upload(now, &mut upload, shards);
         self.upload = Some(upload);
         sent
     }
 
-    fn begin_upload(&mut self, now: Duration, shard: ShardId, shards: &mut Shards) -> Box<Upload> {
+    fn begin_upload(&mut self, now: Duration, shard: ShardId, shards: &mut View) -> Box<Upload> {
         let (head, number) = (self.queue.head(), self.queue.cursor());
         self.resumed = self.resumed.split_off(&head);
         let op = self.queue.at(number).plan().work.op(0);
-        let remnant = op.and_then(|op| shards.remnants().take(shard, op));
+        let remnant = op.and_then(|op| shards.remnants().find(shard, op));
         let sent_bytes = remnant.map_or(0, |remnant| {
             self.resumed.insert(number, remnant.id);
             // The last fragment goes again, and its outcome says what the shard really has.
             (remnant.sent_bytes - 1) / self.sizes.fragment_bytes * self.sizes.fragment_bytes
         });
+        if let Some(op) = remnant.map(|it| it.op.clone()) {
+            shards.order(Order::TakeRemnant(shard, op));
+        }
         let (held_bytes, in_flight, has_gap) = (0, 0, false);
         Box::new(Upload { number, shard, since: now, sent_bytes, held_bytes, in_flight, has_gap })
     }
 
     /// The command is failing. If it was being uploaded, a retry may go on from here.
-    pub(super) fn leave_upload(&mut self, now: Duration, number: u64, shards: &mut Shards) {
+    pub(super) fn leave_upload(&mut self, now: Duration, number: u64, shards: &mut View) {
         if let Some(upload) = self.upload.take_if(|it| it.number == number)
             && let Upload { shard, sent_bytes, .. } = *upload
             && sent_bytes > 0
             && let Some(op) = self.queue.at(number).plan().work.op(0).cloned()
         {
             let id = self.upload_id(number);
-            shards.remnants().keep(now, Remnant { shard, op, id, sent_bytes });
+            shards.order(Order::KeepRemnant(Remnant { shard, op, id, sent_bytes }, now));
         }
     }
 
-    fn send_fragments(
+    /// After [`Wait::Upload`]: what the shard must admit, before [`Pipeline::take_fragment`].
+    pub fn applicant(&self, now: Duration) -> (ShardId, Applicant) {
+        let upload = self.upload.as_ref().expect("it waits to upload");
+        (upload.shard, self.applicant_for(now, upload))
+    }
+
+    pub fn take_fragment(&mut self) -> (Ticket, Bytes) {
+        let upload = self.upload.as_mut().expect("it waits to upload");
+        let (number, index) = (upload.number, upload.sent_bytes / self.sizes.fragment_bytes);
+        upload.sent_bytes = (index + 1) * self.sizes.fragment_bytes;
+        upload.in_flight += 1;
+        let op = self.fragment(number, index).expect("the command is unsent");
+        (self.ticket(number, Purpose::Fragment(index as u32)), op)
+    }
+
+    fn applicant_for(&self, now: Duration, upload: &Upload) -> Applicant {
+        let command = self.queue.at(upload.number);
+        let total = command.plan().work.op(0).map_or(0, Bytes::len);
+        let time_left = self.leave_by(command).map_or(Duration::MAX, |it| it.saturating_sub(now));
+        let unsent_bytes = total.saturating_sub(upload.sent_bytes);
+        let fragment_bytes = unsent_bytes.min(self.sizes.fragment_bytes);
+        let (client, since) = (self.client, upload.since);
+        Applicant { client, since, fragment_bytes, unsent_bytes, time_left }
+    }
+
+    fn review_upload(
         &self,
         now: Duration,
         upload: &mut Upload,
-        shards: &mut Shards,
+        shards: &Shards,
     ) -> Result<(), Wait> {
-        let Upload { number, shard, .. } = *upload;
+        let shard = upload.shard;
         if upload.has_gap && upload.in_flight > 0 {
             return Err(Wait::Results);
         } else if std::mem::take(&mut upload.has_gap) {
             upload.sent_bytes = upload.held_bytes;
         }
-        let total = self.queue.at(number).plan().work.op(0).map_or(0, Bytes::len);
-        let leave_by = self.leave_by(self.queue.at(number));
-        let time_left = leave_by.map_or(Duration::MAX, |last| last.saturating_sub(now));
-        while upload.sent_bytes < total {
-            if !shards.get(shard).is_ready() {
-                return Err(Wait::Shard(shard));
-            }
-            let unsent_bytes = total - upload.sent_bytes;
-            let fragment_bytes = unsent_bytes.min(self.sizes.fragment_bytes);
-            let (client, since) = (self.client, upload.since);
-            let applicant = Applicant { client, since, fragment_bytes, unsent_bytes, time_left };
-            shards.get_mut(shard).admit_fragment(now, applicant).map_err(Wait::Upload)?;
-            let index = upload.sent_bytes / self.sizes.fragment_bytes;
-            let ticket = self.ticket(number, Purpose::Fragment(index as u32));
-            let op = self.fragment(number, index).expect("the command is unsent");
-            shards.write_fragment(now, shard, Write::keyless(ticket, &op), fragment_bytes);
-            upload.sent_bytes = (index + 1) * self.sizes.fragment_bytes;
-            upload.in_flight += 1;
+        let Applicant { unsent_bytes, time_left, .. } = self.applicant_for(now, upload);
+        if unsent_bytes > 0 {
+            let is_ready = shards.get(shard).is_ready();
+            return Err(if is_ready { Wait::Upload(now) } else { Wait::Shard(shard) });
         }
         // Behind late fragments the reference might end as `UNKNOWN`. A refusal is certain, and
         // its retry has nothing left to upload.

@@ -8,7 +8,8 @@ use super::Pipeline;
 use super::command::Stage;
 use super::dispatch::Wait;
 use super::failure::Failure;
-use crate::shards::{Shards, WitnessQuestion};
+use super::plan::{Piece, Plan, Work};
+use crate::shards::{Order, Shards, View, WitnessQuestion};
 
 impl Pipeline {
     pub fn allows_stale_reads(&self) -> bool {
@@ -24,6 +25,24 @@ impl Pipeline {
     #[inline]
     pub fn vouched_floor(&self) -> Time {
         self.vouched.floor
+    }
+
+    /// Its op and its question, if the only command is a plain read that has not been sent.
+    #[inline]
+    pub fn lone_read(&self) -> Option<(&Piece, WitnessQuestion)> {
+        let command = self.queue.last().filter(|_| self.queue.len() == 1)?;
+        match (command.stage(), command.plan()) {
+            (
+                Stage::Queued,
+                Plan { work: Work::One(piece), change: None, finish: None, setup: None, question },
+            ) => Some((piece, *question)),
+            _ => None,
+        }
+    }
+
+    /// That read has been answered by this node's own replica.
+    pub fn drop_lone_read(&mut self, now: Duration, shards: &mut View) {
+        self.pop(now, shards);
     }
 
     /// A read of another node's replica needs no question if it gets no read time, since that replica then adds its
@@ -43,12 +62,12 @@ impl Pipeline {
 
     /// Succeeds if the next command has its witness.
     #[inline]
-    pub(super) fn await_witness(&mut self, shards: &mut Shards) -> Result<(), Wait> {
+    pub(super) fn await_witness(&mut self, shards: &mut View) -> Result<(), Wait> {
         let plan = self.queue.at(self.queue.cursor()).plan();
         if self.vouched.covers(plan.question, shards.witnesses()) {
             return Ok(());
         }
-        shards.witnesses_mut().await_answer(self.client, plan.question);
+        shards.order(Order::AwaitAnswer(self.client, plan.question));
         // A write also waits for a shard that is closed, so that its other replicas are dialled meanwhile.
         let mut targets = plan.work.shards(shards.map()).filter(|_| plan.is_write());
         Err(targets.find(|&it| !shards.get(it).is_open()).map_or(Wait::Witness, Wait::Shard))
@@ -68,7 +87,7 @@ impl Pipeline {
 
     /// Whether the oldest command has an answer whose commit wait only one machine has seen end.
     #[inline]
-    pub(super) fn awaits_showing(&self, now: Duration, shards: &mut Shards) -> bool {
+    pub(super) fn awaits_showing(&self, now: Duration, shards: &mut View) -> bool {
         let (Stage::Read(parts) | Stage::Applied(parts)) = self.queue.at(self.queue.head()).stage()
         else {
             return false;
@@ -76,7 +95,7 @@ impl Pipeline {
         let awaits =
             !parts.answers().all(|(shard, it)| shards.witnesses().may_show(shard, it.time));
         if awaits {
-            shards.witnesses_mut().await_showing(now, parts.time(), Some(self.client));
+            shards.order(Order::AwaitShowing(self.client, parts.time(), now));
         }
         awaits
     }

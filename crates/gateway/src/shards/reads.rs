@@ -37,7 +37,7 @@ pub struct Reads {
     stranded: BTreeMap<u64, (Duration, OpenRead)>,
     /// For each detour that is crowded: how many reads it may have, and until when.
     limits: [Option<(usize, Duration)>; cluster::REPLICAS_MAX],
-    last_id: u64,
+    pub last_id: u64,
 }
 
 impl Reads {
@@ -57,7 +57,7 @@ impl Reads {
         self.count_by_link[link] > self.polls_by_link[link]
     }
 
-    /// Gives the read an id, which it returns, and sends it to the best replica.
+    /// Sends the read to the best replica.
     pub fn begin(
         &mut self,
         now: Duration,
@@ -66,12 +66,9 @@ impl Reads {
         is_held: bool,
         links: &mut [Link],
         outbox: &mut Outbox,
-    ) -> u64 {
-        self.last_id += 1;
-        let read = Read { id: self.last_id, ..read };
-        let open = OpenRead { ticket, read, refused_by: 0, is_held };
-        self.send(now, open, links, outbox);
-        self.last_id
+    ) {
+        self.last_id = read.id;
+        self.send(now, OpenRead { ticket, read, refused_by: 0, is_held }, links, outbox);
     }
 
     /// Forgets a read that has been answered or given up. Returns its ticket, if it was still open.

@@ -36,6 +36,10 @@ impl Remnants {
         }
     }
 
+    pub fn find(&self, shard: ShardId, op: &Bytes) -> Option<&Remnant> {
+        self.0.iter().map(|(it, _)| it).find(|it| it.shard == shard && it.op == op)
+    }
+
     pub fn take(&mut self, shard: ShardId, op: &Bytes) -> Option<Remnant> {
         let place = self.0.iter().position(|(it, _)| it.shard == shard && it.op == op)?;
         Some(self.0.remove(place).0)

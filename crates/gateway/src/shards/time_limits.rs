@@ -23,17 +23,16 @@ pub struct TimeLimits {
 
 impl TimeLimits {
     pub fn add(&mut self, now: Duration, life: Duration, until: Time) {
-        self.lapsed_by(now);
+        self.lapsed_by = self.lapsed_by(now);
+        while self.running.pop_front_if(|it| now >= it.0).is_some() {}
         let earlier = self.running.iter().rposition(|&(ends, _)| ends <= now + life);
         self.running.insert(earlier.map_or(0, |it| it + 1), (now + life, until));
     }
 
     /// The latest limit that has run out.
-    pub fn lapsed_by(&mut self, now: Duration) -> Time {
-        while let Some((_, until)) = self.running.pop_front_if(|it| now >= it.0) {
-            self.lapsed_by = self.lapsed_by.max(until);
-        }
-        self.lapsed_by
+    pub fn lapsed_by(&self, now: Duration) -> Time {
+        let lapsed = self.running.iter().take_while(|it| now >= it.0);
+        lapsed.map(|&(_, until)| until).fold(self.lapsed_by, Time::max)
     }
 
     /// The latest limit of all.

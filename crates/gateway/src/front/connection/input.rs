@@ -16,7 +16,7 @@ const IDLE_BUFFER_BYTES: usize = 16 << 10;
 /// A buffer that grew beyond this is given back once most of it has been parsed. It may never empty.
 const LARGE_BUFFER_BYTES: usize = 2 * BACKLOG_BYTES;
 
-/// Whether parsing has had to stop for want of memory.
+/// Whether parsing has had to stop, in a way that counts towards the time of the commands.
 #[derive(Clone, Copy)]
 enum Holdup {
     Never,
@@ -158,7 +158,7 @@ impl Input {
         self.is_stalled = !self.is_empty();
     }
 
-    /// As [`Input::stall`], for want of memory.
+    /// As [`Input::stall`], for want of memory or of a witness.
     pub fn hold_back(&mut self) {
         self.stall();
         if self.is_stalled {

@@ -1,25 +1,16 @@
 //! Which question to the witnesses covers a connection's commands.
 
-use std::time::Duration;
-
 use crate::config::Rule;
-use crate::pipeline::Arrival;
 use crate::pipeline::plan::Planned;
 use crate::shards::{Shards, WitnessQuestion};
 
 use super::Input;
-
-/// A read waits this long for its witness ahead of the pipeline. It then waits in the pipeline, since the deadlines
-/// of the commands behind it begin only as they are parsed.
-const HELD_FOR: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Vouching {
     /// The input up to this position came before `question` left.
     covered: u64,
     question: WitnessQuestion,
-    /// A read that can still take the local route, once the question is answered. Nothing is parsed behind it.
-    held: Option<(Planned, Arrival)>,
 }
 
 impl Vouching {
@@ -49,23 +40,5 @@ impl Vouching {
             (self.covered, self.question) = (input.received(), shards.witnesses().next_question());
         }
         self.question
-    }
-
-    pub fn hold(&mut self, read: Planned, arrival: Arrival) {
-        self.held = Some((read, arrival));
-    }
-
-    /// When the read that is held must go on in any case.
-    #[inline]
-    pub fn hold_ends(&self) -> Option<Duration> {
-        self.held.as_ref().map(|(_, arrival)| arrival.now + HELD_FOR)
-    }
-
-    pub fn question(&self) -> WitnessQuestion {
-        self.question
-    }
-
-    pub fn take_held(&mut self) -> Option<(Planned, Arrival)> {
-        self.held.take()
     }
 }
