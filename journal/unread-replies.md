@@ -17,7 +17,7 @@ Only the last was built.
 - **Have the gateway parse the reply.** It cannot know which key a script's items left.
 - **Send the receipts along.** That costs the key and about 15 bytes for each pop on the link to the gateway, and a second copy of the items of a pop that takes several. A busy worker's receipts are never unpacked.
 
-An item is recalled only once no doubt can follow and the settlements confirm its receipt, and each has a number. So neither a late reply nor a repeated settlement lists it twice.
+Recalls were first numbered, and held until no doubt could follow. That still listed some items twice and others never, so [each removal now has a name](one-entry-for-a-removal.md).
 
 redis-py shuts its socket down before it closes it, so its reset comes behind an orderly end. A node therefore waits for one more look before it closes such a connection.
 That look first held the last reply back too, which made an error 250 ms late.
@@ -55,6 +55,4 @@ A node that held back replies while input is waiting would make every pop on a b
 ## What is left
 
 - A client that always closes with a reset has its last pops listed, unless it sends something first. The node cannot tell it from one that has died.
-- The copies die with their node, and are bounded by 256 MiB for a node and 2 MiB for an item. The history still has those jobs.
-- An item can be listed twice if its shard listed it on its own, during a move while the gateway was cut off, and its connection breaks later.
-- A recall is lost if its batch is held up until its slot has been given away. So is that of a confirmed `WB.ONCE` pop whose repeat is lost as well. The history has both.
+- The copies die with their node. The history still has those jobs, and [no design can do better](one-entry-for-a-removal.md#what-no-design-can-close).

@@ -93,7 +93,8 @@ impl Exporter {
         let Departure { given_at, last_ledger_id, .. } = *departure;
         let take = (departure.phase() == Phase::Given).then(|| {
             let kept_places = state.tables.kept_places.lines_in(&departure.slots).collect();
-            Take { given_at, last_ledger_id, kept_places, resumed: state.tables.resumed }
+            let (resumed, marks_forgotten) = (state.tables.resumed, state.ledger().marks.forgotten);
+            Take { given_at, last_ledger_id, kept_places, resumed, marks_forgotten }
         });
         let snapshot = self.slots.iter().map(|slot| (slot, state.keyspace.clone_slot(slot)));
         let snapshot = Vec::from_iter(snapshot);
@@ -154,7 +155,8 @@ impl Exporter {
             true => EntryChange::Listed(entry.clone()),
             false => EntryChange::Unlisted(entry.without_item()),
         };
-        moving.map(change).collect()
+        let marks = ledger.marks.added_since(&earlier.marks, &self.slots);
+        moving.map(change).chain(marks.map(EntryChange::Marked)).collect()
     }
 
     /// All items of one pop are settled together.
@@ -179,6 +181,7 @@ impl Exporter {
                 | EntryChange::Unsettled(it) => {
                     self.spend(slot_of_qualified(&it.key), bytes, room);
                 }
+                EntryChange::Marked(mark) => self.spend(mark.slot(), bytes, room),
                 EntryChange::Settled(_) => *room = room.saturating_sub(bytes),
             }
             shipment.entries.push(change.into());

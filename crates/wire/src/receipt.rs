@@ -1,9 +1,11 @@
 //! What is kept of a popped item until its client is known to have it.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 
 use bytes::Bytes;
 use prost::Message;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Time;
 
@@ -43,6 +45,38 @@ impl Receipt {
         })
     }
 
+    /// Gives each receipt of a session's outcomes with this number its *name*, which is never zero. With the time of
+    /// the outcomes, that stands for one removal, whoever reports it to whichever shard.
+    ///
+    /// A reply's items of one key must all be there or all be missing, since they are told apart by their order.
+    pub fn named(
+        (session, number): (u64, u64),
+        receipts: impl Iterator<Item = Receipt>,
+    ) -> impl Iterator<Item = (u64, Receipt)> {
+        let (mut position, mut counts) = (0, BTreeMap::<u64, u64>::new());
+        receipts.map(move |receipt| {
+            if std::mem::replace(&mut position, receipt.position) != receipt.position {
+                counts.clear();
+            }
+            let reply = match &receipt.once[..] {
+                [] => {
+                    hash([session, number, position.into()].map(u64::to_le_bytes).as_flattened(), 0)
+                }
+                // A repeat in the same envelope has the same time, and must have the same name too.
+                once => Receipt::name_of_pop(once),
+            };
+            let of_key = hash(&receipt.key, reply);
+            let count = counts.entry(of_key).or_default();
+            *count += 1;
+            (hash(&count.to_le_bytes(), of_key), receipt)
+        })
+    }
+
+    /// A name for all the items of the pop with this hashed `WB.ONCE` id.
+    pub fn name_of_pop(once: &[u8]) -> u64 {
+        hash(once, 0)
+    }
+
     /// A copy that keeps no larger buffer in memory.
     pub fn detached(&self) -> Receipt {
         let [key, item, once] =
@@ -51,12 +85,16 @@ impl Receipt {
     }
 }
 
+fn hash(bytes: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(bytes, seed).max(1)
+}
+
 /// An item that is in doubt after all, because its connection broke after its delivery was confirmed.
 #[derive(Clone, PartialEq, Message)]
 pub struct Recalled {
-    /// Numbers a session's recalled items from 1, so that each is listed once.
-    #[prost(uint64, tag = "1")]
-    pub number: u64,
+    /// See [`Receipt::named`]. A shard lists each name once, so a recall may be repeated and may cross any other report.
+    #[prost(fixed64, tag = "4")]
+    pub name: u64,
     #[prost(message, required, tag = "2")]
     pub popped_at: Time,
     #[prost(message, required, tag = "3")]

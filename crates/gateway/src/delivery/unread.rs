@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::delivery::popped::Popped;
 use crate::shards::Shards;
 
-/// The most memory that a node spends on those copies. Beyond it, an item is only in the history.
+/// The most memory that a node spends on those copies. Beyond it, the shards keep the items.
 const COPIES_BYTES_MAX: usize = 256 << 20;
 
 /// A client that has sent more than this at once may be in the middle of a pipeline.
@@ -33,8 +33,9 @@ impl Unread {
     /// Call this before the reply is confirmed.
     #[inline]
     pub fn note_delivered(&mut self, popped: Popped, shards: &mut Shards) {
-        if popped.reached >= self.last_input && shards.recallable_bytes() < COPIES_BYTES_MAX {
-            shards.get_mut(popped.shard).deliveries().keep_copy(popped.receipt);
+        if popped.reached >= self.last_input {
+            let has_room = shards.recallable_bytes() < COPIES_BYTES_MAX;
+            shards.get_mut(popped.shard).deliveries().await_reading(popped.receipt, has_room);
             self.replies.push_back(popped);
         }
     }
@@ -43,7 +44,7 @@ impl Unread {
     pub fn note_input(&mut self, arrived: Duration, shards: &mut Shards) {
         self.last_input = arrived;
         while let Some(read) = self.replies.pop_front_if(|it| it.reached < arrived) {
-            shards.get_mut(read.shard).deliveries().recalls.release(read.receipt);
+            shards.get_mut(read.shard).deliveries().note_read(read.receipt);
         }
     }
 
@@ -65,6 +66,9 @@ impl Unread {
     }
 
     pub fn note_break(&mut self, shards: &mut Shards) {
-        shards.broken.extend(self.replies.drain(..).map(|it| (it.shard, it.receipt)));
+        for Popped { shard, receipt, .. } in self.replies.drain(..) {
+            shards.get_mut(shard).deliveries().doubt(receipt, false);
+            shards.broken.push((shard, receipt));
+        }
     }
 }

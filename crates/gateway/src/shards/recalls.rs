@@ -3,7 +3,9 @@
 //! A reply is confirmed once its client's host has it, and the shard then forgets its items. A worker can still
 //! hang, and die much later with that reply unread. To keep its receipt open instead would put every running job
 //! in doubt when a node dies, and hold up moves. So the gateway keeps a copy until the connection's next command,
-//! and *recalls* it to the ledger if the connection breaks first.
+//! and *recalls* it to the ledger if the connection breaks first. Only if it can keep none does the receipt stay open.
+//!
+//! A shard lists each removal once however often it is told, so a recall is simply repeated until its owner has it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,7 +19,6 @@ pub struct Recalls {
     copies: BTreeMap<ReceiptId, Vec<Recalled>>,
     /// The items for this shard's ledger, each with the serial of the first batch that carried it.
     outgoing: VecDeque<(Recalled, Option<u64>)>,
-    last_number: u64,
     bytes: usize,
 }
 
@@ -45,9 +46,16 @@ impl Recalls {
 
     /// Has this shard list an item, which another may have handed out before its slot moved.
     pub fn send(&mut self, item: Recalled) {
-        self.last_number += 1;
         self.bytes += weight(&item);
-        self.outgoing.push_back((Recalled { number: self.last_number, ..item }, None));
+        self.outgoing.push_back((item, None));
+    }
+
+    /// Takes back the items that this shard may no longer be able to list.
+    pub fn withdraw(&mut self, is_elsewhere: impl Fn(&Recalled) -> bool) -> Vec<Recalled> {
+        let (gone, left): (VecDeque<_>, _) =
+            self.outgoing.drain(..).partition(|(item, _)| is_elsewhere(item));
+        self.outgoing = left;
+        gone.into_iter().map(|(item, _)| item).inspect(|it| self.bytes -= weight(it)).collect()
     }
 
     /// The items for the batch with this serial. Each is repeated until the shard has applied one that has it.

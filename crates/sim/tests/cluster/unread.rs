@@ -102,3 +102,63 @@ fn any_later_command_shows_that_a_job_was_read() {
     script.wait(3000);
     assert_eq!(script.end().unclaimed, 0);
 }
+
+/// Its node is cut off before it can confirm the replies, so the shard lists them by itself. Seed 39800749.
+#[test]
+fn jobs_that_were_listed_in_an_outage_are_not_listed_again_after_a_move_or_a_requeue() {
+    for is_moved in [false, true] {
+        let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+        let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+        let mut script = hang(plan, 8000);
+        script.wait(350);
+        script.cut_off(0);
+        script.wait(9000);
+        let operator = script.client(1);
+        script.ask(operator, Ask::Unclaimed("{0}q".into()));
+        assert_eq!(script.freshest(giver).unwrap().stats().unclaimed, 3);
+        let last = match is_moved {
+            true => Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)),
+            false => write("WB.REQUEUE {0}q 1"),
+        };
+        script.ask(operator, last);
+        script.wait(10_000);
+        script.heal();
+        script.wait(10_000);
+        assert_eq!(script.end().unclaimed, 3);
+    }
+}
+
+/// The report of its death is on its way, or waits for the next settlement, as the slot is given.
+#[test]
+fn they_are_listed_though_their_recall_comes_to_the_giver_too_late() {
+    for delay in [0, 300, 2000] {
+        let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+        let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+        let mut script = hang(plan, 2000);
+        script.wait(1900);
+        script.cut_off(0);
+        script.wait(delay);
+        let operator = script.client(1);
+        script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
+        script.wait(6000);
+        script.heal();
+        script.wait(8000);
+        assert_eq!(script.end().unclaimed, 3, "after {delay} ms");
+    }
+}
+
+#[test]
+fn a_job_that_is_too_large_to_copy_is_listed_only_if_its_connection_breaks_first() {
+    for is_read in [false, true] {
+        let mut script = Script::new(Plan::new(1, 3));
+        let worker = script.client(0);
+        script.ask(worker, write("RPUSH {0}q i1*2200000*"));
+        script.ask(worker, write("LPOP {0}q"));
+        script.wait(8000);
+        assert_eq!(script.unclaimed(0), 0);
+        is_read.then(|| script.ask(worker, read("GET {0}a")));
+        script.hang_up(worker, true);
+        script.wait(3000);
+        assert_eq!(script.end().unclaimed, u64::from(!is_read));
+    }
+}

@@ -18,6 +18,7 @@ pub fn replace_receipts(outcomes: &mut Outcomes, receipts: &Receipts) {
     outcomes.digests =
         removed.map(|it| item_digest(Origin::from_code(it.origin).value(&it.item))).collect();
     outcomes.receipts.clear();
+    outcomes.withholds_receipts = false;
 }
 
 /// A hash of exactly these bytes, but for the time at which a job of Sidekiq's was queued.

@@ -25,10 +25,10 @@ type Path = [u32; 3];
 
 impl Unclaimed {
     /// The entry for one of these receipts, if its gateway has not settled it in time.
-    pub fn unsettled(receipt: &Receipt, receipts: &Receipts, node: &Bytes) -> Unclaimed {
+    pub fn unsettled(name: u64, receipt: &Receipt, receipts: &Receipts, node: &Bytes) -> Unclaimed {
         let is_spared = receipts.spared.binary_search(&receipt.position).is_ok();
         let unseen = is_spared.then_some(Unseen { rank: UnseenRank::Spared as i32, kind: 0 });
-        Unclaimed { unseen, ..Unclaimed::new(receipt, receipts.time, node) }
+        Unclaimed { unseen, ..Unclaimed::new(name, receipt, receipts.time, node) }
     }
 }
 

@@ -38,7 +38,7 @@ impl Rig {
         self.label(receipt, &[label]);
     }
 
-    fn labels(&self, key: &str) -> Vec<Reply> {
+    pub(super) fn labels(&self, key: &str) -> Vec<Reply> {
         let Reply::Array(entries) = self.read(&format!("wb.unclaimed {key}")) else { panic!() };
         let label = |entry| if let Reply::Array(it) = entry { it[4].clone() } else { entry };
         entries.into_iter().map(label).collect()
@@ -179,55 +179,6 @@ fn ever_new_keys_cannot_make_the_ledger_grow_without_bound() {
         reply == LEDGER_FULL
     };
     assert!((0..100).find(is_refused).is_some_and(|key| key > 1));
-}
-
-#[test]
-fn a_recalled_item_is_listed_once_however_often_it_is_sent() {
-    let mut rig = Rig::new();
-    let receipt = wire::Receipt { key: "q".into(), item: "twin".into(), ..Default::default() };
-    for numbers in [1..=1, 1..=2, 2..=3, 1..=2] {
-        let item =
-            |number| wire::Recalled { number, popped_at: rig.time, receipt: receipt.clone() };
-        let recalled = numbers.map(item).collect();
-        let settlement = Some(Settlement { recalled, ..Settlement::default() });
-        let batch = Batch { settlement, ..rig.batch(1, &[]) };
-        rig.apply(1, vec![batch]);
-        rig.restart();
-    }
-    assert_eq!(rig.labels("q"), vec![Reply::bulk("in-doubt"); 3]);
-}
-
-#[test]
-fn a_recalled_item_is_listed_though_every_replica_has_restarted_since_its_pop() {
-    let mut rig = Rig::new();
-    let receipt = wire::Receipt { key: "q".into(), item: "job".into(), ..Default::default() };
-    let recalled = vec![wire::Recalled { number: 1, popped_at: rig.time, receipt }];
-    rig.hear_of_cold_start(rig.time + SECOND);
-    let settlement = Some(Settlement { recalled, ..Settlement::default() });
-    let batch = Batch { settlement, ..rig.batch(1, &[]) };
-    rig.apply(1, vec![batch]);
-    assert_eq!(rig.labels("q"), [Reply::bulk("in-doubt")]);
-}
-
-#[test]
-fn a_recalled_item_is_not_listed_beside_the_repeat_that_has_got_it() {
-    for is_recalled_first in [false, true] {
-        let mut rig = Rig::new();
-        rig.run("rpush q job");
-        let pop = |rig: &mut Rig, session| rig.send(session, &[once("id", "lpop q")]);
-        pop(&mut rig, 1);
-        let outcomes = rig.state.tables.outcomes_after(1, 0).last().unwrap().clone();
-        let items = wire::Receipt::unpack(outcomes.receipts, outcomes.replies);
-        let recall = |receipt| wire::Recalled { number: 1, popped_at: outcomes.time, receipt };
-        let (through, recalled) = (outcomes.number, items.map(recall).collect());
-        let settlement = Some(Settlement { through, recalled, ..Settlement::default() });
-        (!is_recalled_first).then(|| pop(&mut rig, 2));
-        let batch = Batch { settlement, ..rig.batch(1, &[]) };
-        rig.apply(1, vec![batch]);
-        assert_eq!(rig.labels("q").len(), usize::from(is_recalled_first));
-        pop(&mut rig, 2);
-        assert_eq!(rig.labels("q"), []);
-    }
 }
 
 /// A hung worker has two equal jobs. An operator puts one back from the history, and the worker is killed.

@@ -108,7 +108,7 @@ fn check_lost(
             let is_same =
                 history.calls[push].ask.writes().iter().any(|it| it.ends_with(&format!(" {item}")));
             promise!("history", !(is_same && is_named), "{item} is not lost: {}", describe());
-        } else if !model.settled.contains(item) {
+        } else if model.settled.iter().all(|(settled, _)| settled != item) {
             // The take's own record may have gone with its shard or its disks. The verdict must then begin later.
             let mut dates = world.hosted().map(|it| it.replica.calendar().date(taken.stamp));
             let is_too_old =

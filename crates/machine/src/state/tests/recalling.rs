@@ -1,0 +1,165 @@
+//! One removal has one entry, however many reports of it come, and in whatever order.
+
+use wire::{Recalled, Receipt};
+
+use super::*;
+
+impl Rig {
+    /// Runs a pop, and returns the copies that its gateway would keep.
+    pub(super) fn pop_unread(&mut self, session: u64, pop: Op) -> Vec<Recalled> {
+        self.send(session, &[pop]);
+        let outcomes = self.state.tables.outcomes_after(session, 0).last().unwrap().clone();
+        let items = Receipt::unpack(outcomes.receipts, outcomes.replies);
+        let recall = |(name, receipt)| Recalled { name, popped_at: outcomes.time, receipt };
+        Receipt::named((session, outcomes.number), items).map(recall).collect()
+    }
+
+    /// Session 1 confirms all its replies, and recalls these items. Returns whether the shard has answered.
+    pub(super) fn recall(&mut self, items: &[Recalled]) -> bool {
+        self.confirm_and_recall(self.received(1), items)
+    }
+
+    pub(super) fn recall_only(&mut self, items: &[Recalled]) -> bool {
+        self.confirm_and_recall(0, items)
+    }
+
+    fn confirm_and_recall(&mut self, through: u64, items: &[Recalled]) -> bool {
+        let recalled = items.to_vec();
+        let settlement = Some(Settlement { through, recalled, ..Settlement::default() });
+        let batches = vec![Batch { settlement, ..self.batch(1, &[]) }];
+        self.time += Duration::from_micros(1);
+        let payload = Payload { batches, ..Payload::empty() }.encode_to_vec();
+        let responses = self.state.apply(self.time, payload.into());
+        self.state.check_invariants();
+        self.restart();
+        matches!(responses[..], [(1, Response::Settled(_))])
+    }
+
+    /// Gives every entry of the key to this command.
+    pub(super) fn settle_all(&mut self, verb: &str, key: &str) {
+        for id in Vec::from_iter(self.state.ledger().iter().map(|it| it.id)) {
+            assert_eq!(
+                self.send(9, &[command(&format!("{verb} {key} {id}"))])[0].1,
+                Reply::Integer(1)
+            );
+        }
+    }
+}
+
+fn in_doubt(count: usize) -> Vec<Reply> {
+    vec![Reply::bulk("in-doubt"); count]
+}
+
+#[test]
+fn equal_items_are_each_listed_once_however_often_they_are_recalled() {
+    let mut rig = Rig::new();
+    rig.run("rpush q twin twin twin");
+    let items = rig.pop_unread(1, command("lpop q 3"));
+    for some in [0..1, 0..2, 1..3, 0..2] {
+        assert!(rig.recall(&items[some]));
+    }
+    assert_eq!(rig.labels("q"), in_doubt(3));
+}
+
+#[test]
+fn a_recall_adds_nothing_to_any_other_report_even_if_that_has_been_settled() {
+    let reports: [fn(&mut Rig); 4] = [
+        |rig| _ = rig.wait(2, 6 * SECOND),
+        |rig| rig.doubt(1, 1),
+        |rig| rig.state.tables.end_sessions(),
+        |rig| rig.found_on(rig.back_up()),
+    ];
+    for report in reports {
+        for verb in [None, Some("wb.requeue"), Some("wb.drop")] {
+            let mut rig = Rig::new();
+            rig.run("rpush q twin twin");
+            let items = rig.pop_unread(1, command("lpop q 2"));
+            report(&mut rig);
+            assert_eq!(rig.labels("q"), in_doubt(2));
+            verb.inspect(|verb| rig.settle_all(verb, "q"));
+            lives::settle(&mut rig);
+            rig.restart();
+            assert!(rig.recall(&items));
+            assert_eq!(rig.labels("q"), in_doubt(if verb.is_none() { 2 } else { 0 }));
+        }
+    }
+}
+
+#[test]
+fn an_entry_that_a_confirmation_has_cleared_comes_back_with_the_recall() {
+    let mut rig = Rig::new();
+    rig.run("rpush q job");
+    let items = rig.pop_unread(1, command("lpop q"));
+    rig.wait(2, 6 * SECOND);
+    rig.recall(&[]);
+    assert_eq!(rig.labels("q"), []);
+    rig.recall(&items);
+    assert_eq!(rig.labels("q"), in_doubt(1));
+}
+
+/// Its gateway's confirmation is applied after its recall.
+#[test]
+fn no_confirmation_clears_an_entry_that_has_been_recalled() {
+    let mut rig = Rig::new();
+    rig.run("rpush q job");
+    let recalled = rig.pop_unread(1, command("lpop q"));
+    rig.wait(2, 6 * SECOND);
+    rig.recall_only(&recalled);
+    rig.recall(&[]);
+    assert_eq!(rig.labels("q"), in_doubt(1));
+}
+
+#[test]
+fn a_recalled_item_is_listed_though_every_replica_has_restarted_since_its_pop() {
+    let mut rig = Rig::new();
+    rig.run("rpush q job");
+    let items = rig.pop_unread(1, command("lpop q"));
+    rig.recall(&[]);
+    rig.hear_of_cold_start(rig.time + SECOND);
+    rig.recall(&items);
+    assert_eq!(rig.labels("q"), in_doubt(1));
+}
+
+#[test]
+fn a_recalled_item_is_not_listed_beside_the_repeat_that_has_got_it() {
+    for is_recalled_first in [false, true] {
+        let mut rig = Rig::new();
+        rig.run("rpush q job");
+        let pop = |rig: &mut Rig, session| rig.pop_unread(session, once("id", "lpop q"));
+        let items = pop(&mut rig, 1);
+        (!is_recalled_first).then(|| pop(&mut rig, 2));
+        rig.recall(&items);
+        assert_eq!(rig.labels("q").len(), usize::from(is_recalled_first));
+        pop(&mut rig, 2);
+        assert_eq!(rig.labels("q"), []);
+        // Nor once the repeat's own entry has been requeued, or the id has been forgotten.
+        rig.doubt(2, 1);
+        rig.settle_all("wb.requeue", "q");
+        for wait in [Duration::ZERO, 2 * ONCE_WINDOW] {
+            rig.wait(2, wait);
+            rig.recall(&items);
+            assert_eq!((rig.labels("q"), rig.read("llen q")), (Vec::new(), Reply::Integer(1)));
+        }
+    }
+}
+
+#[test]
+fn a_removal_whose_mark_may_be_forgotten_is_not_listed_again() {
+    let mut rig = Rig::new();
+    rig.run("rpush q old");
+    let old = rig.pop_unread(1, command("lpop q"));
+    rig.doubt(1, 1);
+    let (marks, part) = (rig.state.limits().settled_removals(), 4096);
+    for _ in 0..marks / part {
+        rig.run(&format!("rpush q{}", " job".repeat(part)));
+        rig.run(&format!("lpop q {part}"));
+        rig.doubt(1, 1);
+        let drops = rig.state.ledger().iter().map(|it| command(&format!("wb.drop q {}", it.id)));
+        Vec::from_iter(drops).chunks(1024).for_each(|drops| _ = rig.send(9, drops));
+    }
+    assert_eq!((rig.labels("q"), rig.state.ledger().marks.save().len()), (Vec::new(), marks));
+    rig.run("rpush q new");
+    let new = rig.pop_unread(1, command("lpop q"));
+    rig.recall(&[old, new].concat());
+    assert_eq!(Vec::from_iter(rig.state.ledger().iter().map(|it| &it.item)), ["new"]);
+}
