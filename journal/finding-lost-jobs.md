@@ -53,7 +53,20 @@ A table of settled records would be replicated state with a bound of its own. In
 `WB.ONCE` stops two attempts within five minutes, and the search that comes first shows any earlier one. An item that the ledger has too goes back by `WB.REQUEUE`, which the history also notes.
 
 That left two ways to put an item back twice. A `WB.REQUEUE` between the search and the reading of the ledger showed in neither, and a race over 3,000 jobs doubled 9. The ledger is now read first.
-And an item could be listed *after* its put-back, as when its hung worker was then killed. So a shard does remember its last 16,384 put-backs after all, and lists none of those. They do not move with a slot.
+And an item could be listed *after* its put-back, as when its hung worker was then killed. So a shard does keep [a mark](one-entry-for-a-removal.md) for each put-back after all, and lists none of those.
+
+## Wrong options
+
+A mistyped `--into`, or no `--id` for a scheduler that changes its jobs, made every job look lost, and `--put-back` then ran them all twice. A warning was printed, after the fact.
+
+| Option | Outcome |
+|---|---|
+| Refuse if no job has arrived | Kept, but not enough. `--into` may lack one queue of five. |
+| Refuse above some share of lost jobs | Not built. Huey really loses half of a batch, and a small queue is far below any share. |
+| **Look for the lost jobs in every key and its history** | Chosen. It names the key to add. A log of copies looks like a queue, so the operator has to say which it is. |
+| **Also compare their random-looking words** | Chosen, since a wrong `--id` hides a job from the first search. Words that several jobs share are ignored. |
+
+A job with only a numeric id, which is changed on its way while others are not, still passes. So does one that went to a stream, a hash or another database.
 
 ## What stays open
 

@@ -38,6 +38,8 @@ pub struct Verdicts {
     pub without_id: usize,
     /// How many takes all looks have found.
     pub taken: usize,
+    /// Some take has been traced, which shows that the route fits at least some jobs.
+    pub has_any_arrived: bool,
     /// The date after which they have missed no take. Absent if they have missed none at all.
     pub whole_since: Option<Time>,
 }
@@ -55,6 +57,7 @@ pub struct Watch {
     jobs: BTreeMap<u64, Job>,
     batches: BTreeMap<Time, Batch>,
     taken: usize,
+    has_any_arrived: bool,
     whole_since: Option<Time>,
     removed_shards: usize,
     /// Departures up to this time may have been in their histories.
@@ -220,6 +223,7 @@ impl Watch {
                     batches.entry(time).or_insert(Batch { undelivered: 0, last_delivery: time });
                 batch.undelivered += usize::from(take.is_open());
                 let delivered_by = take.delivered_by.filter(|_| !take.is_settled);
+                self.has_any_arrived |= delivered_by.is_some();
                 batch.last_delivery = batch.last_delivery.max(delivered_by.unwrap_or(time));
             }
         }
@@ -252,8 +256,8 @@ impl Watch {
         let now = traces.iter().map(|it| it.now).min().unwrap_or_default();
         let whole_after = traces.iter().map(Found::whole_after).fold(forgotten, Time::max);
         let forgotten = traces.iter().filter_map(Found::beginning).fold(forgotten, Time::max);
-        let mut verdicts =
-            Verdicts { taken: self.taken, whole_since: self.whole_since, ..Verdicts::default() };
+        let Watch { taken, has_any_arrived, whole_since, .. } = *self;
+        let mut verdicts = Verdicts { taken, has_any_arrived, whole_since, ..Verdicts::default() };
         self.jobs.retain(|_, job| {
             let mut is_kept = false;
             for take in &mut job.takes {
@@ -313,7 +317,7 @@ impl Job {
     }
 }
 
-fn ask_all(
+pub(super) fn ask_all(
     shards: &[ShardId],
     query: impl Fn(ShardId) -> Query + Sync,
     ask: Ask,

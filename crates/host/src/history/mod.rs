@@ -17,6 +17,7 @@ mod identity;
 mod lost;
 mod query;
 mod search;
+mod sightings;
 #[cfg(test)]
 mod tests;
 
@@ -33,6 +34,7 @@ pub use store::history::{Part, Span};
 pub use self::lost::{Ask, DEFAULT_GRACE, Losses, Verdicts, Watch};
 pub use self::query::{Find, Found, Query, Question, Removal, Want};
 pub use self::search::View;
+pub use self::sightings::{Sighted, sightings};
 use crate::storage::Restarted;
 
 /// So many bytes of records may wait for the disk.

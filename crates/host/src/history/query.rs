@@ -23,7 +23,7 @@ pub struct Want {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Query {
-    #[prost(oneof = "Question", tags = "1, 2, 3")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 9")]
     pub question: Option<Question>,
     /// The numbers of the databases to search. Empty for all.
     #[prost(bytes = "vec", tag = "4")]
@@ -49,6 +49,9 @@ pub enum Question {
     Takes(JobRoute),
     #[prost(message, tag = "3")]
     Trace(Trace),
+    /// Which keys, in the route or not, have had items with these identities or likenesses?
+    #[prost(message, tag = "9")]
+    Sightings(Trace),
 }
 
 /// Asks for the removals that meet every condition that is not empty.
@@ -114,6 +117,8 @@ pub struct Found {
     /// The ids of the takes that an alarm on this node has found lost, each with the time of its last look.
     #[prost(message, repeated, tag = "14")]
     pub(super) known_lost: Vec<Trail>,
+    #[prost(message, repeated, tag = "15")]
+    pub(super) sightings: Vec<Sighting>,
 }
 
 impl Query {
@@ -196,6 +201,17 @@ pub(super) struct Trail {
     /// The item lacks the id that the route names, so it stands for itself.
     #[prost(bool, tag = "6")]
     pub lacks_id: bool,
+}
+
+/// An item that has left a key or is in it. In that case its time is the key's last change.
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Sighting {
+    #[prost(message, required, tag = "1")]
+    pub trail: Trail,
+    #[prost(fixed64, optional, tag = "2")]
+    pub likeness: Option<u64>,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub key: Bytes,
 }
 
 /// A [`keyspace::history::Record`] that owns its strings.

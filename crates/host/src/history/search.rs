@@ -1,5 +1,6 @@
 //! Answers a query from one replica's files and a snapshot of its keys. It holds no lock while it reads.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,15 +10,19 @@ use keyspace::{Keyspace, Kind, glob_matches, is_literal};
 use memchr::memmem::Finder;
 use order::Time;
 use replica::Snapshot;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::identity::Identity;
-use super::query::{Find, Found, Query, Question, Removal, Trace, Trail};
+use super::query::{Find, Found, Query, Question, Removal, Sighting, Trace, Trail};
+use super::sightings::likeness;
 use super::{History, Span};
 
 /// A search of one series ends with the block in which it has found this much.
 const REMOVAL_BYTES_MAX: usize = 4 << 20;
 const TAKES_MAX: usize = 250_000;
+
+/// A shard reports so many sightings of one job, or of one likeness, which a whole hot queue may share.
+const SIGHTINGS_EACH: u8 = 16;
 
 /// The replica's state when it was asked.
 pub struct View {
@@ -69,6 +74,13 @@ impl History {
                 let traces = Traces { identity: Identity::of(route)?, jobs };
                 self.scan(span, &keys, &traces, &mut found);
                 view.inspect(|view| traces.add_waiting(&view.snapshot.keyspace, &keys, &mut found));
+            }
+            Question::Sightings(Trace { route, jobs }) => {
+                let keys = Keys { query, patterns: Vec::new() };
+                let left = RefCell::new(jobs.iter().map(|&job| (job, SIGHTINGS_EACH)).collect());
+                let sightings = Sightings { identity: Identity::of(route)?, left };
+                self.scan(span, &keys, &sightings, &mut found);
+                view.inspect(|it| sightings.add_waiting(&it.snapshot.keyspace, &keys, &mut found));
             }
         }
         found.awaits_peers = !found.gaps.is_empty() && !self.wants().is_empty();
@@ -286,6 +298,55 @@ impl Traces {
                 let wanted = trails.filter(|it| self.jobs.contains(&it.job));
                 found.waiting.extend(wanted.map(|it| Trail { time: holder.changed(), ..it }));
             }
+        }
+    }
+}
+
+struct Sightings {
+    identity: Identity,
+    /// How many more of each identity and likeness are wanted.
+    left: RefCell<FxHashMap<u64, u8>>,
+}
+
+impl Collector for Sightings {
+    fn add(&self, record: &Record, found: &mut Found) -> f64 {
+        if let Event::Removed(origin, item) = record.event {
+            let place = (record.database, record.key);
+            self.note(place, origin.value(item), (record.time, record.index), found);
+        }
+        0.0
+    }
+}
+
+impl Sightings {
+    fn add_waiting(&self, keyspace: &Keyspace, keys: &Keys, found: &mut Found) {
+        for slot in keyspace.owned().iter() {
+            let database = Database::of_slot(slot);
+            let holders = keyspace.holders(slot).filter(|it| it.changed() > keys.query.after);
+            for holder in
+                holders.filter(|it| keys.query.has_database(database) && keys.has(it.key()))
+            {
+                let (place, when) = ((database, holder.key()), (holder.changed(), u32::MAX));
+                holder.items().for_each(|item| self.note(place, item, when, found));
+            }
+        }
+    }
+
+    fn note(
+        &self,
+        (database, key): (Database, &[u8]),
+        item: &[u8],
+        when: (Time, u32),
+        found: &mut Found,
+    ) {
+        let trail = Trail { time: when.0, index: when.1, ..self.identity.trail(database, item) };
+        let (likeness, mut left) = (likeness(database, item), self.left.borrow_mut());
+        let is_wanted = |name| {
+            left.get_mut(&name)
+                .is_some_and(|left| std::mem::replace(left, left.saturating_sub(1)) > 0)
+        };
+        if [trail.job].into_iter().chain(likeness).any(is_wanted) {
+            found.sightings.push(Sighting { trail, likeness, key: Bytes::copy_from_slice(key) });
         }
     }
 }

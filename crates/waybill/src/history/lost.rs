@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Error, Result};
-use cluster::JobRoute;
-use host::history::{DEFAULT_GRACE, Query, Removal, Verdicts, Watch};
+use cluster::{JobRoute, ShardId};
+use host::history::{
+    Ask, DEFAULT_GRACE, Found, Query, Removal, Sighted, Verdicts, Watch, sightings,
+};
 use serde_json::json;
 
 use super::settle::{self, Settled, Settlement};
@@ -38,9 +40,16 @@ pub struct Args {
     /// node is silent or cut off]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     grace: Option<Duration>,
-    /// Put the lost jobs back where they were taken from. Each goes back only once
+    /// Put the lost jobs back where they were taken from. Each goes back only once. This is refused if any has
+    /// turned up where the options do not look, or if no job at all has arrived where they do
     #[arg(long)]
     put_back: bool,
+    /// A key that is no queue, but keeps copies of jobs, as a log does. Or a pattern. May be repeated
+    #[arg(long, value_name = "KEY", requires = "put_back")]
+    ignore: Vec<String>,
+    /// Put them back all the same. You vouch for --into and --id, or jobs run twice
+    #[arg(long, requires = "put_back")]
+    accept_risk: bool,
     /// Give the lost jobs up, so that they are named no more
     #[arg(long, conflicts_with = "put_back")]
     dismiss: bool,
@@ -53,6 +62,8 @@ struct Outcome {
     lost: Vec<Removal>,
     /// Why there may be more.
     doubts: Vec<String>,
+    /// Why they have not been put back.
+    objections: Vec<String>,
     settled: Option<Settled>,
 }
 
@@ -70,7 +81,9 @@ impl Args {
         } else {
             outcome.print(&self.from.join(" or "))
         }
-        if !outcome.verdicts.lost.is_empty() && outcome.settled.is_none() {
+        if !outcome.objections.is_empty() {
+            CANNOT_TELL.into()
+        } else if !outcome.verdicts.lost.is_empty() && outcome.settled.is_none() {
             ExitCode::FAILURE
         } else if outcome.doubts.is_empty() {
             ExitCode::SUCCESS
@@ -85,9 +98,16 @@ impl Args {
             JobRoute { from, into, id: self.id.clone(), id_pattern: self.id_pattern.clone() };
         route.id_regex().context("--id-pattern is no regular expression")?;
         let shards = Shards::connect(&self.scope)?;
-        let mut outcome = self.judge(route, &shards).context("cannot tell which jobs are lost")?;
+        let mut outcome =
+            self.judge(route.clone(), &shards).context("cannot tell which jobs are lost")?;
+        if self.put_back && !self.accept_risk && !outcome.lost.is_empty() {
+            let objections = self.objections(&route, &outcome, &shards);
+            outcome.objections =
+                objections.context("cannot check the options; nothing was changed")?;
+        }
         let how = self.put_back.then_some(Settlement::PutBack);
         if let Some(how) = how.or(self.dismiss.then_some(Settlement::Dismiss))
+            && outcome.objections.is_empty()
             && let Some((ids, scope)) = search_for_lost(&outcome.verdicts)
         {
             outcome.settled = Some(settle::settle(&shards, &ids, scope, how)?);
@@ -99,10 +119,9 @@ impl Args {
         let grace = self.grace.unwrap_or(DEFAULT_GRACE);
         let mut watch = Watch::new(route, self.scope.db, grace, self.scope.since);
         let mut look = || {
-            let looked = watch.look(&shards.config, &mut |all, query| {
-                each_of(all, |it| shards.ask(it, &query(it)).map_err(|why| format!("{why:#}")))
-            });
-            looked.map_err(Error::msg)
+            watch
+                .look(&shards.config, &mut |all, query| ask_each(shards, all, query))
+                .map_err(Error::msg)
         };
         let mut verdicts = look()?;
         if let Some(wait) = verdicts.look_again_after {
@@ -132,7 +151,42 @@ impl Args {
                 )
             }));
         }
-        Ok(Outcome { verdicts, lost, doubts, settled: None })
+        Ok(Outcome { verdicts, lost, doubts, objections: Vec::new(), settled: None })
+    }
+
+    /// The evidence that the jobs only seem lost, because the options are wrong.
+    fn objections(
+        &self,
+        route: &JobRoute,
+        outcome: &Outcome,
+        shards: &Shards,
+    ) -> Result<Vec<String>> {
+        let ask: Ask = &mut |all, query| ask_each(shards, all, query);
+        let sighted = sightings((route, &self.ignore), &outcome.lost, &shards.config, ask);
+        let mut objections = Vec::new();
+        for (key, Sighted { same, changed }) in sighted.map_err(Error::msg)? {
+            let key = key.escape_ascii();
+            objections.extend(same.first().map(|id| {
+                format!(
+                    "{key} has since had {}, such as {id:016x}. Name it with --into if it is a queue, or with --ignore.",
+                    jobs(same.len())
+                )
+            }));
+            objections.extend(changed.first().map(|id| {
+                format!(
+                    "{key} has since had {} in another form, such as {id:016x}. Give an --id that stays the same.",
+                    jobs(changed.len())
+                )
+            }));
+        }
+        if objections.is_empty() && !outcome.verdicts.has_any_arrived {
+            objections.push(
+                "Not one job has arrived, so nothing shows that --into and --id are right. Check them, and then \
+                 ask about a longer time or add --accept-risk."
+                    .into(),
+            );
+        }
+        Ok(objections)
     }
 
     fn doubts(&self, verdicts: &Verdicts) -> Vec<String> {
@@ -172,7 +226,10 @@ impl Outcome {
             ),
         }
         self.doubts.iter().for_each(|doubt| println!("{doubt}"));
-        if lost.len() == taken && taken > 1 {
+        self.objections.iter().for_each(|objection| println!("{objection}"));
+        if !self.objections.is_empty() {
+            return println!("Nothing was put back.");
+        } else if lost.len() == taken && taken > 1 && self.settled.is_none() {
             println!(
                 "Not one has arrived. Check that --into names every queue, and that --id is right."
             );
@@ -193,11 +250,20 @@ impl Outcome {
             "in_flight": in_flight,
             "cannot_tell": beyond_reach + without_id,
             "doubts": self.doubts,
+            "objections": self.objections,
             "since": whole_since.map(print::date),
             "settled": self.settled.as_ref().map(|it| it.now),
         });
         println!("{outcome:#}");
     }
+}
+
+fn ask_each(
+    shards: &Shards,
+    asked: &[ShardId],
+    query: &(dyn Fn(ShardId) -> Query + Sync),
+) -> Vec<Result<Found, String>> {
+    each_of(asked, |it| shards.ask(it, &query(it)).map_err(|why| format!("{why:#}")))
 }
 
 /// The ids of the lost jobs' records, and how far back those are. Absent if none is lost.

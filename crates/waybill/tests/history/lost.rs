@@ -4,7 +4,9 @@ use lab::local::key_in_shard;
 use resp::Reply;
 use serde_json::Value;
 
-use super::{LOST, enqueued, flood, history, job, jobs, lost_by, patient_client, take, waybill};
+use super::{
+    LOST, Printed, enqueued, flood, history, job, jobs, lost_by, patient_client, take, waybill,
+};
 use crate::common::watching::{await_status, get, metric, status};
 use crate::common::{TestCluster, call, eventually, text};
 
@@ -48,7 +50,7 @@ fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_b
     cluster.kill("all").unwrap();
     cluster.start("all").unwrap();
     assert_eq!(lost_by(&cluster, LOST), jobs(5..9));
-    for settlement in ["--db 2 --dismiss", "--put-back"] {
+    for settlement in ["--db 2 --dismiss", "--put-back --ignore log"] {
         eventually(settlement, || {
             (waybill(&cluster, &format!("{LOST} {settlement}")).code == 0).then_some(())
         });
@@ -57,6 +59,44 @@ fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_b
     let mut operator = cluster.client("ap");
     assert_eq!(call(&mut operator, "zcard schedule"), Reply::Integer(4));
     assert_eq!(text(&call(&mut operator, &format!("zscore schedule {}", job(6)))), "7.5");
+}
+
+#[test]
+fn options_that_make_delivered_jobs_look_lost_put_nothing_back() {
+    let cluster = TestCluster::start(2);
+    let mut scheduler = patient_client(&cluster, "eu");
+    let job = |number: usize, at: usize| format!(r#"{{"at":{at},"jid":"c0ffee{number:018x}"}}"#);
+    take(&mut scheduler, &Vec::from_iter((0..5).map(|number| job(number, number))));
+    let put_back = |options: &str| {
+        let command = format!("lost --from schedule --grace 0s --put-back {options}");
+        eventually("a verdict", || {
+            Some(waybill(&cluster, &command)).filter(|it| it.errors.is_empty())
+        })
+    };
+    let expect_refusal = |options: &str, reason: &str| {
+        let Printed { code, output, .. } = put_back(options);
+        assert!(code == 3 && output.contains(reason) && output.contains("Nothing was put back"));
+    };
+    expect_refusal("--into queue:* --id jid", "Not one job has arrived");
+    // One job goes on unchanged, one has run, two wait, and the last is lost.
+    for (number, at, queue) in [(0, 0, "a"), (1, 91, "b"), (2, 92, "a"), (3, 93, "c")] {
+        call(&mut scheduler, &format!("rpush queue:{queue} {}", job(number, at)));
+    }
+    call(&mut scheduler, "lpop queue:b");
+    expect_refusal("--into qeue:* --id jid", "queue:a has since had 2 jobs, such as");
+    expect_refusal("--into queue:[ac] --id jid", "queue:b has since had 1 job, such as");
+    expect_refusal("--into queue:[ab] --id jid", "queue:c has since had 1 job, such as");
+    for options in ["--into queue:*", "--into queue:* --id at", "--into qeue:*"] {
+        expect_refusal(options, "queue:b has since had 1 job in another form");
+    }
+    assert_eq!(call(&mut scheduler, "zcard schedule"), Reply::Integer(0));
+    assert!(put_back("--into queue:* --id jid").output.contains("Put back: 1."));
+
+    for command in ["rpush due only", "lpop due"] {
+        call(&mut scheduler, command);
+    }
+    let vouched = "lost --from due --into ready --grace 0s --put-back --accept-risk";
+    assert!(waybill(&cluster, vouched).output.contains("Put back: 1."));
 }
 
 #[test]
