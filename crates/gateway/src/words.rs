@@ -15,14 +15,6 @@ pub fn integer(word: &[u8]) -> Result<i64, Reply> {
 
 /// Clients look for these words to learn what a server lacks.
 pub fn unknown(args: &[Bytes]) -> Reply {
-    const FOR_GROUPS: [&str; 6] =
-        ["xack", "xautoclaim", "xclaim", "xgroup", "xpending", "xreadgroup"];
-    if let Some(name) = FOR_GROUPS.iter().find(|name| is(&args[0], name)) {
-        return Reply::error(format!(
-            "ERR unknown command '{name}': Waybill's streams have no consumer groups; read with XREAD, \
-             or share out work through a list"
-        ));
-    }
     let mut shown = String::new();
     for arg in &args[1..] {
         let Some(room @ 1..) = QUOTE_BYTES.checked_sub(shown.len()) else { break };

@@ -61,7 +61,7 @@ impl<S: Server> Server for Unblocked<S> {
     }
 }
 
-fn setting(name: &str, default: u64) -> u64 {
+pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(format!("WAYBILL_DIFFERENTIAL_{name}")).map_or(default, |v| v.parse().unwrap())
 }
 
@@ -73,7 +73,8 @@ fn run(protocol: Protocol, seed: u64) {
     let mut succeeded = BTreeSet::new();
     for step in 0..setting("STEPS", 60_000) {
         let (command, args) = generator.command();
-        if redis::is_safe_for_redis(&args)
+        if redis::is_in_redis_7(command, &args)
+            && redis::is_safe_for_redis(&args)
             && !redis::compare(&mut theirs, &mut ours, &args).is_error()
         {
             succeeded.insert(command.name);
@@ -87,7 +88,9 @@ fn run(protocol: Protocol, seed: u64) {
         }
     }
     let missed = keyspace::commands().iter().filter(|command| {
-        !succeeded.contains(command.name) && command.group != keyspace::Group::Scripting
+        !succeeded.contains(command.name)
+            && command.group != keyspace::Group::Scripting
+            && command.level == keyspace::Level::FIRST
     });
     let missed: Vec<_> =
         missed.map(|command| command.name).filter(|name| !name.starts_with("flush")).collect();

@@ -3,6 +3,7 @@
 mod differential;
 #[path = "support/generate.rs"]
 mod generate;
+mod groups;
 mod levels;
 #[path = "support/redis.rs"]
 mod redis;

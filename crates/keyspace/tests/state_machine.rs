@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use timestamp::Time;
 use waybill_keyspace as keyspace;
 
-const LEVEL: level::Level = level::Level::FIRST;
+const LEVEL: level::Level = level::Level::OF_THIS_BUILD;
 
 const MS: u64 = 1_000_000;
 const START: u64 = 1_800_000_000_000 * MS;
@@ -27,7 +27,7 @@ fn words(line: &str) -> Vec<Bytes> {
 }
 
 fn execute(keyspace: &mut Keyspace, args: &[Bytes], time: u64) -> (Reply, Context) {
-    let mut context = Context::default();
+    let mut context = Context { meter: keyspace::Meter::at(LEVEL), ..Context::default() };
     context.effects.changed = keyspace::Changes::of_every_key();
     (
         keyspace.execute(lookup(&args[0]).unwrap(), args, Time::from_nanos(time), &mut context),
@@ -130,7 +130,7 @@ fn a_command_that_the_meter_stops_has_changed_nothing() {
         let mut unlimited = keyspace.clone();
         let (expected, _) = execute(&mut unlimited, &args, time);
         let before = summary(&keyspace, slot);
-        let mut context = Context::default();
+        let mut context = Context { meter: keyspace::Meter::at(LEVEL), ..Context::default() };
         context.meter.charge(LEVEL.limits().work() - generator.rng.random_range(0..1000));
         let reply = keyspace.execute(command, &args, Time::from_nanos(time), &mut context);
         if let Err(excess) = context.meter.check() {
@@ -632,12 +632,17 @@ fn patches_keep_a_copy_equal_through_any_commands() {
 fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
     let slot = cluster::slot_of(b"t");
     let queue = ["rpush {t} newN", "lpop {t}", "lpush {t} newN", "rpop {t}", "lset {t} 9 N"];
-    let kinds: [(&str, &[&str]); 8] = [
+    let kinds: [(&str, &[&str]); 10] = [
         ("append {t} N", &["append {t} N", "setrange {t} 9K N", "setbit {t} 3000K 1"]),
         ("rpush {t} N", &queue),
         ("rpush {t} N", &["lset {t} 5000 N", "lset {t} 15000 N", "linsert {t} after 0M N"]),
         ("xadd {t} 1-K f N", &["xdel {t} 1-5K", "xdel {t} 1-15K"]),
         ("xadd {t} * f N", &["xadd {t} * f newN", "xtrim {t} maxlen 19950"]),
+        ("xadd {t} idmp pK N * f N", &["xadd {t} idmp pK newN * f N"]),
+        (
+            "xgroup create {t} g 0 mkstream; xadd {t} 1-K f N; xreadgroup group g cK streams {t} >",
+            &["xack {t} g 1-5K", "xclaim {t} g new 0 1-7K", "xgroup delconsumer {t} g c9K"],
+        ),
         ("hset {t} N old", &["hset {t} newN v", "hset {t} N new", "hdel {t} 1N"]),
         ("sadd {t} N", &["sadd {t} newN", "spop {t}"]),
         ("zadd {t} 1 N", &["zadd {t} 2 newN", "zadd {t} 3 N", "zpopmin {t}"]),
@@ -650,7 +655,9 @@ fn a_patch_of_a_large_collection_holds_little_more_than_its_changes() {
             let line = line.replace('N', &format!("{number:040}"));
             let line =
                 line.replace('M', &format!("{:039}", 10_000)).replace('K', &format!("{number:03}"));
-            assert!(!run(giver, &line, time).is_error(), "{line}");
+            for line in line.split("; ").filter(|it| number == 0 || !it.contains("mkstream")) {
+                assert!(!run(giver, line, time).is_error(), "{line}");
+            }
         };
         (0..20_000).for_each(|number| play(&mut giver, fill, number));
         let whole = send_patch(&giver, &earlier, &mut taker, slot);

@@ -9,6 +9,11 @@ pub mod size {
     pub const SORTED_SET: usize = 80;
     pub const SORTED_SET_MEMBER: usize = 88;
     pub const SET_MEMBER: usize = 48;
+    pub const GROUP: usize = 256;
+    pub const CONSUMER: usize = 128;
+    pub const PENDING_ENTRY: usize = 160;
+    pub const PRODUCER: usize = 160;
+    pub const SENT_MESSAGE: usize = 176;
     pub const TOPIC: usize = 96;
     pub const LEDGER_ENTRY: usize = 256;
     /// The least that an `unseen` entry takes of their room. That bounds their number, which matters

@@ -71,6 +71,10 @@ impl Pair {
 fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
     loop {
         let (command, args) = generator.command();
+        // The tests of `keyspace` hold these against Redis 8.8, which refuses more of `XSETID` than 7.0 did.
+        if !redis::is_in_redis_7(command, &args) || command.name == "xsetid" {
+            continue;
+        }
         // Redis checks a subcommand as it queues it, and we check ours as they run.
         if command.name == "memory" && args.get(1..3).is_none_or(|it| it[0] != "USAGE") {
             continue;
@@ -232,9 +236,15 @@ fn tools_learn_what_they_need_about_the_server() {
     }
     // Redis gives these no flags of their own: those depend on the subcommand, or the script.
     let has_flags = |name| {
-        !["memory", "xinfo", "script", "eval", "evalsha"].contains(&name) && !name.contains("pub")
+        !["memory", "xgroup", "xinfo", "script", "eval", "evalsha"].contains(&name)
+            && !name.contains("pub")
     };
-    for command in keyspace::commands().iter().filter(|command| has_flags(command.name)) {
+    let is_of_redis_7 = |name| {
+        !["xackdel", "xcfgset", "xdelex", "xnack"].contains(&name) && !name.starts_with("wb.")
+    };
+    for command in
+        keyspace::commands().iter().filter(|it| has_flags(it.name) && is_of_redis_7(it.name))
+    {
         let [theirs, ours] = [
             theirs.say(&["command", "info", command.name]),
             ours.say(&["command", "info", command.name]),

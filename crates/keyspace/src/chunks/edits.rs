@@ -13,7 +13,7 @@ use super::{
     take_number, take_score, take_string,
 };
 use crate::collections::{End, List, Splice};
-use crate::value::{Entry, Hash, Score, Stream, Value};
+use crate::value::{Entry, Hash, Score, Value};
 
 const REMOVE: u8 = 0;
 const PUT: u8 = 1;
@@ -80,10 +80,10 @@ pub fn put<'a>(entry: &'a Entry, earlier: &'a Entry, out: &mut Vec<u8>) -> Piece
             let changed = pages.filter(|&(page, _)| old.next() != Some(page));
             edits.extend(changed.map(|(page, offset)| Edit::Page(page, offset)));
         }
-        (Value::List(new), Value::List(old)) => return put_splices(new, old, out),
+        (Value::List(new), Value::List(old)) => return put_splices(new, old, Vec::new(), out),
         (Value::Stream(new), Value::Stream(old)) => {
             put_numbers(&new.marks().to_numbers(), out);
-            return put_splices(new.items(), old.items(), out);
+            return put_splices(new.items(), old.items(), new.notes_since(old), out);
         }
         (Value::Hash(Hash::Table(new)), Value::Hash(Hash::Table(old))) => {
             new.compare(old, |name, value| {
@@ -102,10 +102,19 @@ pub fn put<'a>(entry: &'a Entry, earlier: &'a Entry, out: &mut Vec<u8>) -> Piece
     pieces(edits.into_iter(), Edit::put)
 }
 
-fn put_splices<'a>(list: &'a List, earlier: &'a List, out: &mut Vec<u8>) -> Pieces<'a> {
+/// A stream's `notes` follow, as if they were pushed.
+fn put_splices<'a>(
+    list: &'a List,
+    earlier: &'a List,
+    notes: Vec<Vec<u8>>,
+    out: &mut Vec<u8>,
+) -> Pieces<'a> {
     let (count, splices) = list.splices(earlier);
-    put_numbers(&[count as u64], out);
-    pieces(splices.map(Edit::Splice), Edit::put)
+    put_numbers(&[(count + notes.len()) as u64], out);
+    let mut splices = pieces(splices.map(Edit::Splice).fuse(), Edit::put);
+    let mut notes =
+        pieces(notes.into_iter(), |note, out| Edit::Splice(Splice::Push(&note)).put(out));
+    Box::new(move |out| splices(out) || notes(out))
 }
 
 /// Reads up to the count of the edits. Returns the collection to apply them to, and for a list or a
@@ -119,8 +128,7 @@ pub(super) fn begin(
     let elements = match earlier.ok_or(ChunkError::MissingFromBase)?.value() {
         Value::List(list) => return Ok((Elements::List(List::default()), list.clone())),
         Value::Stream(earlier) => {
-            let mut stream = Stream::default();
-            stream.set_marks(take_marks(input)?);
+            let stream = earlier.without_entries(take_marks(input)?);
             return Ok((Elements::Stream(stream), earlier.items().clone()));
         }
         Value::Hash(Hash::Table(table)) => Elements::Table(table.clone()),

@@ -6,6 +6,7 @@ use super::member_pops::FROM_SORTED_SETS;
 use super::pops::FROM_LISTS;
 use super::ranges::By;
 use super::ranges::Direction::{Down, Up};
+use super::streams::{Form, GROUPS};
 use super::{algebra, member_pops, ranges, sets, sort, sorted_sets};
 use super::{bitfield, bits, streams};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
@@ -69,27 +70,65 @@ pub static TABLE: &[Command] = &[
     read(String, "substr", 4, strings::getrange)
         .doc("key start end", "The old name of GETRANGE."),
 
+    write(Stream, "xack", -4, streams::xack).since(GROUPS)
+        .doc("key group id [id ...]", "Acknowledges entries, so that they are no longer pending."),
+    write(Stream, "xackdel", -6, streams::xackdel).since(GROUPS)
+        .doc("key group [KEEPREF | DELREF | ACKED] IDS numids id [id ...]",
+             "Acknowledges entries and deletes them."),
     write(Stream, "xadd", -5, streams::xadd).grows()
-        .doc("key [NOMKSTREAM] [<MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]] <* | new-id> \
+        .later(&[("KEEPREF", GROUPS), ("DELREF", GROUPS), ("ACKED", GROUPS), ("IDMP", GROUPS), ("IDMPAUTO", GROUPS)])
+        .doc("key [NOMKSTREAM] [KEEPREF | DELREF | ACKED] [IDMP producer message-id | IDMPAUTO producer] \
+              [<MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]] <* | new-id> \
               field value [field value ...]",
-             "Adds an entry to a stream, and may trim it."),
+             "Adds an entry to a stream, and may trim it. With `IDMP`, a repeat adds nothing."),
+    write(Stream, "xautoclaim", -6, streams::xautoclaim).since(GROUPS)
+        .doc("key group consumer min-idle-time first-id [COUNT count] [JUSTID]",
+             "Takes over entries that have been pending for long."),
+    write(Stream, "xcfgset", -2, streams::xcfgset).since(GROUPS)
+        .doc("key [IDMP-DURATION duration] [IDMP-MAXSIZE count]",
+             "Sets for how many seconds, and for how many of each producer's entries, `IDMP` holds."),
+    write(Stream, "xclaim", -6, streams::xclaim).since(GROUPS)
+        .doc("key group consumer min-idle-time id [id ...] [IDLE idle-time] [TIME date] \
+              [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]",
+             "Takes over these pending entries."),
     write(Stream, "xdel", -3, streams::xdel)
         .doc("key id [id ...]", "Deletes entries."),
-    read(Stream, "xinfo", -2, streams::xinfo).at(KeySpec::Range { first: 2, last: 2, step: 1 })
-        .doc("<STREAM key [FULL [COUNT count]] | GROUPS key>", "Describes a stream."),
+    write(Stream, "xdelex", -5, streams::xdelex).since(GROUPS)
+        .doc("key [KEEPREF | DELREF | ACKED] IDS numids id [id ...]",
+             "Deletes entries, with a say in what becomes of those that are pending."),
+    write(Stream, "xgroup", -2, streams::xgroup).since(GROUPS).at(AFTER_VERB)
+        .doc("<CREATE key group after-id [MKSTREAM] [ENTRIESREAD count] | SETID key group after-id \
+              [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer \
+              | DELCONSUMER key group consumer>",
+             "Makes, changes or removes a consumer group or one of its consumers."),
+    read(Stream, "xinfo", -2, streams::xinfo).at(AFTER_VERB).later(&[("CONSUMERS", GROUPS)])
+        .doc("<STREAM key [FULL [COUNT count]] | GROUPS key | CONSUMERS key group>",
+             "Describes a stream, its groups or a group's consumers."),
     read(Stream, "xlen", 2, streams::xlen)
         .doc("key", "Counts a stream's entries."),
+    write(Stream, "xnack", -7, streams::xnack).since(GROUPS)
+        .doc("key group <SILENT | FAIL | FATAL> IDS numids id [id ...] [RETRYCOUNT count] [FORCE]",
+             "Hands pending entries back, for any consumer to claim at once."),
+    read(Stream, "xpending", -3, streams::xpending).since(GROUPS)
+        .doc("key group [[IDLE min-idle-time] first-id last-id count [consumer]]",
+             "Counts or lists a group's pending entries."),
     read(Stream, "xrange", -4, streams::xrange)
         .doc("key first-id last-id [COUNT count]", "Returns a range of entries."),
-    read(Stream, "xread", -4, streams::xread).at(KeySpec::Streams).waits(streams::timeout)
+    read(Stream, "xread", -4, streams::xread).at(KeySpec::Streams(Form::Alone)).waits(streams::timeout)
         .doc("[COUNT count] [BLOCK timeout-ms] STREAMS key [key ...] after-id [after-id ...]",
              "Returns the entries after an id, and may wait for some. `$` is the last id so far."),
+    write(Stream, "xreadgroup", -7, streams::xreadgroup).since(GROUPS).at(KeySpec::Streams(Form::Group))
+        .doc("GROUP group consumer [COUNT count] [BLOCK timeout-ms] [CLAIM min-idle-time] [NOACK] \
+              STREAMS key [key ...] position [position ...]",
+             "Takes a group's next entries for a consumer, and may wait for some. The position is `>`, \
+              or an id after which to repeat the consumer's pending entries."),
     read(Stream, "xrevrange", -4, streams::xrevrange)
         .doc("key last-id first-id [COUNT count]", "Returns a range of entries, newest first."),
     write(Stream, "xsetid", -3, streams::xsetid)
         .doc("key id [ENTRIESADDED count] [MAXDELETEDID id]", "Sets the id that new entries must exceed."),
-    write(Stream, "xtrim", -4, streams::xtrim)
-        .doc("key <MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]", "Drops the oldest entries."),
+    write(Stream, "xtrim", -4, streams::xtrim).later(&[("KEEPREF", GROUPS), ("DELREF", GROUPS), ("ACKED", GROUPS)])
+        .doc("key <MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count] [KEEPREF | DELREF | ACKED]",
+             "Drops the oldest entries."),
 
     read(Bitmap, "bitcount", -2, bits::bitcount)
         .doc("key [start end [BYTE | BIT]]", "Counts the bits that are set in a string."),
@@ -408,6 +447,7 @@ pub static TABLE: &[Command] = &[
 ];
 
 const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };
+const AFTER_VERB: KeySpec = KeySpec::Range { first: 2, last: 2, step: 1 };
 const TWO: KeySpec = KeySpec::Range { first: 1, last: 2, step: 1 };
 const ALL: KeySpec = KeySpec::Range { first: 1, last: -1, step: 1 };
 const ALL_BUT_LAST: KeySpec = KeySpec::Range { first: 1, last: -2, step: 1 };
@@ -462,6 +502,14 @@ impl Command {
 
     const fn pops(self) -> Self {
         Command { pops: true, ..self }
+    }
+
+    const fn since(self, level: Level) -> Self {
+        Command { level, ..self }
+    }
+
+    const fn later(self, later_options: &'static [(&'static str, Level)]) -> Self {
+        Command { later_options, ..self }
     }
 
     const fn at(self, key_spec: KeySpec) -> Self {

@@ -16,6 +16,7 @@ pub use score::Score;
 pub(crate) use score::refuse_hexadecimal;
 pub use set::{Member, Set};
 pub use sorted_set::SortedSet;
+pub use stream::{Consumer, ConsumerGroup, Cursor, Idempotence, Pending, Producers};
 pub use stream::{Record, Stream, StreamId, StreamMarks};
 
 use bytes::Bytes;

@@ -44,8 +44,14 @@ impl Generator {
             prefix: prefix.into(),
             brief_lives,
             lifetimes: 0,
-            streams: Default::default(),
+            streams: stream_arguments::StreamArguments::starting_at(0),
         }
+    }
+
+    /// Has it name entries from this millisecond on.
+    #[allow(dead_code, reason = "several test programs include this file")]
+    pub fn start_streams_at(&mut self, millis: u64) {
+        self.streams = stream_arguments::StreamArguments::starting_at(millis);
     }
 
     pub fn keys(&self) -> Vec<String> {
@@ -82,6 +88,10 @@ impl Generator {
         if let Some(at) = args.iter().position(|arg| arg == "numkeys") {
             args[at] =
                 args[at..].iter().filter(|arg| self.keys().contains(arg)).count().to_string();
+        }
+        if let Some(at) = args.iter().position(|arg| arg == "numids") {
+            let is_id = |arg: &&String| !arg.starts_with(char::is_uppercase);
+            args[at] = args[at + 1..].iter().take_while(is_id).count().to_string();
         }
         if self.rng.random_ratio(1, 6) {
             self.damage(command, &mut args);
@@ -165,7 +175,10 @@ impl Generator {
             "increment" | "decrement" | "start" | "end" | "stop" | "offset" | "index" | "count"
             | "rank" | "length" => self.integer(),
             keyword => {
-                assert!(keyword == "numkeys" || keyword == keyword.to_uppercase(), "{keyword}?");
+                assert!(
+                    keyword.starts_with("num") || keyword == keyword.to_uppercase(),
+                    "{keyword}?"
+                );
                 keyword.into()
             }
         }

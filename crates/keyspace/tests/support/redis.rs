@@ -67,8 +67,21 @@ pub struct Redis {
 
 impl Redis {
     pub fn start() -> Redis {
+        Redis::start_program("redis-server")
+    }
+
+    /// The program that `WAYBILL_REDIS_8` names, which `scripts/test` installs where it can.
+    #[allow(dead_code, reason = "several test programs include this file")]
+    pub fn start_8() -> Option<Redis> {
+        let program = std::env::var("WAYBILL_REDIS_8");
+        let program =
+            program.inspect_err(|_| eprintln!("SKIPPED: WAYBILL_REDIS_8 names no Redis 8.8."));
+        program.ok().map(|it| Redis::start_program(&it))
+    }
+
+    fn start_program(program: &str) -> Redis {
         let folder = tempfile::tempdir().unwrap();
-        let process = Command::new("redis-server")
+        let process = Command::new(program)
             .args(["--port", "0", "--save", "", "--hz", "200"])
             .args(["--proto-max-bulk-len", "16mb", "--unixsocket", "socket"])
             // Its large sorted sets keep the sign of a zero score. Its small ones, like ours, do not.
@@ -106,6 +119,12 @@ pub fn name_of(args: &[Bytes]) -> String {
     String::from_utf8_lossy(&args[0]).to_lowercase()
 }
 
+/// Whether it is of the first level, which follows Redis 7.0. Later ones follow 8.8.
+pub fn is_in_redis_7(command: &super::keyspace::Command, args: &[Bytes]) -> bool {
+    let is_later = |arg: &Bytes| command.later_options.iter().any(|(word, _)| arg == word);
+    command.level == super::keyspace::Level::FIRST && !args.iter().any(is_later)
+}
+
 /// Whether Redis can be asked this. It would build a reply of any size for `HRANDFIELD` and its
 /// relatives, and it overflows when it negates the lowest `RANK` of `LPOS`, or saturates a `BITFIELD`
 /// value near -2^63. It leaves open what a range of names gives where scores differ.
@@ -141,8 +160,8 @@ fn is_draw(name: &str) -> bool {
 
 /// Whether the command has a range of a sorted set with a name at either end.
 pub fn compares_names(args: &[Bytes]) -> bool {
-    let is_lex =
-        name_of(args).contains("lex") || args.iter().any(|it| it.eq_ignore_ascii_case(b"bylex"));
+    let is_lex = name_of(args).starts_with('z') && name_of(args).contains("lex")
+        || args.iter().any(|it| it.eq_ignore_ascii_case(b"bylex"));
     is_lex && args.iter().any(|arg| arg.starts_with(b"[") || arg.starts_with(b"("))
 }
 
@@ -218,11 +237,17 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
     }
 }
 
-/// A stream's description, less the two numbers that are about Redis's own tree.
+/// A stream's description, less the two numbers that are about Redis's own tree, and those that 7.0 lacks.
 fn without_tree(reply: &Reply) -> Reply {
+    let is_kept = |name: &Reply| {
+        let apart = ["radix-", "idmp-", "pids-", "iids-"];
+        !matches!(name, Reply::Bulk(name) if apart.iter().any(|it| name.starts_with(it.as_bytes())))
+    };
     match reply.clone() {
-        Reply::Map(fields) => Reply::Map([&fields[..1], &fields[3..]].concat()),
-        Reply::Array(all) if all.len() > 6 => Reply::Array([&all[..3], &all[6..]].concat()),
+        Reply::Map(fields) => Reply::Map(fields.into_iter().filter(|it| is_kept(&it.0)).collect()),
+        Reply::Array(all) => {
+            Reply::Array(all.chunks(2).filter(|it| is_kept(&it[0])).flatten().cloned().collect())
+        }
         other => other,
     }
 }

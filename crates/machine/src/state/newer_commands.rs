@@ -22,7 +22,7 @@ const COMMANDS: &[&str] = &[
     "hgetdel", "hgetex", "hotkeys help", "hpersist", "hpexpire", "hpexpireat", "hpexpiretime",
     "hpttl", "hsetex", "httl", "increx", "msetex", "trimslots", "vadd", "vcard", "vdim", "vemb",
     "vgetattr", "vinfo", "vismember", "vlinks", "vrandmember", "vrange", "vrem", "vsetattr", "vsim",
-    "wait", "waitaof", "xackdel", "xcfgset", "xdelex", "xidmprecord", "xnack",
+    "wait", "waitaof", "xidmprecord",
 ];
 
 /// The modules that come with Redis 8, and their counterparts for Valkey.
@@ -33,8 +33,7 @@ const MODULES: &[&str] =
 #[rustfmt::skip]
 const OPTIONS: &[&str] = &[
     "bitop andor", "bitop diff", "bitop diff1", "bitop one", "hscan novalues", "set ifdeq",
-    "set ifdne", "set ifeq", "set ifne", "xadd acked", "xadd delref", "xadd idmp", "xadd idmpauto",
-    "xadd keepref", "xtrim acked", "xtrim delref", "xtrim keepref", "zinter aggregate count",
+    "set ifdne", "set ifeq", "set ifne", "zinter aggregate count",
     "zinterstore aggregate count", "zrank withscore", "zrevrank withscore", "zscan noscores",
     "zunion aggregate count", "zunionstore aggregate count",
 ];
@@ -89,7 +88,6 @@ fn newer_option(args: &[Bytes]) -> Option<&'static str> {
         // The places that an option can have. The others hold keys and values.
         let mut places = match command {
             "bitop" => 1..args.len().min(2),
-            "xadd" => 2..args.len(),
             _ => 3..args.len(),
         };
         begins_with(args, command) && places.any(|place| begins_with(&args[place..], option))

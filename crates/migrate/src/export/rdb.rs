@@ -3,11 +3,12 @@
 //! Each type is written in its plainest form, and Redis packs it as it loads it. Only a stream has
 //! no plain form.
 
+use std::collections::BTreeMap;
 use std::io::{Result, Write};
 
 use cluster::Database;
 use crc::{CRC_64_REDIS, Crc, Digest, Table};
-use keyspace::{Contents, Elements, Listed, Record, StreamId, StreamMarks};
+use keyspace::{ConsumerGroup, Contents, Elements, Listed, Record, StreamId, StreamMarks};
 
 use super::listpack::Listpack;
 
@@ -62,7 +63,10 @@ impl<W: Write> Rdb<W> {
                 rdb.string(name)?;
                 rdb.bytes(&score.to_le_bytes())
             }),
-            Contents::Stream((_, records), marks) => self.stream(&Vec::from_iter(records), marks),
+            Contents::Stream((_, records), marks, groups) => {
+                self.stream(&Vec::from_iter(records), marks)?;
+                self.each(groups, |rdb, (name, group)| rdb.group(name, group))
+            }
         }
     }
 
@@ -104,9 +108,32 @@ impl<W: Write> Rdb<W> {
             self.number(id.millis())?;
             self.number(id.sequence())?;
         }
-        self.number(marks.added)?;
-        // Its consumer groups.
-        self.number(0)
+        self.number(marks.added)
+    }
+
+    fn group(&mut self, name: &[u8], group: &ConsumerGroup) -> Result<()> {
+        self.string(name)?;
+        let (last_id, read) = (group.cursor.last_id, group.cursor.entries_read.unwrap_or(u64::MAX));
+        for number in [last_id.millis(), last_id.sequence(), read, group.pending_count() as u64] {
+            self.number(number)?;
+        }
+        // In this format every pending entry has a consumer, so those that were handed back get a nameless one.
+        let mut consumers = BTreeMap::from_iter(
+            group.consumers().map(|(name, it)| (name, (it.times.seen, vec![]))),
+        );
+        for (id, pending) in group.pending_from(StreamId::MIN) {
+            self.bytes(&id.to_bytes())?;
+            self.bytes(&pending.since.to_le_bytes())?;
+            self.number(pending.deliveries)?;
+            consumers.entry(pending.owner.as_deref().unwrap_or_default()).or_default().1.push(id);
+        }
+        self.number(consumers.len() as u64)?;
+        consumers.into_iter().try_for_each(|(name, (seen, ids))| {
+            self.string(name)?;
+            self.bytes(&seen.to_le_bytes())?;
+            self.number(ids.len() as u64)?;
+            ids.into_iter().try_for_each(|id| self.bytes(&id.to_bytes()))
+        })
     }
 
     fn string(&mut self, string: &[u8]) -> Result<()> {

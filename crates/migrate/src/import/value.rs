@@ -30,7 +30,9 @@ pub struct Marks {
     pub last_id: Bytes,
     /// How many entries were ever added, and the highest id deleted. Redis 6 has neither.
     pub history: Option<(i64, Bytes)>,
-    pub groups: i64,
+    pub has_groups: bool,
+    /// Only a key that is read as a large one comes with them.
+    pub groups: Vec<super::groups::Group>,
 }
 
 /// All that is compared of a key.
@@ -55,6 +57,13 @@ impl Summary {
             Some("has another type in Waybill")
         } else if self.digest != copy.digest || !marks_agree {
             Some("has another value in Waybill")
+        } else if self
+            .marks
+            .iter()
+            .zip(&copy.marks)
+            .any(|(ours, theirs)| ours.groups != theirs.groups)
+        {
+            Some("has other consumer groups in Waybill")
         } else {
             (!expiries_agree).then_some("has another expiry in Waybill")
         }

@@ -69,6 +69,18 @@ pub fn fill(client: &mut Client, with_huge_keys: bool) {
     }
     run(client, "XGROUP CREATE unused group $ MKSTREAM");
     run(client, "XGROUP DESTROY unused group");
+    (1..=5).for_each(|number| _ = run(client, &format!("XADD shared {number} job {number}")));
+    for command in [
+        "XGROUP CREATE waiting group $ MKSTREAM",
+        "XGROUP CREATE shared late $",
+        "XGROUP CREATE shared workers 0",
+        "XGROUP CREATECONSUMER shared workers idle",
+        "XREADGROUP GROUP workers first COUNT 3 STREAMS shared >",
+        "XACK shared workers 2",
+        "XCLAIM shared workers second 0 3 IDLE 9000000",
+    ] {
+        run(client, command);
+    }
     let bytes = Vec::from_iter(0..=u8::MAX);
     for key in [&b""[..], NASTY_KEY, b"\xFF\r\n", b"{}", b"}{a", b"{tag}1"] {
         send(client, &[b"RPUSH", key, &bytes, key]);
@@ -86,6 +98,10 @@ pub fn fill(client: &mut Client, with_huge_keys: bool) {
         client.queue(&["XADD", "huge:stream", &id, &format!("f{}", number / 70 % 2), &id]);
     }
     (0..5000).for_each(|_| assert!(!client.receive().unwrap().is_error()));
+    run(client, "XGROUP CREATE huge:stream workers 0");
+    (0..3).for_each(|it| {
+        run(client, &format!("XREADGROUP GROUP workers {it} COUNT 900 STREAMS huge:stream >"));
+    });
     for length in [63, 64, 125, 126, 4095, 4096, 16_377, 16_378, 16_383, 16_384, 3 << 20] {
         let long = "x".repeat(length);
         run(client, &format!("RPUSH huge:items {long}"));
@@ -113,6 +129,26 @@ fn ask(client: &mut Client, args: &[&[u8]]) -> Vec<Vec<u8>> {
     strings
 }
 
+/// A stream's groups and their pending entries, with idle times in hours.
+fn groups(client: &mut Client, key: &[u8]) -> Vec<Vec<u8>> {
+    let groups = ask(client, &[b"XINFO", b"GROUPS", key]);
+    let names =
+        Vec::from_iter(groups.windows(2).filter(|it| it[0] == b"name").map(|it| it[1].clone()));
+    let pending = names.iter().flat_map(|name| {
+        let Reply::Array(rows) = send(client, &[b"XPENDING", key, name, b"-", b"+", b"9999"])
+        else {
+            panic!()
+        };
+        rows.into_iter().map(|row| match row {
+            Reply::Array(row) if let Reply::Integer(idle) = row[2] => {
+                format!("{:?}", (&row[..2], idle / 3_600_000, &row[3])).into_bytes()
+            }
+            other => panic!("{other:?}"),
+        })
+    });
+    groups.into_iter().chain(pending).collect()
+}
+
 pub fn value(client: &mut Client, key: &[u8]) -> Vec<Vec<u8>> {
     let sorted = |strings: Vec<Vec<u8>>, size| {
         let mut items = Vec::from_iter(strings[1..].chunks(size));
@@ -135,7 +171,9 @@ pub fn value(client: &mut Client, key: &[u8]) -> Vec<Vec<u8>> {
         b"stream" => {
             // The length, and then what follows the size of Redis's tree.
             let info = ask(client, &[b"XINFO", b"STREAM", key]);
-            [&info[1..3], &info[7..], &ask(client, &[b"XRANGE", key, b"-", b"+"])].concat()
+            let ends = info.iter().position(|it| it == b"groups").unwrap();
+            let entries = ask(client, &[b"XRANGE", key, b"-", b"+"]);
+            [&info[1..3], &info[7..15], &info[ends..], &entries, &groups(client, key)].concat()
         }
         other => panic!("{}", other.escape_ascii()),
     };

@@ -3,7 +3,7 @@
 //! Nothing waits here. An `XREAD BLOCK` that finds nothing has a [`Resumption`], which its gateway
 //! sends as a read of its own until that finds something.
 
-use super::{ids, read, records_reply};
+use super::{has_groups, ids, read, records_reply};
 use crate::access::Reader;
 use crate::collections::position_of;
 use crate::command::Outcome;
@@ -21,39 +21,66 @@ const WAITED: &str = "wb.waited";
 /// As in Redis, a reader that has waited gets at most this many entries of a stream, if it gave no count.
 const WAITED_COUNT: usize = 1000;
 
-struct Request<'a> {
-    keys: &'a [Bytes],
-    ids: &'a [Bytes],
-    count: Option<usize>,
-    block_millis: Option<u64>,
+/// `XREAD` and `XREADGROUP` have one syntax, but for a few words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    Alone,
+    Group,
+}
+
+#[derive(Default)]
+pub struct Request<'a> {
+    pub keys: &'a [Bytes],
+    pub ids: &'a [Bytes],
+    pub count: Option<usize>,
+    pub block_millis: Option<u64>,
     has_waited: bool,
+    /// The group and the consumer.
+    pub member: Option<(&'a Bytes, &'a Bytes)>,
+    /// How long an entry must have been pending to be taken over.
+    pub claim_idle: Option<u64>,
+    pub no_ack: bool,
 }
 
 impl<'a> Request<'a> {
-    fn parse(args: &'a [Bytes]) -> Result<Request<'a>, Reply> {
-        let (mut count, mut block_millis, mut has_waited) = (None, None, false);
-        let mut words = args[1..].iter();
+    pub fn parse(args: &'a [Bytes], form: Form) -> Result<Request<'a>, Reply> {
+        let (mut request, mut words) = (Request::default(), args[1..].iter());
         loop {
-            match args::value(&mut words)? {
-                word if is(word, "streams") && words.len() > 0 => break,
-                word if is(word, "block") => block_millis = Some(millis(args::value(&mut words)?)?),
-                word if is(word, "count") => {
-                    let number = integer(args::value(&mut words)?)?;
-                    count = usize::try_from(number).ok().filter(|count| *count > 0);
+            match (args::value(&mut words)?, form) {
+                (word, _) if is(word, "streams") && words.len() > 0 => break,
+                (word, _) if is(word, "block") => {
+                    request.block_millis = Some(millis(args::value(&mut words)?)?)
                 }
-                word if is(word, WAITED) => has_waited = true,
-                word if is(word, "group") || is(word, "noack") => return Err(NO_GROUPS),
+                (word, _) if is(word, "count") => {
+                    let number = integer(args::value(&mut words)?)?;
+                    request.count = usize::try_from(number).ok().filter(|count| *count > 0);
+                }
+                (word, Form::Alone) if is(word, WAITED) => request.has_waited = true,
+                (word, Form::Alone) if is(word, "group") || is(word, "noack") => {
+                    return Err(NO_GROUPS);
+                }
+                (word, Form::Group) if is(word, "group") => {
+                    request.member = Some((args::value(&mut words)?, args::value(&mut words)?));
+                }
+                (word, Form::Group) if is(word, "noack") => request.no_ack = true,
+                (word, Form::Group) if is(word, "claim") => {
+                    request.claim_idle = Some(idle(args::value(&mut words)?)?)
+                }
                 _ => return Err(SYNTAX),
             }
         }
-        let (keys, ids) = words.as_slice().split_at(words.len() / 2);
-        if keys.len() != ids.len() {
-            return Err(error(
+        (request.keys, request.ids) = words.as_slice().split_at(words.len() / 2);
+        match form {
+            _ if request.keys.len() == request.ids.len() => Ok(request),
+            Form::Alone => Err(error(
                 "ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be \
                  specified.",
-            ));
+            )),
+            Form::Group => Err(error(
+                "ERR Unbalanced 'xreadgroup' list of streams: for each stream key an ID or '>' must be \
+                 specified.",
+            )),
         }
-        Ok(Request { keys, ids, count, block_millis, has_waited })
     }
 
     /// Each key's stream, and the id after which to read it.
@@ -78,19 +105,27 @@ impl<'a> Request<'a> {
 
 const NO_GROUPS: Reply = error("ERR streams have no consumer groups here; use XREAD with an ID");
 
+const NEEDS_GROUP: Reply = error("ERR GROUP, NOACK and the > ID are only supported by XREADGROUP");
+
+fn idle(arg: &[u8]) -> Result<u64, Reply> {
+    let millis =
+        integer(arg).or(Err(error("ERR min-idle-time is not an integer or out of range")))?;
+    u64::try_from(millis).or(Err(error("ERR min-idle-time must be a positive integer")))
+}
+
 fn millis(arg: &[u8]) -> Result<u64, Reply> {
     let millis = integer(arg).or(Err(error("ERR timeout is not an integer or out of range")))?;
     u64::try_from(millis).or(Err(error("ERR timeout is negative")))
 }
 
 /// Where the keys begin. Half of the arguments from there on are keys.
-pub fn first_key_at(args: &[Bytes]) -> Option<usize> {
-    Request::parse(args).ok().map(|request| args.len() - 2 * request.keys.len())
+pub fn first_key_at(args: &[Bytes], form: Form) -> Option<usize> {
+    Request::parse(args, form).ok().map(|request| args.len() - 2 * request.keys.len())
 }
 
 /// Zero if it does not wait at all.
 pub fn timeout(args: &[Bytes]) -> Result<Option<Duration>, Reply> {
-    Ok(match Request::parse(args)?.block_millis {
+    Ok(match Request::parse(args, Form::Alone)?.block_millis {
         Some(0) => None,
         millis => {
             Some(Duration::from_millis(millis.unwrap_or(0).min(crate::command::BLOCK_MILLIS_MAX)))
@@ -99,7 +134,13 @@ pub fn timeout(args: &[Bytes]) -> Result<Option<Duration>, Reply> {
 }
 
 pub fn xread(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let request = Request::parse(args)?;
+    follow(db, args).map_err(|error| {
+        if error == NO_GROUPS && has_groups(db.meter) { NEEDS_GROUP } else { error }
+    })
+}
+
+fn follow(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let request = Request::parse(args, Form::Alone)?;
     let count = request.count.unwrap_or(if request.has_waited { WAITED_COUNT } else { usize::MAX });
     let cursors = request.cursors(db)?;
     let found = request.keys.iter().zip(cursors).filter_map(|(key, (stream, after))| {
@@ -121,7 +162,7 @@ pub struct Resumption {
 }
 
 pub fn resumption(db: &mut Reader, args: &[Bytes]) -> Result<Resumption, Reply> {
-    let request = Request::parse(args)?;
+    let request = Request::parse(args, Form::Alone)?;
     let count = request.count.unwrap_or(0).to_string();
     let words = ["xread", WAITED, "count", &count, "streams"].map(String::from).map(Bytes::from);
     let ids = request.cursors(db)?.into_iter().map(|(_, id)| id.to_string().into());

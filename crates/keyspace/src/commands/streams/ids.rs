@@ -3,6 +3,7 @@
 use crate::commands::args::after_spaces;
 use crate::errors::error;
 use crate::value::StreamId;
+use bytes::Bytes;
 use resp::Reply;
 
 const INVALID: Reply = error("ERR Invalid stream ID specified as stream command argument");
@@ -31,6 +32,10 @@ pub fn exact(arg: &[u8]) -> Result<StreamId, Reply> {
     completed(arg, 0)
 }
 
+pub fn all(args: &[Bytes]) -> Result<Vec<StreamId>, Reply> {
+    args.iter().map(|id| exact(id)).collect()
+}
+
 /// The lowest id of a range.
 pub fn first(arg: &[u8]) -> Result<StreamId, Reply> {
     match arg {
@@ -49,7 +54,7 @@ pub fn last(arg: &[u8]) -> Result<StreamId, Reply> {
     }
 }
 
-fn inclusive(arg: &[u8], sequence: u64) -> Result<StreamId, Reply> {
+pub fn inclusive(arg: &[u8], sequence: u64) -> Result<StreamId, Reply> {
     match arg {
         b"-" => Ok(StreamId::MIN),
         b"+" => Ok(StreamId::MAX),

@@ -1,20 +1,57 @@
-//! Stream commands. There are no consumer groups.
+//! Stream commands.
 
+mod acks;
+mod claims;
+mod consume;
 mod follow;
+mod group_info;
+mod groups;
+mod idempotence;
 mod ids;
 mod info;
+mod page;
+mod pending;
 mod ranges;
 mod trimming;
 mod writes;
 
-pub use follow::{Resumption, first_key_at, resumption, timeout, xread};
+pub use acks::{xack, xackdel, xdelex};
+pub use claims::{xautoclaim, xclaim, xnack};
+pub use consume::xreadgroup;
+pub use follow::{Form, Resumption, first_key_at, resumption, timeout, xread};
+pub use groups::xgroup;
+pub use idempotence::xcfgset;
 pub use info::xinfo;
+pub use pending::xpending;
 pub use ranges::{xlen, xrange, xrevrange};
 pub use writes::{xadd, xdel, xsetid, xtrim};
 
-use crate::access::Reader;
+use crate::access::{Place, Reader, Writer};
+use crate::meter::Meter;
 use crate::value::{Entry, Record, Stream, StreamId};
+use level::Level;
+use page::Page;
 use resp::Reply;
+
+/// The level that brought groups, and with them the options and replies of Redis 8.8.
+pub const GROUPS: Level = Level::SECOND;
+
+fn has_groups(meter: &Meter) -> bool {
+    meter.level().reaches(GROUPS)
+}
+
+fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<&'a Stream>, Reply> {
+    db.get(place).map(Entry::stream).transpose()
+}
+
+/// Changes a stream that has been found. With `Err`, `change` must have changed nothing.
+fn edit<R>(
+    db: &mut Writer,
+    place: Place,
+    change: impl FnOnce(&mut Stream) -> Result<R, Reply>,
+) -> Result<R, Reply> {
+    Ok(db.edit(place, |entry| change(entry.stream_mut()?))?.expect("the caller has found it"))
+}
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a Stream>, Reply> {
     db.get(key)?.map(Entry::stream).transpose()
@@ -24,9 +61,17 @@ fn id_reply(id: StreamId) -> Reply {
     Reply::Bulk(id.to_string().into())
 }
 
+/// An entry's id, and its fields and values.
+fn entry_reply(record: Record) -> Vec<Reply> {
+    vec![id_reply(record.id()), Reply::Array(record.strings().map(Reply::bulk).collect())]
+}
+
 fn record_reply(record: Record) -> Reply {
-    let strings = record.strings().map(Reply::bulk).collect();
-    Reply::Array(vec![id_reply(record.id()), Reply::Array(strings)])
+    Reply::Array(entry_reply(record))
+}
+
+fn map_reply(fields: impl IntoIterator<Item = (&'static str, Reply)>) -> Reply {
+    Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
 }
 
 fn records_reply<'a>(records: impl Iterator<Item = Record<'a>>, count: usize) -> Reply {

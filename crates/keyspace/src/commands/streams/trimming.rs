@@ -1,6 +1,7 @@
 //! The options with which `XADD` and `XTRIM` drop a stream's oldest entries.
 
-use super::ids;
+use super::acks::References;
+use super::{has_groups, ids};
 use crate::access::Writer;
 use crate::commands::args::{integer, is};
 use crate::errors::error;
@@ -24,11 +25,40 @@ pub struct Trimming {
     threshold: Option<Threshold>,
     is_approximate: bool,
     limit: Option<usize>,
+    references: Option<References>,
+}
+
+/// The entries that a trim drops.
+#[derive(Default)]
+pub struct Dropped {
+    /// So many of the oldest.
+    oldest: usize,
+    /// Those behind an entry that stays.
+    scattered: Vec<StreamId>,
+    /// Those that must no longer be pending.
+    forgotten: Vec<StreamId>,
+}
+
+impl Dropped {
+    pub fn count(&self) -> usize {
+        self.oldest + self.scattered.len()
+    }
+
+    pub fn apply(&self, stream: &mut Stream) {
+        stream.trim(self.oldest);
+        self.scattered.iter().for_each(|id| _ = stream.take_out(*id));
+        self.forgotten.iter().for_each(|id| stream.forget_everywhere(*id));
+    }
 }
 
 impl Trimming {
     /// Takes one option off the front of `words`. Returns false if they start with something else.
-    pub fn take_option(&mut self, words: &mut &[Bytes]) -> Result<bool, Reply> {
+    pub fn take_option(&mut self, words: &mut &[Bytes], db: &Writer) -> Result<bool, Reply> {
+        let references = words.first().and_then(|word| References::parse(word));
+        if references.is_some() && self.references.is_none() && has_groups(db.meter()) {
+            (self.references, *words) = (references, &words[1..]);
+            return Ok(true);
+        }
         let natural = |arg, complaint| usize::try_from(integer(arg)?).or(Err(error(complaint)));
         let (name, value, rest) = match *words {
             [name, limit, rest @ ..] if is(name, "limit") => {
@@ -74,13 +104,12 @@ impl Trimming {
         }))
     }
 
-    /// How many entries to drop, once the one with id `new`, if any, has been added. The request is
-    /// charged for dropping them, which takes time for each block and not for each entry.
-    pub fn count(&self, stream: &Stream, new: Option<StreamId>, db: &Writer) -> usize {
+    /// The entries to drop, once the one with id `new`, if any, has been added. The request is charged for that.
+    pub fn plan(&self, stream: &Stream, new: Option<StreamId>, db: &Writer) -> Dropped {
         let prices = db.prices();
         let length = stream.len() + usize::from(new.is_some());
         let surplus = match self.threshold {
-            None => return 0,
+            None => return Dropped::default(),
             Some(Threshold::Length(wanted)) => length.saturating_sub(wanted),
             Some(Threshold::Id(least)) => {
                 let rank = stream.rank(least);
@@ -90,21 +119,67 @@ impl Trimming {
                 rank + usize::from(new.is_some_and(|id| id < least))
             }
         };
-        let count =
-            if self.is_approximate { self.in_pages(surplus, length, stream) } else { surplus };
-        // The entries of the last block that it reaches are dropped one at a time.
+        let count = match self.references.unwrap_or_default() {
+            References::Keep if self.is_approximate => self.in_pages(surplus, length, stream),
+            References::Keep => surplus,
+            _ if stream.group_count() == 0 => self.limited(surplus),
+            references => {
+                return self.one_by_one(stream, new, self.limited(surplus), references, db);
+            }
+        };
+        // Dropping takes time for each block, and for each entry only in the last block that it reaches.
         let item_bytes = stream.items().size() / stream.len().max(1);
         db.charge_request(
             count.min(8192 / item_bytes.max(16)) * prices.copy(item_bytes) + count / 16,
         );
-        count
+        Dropped { oldest: count, ..Dropped::default() }
+    }
+
+    /// Asks the groups about each entry. An `XADD`, and a trim with `~`, stop short and are not refused.
+    fn one_by_one(
+        &self,
+        stream: &Stream,
+        new: Option<StreamId>,
+        most: usize,
+        references: References,
+        db: &Writer,
+    ) -> Dropped {
+        let (meter, prices, mut dropped) = (db.meter(), db.prices(), Dropped::default());
+        let (each, may_stop) =
+            (references.cost(stream, prices), new.is_some() || self.is_approximate);
+        let pause = if may_stop { meter.work() + db.limits().work() / 4 } else { usize::MAX };
+        let is_kept = |id: StreamId| references == References::Respect && stream.is_needed(id);
+        let is_unread = |id| {
+            references == References::Respect
+                && stream.groups().any(|(_, it)| it.cursor.last_id < id)
+        };
+        for (index, id) in stream.unmetered().map(|it| it.id()).chain(new).enumerate() {
+            let is_done = dropped.count() == most
+                || matches!(self.threshold, Some(Threshold::Id(least)) if id >= least);
+            if is_done || meter.work() > pause || !meter.charge(each) || is_unread(id) {
+                break;
+            } else if is_kept(id) {
+                continue;
+            } else if index == dropped.oldest {
+                dropped.oldest += 1;
+            } else {
+                meter.charge(stream.deletion_cost(prices));
+                dropped.scattered.push(id);
+            }
+            dropped.forgotten.extend((references == References::Delete).then_some(id));
+        }
+        dropped
+    }
+
+    fn limited(&self, surplus: usize) -> usize {
+        match self.limit.unwrap_or(DEFAULT_LIMIT) {
+            limit @ 1.. if self.is_approximate => surplus.min(limit),
+            _ => surplus,
+        }
     }
 
     fn in_pages(&self, surplus: usize, length: usize, stream: &Stream) -> usize {
-        let count = match self.limit.unwrap_or(DEFAULT_LIMIT) {
-            0 => surplus,
-            limit => surplus.min(limit),
-        };
+        let count = self.limited(surplus);
         let gone = stream.marks().added.saturating_sub(stream.len() as u64) as usize % PAGE_ENTRIES;
         if count == length { count } else { count.saturating_sub((gone + count) % PAGE_ENTRIES) }
     }

@@ -260,8 +260,6 @@ fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
     let options = [
         "set string a IFEQ b",
         "bitop diff a string string",
-        "xadd stream keepref * a b",
-        "xtrim stream maxlen 1 acked",
         "zunion 1 sorted aggregate count",
         "xread streams stream +",
         "bitcount string 0",

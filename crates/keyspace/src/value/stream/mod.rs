@@ -1,9 +1,20 @@
 //! Streams. A stream is a list of entries that is sorted by id, and so is shared, trimmed and cut
 //! into chunks as a list is. Each item is an entry's id, and then its framed fields and values.
+//! Beside them it has consumer groups, and a record of what producers have sent.
+
+mod groups;
+mod keys;
+mod notes;
+mod producers;
+mod progress;
+
+pub use groups::{Consumer, ConsumerGroup, Cursor, Pending};
+pub use producers::{Idempotence, Producers};
 
 use crate::collections::{End, List, framing};
 use crate::meter::{Excess, Meter};
 use bytes::Bytes;
+use keys::ByName;
 use level::Prices;
 use smallvec::SmallVec;
 use std::fmt;
@@ -30,6 +41,14 @@ impl StreamId {
         self.0 as u64
     }
 
+    pub fn to_bytes(self) -> [u8; ID_BYTES] {
+        self.0.to_be_bytes()
+    }
+
+    fn from_bytes(bytes: [u8; ID_BYTES]) -> StreamId {
+        StreamId(u128::from_be_bytes(bytes))
+    }
+
     pub fn next(self) -> Option<StreamId> {
         self.0.checked_add(1).map(StreamId)
     }
@@ -51,7 +70,7 @@ pub struct Record<'a>(&'a [u8]);
 
 impl<'a> Record<'a> {
     pub fn id(self) -> StreamId {
-        StreamId(u128::from_be_bytes(*self.0.first_chunk().expect("every item has an id")))
+        StreamId::from_bytes(*self.0.first_chunk().expect("every item has an id"))
     }
 
     /// Fields and values in turn.
@@ -92,9 +111,39 @@ impl StreamMarks {
 pub struct Stream {
     items: List,
     marks: StreamMarks,
+    groups: ByName<ConsumerGroup>,
+    groups_weight: usize,
+    pub producers: Producers,
 }
 
 impl Stream {
+    pub fn weight(&self) -> usize {
+        96 + self.items.size() + self.groups_weight + self.producers.weight()
+    }
+
+    /// Roughly how many calls to the allocator it takes to free it.
+    pub fn allocations(&self) -> usize {
+        self.len().min(self.items.size() >> 13)
+            + (self.groups_weight + self.producers.weight()) / 512
+    }
+
+    /// Its groups and producers, under these marks.
+    pub fn without_entries(&self, marks: StreamMarks) -> Stream {
+        let (groups, producers) = (self.groups.clone(), self.producers.clone());
+        Stream {
+            items: List::default(),
+            marks,
+            groups,
+            groups_weight: self.groups_weight,
+            producers,
+        }
+    }
+
+    /// Zero if it is empty.
+    pub fn first_id(&self) -> StreamId {
+        self.unmetered().next().map_or(StreamId::MIN, Record::id)
+    }
+
     pub fn len(&self) -> usize {
         self.items.len()
     }
@@ -148,6 +197,18 @@ impl Stream {
         records.take_while(move |record| record.id() >= first && charge(*record, meter))
     }
 
+    /// The entry with this id, charged as if it were copied into a reply.
+    pub fn find(&self, id: StreamId, meter: &Meter) -> Option<Record<'_>> {
+        self.ascending(id, id, meter).next()
+    }
+
+    /// False once the meter is exhausted.
+    pub fn has(&self, id: StreamId, meter: &Meter) -> bool {
+        meter.charge(self.items.search_cost(meter.prices()))
+            && self.items.ascending(|item| Record(item).id() < id).next().map(|it| Record(it).id())
+                == Some(id)
+    }
+
     /// How many entries have an id below `id`.
     pub fn rank(&self, id: StreamId) -> usize {
         self.items.rank(|item| Record(item).id() < id)
@@ -155,23 +216,25 @@ impl Stream {
 
     /// `id` must be above the last id.
     pub fn append(&mut self, id: StreamId, strings: &[Bytes]) {
-        let mut item = SmallVec::<[u8; 512]>::from_slice(&id.0.to_be_bytes());
+        let mut item = SmallVec::<[u8; 512]>::from_slice(&id.to_bytes());
         strings.iter().for_each(|string| framing::put(string, |part| item.extend_from_slice(part)));
         self.items.push(End::Right, &item);
         self.marks.last_id = id;
         self.marks.added = self.marks.added.wrapping_add(1);
     }
 
-    /// Appends one of the [`Stream::items`] of a stream with the same marks. Returns false if it is
-    /// malformed or out of order.
+    /// Takes one of the [`Stream::items`] or [`Stream::notes`] of a stream with the same marks. Returns
+    /// false if it is malformed or out of order.
     pub fn restore(&mut self, item: &[u8]) -> bool {
         let Some(mut rest) = item.get(ID_BYTES..) else { return false };
-        let strings = std::iter::from_fn(|| framing::take(&mut rest)).count();
         let id = Record(item).id();
+        if id == StreamId::MIN {
+            return self.restore_note(rest).is_some();
+        }
+        let strings = std::iter::from_fn(|| framing::take(&mut rest)).count();
         let is_sound = rest.is_empty()
             && strings.is_multiple_of(2)
             && id <= self.marks.last_id
-            && id > StreamId::MIN
             && self.unmetered().next_back().is_none_or(|last| id > last.id());
         if is_sound {
             self.items.push(End::Right, item);
@@ -187,21 +250,80 @@ impl Stream {
         follows && last_id(self) <= Some(self.marks.last_id)
     }
 
+    pub fn deletion_cost(&self, prices: Prices) -> usize {
+        self.items.search_cost(prices) + self.items.rewrite_cost(prices) / 2
+    }
+
     /// Returns whether the entry was there.
     pub fn delete(&mut self, id: StreamId) -> bool {
-        let is_deleted = self
-            .items
-            .remove_before(|item| Record(item).id() <= id, |item| Record(item).id() == id);
+        let is_deleted = self.take_out(id);
         if is_deleted {
             self.marks.last_deleted = self.marks.last_deleted.max(id);
         }
         is_deleted
     }
 
-    /// Drops the newest entries, which no command does.
+    /// As [`Stream::delete`] for a trim, which leaves no mark.
+    pub fn take_out(&mut self, id: StreamId) -> bool {
+        self.items.remove_before(|item| Record(item).id() <= id, |item| Record(item).id() == id)
+    }
+
     /// Drops the oldest entries.
     pub fn trim(&mut self, count: usize) {
         self.items.trim(End::Left, count);
+    }
+
+    pub fn group(&self, name: &[u8]) -> Option<&ConsumerGroup> {
+        self.groups.get(name)
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = (&[u8], &ConsumerGroup)> {
+        self.groups.iter().map(|(name, group)| (&name[..], group))
+    }
+
+    /// Does nothing if it has a group of that name.
+    pub fn add_group(&mut self, name: &[u8], cursor: Cursor) {
+        if self.group(name).is_none() {
+            let group = ConsumerGroup::new(name, cursor);
+            self.groups_weight += group.weight();
+            self.groups.insert(name.into(), group);
+        }
+    }
+
+    pub fn remove_group(&mut self, name: &[u8]) {
+        let Some(group) = self.groups.remove(name) else { return };
+        let weight = group.weight();
+        self.groups_weight -= weight;
+        crate::reaper::discard(group, weight);
+    }
+
+    pub fn edit_group<R>(
+        &mut self,
+        name: &[u8],
+        change: impl FnOnce(&mut ConsumerGroup) -> R,
+    ) -> Option<R> {
+        let (_, group) = self.groups.get_mut(name)?;
+        self.groups_weight -= group.weight();
+        let result = change(group);
+        self.groups_weight += group.weight();
+        Some(result)
+    }
+
+    /// Whether some group has yet to read or to acknowledge this entry.
+    pub fn is_needed(&self, id: StreamId) -> bool {
+        self.groups().any(|(_, group)| group.cursor.last_id < id || group.pending(id).is_some())
+    }
+
+    /// Lets no group have this entry pending.
+    pub fn forget_everywhere(&mut self, id: StreamId) {
+        let holders = self.groups.iter().filter(|(_, group)| group.pending(id).is_some());
+        for name in Vec::from_iter(holders.map(|(name, _)| name.clone())) {
+            self.edit_group(&name, |group| group.forget(id));
+        }
     }
 }
 

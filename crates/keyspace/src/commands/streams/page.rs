@@ -1,0 +1,55 @@
+//! How many entries one command hands to a consumer.
+//!
+//! A backlog must never be too large to work off. So where a read of a range would be refused for its cost,
+//! these return fewer entries than they were asked for, and always at least one.
+
+use crate::access::Writer;
+use crate::value::ConsumerGroup;
+
+pub struct Page {
+    /// The request's work when the command began.
+    start: usize,
+    entry_cost: usize,
+    /// How many more entries the present stream may give.
+    wanted: usize,
+    is_empty: bool,
+}
+
+impl Page {
+    /// `name_bytes` are those of the group's and the consumer's names.
+    pub fn new(db: &Writer, name_bytes: usize) -> Page {
+        let entry_cost = ConsumerGroup::change_cost(name_bytes, db.prices());
+        Page { start: db.meter().work(), entry_cost, wanted: 0, is_empty: true }
+    }
+
+    /// Goes on to a stream, and pays for the visit of its consumer.
+    pub fn begin(&mut self, count: usize, db: &Writer) {
+        (self.wanted, self.is_empty) = (count, true);
+        db.charge_request(self.entry_cost / 2);
+    }
+
+    pub fn has_room(&self, db: &Writer) -> bool {
+        let is_cheap = self.is_empty || self.spent(db) < db.limits().work() / 4;
+        self.wanted > 0 && is_cheap && db.meter().check().is_ok()
+    }
+
+    /// Whether no further stream may be read at all.
+    pub fn is_overfull(&self, db: &Writer) -> bool {
+        self.spent(db) > db.limits().work()
+    }
+
+    pub fn add(&mut self, db: &Writer) {
+        self.wanted -= 1;
+        self.pass_over(db);
+    }
+
+    /// Pays for a pending entry that is looked at or changed, and not returned.
+    pub fn pass_over(&mut self, db: &Writer) {
+        self.is_empty = false;
+        db.charge_request(self.entry_cost);
+    }
+
+    fn spent(&self, db: &Writer) -> usize {
+        db.meter().work().saturating_sub(self.start)
+    }
+}

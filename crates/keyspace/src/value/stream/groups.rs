@@ -1,0 +1,227 @@
+//! A consumer group: how far it has read, its consumers, and the entries that await acknowledgement.
+//!
+//! Times here are dates in Unix milliseconds, as in Redis, so they mean the same on any shard and in any
+//! backup. A wrong date can only have an entry claimed sooner or later.
+
+use super::StreamId;
+use super::keys::{ById, ByName};
+use crate::collections::{Named, Tree};
+use crate::value::Member;
+use level::Prices;
+use level::fixed::size;
+
+#[derive(Clone)]
+pub struct ConsumerGroup {
+    pub cursor: Cursor,
+    pub(super) consumers: ByName<Consumer>,
+    pub(super) pending: ById<Pending>,
+    /// The pending entries that a read may claim, longest idle first.
+    line: Tree<InLine>,
+    /// Counts deliveries, to order those of one millisecond.
+    pub(super) turns: u64,
+    ownerless: usize,
+    /// Each consumer and pending entry is saved with the group's name, and so weighs that too.
+    name_bytes: usize,
+    weight: usize,
+}
+
+/// How far a group has read.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Cursor {
+    pub last_id: StreamId,
+    /// How many entries the stream had been given up to that one. Deletions can make it unknown.
+    pub entries_read: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+pub struct Consumer {
+    pub times: ConsumerTimes,
+    owned: ById<()>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct ConsumerTimes {
+    /// When it last asked for entries.
+    pub seen: u64,
+    /// When it last got one.
+    pub active: Option<u64>,
+}
+
+/// An entry that has been delivered, and not acknowledged.
+#[derive(Clone, PartialEq)]
+pub struct Pending {
+    /// Absent if it has been handed back.
+    pub owner: Option<Member>,
+    /// When it was last delivered, or zero if it has been handed back.
+    pub since: u64,
+    pub deliveries: u64,
+    /// Its place among those of the same date. Absent once a read has found its entry deleted, so that
+    /// no later read has to pass over it.
+    pub(super) turn: Option<u64>,
+}
+
+/// A turn and an id. Its position is the date.
+#[derive(Clone)]
+struct InLine([u8; 24]);
+
+impl Named for InLine {
+    const IS_BUNCHED: bool = true;
+
+    fn name(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl InLine {
+    fn new(turn: u64, id: StreamId) -> InLine {
+        let mut name = [0; 24];
+        name[..8].copy_from_slice(&turn.to_be_bytes());
+        name[8..].copy_from_slice(&id.to_bytes());
+        InLine(name)
+    }
+
+    fn id(&self) -> StreamId {
+        StreamId::from_bytes(*self.0.last_chunk().expect("it ends with the id"))
+    }
+}
+
+impl Consumer {
+    pub fn pending_count(&self) -> usize {
+        self.owned.len()
+    }
+
+    pub fn pending_from(&self, first: StreamId) -> impl Iterator<Item = StreamId> {
+        self.owned.iter_from(first).map(|(id, ())| id)
+    }
+}
+
+impl ConsumerGroup {
+    pub(super) fn new(name: &[u8], cursor: Cursor) -> ConsumerGroup {
+        ConsumerGroup {
+            cursor,
+            consumers: ByName::default(),
+            pending: ById::default(),
+            line: Tree::default(),
+            turns: 0,
+            ownerless: 0,
+            name_bytes: name.len(),
+            weight: size::GROUP + name.len(),
+        }
+    }
+
+    /// The work of adding, changing or removing one pending entry, given the bytes of its group's and
+    /// its consumer's names.
+    pub fn change_cost(name_bytes: usize, prices: Prices) -> usize {
+        4 * prices.lookup() + 16 * prices.compare(name_bytes)
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn consumer(&self, name: &[u8]) -> Option<&Consumer> {
+        self.consumers.get(name)
+    }
+
+    pub fn consumer_count(&self) -> usize {
+        self.consumers.len()
+    }
+
+    pub fn consumers(&self) -> impl Iterator<Item = (&[u8], &Consumer)> {
+        self.consumers.iter().map(|(name, consumer)| (&name[..], consumer))
+    }
+
+    pub fn pending(&self, id: StreamId) -> Option<&Pending> {
+        self.pending.get(id)
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// How many pending entries have been handed back.
+    pub fn ownerless_count(&self) -> usize {
+        self.ownerless
+    }
+
+    pub fn pending_from(&self, first: StreamId) -> impl Iterator<Item = (StreamId, &Pending)> {
+        self.pending.iter_from(first)
+    }
+
+    /// The lowest and the highest pending id.
+    pub fn pending_span(&self) -> Option<[StreamId; 2]> {
+        Some([self.pending.nth(0)?, self.pending.nth(self.pending.len() - 1)?])
+    }
+
+    /// The pending entries that a read may claim, with the dates of their deliveries, earliest first.
+    pub fn line(&self) -> impl Iterator<Item = (u64, StreamId)> {
+        self.line.iter().map(|(since, it)| (since, it.id()))
+    }
+
+    /// Makes the consumer if it is new, and lets `change` set its times.
+    pub fn visit(&mut self, name: &[u8], change: impl FnOnce(&mut ConsumerTimes)) {
+        if self.consumers.get(name).is_none() {
+            self.consumers.insert(name.into(), Consumer::default());
+            self.weight += self.consumer_weight(name);
+        }
+        change(&mut self.consumers.get_mut(name).expect("it has been made").1.times);
+    }
+
+    /// Its pending entries go with it.
+    pub fn remove_consumer(&mut self, name: &[u8]) {
+        let Some(consumer) = self.consumers.remove(name) else { return };
+        consumer.pending_from(StreamId::MIN).for_each(|id| _ = self.forget(id));
+        self.weight -= self.consumer_weight(name);
+    }
+
+    /// Makes an entry pending, whether or not it was, and puts it last among those of its date.
+    /// Its owner must be one of the consumers.
+    pub fn assign(&mut self, id: StreamId, owner: Option<&[u8]>, since: u64, deliveries: u64) {
+        self.turns = self.turns.wrapping_add(1);
+        self.put(id, owner, Pending { owner: None, since, deliveries, turn: Some(self.turns) });
+    }
+
+    /// Takes a pending entry out of the line, since the entry itself is gone.
+    pub fn pass_over(&mut self, id: StreamId) {
+        let Some(pending) = self.pending.get(id).cloned() else { return };
+        let owner = pending.owner.clone();
+        self.put(id, owner.as_deref(), Pending { turn: None, ..pending });
+    }
+
+    /// Returns whether the entry was pending.
+    pub fn forget(&mut self, id: StreamId) -> bool {
+        let Some(pending) = self.pending.remove(id) else { return false };
+        if let Some(turn) = pending.turn {
+            self.line.remove(pending.since, &InLine::new(turn, id).0);
+        }
+        if let Some((_, owner)) = pending.owner.as_ref().and_then(|it| self.consumers.get_mut(it)) {
+            owner.owned.remove(id);
+        }
+        self.ownerless -= usize::from(pending.owner.is_none());
+        self.weight -= self.pending_weight(&pending);
+        true
+    }
+
+    pub(super) fn put(&mut self, id: StreamId, owner: Option<&[u8]>, mut pending: Pending) {
+        self.forget(id);
+        pending.owner = owner.map(|name| {
+            let (name, consumer) = self.consumers.get_mut(name).expect("the caller has made it");
+            consumer.owned.insert(id, ());
+            name.clone()
+        });
+        if let Some(place) = pending.turn.map(|turn| InLine::new(turn, id)) {
+            self.line.insert(pending.since, &place.0, place.clone());
+        }
+        self.ownerless += usize::from(owner.is_none());
+        self.weight += self.pending_weight(&pending);
+        self.pending.insert(id, pending);
+    }
+
+    fn consumer_weight(&self, name: &[u8]) -> usize {
+        size::CONSUMER + self.name_bytes + name.len()
+    }
+
+    fn pending_weight(&self, pending: &Pending) -> usize {
+        size::PENDING_ENTRY + self.name_bytes + pending.owner.as_ref().map_or(0, |it| it.len())
+    }
+}
