@@ -74,3 +74,18 @@ With no such limit, `b8cf72bc` [collapsed too, and was overloaded at half the ra
 
 - The links and shards of a node are each looked at 10 to 20 times a second. That was under 4% of an idle node's samples at 240 nodes.
 - [QUIC](../docs/internals/transport.md) came at the same time, and made an idle node dearer at every size: 20 ms a second against 12, at 16 nodes. Its 35 heartbeats a second became 212 packets, with parity and acknowledgements. [Most of that is gone](transport.md).
+
+## Gossip is gone
+
+Once the ledger [stopped guessing](ledger-keeps-facts.md), gossip only said which homes were away. It still cost most when it could least be afforded: on a full machine every node seemed lost to some peer,
+each refutation was a new edition, and every clock message then carried all 240. An earlier form of it was one of two causes of the collapse of 240 processes.
+
+A home's health matters only at the moment that a client asks for the list of masters.
+
+| Option | Why, or why not |
+|---|---|
+| Gossip of constant size, such as a bitmap of the region | Lateness would still feed it. Not built. |
+| Ping every home each second while a node has cluster clients | That is nearly always, and grows with the square of the region. Not built. |
+| **Ping the silent homes when the list is asked for, and hold the reply** | Built. It costs at most one ping a second for each home, and nothing while nobody asks. |
+
+The list now takes 2 ms longer in a region of more than four homes, and up to about 0.3 s for the first client that asks after a home has hung. The scene with 24 shards passes unchanged.

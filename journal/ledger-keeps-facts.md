@@ -21,7 +21,6 @@ These are single runs, and the older figures are from the check that found the b
 - That trial also let any error on any connection of the address raise doubt. A `WRONGTYPE` elsewhere says nothing of this job, so only the cluster's own refusals count across connections.
 - A failed repeat of the removal is no push. Nor is a request that a full ledger refuses, or the ledger would stay full. Our first version took every transaction that the gateway refused with `OOM` for one of those, and so missed a push like Sidekiq's on a full shard.
 - A follow-up outlasts a write that came in its last beat. The wait for other nodes' news had hidden that it did not, and errors that leave 250 ms later showed it.
-- Gossip says only which nodes are silent, so that a home is pinged sooner.
 
 ## What could go afterwards
 

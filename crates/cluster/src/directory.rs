@@ -13,7 +13,6 @@ pub struct Listing {
 /// The replica to which a region's cluster clients go for one shard while all is well.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Home {
-    pub id: NodeId,
     /// Its node's position in [`Directory::nodes`].
     pub node: usize,
     pub lane: Lane,
@@ -42,7 +41,7 @@ impl Config {
         let home_of = |shard: ShardId| {
             let hosts = Lane::all(REPLICAS_MAX).zip(self.hosts(shard));
             let candidates =
-                hosts.filter_map(|(lane, &it)| Some(Home { id: it, node: position(it)?, lane }));
+                hosts.filter_map(|(lane, &it)| Some(Home { node: position(it)?, lane }));
             let candidates = Vec::from_iter(candidates);
             // Where a region has several replicas of each shard, they take turns.
             Some(candidates[shard.0.checked_rem(candidates.len())?])

@@ -45,6 +45,9 @@ const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
 /// How long a node that is leaving goes on taking commands of a pipeline that it has begun.
 const FINISH_PIPELINE_WITHIN: Duration = Duration::from_millis(500);
 
+/// About how long a home in this region takes to answer a ping.
+const PONG_TAKES: Duration = Duration::from_millis(2);
+
 /// On a crowded node, each connection is sure of one in so many parts of the memory for commands.
 const CROWDED_SHARES: usize = 1024;
 
@@ -106,6 +109,8 @@ pub struct Client {
     is_subscriber: bool,
     /// The position in the output at which its last notice ends. It gets no more until then.
     notices_end: u64,
+    /// Its deferred command waits for the homes that it has pinged in this turn.
+    awaits_homes: bool,
     wait: Wait,
     reads_since_write: u8,
     vouching: Vouching,
@@ -130,6 +135,7 @@ impl Client {
             departure: Departure::Staying,
             is_subscriber: false,
             notices_end: 0,
+            awaits_homes: false,
             wait: Wait::default(),
             reads_since_write: READER_AFTER,
             vouching: Vouching::default(),
@@ -235,6 +241,9 @@ impl Client {
         }
         let mut timeout =
             self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
+        if std::mem::take(&mut self.awaits_homes) {
+            timeout = timeout.min(now + PONG_TAKES);
+        }
         timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
         if self.must_be_dropped(now, &shared.server) {
             self.abort(now, shared);
@@ -571,6 +580,7 @@ impl Client {
         let unconfirmed = self.unconfirmed(pubsub);
         let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
         let is_deferring = self.profile.password_check == PasswordCheck::Pending
+            || self.awaits_homes
             || matches!(self.profile.search, crate::front::connection::SearchState::Pending)
             || self.input.has_deferred() && (!self.pipeline.is_empty() || unconfirmed > 0);
         let is_throttled = unconfirmed >= PENDING_CHANGES_MAX
@@ -629,6 +639,12 @@ impl Client {
             }
             Action::Reply(reply) if self.unconfirmed(&shared.pubsub) > 0 => {
                 shared.pubsub.reply_in_turn(arrival.now, self.profile.id, reply);
+                return 0;
+            }
+            Action::CheckHomes(args) => {
+                shared.shards.ping_homes(arrival.now);
+                self.awaits_homes = true;
+                self.input.defer(args, arrival.waiting_since);
                 return 0;
             }
             Action::Defer(args) => {

@@ -142,16 +142,14 @@ fn assign(directory: &Directory, health: &[Health], map: &SlotMap) -> Vec<Assign
 
 #[cfg(test)]
 mod tests {
-    use cluster::{Home, Lane, NodeId, slots_of};
+    use cluster::{Home, Lane, slots_of};
 
     use super::Health::{Absent, Readable, Writable};
     use super::*;
 
     /// For each shard, the nodes at which its slots are advertised by node 1. Shard n is at node n.
     fn advertised(health: &[Health]) -> Vec<Vec<usize>> {
-        let homes = (0..health.len())
-            .map(|node| Some(Home { id: NodeId(node), node, lane: Lane(0) }))
-            .collect();
+        let homes = (0..health.len()).map(|node| Some(Home { node, lane: Lane(0) })).collect();
         let directory = Directory { nodes: Vec::new(), me: 1, homes, hosted: vec![ShardId(1)] };
         let assignments = assign(&directory, health, &SlotMap::even(health.len()));
         let nodes_of = |shard| {

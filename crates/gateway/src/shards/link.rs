@@ -111,6 +111,10 @@ impl Link {
         self.is_silent
     }
 
+    pub fn quiet_since(&self) -> Duration {
+        self.quiet_since
+    }
+
     pub fn is_late(&self, now: Duration) -> bool {
         self.is_overdue(self.doubted_since, now, LATE_AFTER)
     }

@@ -149,7 +149,7 @@ fn a_paused_home_is_noticed_as_soon_in_a_large_region() {
     assert_eq!(paused_homes_advertised(Plan::new(24, 3)), 0);
     #[cfg(feature = "mutations")]
     {
-        let gateway_without = Some(gateway::Rule::LostHomesArePinged);
+        let gateway_without = Some(gateway::Rule::ListsAwaitHomes);
         assert!(paused_homes_advertised(Plan { gateway_without, ..Plan::new(24, 1) }) > 0);
     }
 }

@@ -58,6 +58,8 @@ pub enum Action {
     },
     /// Try again once every earlier command has been answered.
     Defer(Args),
+    /// Ping the homes that have been silent, and try again shortly.
+    CheckHomes(Args),
     /// Try again once the password has been checked.
     CheckPassword(Attempt, Args),
     /// Have the gateway run a `CLIENT` command that needs to see connections from outside.

@@ -9,7 +9,8 @@ use cluster::{Listing, SLOTS, slot_of};
 use resp::Reply;
 use sha2::{Digest, Sha256};
 
-use super::call::{Call, Handled};
+use super::call::{Action, Call, Handled};
+use crate::config::Rule;
 use crate::node::topology::{Assignment, Topology};
 use crate::words::{help, is, misused};
 
@@ -22,6 +23,10 @@ pub fn cluster(call: &mut Call, args: &[Bytes]) -> Handled {
     let topology = Topology::at(call.profile.entrance, &call.server.config, call.shards);
     let topology = &topology.ok_or(Reply::error(DISABLED))?;
     if matches!(args, [_, verb] if ["slots", "shards", "nodes"].iter().any(|it| is(verb, it))) {
+        let may_wait = !call.profile.transaction.is_open() && Rule::ListsAwaitHomes.is_kept();
+        if may_wait && call.shards.iter().any(|it| it.has_unheard_home(call.now)) {
+            return Ok(Action::CheckHomes(args.into()));
+        }
         call.server.lists.note(call.profile.peer.ip(), &mut call.profile.bypassed_homes, topology);
     }
     let directory = topology.directory;

@@ -123,7 +123,8 @@ fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action,
     };
     let handled = run_local(call, &COMMANDS[row], args, is_idle);
     // A command that is put off comes here again.
-    if !matches!(handled, Ok(Action::Defer(_) | Action::CheckPassword(..))) {
+    if !matches!(handled, Ok(Action::Defer(_) | Action::CheckHomes(_) | Action::CheckPassword(..)))
+    {
         // These commands end the catalog.
         call.server.calls.note(call.server.calls.rows() - COMMANDS.len() + row);
     }
