@@ -5,14 +5,16 @@
 //! leaves the same gap, so the node keeps its proof. But until its peers have answered again, it does not vouch for
 //! the wall clocks, and the gap does not count for its `earliest`.
 //!
+//! A long turn is no gap if another thread has seen the time pass, which [`Watch`] tells.
+//!
 //! Until a majority has borne its clock out, it tells starting nodes how far ahead that may be.
 
 use std::time::Duration;
 
 use crate::view::BORNE_OUT_WITHIN;
-use crate::{MILLISECOND, Nanos, Rule, SECOND};
+use crate::{MILLISECOND, Nanos, Rule, SECOND, nanos};
 
-/// A node that has peers must call [`crate::Clock::watch`] this often, or it will seem to have jumped.
+/// Some thread of a node must read its clocks this often, or they will seem to have jumped.
 pub const TURN_WITHIN: Duration = Duration::from_millis(30);
 /// A node that is not stalled takes a turn more often than this.
 const GAP_BEYOND: Nanos = 50 * MILLISECOND;
@@ -30,6 +32,25 @@ pub enum GapRule {
 
 switch::rules!(GapRule);
 
+/// Adds up the gaps between the readings that all threads of a process take of its monotonic clock.
+#[derive(Clone, Copy, Default)]
+pub struct Watch {
+    last: Option<Duration>,
+    unseen: Duration,
+}
+
+impl Watch {
+    /// Notes a reading. Returns the sum of all gaps so far.
+    pub fn read(&mut self, mono: Duration) -> Duration {
+        let step = mono.saturating_sub(self.last.unwrap_or(mono));
+        self.last = self.last.max(Some(mono));
+        if nanos(step) > GAP_BEYOND {
+            self.unseen += step;
+        }
+        self.unseen
+    }
+}
+
 #[derive(Default)]
 pub struct Gaps {
     last_turn: Option<Nanos>,
@@ -43,6 +64,11 @@ impl Gaps {
     /// Gaps count from the first turn on.
     pub fn begin(&mut self, now: Nanos) {
         self.last_turn.get_or_insert(now);
+    }
+
+    /// There has been no gap up to this instant.
+    pub fn note_watched(&mut self, until: Nanos) {
+        self.last_turn = self.last_turn.map(|last| last.max(until));
     }
 
     /// The monotonic clock has been read. Returns the length of the gap that this ends, or zero.

@@ -1,35 +1,30 @@
 //! Decides whether a reply that has been delivered was in time.
 //!
-//! Its age is counted twice, by [the bounds on the cluster's clock](crate::delivery::freezes) and by
-//! [the other clocks](crate::delivery::suspensions), and it is late if either count says so. It is judged only once a witness
-//! has told the time since it arrived, so that its age does not rest on one machine's clocks.
+//! It is judged only once a witness has told the time since it arrived, so that its age does not rest on one machine's
+//! clocks. If the witness was frozen too, a replica shows that before the confirmation can be applied: a shard rejects a
+//! batch whose deadline was worked out before a gap. The confirmations in it are then taken back.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::config::Rule;
-use crate::delivery::freezes::Freezes;
-use crate::delivery::popped::Popped;
-use crate::delivery::suspensions::Suspensions;
+use wire::Time;
+
+use super::popped::Popped;
 use crate::shards::{Shards, WitnessQuestion};
+
+/// A confirmation can be taken back until a reply that came this much later is confirmed.
+const RETRACTABLE_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Confirmations {
-    pub freezes: Freezes,
-    pub suspensions: Suspensions,
     /// Delivered replies, each with the first question that leaves after it arrived. A node that hears no witness
     /// commits nothing, which bounds these.
     unwitnessed: VecDeque<(WitnessQuestion, Popped)>,
-    /// The first question after the last skip, and that skip's length. The answer tells a jump from a pause.
-    skip: Option<(WitnessQuestion, Duration)>,
+    /// Recent replies that were judged to be in time, and when.
+    confirmed: VecDeque<(Duration, Popped)>,
 }
 
 impl Confirmations {
-    pub fn note_skip(&mut self, now: Duration, length: Duration, shards: &mut Shards) {
-        self.suspensions.note_skip(now, length);
-        self.skip = Some((shards.witnesses_mut().ask(), length));
-    }
-
     /// Takes a reply that its client's host has acknowledged.
     #[inline]
     pub fn note(&mut self, popped: Popped, shards: &mut Shards) {
@@ -47,33 +42,37 @@ impl Confirmations {
 
     /// Settles the replies that a witness has answered for. A stopping node cannot wait for ever.
     pub fn advance(&mut self, now: Duration, is_leaving: bool, shards: &mut Shards) {
-        let (earliest, latest) = shards.witnesses().own_bounds();
-        self.suspensions.note_bounds(now, earliest, latest);
-        self.freezes.note_bounds(now, earliest, latest);
-        if let Some((question, length)) = self.skip
-            && let Some(told) = shards.witnesses().time_told(question)
-        {
-            if self.freezes.gain(now, told) < length / 2 && Rule::PausesMustFit.is_kept() {
-                self.suspensions.note_jump();
-            }
-            self.skip = None;
-        }
-        while let Some(&(question, _)) = self.unwitnessed.front() {
+        while let Some(&(question, popped)) = self.unwitnessed.front() {
             let witnesses = shards.witnesses_mut();
             let told = witnesses.time_told(question);
             if told.is_none() && !(is_leaving && witnesses.is_out()) {
                 return witnesses.want(question);
             }
-            let (_, popped) = self.unwitnessed.pop_front().expect("it was there");
-            let is_in_time = told.is_some_and(|told| {
-                let lost = self.freezes.lost(popped.sent, now, told);
-                !popped.is_late(lost) || !Rule::BoundsShowFreezes.is_kept()
-            });
-            let deliveries = shards.get_mut(popped.shard).deliveries();
-            match is_in_time && self.suspensions.confirm(now, popped) {
-                true => deliveries.confirm(popped.receipt),
-                false => deliveries.doubt(popped.receipt, false),
+            self.unwitnessed.pop_front();
+            if told.is_none_or(|told| is_late(popped, told, shards)) {
+                shards.get_mut(popped.shard).deliveries().doubt(popped.receipt, false);
+                continue;
             }
+            shards.get_mut(popped.shard).deliveries().confirm(popped.receipt);
+            let is_old = |it: &mut (_, Popped)| it.1.reached + RETRACTABLE_FOR < popped.reached;
+            while self.confirmed.pop_front_if(is_old).is_some() {}
+            self.confirmed.push_back((now, popped));
         }
     }
+
+    /// Takes back the confirmations that a gap has shown to be wrong.
+    pub fn review(&mut self, shards: &mut Shards) {
+        self.confirmed.retain(|&(at, popped)| {
+            let is_late = is_late(popped, Time::ZERO, shards);
+            if is_late {
+                shards.get_mut(popped.shard).deliveries().retract(popped.receipt, at);
+            }
+            !is_late
+        });
+    }
+}
+
+#[inline]
+fn is_late(popped: Popped, told: Time, shards: &Shards) -> bool {
+    popped.is_late(shards.ages().lost(popped.shard, (popped.sent, popped.reached), told))
 }

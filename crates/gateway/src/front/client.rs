@@ -861,7 +861,7 @@ impl Client {
             // A user's hold is the operator's choice, and says nothing of the client's patience.
             let hold = self.profile.hold.unwrap_or_default();
             let sent = command.waiting_since();
-            let lost = |at| shared.confirmations.suspensions.lost(shard, sent, at);
+            let lost = |at| shared.shards.ages().lost(shard, (sent, at), wire::Time::ZERO);
             let followed = followed.map(|at| at.saturating_add(lost(at)));
             let late_after = Timing { sent, hold, blocking, followed }.late_after(self.patience);
             Popped { shard, receipt, sent, late_after, reached: now }

@@ -1,83 +1,146 @@
-//! Tells how long ago an instant was by order time, which is what a `WB.ONCE` id ages by.
+//! Tells how old a request may be, by the [gaps](Gap) that the host has reported since it came.
 //!
-//! The monotonic clock cannot say: it stands still in a suspension, and a skip of it may be a pause or only a jump.
-//! So order time is taken to run with that clock, but not through a skip, and to leap ahead when a replica says so.
-//! That is known in time. A shard rejects a copy whose deadline was worked out before a leap, a later deadline needs
-//! a replica's time or a later floor, and after a skip no copy leaves until a replica has told the time again.
+//! The monotonic clock cannot say, since it stands still while its machine is suspended.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cluster::ShardId;
 use wire::Time;
 
-/// Input that is read this soon after a leap may have waited in its socket all through it.
-pub const BACKLOG: Duration = Duration::from_millis(250);
-/// A replica's time may gain this much without a suspension, as its head start grows.
-pub const ORDER_LEAP_BEYOND: Duration = Duration::from_millis(600);
-/// A monotonic clock drifts from order time by less than one part in this many.
-const DRIFT_ONE_IN: u32 = 2500;
-const READINGS_MAX: usize = 1024;
+use crate::timing::{Gap, GapKind};
 
-/// What another clock showed at an instant of the monotonic one.
-#[derive(Clone, Copy)]
-pub struct Reading {
-    pub at: Duration,
-    pub time: Time,
-}
-
-impl Reading {
-    pub fn run_to(self, now: Duration) -> Time {
-        self.time + now.saturating_sub(self.at)
-    }
-
-    pub fn least(self, now: Duration) -> Time {
-        self.run_to(now) - self.drift(now)
-    }
-
-    /// How far the two clocks may have drifted apart since.
-    pub fn drift(self, now: Duration) -> Duration {
-        now.saturating_sub(self.at) / DRIFT_ONE_IN
-    }
-}
+/// Beyond this, the oldest gaps are merged.
+const GAPS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Ages {
-    /// The order time at first, and after each leap or skip. Oldest first.
-    readings: VecDeque<Reading>,
-    last_told: Option<Reading>,
+    /// Oldest first, each with the highest `until` so far.
+    gaps: VecDeque<(Duration, Gap)>,
+    /// An instant, and what the cluster's clock should have read then.
+    expected: Option<(Duration, Time)>,
+    /// An instant since the last skip, and the order time that a replica told then.
+    told: Option<(Duration, Time)>,
+    /// The last such time that was less than expected. No request that had come by then came at a later one.
+    lagging: Option<(Duration, Time)>,
 }
 
 impl Ages {
+    pub fn expect(&mut self, now: Duration, time: Option<Time>) {
+        self.expected = time.map(|time| (now, time));
+    }
+
     /// A replica that takes writes has told the time.
     pub fn note_time(&mut self, now: Duration, time: Time) {
-        self.last_told = Some(Reading { at: now, time });
-        if self.readings.back().is_none_or(|last| time > last.least(now) + ORDER_LEAP_BEYOND) {
-            self.add(Reading { at: now, time });
+        self.told = Some((now, time));
+        if self.expected.is_some_and(|(at, expected)| time < expected + now.saturating_sub(at)) {
+            self.lagging = self.told;
         }
     }
 
-    pub fn note_skip(&mut self, now: Duration, length: Duration) {
-        let Some((last, told)) = self.readings.back().zip(self.last_told) else { return };
-        let began = now.saturating_sub(length);
-        self.add(Reading { at: now, time: last.least(began).min(told.least(began)) });
+    pub fn add(&mut self, gap: Gap) {
+        self.told.take_if(|_| gap.kind == GapKind::Skip);
+        if self.gaps.len() >= GAPS_MAX {
+            self.merge_oldest();
+        }
+        let until = self.gaps.back().map_or(gap.until, |it| it.0.max(gap.until));
+        self.gaps.push_back((until, gap));
     }
 
-    /// The time since that instant, or since the order time `after` if that is later. Order time has reached `floor`.
+    /// How much more time than the monotonic clock shows may have passed between a request's arrival and `then`. A
+    /// witness may just have `told` the time. Every clock's gain counts, though several may show the same gap.
+    #[inline]
+    pub fn lost(&self, shard: ShardId, (sent, then): (Duration, Duration), told: Time) -> Duration {
+        let unreported = self.expected.map_or(Duration::ZERO, |it| told.since(it.1));
+        let by_dates = self.total(sent, |kind| match kind {
+            GapKind::Wall { after } => after <= then,
+            GapKind::Calendar(own) => own.is_none_or(|it| it == shard),
+            GapKind::Skip | GapKind::Cluster => false,
+        });
+        self.corrected(unreported, sent).saturating_add(by_dates)
+    }
+
+    /// The order time since that instant, or since `after` if that is later. Order time has reached `floor`. A `WB.ONCE`
+    /// id ages by this, and no wall clock counts.
+    ///
+    /// It is known in time. A shard rejects a copy whose deadline was worked out before a gap, a later deadline needs
+    /// a replica's time or a later floor, and after a long skip no copy leaves until a replica has told the time again.
     pub fn since(&self, (since, after): (Duration, Time), now: Duration, floor: Time) -> Duration {
-        let Some(last) = self.readings.back() else { return now.saturating_sub(since) };
-        let then = match self.readings.iter().rposition(|it| it.at + BACKLOG < since) {
-            Some(before) => {
-                self.readings.range(before..).fold(Time::MAX, |t, it| t.min(it.least(since)))
-            }
-            None => self.readings[0].time - self.readings[0].at.saturating_sub(since),
-        };
-        last.least(now).max(floor).since(then.max(after))
+        let run_on = |(at, time): (Duration, Time)| time + now.saturating_sub(at);
+        let elapsed = now.saturating_sub(since);
+        let Some(expected) = self.expected.or(self.told).map(run_on) else { return elapsed };
+        let told = self.told.map_or(floor, run_on).max(floor);
+        let present = told.max(expected);
+        let least = self.lagging.filter(|it| since < it.0).map(|it| told.since(it.1));
+        let age = self.corrected(elapsed + present.since(expected), since);
+        age.max(least.unwrap_or_default()).min(present.since(after))
     }
 
-    fn add(&mut self, reading: Reading) {
-        if self.readings.len() == READINGS_MAX {
-            self.readings.pop_front();
+    /// Adds what the cluster's clock has gained on the monotonic one since a request came.
+    fn corrected(&self, length: Duration, sent: Duration) -> Duration {
+        let total = |wanted| self.total(sent, |kind| kind == wanted);
+        length.saturating_add(total(GapKind::Cluster)).saturating_sub(total(GapKind::Skip))
+    }
+
+    fn total(&self, sent: Duration, counts: impl Fn(GapKind) -> bool) -> Duration {
+        let recent = self.gaps.iter().rev().take_while(|it| sent <= it.0).map(|it| it.1);
+        let lengths = recent.filter(|it| sent <= it.until && counts(it.kind)).map(|it| it.length);
+        lengths.fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Leaves one gap of the cluster's clock and one of the dates for the older half. No request gets younger by that.
+    fn merge_oldest(&mut self) {
+        let until = self.gaps[GAPS_MAX / 2].0;
+        let (mut cluster, mut dates) = (Duration::ZERO, Duration::ZERO);
+        for (_, Gap { kind, length, .. }) in self.gaps.drain(..GAPS_MAX / 2) {
+            match kind {
+                GapKind::Skip => {}
+                GapKind::Cluster => cluster = cluster.saturating_add(length),
+                GapKind::Wall { .. } | GapKind::Calendar(_) => dates = dates.saturating_add(length),
+            }
         }
-        self.readings.push_back(reading);
+        for (kind, length) in [(GapKind::Cluster, cluster), (GapKind::Calendar(None), dates)] {
+            self.gaps.push_front((until, Gap { until, length, kind, is_hindsight: false }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
+    fn gap(kind: GapKind, until: u64, length: u64) -> Gap {
+        Gap { until: seconds(until), length: seconds(length), kind, is_hindsight: false }
+    }
+
+    fn lost(ages: &Ages, sent: u64) -> u64 {
+        ages.lost(ShardId(0), (seconds(sent), Duration::MAX), Time::ZERO).as_secs()
+    }
+
+    #[test]
+    fn a_pause_counts_only_for_requests_that_came_before_it_was_known_for_one() {
+        let mut ages = Ages::default();
+        ages.add(gap(GapKind::Skip, 10, 5));
+        ages.add(gap(GapKind::Cluster, 16, 5));
+        assert_eq!([10, 15, 17].map(|sent| lost(&ages, sent)), [0, 5, 0]);
+    }
+
+    #[test]
+    fn merging_makes_no_request_younger() {
+        let mut ages = Ages::default();
+        for at in 1..=3000 {
+            ages.add(gap(
+                if at % 2 == 0 { GapKind::Cluster } else { GapKind::Calendar(None) },
+                at,
+                1,
+            ));
+        }
+        assert!(ages.gaps.len() <= GAPS_MAX);
+        assert!((1..=3000).all(|sent| lost(&ages, sent) >= 3001 - sent));
+        assert_eq!([lost(&ages, 1), lost(&ages, 2900)], [3000, 101]);
     }
 }
