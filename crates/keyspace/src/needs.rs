@@ -83,11 +83,23 @@ impl Keyspace {
         let age = self.ageing().measured_at(time.nanos());
         let entry = self.slot(slot).entries.get(position, key);
         let entry = entry.filter(|entry| entry.label().is_alive(age));
+        let group = |name: &[u8]| {
+            let stream = entry?.stream().ok()?;
+            Some((stream, stream.group(name)?))
+        };
+        let now_if = |is_met| if is_met { Readiness::Now } else { Readiness::NotYet };
         match need {
-            Need::Item(kind) if entry.is_some_and(|it| it.kind() == *kind) => Readiness::Now,
-            Need::Item(_) => Readiness::NotYet,
-            // No stream has a group, so the command gets its error.
-            Need::NewEntry(_) | Need::IdleEntry(..) => Readiness::Now,
+            Need::Item(kind) => now_if(entry.is_some_and(|it| it.kind() == *kind)),
+            Need::NewEntry(name) => {
+                now_if(group(name).is_none_or(|(it, group)| it.has_news(group)))
+            }
+            Need::IdleEntry(name, idle) => match group(name).and_then(|it| it.1.line().next()) {
+                None => Readiness::NotYet,
+                Some((since, _)) => match since.saturating_add(*idle) {
+                    due if *idle == 0 || due <= self.date_at(time) => Readiness::Now,
+                    due => Readiness::At(due),
+                },
+            },
         }
     }
 }

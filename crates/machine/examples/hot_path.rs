@@ -85,8 +85,13 @@ fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("pops") => gateway.alternate(push, "LPOP jobs"),
         Some("parked") => gateway.serve_parked(push, "BLPOP jobs 0"),
+        Some("consumers") => {
+            gateway.send("XGROUP CREATE jobs g $ MKSTREAM", 1);
+            let wait = "XREADGROUP GROUP g c COUNT 1 BLOCK 0 CLAIM 60000 STREAMS jobs >";
+            gateway.serve_parked(&format!("XADD jobs * f {JOB}"), wait);
+        }
         Some("strings") => gateway.alternate(&format!("SET job {JOB}"), "GET job"),
-        _ => return eprintln!("usage: hot_path pops|parked|strings"),
+        _ => return eprintln!("usage: hot_path pops|parked|consumers|strings"),
     }
     assert_eq!(gateway.jobs, JOBS);
 }

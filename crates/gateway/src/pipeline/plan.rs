@@ -630,7 +630,8 @@ impl Planner<'_> {
             None => Op::Command(command.args),
         };
         let work = Work::One(self.piece(change.slot.unwrap_or(0), op));
-        let finish = timeout.map(|it| Box::new(Finish::Block(it.unwrap_or(Duration::MAX))));
+        let timeout = timeout.map(|it| it.unwrap_or(Duration::MAX)).filter(|it| !it.is_zero());
+        let finish = timeout.map(|it| Box::new(Finish::Block(it)));
         Ok(Plan { work, change: Some(change), finish, ..Plan::default() })
     }
 

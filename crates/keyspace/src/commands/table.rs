@@ -114,10 +114,12 @@ pub static TABLE: &[Command] = &[
              "Counts or lists a group's pending entries."),
     read(Stream, "xrange", -4, streams::xrange)
         .doc("key first-id last-id [COUNT count]", "Returns a range of entries."),
-    read(Stream, "xread", -4, streams::xread).at(KeySpec::Streams(Form::Alone)).waits(streams::timeout)
+    read(Stream, "xread", -4, streams::xread).at(KeySpec::Streams(Form::Alone))
+        .waits(|args| streams::timeout(args, Form::Alone))
         .doc("[COUNT count] [BLOCK timeout-ms] STREAMS key [key ...] after-id [after-id ...]",
              "Returns the entries after an id, and may wait for some. `$` is the last id so far."),
     write(Stream, "xreadgroup", -7, streams::xreadgroup).since(GROUPS).at(KeySpec::Streams(Form::Group))
+        .blocks(|args| streams::timeout(args, Form::Group)).needing(streams::needs_of_consumer)
         .doc("GROUP group consumer [COUNT count] [BLOCK timeout-ms] [CLAIM min-idle-time] [NOACK] \
               STREAMS key [key ...] position [position ...]",
              "Takes a group's next entries for a consumer, and may wait for some. The position is `>`, \

@@ -73,7 +73,7 @@ impl Wait {
     }
 
     /// Its other keys, once for each need.
-    fn streams(&self) -> impl Iterator<Item = &Bytes> {
+    pub fn streams(&self) -> impl Iterator<Item = &Bytes> {
         self.needs.iter().filter(|it| it.1.item().is_none()).map(|it| &it.0)
     }
 

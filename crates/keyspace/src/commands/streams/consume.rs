@@ -4,11 +4,13 @@ use super::follow::{Form, Request};
 use super::groups::{self, no_key_or_group};
 use super::{Page, entry_reply, id_reply, ids};
 use crate::access::{Place, Writer};
-use crate::command::Outcome;
+use crate::command::{Command, Outcome};
 use crate::errors::error;
+use crate::needs::{Need, Needs};
 use crate::value::{ConsumerGroup, Cursor, Record, Stream, StreamId};
 use bytes::Bytes;
 use resp::Reply;
+use std::sync::Arc;
 
 /// What `>` stands for. As in Redis, the highest id means the same.
 const NEWS: StreamId = StreamId::MAX;
@@ -48,10 +50,30 @@ fn position(arg: &[u8]) -> Result<StreamId, Reply> {
     }
 }
 
+/// A consumer that blocks waits for a new entry in any of its streams, and with `CLAIM` for an idle one too.
+pub fn needs_of_consumer<'a>(_: &Command, args: &'a [Bytes]) -> Needs<'a> {
+    let Ok(Request { keys, block_millis: Some(_), member: Some((group, _)), claim_idle, .. }) =
+        Request::parse(args, Form::Group)
+    else {
+        return Needs::new();
+    };
+    let group = Arc::new(Bytes::copy_from_slice(group));
+    let idle = claim_idle.map(|idle| Need::IdleEntry(group.clone(), idle));
+    let needs = [Need::NewEntry(group)].into_iter().chain(idle);
+    keys.iter().flat_map(|key| needs.clone().map(move |need| (key, need))).collect()
+}
+
 pub fn xreadgroup(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let mut request = Request::parse(args, Form::Group)?;
     let (group, consumer) =
         request.member.ok_or(error("ERR Missing GROUP option for XREADGROUP"))?;
+    // A waiter must get through all its streams each time, or one of them could wake it in vain for ever.
+    let visit = ConsumerGroup::change_cost(group.len() + consumer.len(), db.prices());
+    if request.block_millis.is_some() && request.keys.len() * visit > db.limits().work() / 2 {
+        return Err(db
+            .meter()
+            .refuse(error("ERR too many streams, or too long a name, to block on")));
+    }
     let mut reads: Vec<(Place, StreamId)> = Vec::new();
     for (key, id) in request.keys.iter().zip(request.ids) {
         let place = db.place(key)?;

@@ -124,13 +124,14 @@ pub fn first_key_at(args: &[Bytes], form: Form) -> Option<usize> {
 }
 
 /// Zero if it does not wait at all.
-pub fn timeout(args: &[Bytes]) -> Result<Option<Duration>, Reply> {
-    Ok(match Request::parse(args, Form::Alone)?.block_millis {
-        Some(0) => None,
-        millis => {
-            Some(Duration::from_millis(millis.unwrap_or(0).min(crate::command::BLOCK_MILLIS_MAX)))
-        }
-    })
+pub fn timeout(args: &[Bytes], form: Form) -> Result<Option<Duration>, Reply> {
+    Ok(blocking_time(Request::parse(args, form)?.block_millis))
+}
+
+/// As [`timeout`], given what follows `BLOCK`.
+pub fn blocking_time(millis: Option<u64>) -> Option<Duration> {
+    let limited = millis.unwrap_or(0).min(crate::command::BLOCK_MILLIS_MAX);
+    (millis != Some(0)).then(|| Duration::from_millis(limited))
 }
 
 pub fn xread(db: &mut Reader, args: &[Bytes]) -> Outcome {
