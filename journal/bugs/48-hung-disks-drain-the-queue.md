@@ -6,7 +6,7 @@
 
 **Cause.** A replica takes writes for as long as it hears a majority's heartbeats, and those go on without a disk.
 
-**Fix.** A gateway whose batch has gone unanswered sends that shard no pop, script or transaction until an empty batch has committed within 0.7 s (`gateway/shards/lateness.rs`).
+**Fix.** A gateway whose batch has gone unanswered sends that shard no pop, script or transaction until an empty batch has committed within 0.7 s ([now the write window decides that](../company.md#loops)).
 They wait, and get `TRYAGAIN` after a second. That covers any cause of late commits. A held pop is sent if it has twice the time that commits now take.
 A replica that has been unable to apply for 3 s also takes no writes at all (`replica/stall.rs`), so that they do not pile up.
 With hung disks, syncs of 2 s and hung checkpoints, the same run now strands 40, 40 and 30 jobs. Those are the pops that were in flight when the fault began.

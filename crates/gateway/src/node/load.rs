@@ -1,7 +1,7 @@
 //! Which keys this gateway's commands name most, from a sample.
 //!
-//! The sample has about the same size at any load, so a busy gateway pays little more than one
-//! subtraction for each command.
+//! The sample is a reservoir: it has the same size at any load, and each command of a window is as likely
+//! to be in it. A busy gateway pays little more than a count and a comparison for each command.
 
 use std::hash::Hash;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use wire::Op;
 use crate::pipeline::plan::Planned;
 
 const WINDOW: Duration = Duration::from_secs(2);
-/// The samples that a window should have.
+/// The most samples that a window has.
 const SAMPLES: usize = 512;
 /// How many of the hottest slots, and of the hottest keys, are kept.
 const HOTTEST: usize = 16;
@@ -51,28 +51,26 @@ pub struct Load {
 struct Sample {
     key: Key,
     is_write: bool,
-    /// How many commands it stands for.
-    weight: u32,
 }
 
 #[derive(Default)]
 pub struct Sampler {
-    /// The commands to pass over before the next sample.
-    countdown: u32,
-    /// The mean of that number. It is drawn at random, so that no pattern of commands can hide.
-    skip: u32,
+    /// The commands of this window, and the count at which the next is sampled.
+    commands: u64,
+    next_sample: u64,
     dice: u64,
     began: Duration,
-    samples: Vec<Sample>,
+    /// A command that names no key has an empty place.
+    samples: Vec<Option<Sample>>,
     last: Load,
 }
 
 impl Sampler {
     #[inline]
     pub fn note(&mut self, command: &Planned, database: Database) {
-        match self.countdown.checked_sub(1) {
-            Some(countdown) => self.countdown = countdown,
-            None => self.sample(command, database),
+        self.commands += 1;
+        if self.commands > self.next_sample {
+            self.sample(command, database);
         }
     }
 
@@ -85,18 +83,25 @@ impl Sampler {
                 (op.and_then(|(op, _)| first_key(&op)), plan.is_write())
             }
         };
-        if let Some(name) = name {
+        let sample = name.map(|name| {
             let is_whole = database.is_undivided();
             let slot = if is_whole { database.slots().start } else { database.slot_of(&name) };
             let name = Bytes::copy_from_slice(&name[..name.len().min(KEY_BYTES_MAX)]);
-            self.samples.push(Sample { key: Key { slot, name }, is_write, weight: self.skip + 1 });
-            if self.samples.len().is_multiple_of(SAMPLES) {
-                // The load has risen since the last window.
-                self.skip = (2 * self.skip + 1).min(1 << 20);
-            }
+            Sample { key: Key { slot, name }, is_write }
+        });
+        if self.samples.len() < SAMPLES {
+            return self.samples.push(sample);
         }
+        let place = self.roll() as usize % SAMPLES;
+        self.samples[place] = sample;
+        // The chance that none of the commands after the nth and up to the mth is taken is (n / m) ^ SAMPLES.
+        let chance = (f64::from(self.roll()) + 1.0) / 2_f64.powi(32);
+        self.next_sample = (self.commands as f64 / chance.powf(1.0 / SAMPLES as f64)) as u64;
+    }
+
+    fn roll(&mut self) -> u32 {
         self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-        self.countdown = (self.dice >> 32) as u32 % (2 * self.skip + 1);
+        (self.dice >> 32) as u32
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -108,9 +113,8 @@ impl Sampler {
         keys.truncate(HOTTEST);
         keys.retain(|(_, rate)| rate.is_sure());
         self.last = Load { slots: self.tally(seconds, |key| key.slot), keys };
-        let commands: usize = self.samples.drain(..).map(|sample| sample.weight as usize).sum();
-        self.skip = (commands / SAMPLES).min(1 << 20) as u32;
-        self.countdown = self.countdown.min(2 * self.skip);
+        self.samples.clear();
+        (self.commands, self.next_sample) = (0, 0);
     }
 
     pub fn load(&self) -> &Load {
@@ -119,11 +123,12 @@ impl Sampler {
 
     fn tally<T: Hash + Ord>(&self, seconds: f32, group: impl Fn(&Key) -> T) -> Vec<(T, Rate)> {
         let mut rates: FxHashMap<T, Rate> = FxHashMap::default();
-        for sample in &self.samples {
+        let weight = self.commands as f32 / self.samples.len() as f32;
+        for sample in self.samples.iter().flatten() {
             let rate = rates.entry(group(&sample.key)).or_default();
             rate.samples += 1;
             let count = if sample.is_write { &mut rate.writes } else { &mut rate.reads };
-            *count += sample.weight as f32 / seconds;
+            *count += weight / seconds;
         }
         let mut rates = Vec::from_iter(rates);
         rates.sort_unstable_by(|a, b| b.1.total().total_cmp(&a.1.total()).then(a.0.cmp(&b.0)));
@@ -180,7 +185,7 @@ mod tests {
                 let op = Op::Command(["GET".into(), key].into_iter().collect());
                 sampler.note(&Planned::Read { slot: 0, op }, Database::ZERO);
             }
-            assert!(sampler.samples.len() < if window == 1 { 11 * SAMPLES } else { 2 * SAMPLES });
+            assert_eq!(sampler.samples.len(), SAMPLES);
             sampler.tick(window * WINDOW);
             let [(key, rate)] = &sampler.load().keys[..] else { panic!("{:?}", sampler.last.keys) };
             assert_eq!(key.name, "hot");

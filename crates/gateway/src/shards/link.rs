@@ -2,6 +2,7 @@
 //!
 //! A gateway has a link to every shard, which is far too many for heartbeats. It pings only when an
 //! answer is overdue, so an idle link costs nothing unless it leads to a [home](super::home).
+//! Every wait below is longer while its [company](super::company) is late too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +17,7 @@ const LATE_AFTER: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
-/// A link is *backlogged* while a ping is this long past its RTT, whatever else comes meanwhile. The
+/// A link is *backlogged* while its pings are this long past their RTT, whatever else comes meanwhile. The
 /// replica may well have sent its gateways away by then, but that status waits in the same queue.
 const BACKLOGGED_AFTER: Duration = Duration::from_millis(150);
 /// While a write is overdue, the link is pinged this often.
@@ -26,8 +27,10 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 const URGENT_REDIAL_AFTER: Duration = Duration::from_millis(100);
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
 
-/// The most that a slow link adds to the silence that prompts a ping.
-const MAX_SLOWNESS: Duration = Duration::from_millis(70);
+/// The waits above already allow for a usual delay of this much.
+const CALM_DELAY: Duration = Duration::from_millis(25);
+/// A ping's delay is remembered for this long, and fades meanwhile.
+const DELAY_FADES_IN: Duration = Duration::from_secs(3);
 const MAX_RTT: Duration = Duration::from_millis(500);
 
 /// What the links have for the gateway's caller.
@@ -63,7 +66,14 @@ pub struct Link {
     is_silent: bool,
     /// Since when a ping has been out, leaving out the time in which this node did not run.
     pong_awaited_since: Option<Duration>,
-    is_backlogged: bool,
+    /// How long the pongs since the last look took, at most.
+    unjudged_pong: Option<Duration>,
+    /// The longest that a recent ping took beyond the least RTT, and when that was.
+    delay: (Duration, Duration),
+    /// That of its company, as of the last look.
+    usual_delay: Duration,
+    /// What a ping takes at present, at least.
+    ping_time: Duration,
     next_probe: Duration,
     /// The round and the departure of a reservation that is being timed.
     reserve_sent: Option<(u64, Duration)>,
@@ -86,7 +96,10 @@ impl Link {
             doubted_since: None,
             is_silent: false,
             pong_awaited_since: None,
-            is_backlogged: false,
+            unjudged_pong: None,
+            delay: Default::default(),
+            usual_delay: Duration::ZERO,
+            ping_time: MAX_RTT,
             next_probe: Duration::ZERO,
             reserve_sent: None,
             smoothed_rtt: None,
@@ -105,6 +118,10 @@ impl Link {
 
     pub fn is_up(&self) -> bool {
         self.phase == Phase::Up
+    }
+
+    pub fn is_dialling(&self) -> bool {
+        self.phase == Phase::Dialling
     }
 
     pub fn is_silent(&self) -> bool {
@@ -131,9 +148,35 @@ impl Link {
         self.status.term.is_some() && !self.is_silent && !self.is_status_outdated
     }
 
-    /// Among the replicas that take writes, those with the least of this are used.
-    pub fn reluctance(&self) -> u8 {
-        if self.status.leaving { 2 } else { (self.status.slow || self.is_backlogged).into() }
+    /// Whether the replica's own last word was that it should have this gateway's writes.
+    pub fn is_willing(&self) -> bool {
+        self.status.term.is_some() && !self.status.leaving && !self.status.slow
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.least_rtt.is_some_and(|rtt| self.ping_time >= rtt + BACKLOGGED_AFTER + self.slack())
+    }
+
+    /// Whether it is backlogged, and the other link has shown that leaving would help.
+    pub fn is_outdone_by(&self, other: &Link) -> bool {
+        self.is_backlogged() && other.takes_writes() && other.ping_time * 2 < self.ping_time
+    }
+
+    /// How late its replica has lately answered a ping.
+    pub fn recent_delay(&self, now: Duration) -> Duration {
+        let (delay, at) = self.delay;
+        let left = (at + DELAY_FADES_IN).saturating_sub(now);
+        if left.is_zero() { left } else { delay.mul_f64(left.div_duration_f64(DELAY_FADES_IN)) }
+    }
+
+    /// See [`Company::usual_delay`](super::company::Company::usual_delay).
+    pub fn usual_delay(&self) -> Duration {
+        self.usual_delay
+    }
+
+    /// What each wait is lengthened by. Silence takes two of them, so it must last four times the usual delay.
+    pub fn slack(&self) -> Duration {
+        self.usual_delay.saturating_sub(CALM_DELAY) * 2
     }
 
     /// An estimate of the order time that the replica would give a batch now.
@@ -205,7 +248,8 @@ impl Link {
     pub fn hear(&mut self, now: Duration, response: &Response) {
         let asked = match response {
             Response::Pong(_) => {
-                (self.pong_awaited_since, self.is_backlogged) = (None, false);
+                let waited = self.pong_awaited_since.take().map(|it| now.saturating_sub(it));
+                self.unjudged_pong = self.unjudged_pong.max(waited);
                 self.ping_sent.take()
             }
             Response::Reserved(reservation) => {
@@ -217,6 +261,9 @@ impl Link {
         if let Some(asked) = asked {
             let sample = now.saturating_sub(asked).min(MAX_RTT);
             self.last_rtt = Some(sample);
+            if self.least_rtt.is_none() {
+                self.ping_time = sample;
+            }
             self.least_rtt = Some(self.least_rtt.map_or(sample, |least| least.min(sample)));
             self.smoothed_rtt =
                 Some(self.smoothed_rtt.map_or(sample, |old| (old * 3 + sample) / 4));
@@ -240,39 +287,43 @@ impl Link {
         now: Duration,
         lost: Duration,
         normal_silence: Option<Duration>,
+        usual_delay: Duration,
         outbox: &mut Outbox,
     ) {
+        self.usual_delay = usual_delay;
         if !self.is_up() {
             return;
         }
         for since in self.doubted_since.iter_mut().chain(&mut self.pong_awaited_since) {
             *since = now.min(*since + lost);
         }
-        // On a busy machine every answer is late, and a ping for each would only add to the load.
-        let slowness = (self.smoothed_rtt.unwrap_or_default() * 3).min(MAX_SLOWNESS);
+        if let Some(took) = self.unjudged_pong.take() {
+            let delay = took.saturating_sub(lost + self.least_rtt()).min(MAX_RTT);
+            if delay >= self.recent_delay(now) {
+                self.delay = (delay, now);
+            }
+        }
+        let waited = self.pong_awaited_since.map(|since| now - since).unwrap_or_default();
+        self.ping_time = waited.max(self.least_rtt.unwrap_or(MAX_RTT) + self.recent_delay(now));
+        let slowness = self.rtt() + self.slack();
         match normal_silence {
             None => self.quiet_since = now,
             Some(silence) if now >= self.quiet_since + silence + slowness => self.ping(now, outbox),
             Some(_) => {}
         }
         self.is_silent = self.is_overdue(self.doubted_since, now, SILENT_AFTER);
-        self.is_backlogged = self.is_overdue(self.pong_awaited_since, now, BACKLOGGED_AFTER);
     }
 
-    /// Finds out whether the link is backlogged. Call it while a write is overdue.
+    /// Finds out whether the link is backlogged or silent. Call it while a write is overdue.
     pub fn probe(&mut self, now: Duration, outbox: &mut Outbox) {
         if now >= self.next_probe {
-            self.next_probe = now + PROBE_EVERY;
-            self.send_ping(now, outbox);
+            self.next_probe = now + PROBE_EVERY + self.slack();
+            self.ping(now, outbox);
         }
     }
 
     pub fn ping(&mut self, now: Duration, outbox: &mut Outbox) {
         self.doubted_since.get_or_insert(now);
-        self.send_ping(now, outbox);
-    }
-
-    fn send_ping(&mut self, now: Duration, outbox: &mut Outbox) {
         if self.ping_sent.is_none() {
             (self.ping_sent, self.pong_awaited_since) = (Some(now), Some(now));
             self.send(Request::Ping(()), outbox);
@@ -281,6 +332,6 @@ impl Link {
 
     fn is_overdue(&self, since: Option<Duration>, now: Duration, patience: Duration) -> bool {
         let rtt = self.smoothed_rtt.unwrap_or(MAX_RTT);
-        since.is_some_and(|since| now >= since + rtt + patience)
+        since.is_some_and(|since| now >= since + rtt + patience + self.slack())
     }
 }

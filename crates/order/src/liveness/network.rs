@@ -192,6 +192,11 @@ impl Network {
         self.patience.for_lanes()
     }
 
+    /// See [`Patience::usual_delay`].
+    pub fn usual_delay(&self) -> Duration {
+        self.patience.usual_delay()
+    }
+
     /// The patience at the last review, which is cheaper to ask for.
     pub fn last_patience(&self) -> Duration {
         self.patience.last()

@@ -30,6 +30,8 @@ pub(crate) struct Patience {
     last: Duration,
     /// By how much stalls and gaps had lengthened it.
     last_stretch: Duration,
+    /// The longest delay that this process, or several peers, had lately had by then.
+    usual_delay: Duration,
 }
 
 impl Patience {
@@ -44,6 +46,8 @@ impl Patience {
         }
         self.last = self.get(core, links, interval);
         self.last_stretch = self.last - least(core, interval);
+        self.usual_delay =
+            self.longest_gap(now, links).saturating_sub(core.config().idle_heartbeat);
         if was_expected {
             self.busy_until = now + self.for_lanes();
         }
@@ -59,10 +63,17 @@ impl Patience {
     }
 
     pub fn get(&self, core: &Core, links: &[LinkStats], interval: Duration) -> Duration {
-        let now = core.now().mono;
-        let stutter = nth_highest(links.iter().map(|link| link.longest_gap(now)), 2);
-        let trouble = (stutter.max(self.stalls.get(now)) * 2).min(PATIENCE_MAX);
+        let trouble = (self.longest_gap(core.now().mono, links) * 2).min(PATIENCE_MAX);
         least(core, interval).max(trouble)
+    }
+
+    fn longest_gap(&self, now: Duration, links: &[LinkStats]) -> Duration {
+        nth_highest(links.iter().map(|link| link.longest_gap(now)), 2).max(self.stalls.get(now))
+    }
+
+    /// A delay that singles out no replica, since others have had it too.
+    pub fn usual_delay(&self) -> Duration {
+        self.usual_delay
     }
 
     pub fn last(&self) -> Duration {

@@ -31,7 +31,8 @@ const STRAGGLES_FROM: Duration = Duration::from_millis(180);
 const STAYS_CLOSED_FROM: Duration = Duration::from_millis(30);
 /// A straggler remains one until its lateness is below this.
 const RECOVERS_BELOW: Duration = Duration::from_millis(20);
-/// A promise that is overdue by less than this is put down to the network's jitter.
+/// A promise that is overdue by less than this is put down to the network's jitter. So is one that
+/// is overdue by less than twice what other replicas are.
 const HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(20);
 /// An fsync that is quicker than this is not late, because doing without one disk would slow
 /// commits by about as much.
@@ -89,7 +90,8 @@ impl Straggler {
         let lead = time.since(message.cluster_time) + view.config.idle_heartbeat;
         let explained = (gap + view.links[author].rtt()).saturating_sub(lead);
         let overdue = view.core.cluster_time(view.now).since(before).min(explained);
-        self.heartbeats[author].add(now, overdue.saturating_sub(HEARTBEAT_TOLERANCE).min(gap));
+        let tolerance = HEARTBEAT_TOLERANCE.max(view.network.usual_delay() * 2);
+        self.heartbeats[author].add(now, overdue.saturating_sub(tolerance).min(gap));
     }
 
     pub fn note_fsync(&mut self, now: Duration, took: Duration) {

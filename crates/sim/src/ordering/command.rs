@@ -236,6 +236,7 @@ fn experiments() -> Vec<(String, Rtts, Trouble)> {
     }
     let failures = [
         ("kill", Trouble::Kill as fn(usize) -> Trouble),
+        ("crash", Trouble::Crash),
         ("cut", Trouble::Cut),
         ("sever", Trouble::Sever),
         ("hang disk", Trouble::HangDisk),

@@ -63,6 +63,8 @@ pub enum Trouble {
     Skew(usize, i64),
     /// The rest strike once, a quarter of the way through.
     Kill(usize),
+    /// Only the process dies, so its links are closed.
+    Crash(usize),
     Cut(usize),
     /// A cut that also loses what is in flight, so each survivor stops at a different envelope.
     Sever(usize),
@@ -88,7 +90,7 @@ impl Trouble {
         use Trouble::*;
         match self {
             Stutter(region, _) | Lag(region, _) | Sever(region) => Some(region),
-            Pulsed(region, ..) | SlowDisk(region, _) => Some(region),
+            Pulsed(region, ..) | SlowDisk(region, _) | Crash(region) => Some(region),
             Kill(region) | Cut(region) | HangDisk(region) | Leave(region) | Restart(region) => {
                 Some(region)
             }
@@ -290,6 +292,7 @@ impl Experiment {
     fn strike(&self, world: &mut World) -> Result<(), Violation> {
         match self.trouble {
             Trouble::Kill(region) => world.crash(region),
+            Trouble::Crash(region) => world.end_process(region),
             Trouble::Restart(region) => {
                 world.crash(region);
                 world.power_on(region)?;

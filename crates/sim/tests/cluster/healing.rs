@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::system::history::Reads;
 use waybill_sim::system::load::{Command, Span, Traffic};
-use waybill_sim::system::{Capacity, Crash, Plan};
+use waybill_sim::system::troubles::AFTERMATH;
+use waybill_sim::system::{Capacity, Crash, Plan, Side};
 
 use super::scene::Scene;
-use super::script::millis;
+use super::script::{Script, millis, write};
 
 /// The regions, which are also the nodes of the hot shard.
 const EU: usize = 2;
@@ -113,6 +115,26 @@ fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
         "{settled}"
     );
     assert!(detoured.done() > own.done() * 3 / 4, "{detoured}");
+}
+
+/// Cluster seed 18100060. The first node has a sound majority of both shards again, but its region's replica of one is cut off.
+#[test]
+fn a_held_write_goes_on_through_another_region_once_that_takes_writes() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (hosts, tag) = (script.file().hosts(1).to_vec(), script.tag(1));
+    for &peer in &hosts[1..] {
+        script.cut(hosts[0], peer);
+        script.cut(peer, hosts[0]);
+    }
+    script.stall_thread(hosts[1], Side::Replicas, millis(6000));
+    script.wait(4000);
+    let holder = script.connect(0, Reads::Linearizable, millis(60_000));
+    let held = script.send(holder, vec![write(format!("APPEND {tag}a 1,"))]);
+    script.run_for(millis(2000) + AFTERMATH).unwrap();
+    let other = script.client(0);
+    assert_eq!(script.ask(other, write(format!("APPEND {tag}b 2,"))), "2");
+    script.wait(1500);
+    assert!(script.all_succeeded(held), "it is still held");
 }
 
 /// The slowest call in each region, in milliseconds, with the failures.

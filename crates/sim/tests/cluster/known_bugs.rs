@@ -3,12 +3,11 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::history::{Ask, Reads};
-use waybill_sim::system::troubles::AFTERMATH;
-use waybill_sim::system::{Capacity, Plan, Side};
+use waybill_sim::system::history::Ask;
+use waybill_sim::system::{Capacity, Plan};
 
 use super::scene::Scene;
-use super::script::{Script, millis, write};
+use super::script::Script;
 use super::shrinking::{close, drain};
 
 /// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.
@@ -26,27 +25,6 @@ fn known_bug_57_a_link_that_suddenly_narrows_strands_no_job() {
     scene.finish_load();
     scene.run_for(Duration::from_secs(8)).unwrap();
     assert_eq!(scene.unclaimed(0), 0, "bug 57: jobs are in the ledger, and no node failed");
-}
-
-/// Cluster seed 18100060. The first node has a sound majority of both shards again, but its region's replica of one is cut off.
-#[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_a_held_write_goes_on_through_another_region_once_that_takes_writes() {
-    let mut script = Script::new(Plan::new(2, 3));
-    let (hosts, tag) = (script.file().hosts(1).to_vec(), script.tag(1));
-    for &peer in &hosts[1..] {
-        script.cut(hosts[0], peer);
-        script.cut(peer, hosts[0]);
-    }
-    script.stall_thread(hosts[1], Side::Replicas, millis(6000));
-    script.wait(4000);
-    let holder = script.connect(0, Reads::Linearizable, millis(60_000));
-    let held = script.send(holder, vec![write(format!("APPEND {tag}a 1,"))]);
-    script.run_for(millis(2000) + AFTERMATH).unwrap();
-    let other = script.client(0);
-    assert_eq!(script.ask(other, write(format!("APPEND {tag}b 2,"))), "2");
-    script.wait(1500);
-    assert!(script.all_succeeded(held), "bug 57: it is still held");
 }
 
 /// Cluster seed 18020689. The removed node is alone in its region, so its only witnesses were the replicas of the removed shard.

@@ -10,6 +10,7 @@ mod dates;
 mod due_keys;
 mod excuses;
 mod features;
+mod fleet;
 pub mod follow_ups;
 mod freezes;
 mod full_shards;

@@ -51,6 +51,8 @@ impl Scene {
     /// Waits for the load's last replies, and holds the run against every other promise.
     pub fn end(mut self) {
         self.finish_load();
+        // Closing the load's connections is work too, and what follows is timed as if the nodes had none.
+        self.run(100);
         self.script.end();
     }
 }

@@ -92,6 +92,24 @@ struct Thread {
     used: Duration,
 }
 
+/// The cores of one machine on which all nodes run. Threads take turns, so each one's work delays all others.
+pub struct SharedCores {
+    count: f64,
+    free_at: Duration,
+}
+
+impl SharedCores {
+    pub fn new(count: f64) -> SharedCores {
+        SharedCores { count, free_at: Duration::ZERO }
+    }
+
+    /// When work of this price will be done.
+    fn run(&mut self, now: Duration, price: Duration) -> Duration {
+        self.free_at = self.free_at.max(now) + price.div_f64(self.count);
+        self.free_at
+    }
+}
+
 /// By [`Side`].
 #[derive(Default)]
 pub struct Cpu([Thread; 2]);
@@ -158,9 +176,9 @@ impl Cpu {
     pub fn spend(
         &mut self,
         now: Duration,
-        side: Side,
-        work: Work,
+        (side, work): (Side, Work),
         capacity: &Capacity,
+        shared: Option<&mut SharedCores>,
         dice: &mut Dice,
     ) {
         let thread = &mut self.0[side as usize];
@@ -178,7 +196,8 @@ impl Cpu {
             let longest_wait = dice.up_to(longest_wait);
             time += dice.up_to(longest_wait);
         }
-        thread.free_at = thread.free_at.max(now) + time;
+        let turn_ends = shared.map_or(now, |cores| cores.run(now, price));
+        thread.free_at = (thread.free_at.max(now) + time).max(turn_ends);
         thread.used += time;
     }
 }

@@ -13,7 +13,7 @@ mod pipe;
 use std::time::Duration;
 
 pub(super) use backlog::Backlog;
-pub(super) use cpu::{Channel, Cpu, SocketCalls, Stage, Weight, Work};
+pub(super) use cpu::{Channel, Cpu, SharedCores, SocketCalls, Stage, Weight, Work};
 use pipe::Pipe;
 
 use super::Side;
