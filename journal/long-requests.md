@@ -36,7 +36,30 @@ These are seconds of processor time, in single runs of one node on a machine wit
 | An endless loop: empty; joining a fraction; making strings | | 0.66; 0.26; 0.76 |
 | An endless loop of `LPOP`; `GET`; `SET`; `ZADD` or `XADD` | | 0.69; 1.06; 1.51; 2.3 |
 
-No node can tell an endless loop from a script of half a second before that time is up. But the very same call, once it has used up its own steps, gets only the usual limit for ten minutes. A mark of the script alone would also refuse a retry with a smaller batch.
+No node can tell an endless loop from a script of half a second before that time is up. At first the very same call, once it had used up its own steps, got only the usual limit for ten minutes. A mark of the script alone would also have refused a retry with a smaller batch. So an endless script with new arguments held its shard for the times above at every call, and for 13 s on an overloaded machine.
+
+## Rehearsals
+
+The time must be spent, but the shard need not spend it. A script now gets 120 ms in the log, of which its own steps may take 72. One that needs more is undone, and the replica that carried it runs it on a snapshot, on another thread (`machine/src/state/rehearsal.rs`). That replica logs a verdict, and the gateway's next attempt gets the whole limit or `TOOCOSTLY`. This replaced the list of endless calls.
+
+| Option | Why not |
+|---|---|
+| Remember the script in place of the call | The first call of each script still holds the shard for seconds, and so does each call that has its arguments in its text |
+| Tie a script's steps to the commands that it runs | An endless loop of `GET` still runs to the limit, and 50 million additions are refused |
+| Log the rehearsal's effects, as a transaction that watches what it read | Laravel's script writes to the list that workers pop, so it would never pass |
+| Rehearse all beyond the usual 48 ms | A script that is put off is refused if a later write of its pipeline has passed it in another shard. Laravel's script for 10,000 jobs would meet that, and take three commits |
+| Rehearse transactions and commands too | They are finite, and a large one would be uploaded for each attempt |
+
+None of those was built. A verdict is for one exact call, so that an endless call cannot take the verdict of a sound one. It costs a long script twice its time and two commits, and one replica a core. A script that ends in its rehearsal and not in earnest still runs to the limit, within the tenth.
+
+**A rehearsed script runs off the replica's thread.** The new timing failed a test in which a script of 600 ms runs beside a queue: five pushes were refused. It had passed by luck. The stall outlasted the clock's proofs, which took 220 to 320 ms to renew, and the gateways tried every replica meanwhile. Since a verdict says beforehand which envelope will be long, the replica now lends its state to another thread for that one, and keeps a snapshot (`replica/src/side_work.rs`). Heartbeats, the clock and reads of other slots go on. Long transactions still run in place, since nothing announces them.
+
+## Errors beside long requests
+
+About 7% of the simulator's seeds failed once they drew long requests. We had blamed the stalls of finite nodes, but there were two other causes.
+
+- **A first `EVAL_RO` went through the log**, so that its shard kept the text. The gateway thus took it for a write, and could answer `UNKNOWN`. Its text now goes ahead of it, as it does to the other shards, and it is a read.
+- **A long request spent its envelope's budget**, so the uploads and transactions of other clients behind it were void. In a pipeline across shards that is a refusal. The first costly request of an envelope now counts only toward the ration.
 
 ## Transactions
 
@@ -54,7 +77,7 @@ An independent check traced three causes in the logs of four regions under a que
 
 ## What it costs
 
-- A stall of more than about a second still gives other clients `TRYAGAIN` or `UNKNOWN`, because a gateway cannot tell it from an outage and must answer in 1.5 s. That takes an endless loop of writes, a script near the limit, or a machine that is short of processors.
+- A stall of more than about a second still gives other clients `TRYAGAIN` or `UNKNOWN`, because a gateway cannot tell it from an outage and must answer in 1.5 s. That takes a request near the limit, or a machine that is short of processors.
 - A replica that takes over four times as long as its peers for one request still has its lane closed.
 - Like a pause, a stall can lengthen the lives that began just before it. On finite simulated nodes, a script of 52 ms put lives off by 39 ms.
-- A restart runs the log's scripts again. So a checkpoint is also due once their work exceeds 2 s, plus 20 ns for each byte of the last checkpoint. After 300,000 calls of a script, a restart used 1 s of processor time.
+- A restart runs the log's scripts again. So [checkpoints go by work too](checkpoints.md#by-work-as-well-as-by-bytes).

@@ -1,7 +1,4 @@
-//! Reads that need more than the usual limit on work. They run on a snapshot, on another thread.
-//!
-//! On the replica's own thread such a read would stop its heartbeats. Its peers would close its lane,
-//! and its gateway would take the read to the next replica, to the same effect.
+//! Reads that need more than the usual limit on work. They run on a snapshot, as [side work](crate::side_work).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,7 +14,7 @@ use wire::Op;
 
 use crate::state::{CostlyCounts, Ration, State};
 
-/// A read with all that it needs. See [`crate::Replica::poll_long_read`].
+/// A read with all that it needs.
 pub struct LongRead {
     pub(crate) snapshot: State,
     pub(crate) at: (Database, Time),
@@ -42,13 +39,6 @@ impl LongRead {
             reading.reply = Reply::Nil;
         }
         LongAnswer { reading, encoded: encoded.into() }
-    }
-}
-
-impl LongAnswer {
-    /// How long the meter says that the read took.
-    pub fn work(&self) -> Duration {
-        Duration::from_nanos(self.reading.work as u64)
     }
 }
 
@@ -99,12 +89,10 @@ impl<R, W> LongReads<R, W> {
         self.unpolled.take()
     }
 
-    pub fn finish(&mut self, now: Duration, answer: Option<&LongAnswer>, limits: Limits) -> R {
-        if let Some(LongAnswer { reading, .. }) = answer {
-            self.counts.long +=
-                u64::from(self.ration.spend(Time::ZERO + now, reading.work, limits));
-            self.counts.refused += u64::from(is_too_costly(&reading.reply));
-        }
+    pub fn finish(&mut self, now: Duration, answer: &LongAnswer, limits: Limits) -> R {
+        let reading = &answer.reading;
+        self.counts.long += u64::from(self.ration.spend(Time::ZERO + now, reading.work, limits));
+        self.counts.refused += u64::from(is_too_costly(&reading.reply));
         self.running.take().expect("a long read was polled")
     }
 

@@ -1007,7 +1007,7 @@ fn record_scripts(command: &Command, shards: &mut Shards) {
     if let Some(Finish::ForgetScripts) = finish.as_deref() {
         shards.scripts_mut().forget();
     } else if let Some(spreading) = setup.as_ref().and_then(|setup| setup.spreading.as_ref())
-        && let Stage::Applied(_) = command.stage()
+        && let Stage::Applied(_) | Stage::Read(_) = command.stage()
     {
         shards.scripts_mut().finish(spreading);
     }

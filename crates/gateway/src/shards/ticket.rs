@@ -69,6 +69,10 @@ pub enum ShardResult {
     Void {
         time: Time,
     },
+    /// As `Void`, for a script that the shard is rehearsing.
+    Deferred {
+        time: Time,
+    },
     /// The op may have taken effect, or may yet, but not after the order time `lapses_at`.
     Unknown {
         lapses_at: Time,

@@ -71,6 +71,13 @@ impl Recorder {
         std::mem::take(&mut recording.closed)
     }
 
+    /// Takes the records of a recorder that came before this one's. Call it between envelopes.
+    pub fn prepend(&mut self, earlier: &mut Recorder) {
+        if earlier.0.is_some() {
+            self.0.get_or_insert_default().closed.splice(..0, earlier.take());
+        }
+    }
+
     /// `previous` is the stamp of the envelope before this one in the log.
     pub fn begin_envelope(&mut self, previous: Time, stamp: Time, date: Time) {
         let Some(it) = &mut self.0 else { return };

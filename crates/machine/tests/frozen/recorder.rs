@@ -123,6 +123,7 @@ impl Recorder {
             memory_limit,
             outbox_limit,
             long_work: self.long_work,
+            verdicts: self.state.rehearse_at_once(),
             level: Level::OF_THIS_BUILD.0,
             ..payload
         };

@@ -41,7 +41,10 @@ impl Patience {
         let asleep = now - self.last_review.replace(now).unwrap_or(now);
         let stall = asleep.saturating_sub(core.config().idle_heartbeat);
         let was_expected = std::mem::take(&mut self.expects_stall);
-        if was_expected || stall <= STALL_MAX {
+        if was_expected {
+            // The peers do that work too, so the usual patience comes on top of it.
+            self.stalls.record(now, asleep + least(core, interval) / 2);
+        } else if stall <= STALL_MAX {
             self.stalls.record(now, asleep.saturating_sub(interval));
         }
         self.last = self.get(core, links, interval);

@@ -50,3 +50,27 @@ fn a_long_write_only_delays_the_others_though_replicas_differ_in_speed() {
         run_beside_a_queue("EVAL", node, cores).0.end();
     }
 }
+
+#[test]
+fn endless_scripts_with_new_arguments_are_refused_and_delay_nobody_after_the_first() {
+    let mut scene = Scene::new(Plan::finite(1, 4));
+    scene.add_queue(0, 20.0);
+    let client = scene.connect_raw(1);
+    let send = |scene: &mut Scene, number| {
+        let call = format!("EVAL while\ttrue\tdo\ttonumber('1e999')\tend 0 {number}");
+        scene.send_raw(client, &[call]);
+        scene.run(1500)
+    };
+    scene.run(1000);
+    let before = scene.run(1000);
+    let first = send(&mut scene, 0);
+    let later = first.end..(1..4).map(|it| send(&mut scene, it).end).max().unwrap();
+    scene.finish_load();
+    let replies = scene.take_raw(client);
+    let is_refusal = |it: &Reply| matches!(it, Reply::Error(text) if text.starts_with("TOOCOSTLY"));
+    assert_eq!(replies.iter().filter(|it| is_refusal(&it.1)).count(), 4);
+    check_lanes_stay_open(&scene.history, &(first.start..later.end)).unwrap();
+    check_only_delayed(&scene.load, |_| true, &before, &first, millis(150)).unwrap();
+    check_only_delayed(&scene.load, |_| true, &before, &later, millis(20)).unwrap();
+    scene.end();
+}

@@ -75,7 +75,7 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
     };
     let mut needs = Needs { is_sure_to_run: true, ..Needs::default() };
     needs.admit(call, &mut command);
-    if matches!(finish, Some(Finish::ForgetScripts)) || !needs.texts.is_empty() {
+    if matches!(finish, Some(Finish::ForgetScripts)) || needs.pins() {
         command.send_through_log();
     }
     let Profile { database, protocol, .. } = *call.profile;
@@ -128,14 +128,15 @@ impl Needs {
     }
 
     pub fn add_to(self, mut plan: Plan, call: &Call) -> Handled {
-        let Some(change) = &mut plan.change else { return Ok(plan.into()) };
-        if self.areas.contains(&ANY_KEY) && !call.profile.database.is_undivided() {
-            change.slot = None;
-        }
-        change.keys.extend(self.areas);
-        change.growth = change.growth.max(self.growth);
-        if self.may_write {
-            change.kind = WriteKind::Script;
+        if let Some(change) = &mut plan.change {
+            if self.areas.contains(&ANY_KEY) && !call.profile.database.is_undivided() {
+                change.slot = None;
+            }
+            change.keys.extend(self.areas.iter().copied());
+            change.growth = change.growth.max(self.growth);
+            if self.may_write {
+                change.kind = WriteKind::Script;
+            }
         }
         if self.texts.is_empty() {
             return Ok(plan.into());
@@ -146,8 +147,10 @@ impl Needs {
         }
         // An `EVAL` does not wait for a shard that is out or slow, which then lacks its script until the
         // next `EVAL`. `SCRIPT LOAD` does.
-        let must_reach_all = self.texts.values().any(|text| text.is_pinned);
-        let own = plan.work.only_shard(call.shards.map()).filter(|_| self.is_sure_to_run);
+        let must_reach_all = self.pins();
+        // A read stays out of the log, so its own shard needs a load too.
+        let brings_text = self.is_sure_to_run && plan.is_write();
+        let own = plan.work.only_shard(call.shards.map()).filter(|_| brings_text);
         let others = call.shards.map().shards().filter(|&shard| Some(shard) != own);
         let (reached, missed): (Vec<_>, Vec<_>) =
             others.partition(|&shard| must_reach_all || !call.shards.get(shard).is_out(call.now));
@@ -160,6 +163,11 @@ impl Needs {
             setup.loads.extend(reached.iter().map(|&shard| (shard, op.clone())));
         }
         Ok(plan.into())
+    }
+
+    /// Whether it has a `SCRIPT LOAD`.
+    fn pins(&self) -> bool {
+        self.texts.values().any(|text| text.is_pinned)
     }
 
     fn add_text(&mut self, call: &Call, source: &Bytes, is_pinned: bool) {

@@ -41,7 +41,7 @@ fn an_endless_script_is_refused_with_a_code_of_its_own_and_counted() {
     let mut rig = with_long_requests();
     assert_error(rig.run_op(eval("redis.call('set', 'k', 1) while true do end")), "TOOCOSTLY ");
     assert_eq!(rig.read("exists k"), Reply::Integer(0));
-    assert_eq!(rig.state.costly, CostlyCounts { long: 1, refused: 1, put_off: 0 });
+    assert_eq!(rig.state.costly, CostlyCounts { long: 1, refused: 1, put_off: 1 });
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn a_long_script_that_is_sent_without_pause_gets_a_tenth_of_the_time() {
     let mut runs = 0;
     for turn in 0..100 {
         rig.time += SECOND / 10;
-        runs += usize::from(rig.send(1, std::slice::from_ref(&long))[0].0 != Outcome::Void);
+        runs += usize::from(rig.send(1, std::slice::from_ref(&long))[0].0 == Outcome::Replied);
         assert_eq!(rig.run_op(short.clone()), Reply::Nil);
         if turn % 10 == 0 {
             rig.restart();
@@ -62,16 +62,49 @@ fn a_long_script_that_is_sent_without_pause_gets_a_tenth_of_the_time() {
 }
 
 #[test]
-fn the_same_endless_call_gets_no_other_long_run_for_a_while() {
+fn an_endless_script_holds_up_its_shard_only_once_and_briefly_whatever_its_arguments() {
     let mut rig = with_long_requests();
-    let call = |count| Op::Command(script(ADMIN, "for i = 1, tonumber(ARGV[1]) do end", count));
-    for (pause, long_runs) in [(SECOND, 1), (60 * SECOND, 2), (rig.state.lifetimes().runaway(), 4)]
-    {
-        rig.time += pause;
-        assert_error(rig.run_op(call("1e99")), "TOOCOSTLY ");
-        assert_eq!(rig.state.costly.long, long_runs);
-        rig.time += 10 * SECOND;
-        assert_eq!(rig.run_op(call("2e7")), Reply::Nil);
+    let call =
+        |count: &str| Op::Command(script(ADMIN, "for i = 1, tonumber(ARGV[1]) do end", count));
+    let mut work = 0;
+    for exponent in 20..30 {
+        rig.time += SECOND;
+        let endless = [call(&format!("1e{exponent}"))];
+        assert_eq!(rig.send(1, &endless)[0].0, Outcome::Deferred);
+        work += rig.state.last_metered();
+        assert_error(rig.send(1, &endless).remove(0).1, "TOOCOSTLY ");
+        work += rig.state.last_metered();
+        assert_eq!(rig.send(1, &[call("10")])[0], (Outcome::Replied, Reply::Nil));
     }
-    assert_eq!(rig.state.costly.refused, 3);
+    assert!(work < rig.state.limits().unrehearsed_work(), "{work}");
+    assert_eq!(rig.state.costly, CostlyCounts { long: 1, refused: 10, put_off: 10 });
+    for count in ["1e6", "4e7"] {
+        assert_eq!(rig.run_op(call(count)), Reply::Nil);
+    }
+}
+
+#[test]
+fn a_rehearsal_changes_nothing_and_its_script_then_runs_once() {
+    let mut rig = with_long_requests();
+    rig.run("rpush jobs a b c");
+    let source = "local job = redis.call('lpop', 'jobs') for i = 1, 3e7 do end return job";
+    let args = script(ADMIN, source, "unused");
+    let id = Once { id: "default\0id".into(), digest: "digest".into() };
+    assert_eq!(rig.run_op(Op::Once(id, args.clone())), Reply::bulk("a"));
+    rig.time += 10 * SECOND;
+    let reply = rig.run_op(Op::Transaction { watches: Vec::new(), commands: vec![args] });
+    assert_eq!(reply, Reply::Array(vec![Reply::bulk("b")]));
+    assert_eq!((rig.state.costly.put_off, rig.read("llen jobs")), (2, Reply::Integer(1)));
+}
+
+#[test]
+fn the_requests_behind_a_long_one_still_run_in_its_envelope() {
+    let mut rig = with_long_requests();
+    let batches = vec![
+        rig.batch(2, &[eval("for i = 1, 12e6 do end")]),
+        rig.batch(1, &[multi(["append a b"; 100]), eval("for i = 1, 1e6 do end")]),
+    ];
+    let outcomes = rig.apply(1, batches).into_iter().map(|it| it.0);
+    assert_eq!(Vec::from_iter(outcomes), [Outcome::Replied; 2]);
+    assert_eq!(rig.state.costly.long, 1);
 }

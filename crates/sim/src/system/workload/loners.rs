@@ -54,12 +54,13 @@ pub(super) fn get_refused(workload: &mut Workload, dice: &mut Dice) -> (Ask, &'s
     (ask, &[20, 200])
 }
 
-/// Moves an item or reads a list, in a script that needs more than the usual limit on work.
+/// Moves an item or reads a list, in a script that needs more than the usual limit on work. A few never end.
 pub(super) fn run_long(workload: &mut Workload, dice: &mut Dice) -> (Ask, &'static [u64]) {
     let tag = &workload.keys.tags[dice.below(workload.keys.tags.len())];
     let (source, target) = (format!("{tag}q"), format!("{tag}r"));
-    let ask = match dice.below(2) {
-        0 => Ask::Write(scripted::long_transfer(&source, &target, workload.next_number())),
+    let ask = match dice.below(8) {
+        0 => Ask::Write(scripted::endless(&source, workload.next_number())),
+        1..5 => Ask::Write(scripted::long_transfer(&source, &target, workload.next_number())),
         _ => Ask::Read(scripted::long_listing(&source)),
     };
     (ask, &[600, 1200])

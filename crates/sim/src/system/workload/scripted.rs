@@ -36,12 +36,14 @@ const DOOMED: &str = "redis.call('LPOP', ARGV[2]) local steps = { \
     function() load(type) end} \
     pcall(steps[ARGV[3] % #steps + 1]) return 1";
 
-/// These run just beyond the usual limit on work. Their loop has a high price, but is quick to simulate.
+/// These run just beyond the usual limit on work, and some of the moves far enough to be rehearsed. Their loop has a high price, but is quick to simulate.
 const LONG_TRANSFER: &str = "local item = redis.call('LPOP', ARGV[2]) \
-    for _ = 1, 16000 do tonumber('1e999') end \
+    for _ = 1, ARGV[5] % 4 == 0 and 28000 or 16000 do tonumber('1e999') end \
     if item then redis.call('RPUSH', ARGV[3], item) end return item";
 const LONG_LISTING: &str = "for _ = 1, 16000 do tonumber('1e999') end \
     return redis.call('LRANGE', ARGV[2], 0, -1)";
+
+const ENDLESS: &str = "redis.call('LPOP', ARGV[2]) while true do tonumber('1e999') end";
 
 /// As [`transfer`], in a long request.
 pub fn long_transfer(source: &str, target: &str, number: u64) -> String {
@@ -60,6 +62,15 @@ pub fn is_long(command: &str) -> bool {
 /// A script that must be refused, and must change nothing.
 pub fn doomed(key: &str, number: u64) -> String {
     format!("DOOMED {key} {number}")
+}
+
+/// As [`doomed`], for a script that never ends.
+pub fn endless(key: &str, number: u64) -> String {
+    format!("DOOMED {key} LONG {number}")
+}
+
+pub fn is_endless(commands: &[String]) -> bool {
+    is_doomed(commands) && is_long(&commands[0])
 }
 
 pub fn is_doomed(commands: &[String]) -> bool {
@@ -89,6 +100,7 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
         ["LRANGE", key, "LONG", _] => {
             return [vec!["EVAL_RO", LONG_LISTING, "1", key], words].concat();
         }
+        ["DOOMED", _, "LONG", _] => Some(&ENDLESS),
         ["DOOMED", _, _] => Some(&DOOMED),
         _ if !may_wrap_any => return words,
         _ => None,
