@@ -27,6 +27,14 @@ would go left 3.0 GB of log against a `log_size` of 1 GiB. Holding up the log wo
 by stalling every pop for the length of a checkpoint. We chose to overshoot. (Later we found
 a way between: [disk-bound.md](disk-bound.md).)
 
+## By work as well as by bytes
+A restart runs the log's commands again, and 3 MiB of scripts took 30 s. So a checkpoint is also due once the log's work exceeds 2 s,
+plus 20 ns for each byte of the last checkpoint. After 300,000 calls of a script, a restart used 1 s of processor time.
+
+By arithmetic that left two holes. After a checkpoint of 5 GB it allowed 100 s of work, so the allowance now ends at 8 s. And ordinary
+commands counted for nothing, though half of the default log holds 25 million short ones, so each now counts for 0.6 µs.
+What is applied while a checkpoint is being written comes on top. Only slowing the writers could bound that, and we chose not to.
+
 ## Flat over 30 minutes, with a peer away for good
 `scripts/measure churn`: three of four replicas, 8,000 operations a second (30% writes) on 150 MB of
 keys, a hot queue at 2,000 pops a second, and a stream of new connections, `WB.ONCE` ids and

@@ -5,8 +5,8 @@
 //! short and large shards' checkpoints rare. Half the log's limit forces one regardless:
 //! the other half is room for what arrives while it is being written.
 //!
-//! A short log can still take long to replay, since a restart runs its scripts again. So a checkpoint
-//! is also due once that would take longer than writing one.
+//! A short log can still take long to replay, since a restart runs its scripts and its many short ops again.
+//! So a checkpoint is also due once that would take longer than writing one, or too long by any measure.
 //!
 //! A checkpoint must restate every envelope that is not yet applied, so none is taken while much of
 //! the log is still being replayed: it would copy that log, on disk and in memory, and free
@@ -17,16 +17,18 @@ use std::time::Duration;
 use super::Config;
 
 const UNAPPLIED_BYTES_MAX: u64 = 64 << 20;
-/// The metered work that is worth a checkpoint: this much, and more for each byte that the last one wrote.
+/// The work that is worth a checkpoint: this much, and more for each byte that the last one wrote. The most
+/// leaves half of a restart of 20 s to loading 5 GB.
 const REPLAY_WORK_MIN: Duration = Duration::from_secs(2);
 const REPLAY_NANOS_PER_BYTE: u64 = 20;
+const REPLAY_WORK_MAX: Duration = Duration::from_secs(8);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 /// What a checkpoint taken now would free, and the unapplied envelopes that it would have to copy.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
     pub log_bytes: u64,
-    /// What applying that log has cost, beyond what its size explains.
+    /// What applying that log has cost.
     pub work: Duration,
     /// Data that is in the last checkpoint, and has since been deleted.
     pub shrinkage: u64,
@@ -63,7 +65,7 @@ impl Schedule {
         let rested = now >= self.last_attempt + self.config.least_gap;
         let writing = Duration::from_nanos(REPLAY_NANOS_PER_BYTE * self.last_written_bytes);
         let worthwhile = log_bytes >= self.config.least_log_bytes.max(8 * self.last_written_bytes)
-            || work >= REPLAY_WORK_MIN + writing;
+            || work >= REPLAY_WORK_MAX.min(REPLAY_WORK_MIN + writing);
         let forced = log_bytes + shrinkage >= self.config.log_limit / 2;
         (rested && (worthwhile || forced)) || (forced && !self.failed)
     }
@@ -131,7 +133,7 @@ mod tests {
             Schedule::new(config(), mebibytes * MIB).is_due(LEAST_GAP, usage)
         };
         assert_eq!([is_due(70, 1), is_due(70, 4)], [false, true]);
-        assert_eq!([is_due(5000, 60), is_due(5000, 120)], [false, true]);
+        assert_eq!([is_due(5000, 7), is_due(5000, 8)], [false, true]);
     }
 
     #[test]
