@@ -1,14 +1,14 @@
 //! Holds commands to a user's [`Permissions`]. Gateways use it, and so do replicas for a script.
 //!
 //! The command table says which arguments are keys, so a new command needs nothing here. One that
-//! looks at keys without naming them is refused, unless this file knows how to filter its reply.
+//! looks at keys without naming them is refused, unless its row says what it reveals.
 
 use bytes::Bytes;
 use cluster::{Database, Permissions};
 use resp::Reply;
 
 use crate::audience::TopicKind;
-use crate::command::{Access, Command, Group};
+use crate::command::{Access, Command, Group, Reveals};
 use crate::commands::glob;
 use crate::errors::error;
 use crate::meter::Meter;
@@ -30,12 +30,11 @@ pub enum Listing {
 
 impl Listing {
     pub fn of(command: &Command, args: &[Bytes]) -> Option<Listing> {
-        match command.name {
-            "keys" => Some(Listing::Keys),
-            "scan" => Some(Listing::Page),
-            "pubsub" if has_verb(args, &["channels", "shardchannels"]) => Some(Listing::Channels),
-            _ => None,
-        }
+        if let Reveals::Names(listing) = command.reveals { listing(args) } else { None }
+    }
+
+    pub(crate) fn of_pubsub(args: &[Bytes]) -> Option<Listing> {
+        has_verb(args, &["channels", "shardchannels"]).then_some(Listing::Channels)
     }
 }
 
@@ -62,8 +61,7 @@ impl<'a> Guard<'a> {
             return self.check_topics(TopicKind::Channel, channels.unwrap_or_default());
         }
         self.check_keys(database, command.keys(args))?;
-        // `DBSIZE` tells no more than `INFO` does.
-        let is_harmless = command.name == "dbsize" || Listing::of(command, args).is_some();
+        let is_harmless = !matches!(command.reveals, Reveals::ByScope);
         if command.scope.is_keyed() || is_harmless || !self.hides(Listing::Keys) {
             return Ok(());
         }

@@ -204,9 +204,7 @@ impl Op {
     pub fn is_compound(&self) -> bool {
         match self {
             Op::Transaction { .. } => true,
-            Op::Command(args) | Op::Once(_, args) => {
-                args[0].eq_ignore_ascii_case(b"evalsha") || args[0].eq_ignore_ascii_case(b"eval")
-            }
+            Op::Command(args) | Op::Once(_, args) => crate::ScriptCommand::may_write(&args[0]),
             _ => false,
         }
     }

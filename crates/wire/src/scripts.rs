@@ -71,6 +71,21 @@ pub enum ScriptCommand<'a> {
 }
 
 impl<'a> ScriptCommand<'a> {
+    /// Whether a command of this name may run a script. This and the next two need no lookup in the table.
+    #[inline]
+    pub fn is_eval(name: &[u8]) -> bool {
+        name.get(..4).is_some_and(|start| is(start, "eval"))
+    }
+
+    #[inline]
+    pub fn may_write(name: &[u8]) -> bool {
+        is(name, "evalsha") || is(name, "eval")
+    }
+
+    pub fn names_digest(name: &[u8]) -> bool {
+        name.get(..7).is_some_and(|start| is(start, "evalsha"))
+    }
+
     /// Reads a command of the group `scripting`, without its grant. The error is its reply.
     pub fn parse(args: &'a [Bytes]) -> Result<ScriptCommand<'a>, Reply> {
         match args {

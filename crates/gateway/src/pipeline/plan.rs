@@ -465,7 +465,7 @@ impl DataCommand {
         match self.spec {
             Some(spec) if spec.pops => WriteKind::Pop,
             Some(spec) if spec.publishes() => WriteKind::Publish,
-            Some(spec) if spec.name == "zrem" => WriteKind::Removal,
+            Some(spec) if spec.claims => WriteKind::Removal,
             _ => WriteKind::Plain,
         }
     }
@@ -482,7 +482,7 @@ impl DataCommand {
     }
 
     fn spans_databases(&self) -> bool {
-        self.spec.is_some_and(Command::spans_databases)
+        self.spec.is_some_and(|spec| spec.spans_databases)
     }
 
     fn growth(&self) -> Growth {

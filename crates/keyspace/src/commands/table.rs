@@ -6,19 +6,22 @@ use super::member_pops::FROM_SORTED_SETS;
 use super::pops::FROM_LISTS;
 use super::ranges::By;
 use super::ranges::Direction::{Down, Up};
+use super::rows::*;
 use super::streams::{Form, GROUPS};
 use super::{algebra, member_pops, ranges, sets, sort, sorted_sets};
 use super::{bitfield, bits, streams};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
 use crate::audience::TopicKind::{Channel, ShardChannel};
 use crate::collections::End::{Left, Right};
+use crate::command::Derives::{CopiesToSecond, FirstFromOthers, RenamesToSecond};
 use crate::command::Group::{Bitmap, Stream};
 use crate::command::Group::{Hash, Key, List, Set, SortedSet, String};
 use crate::command::Merge::{Any, Concat, Sum};
+use crate::command::Reveals::{Count, Names};
 use crate::command::Scope::AllShards;
+use crate::command::Stores::{AllAfterKey, FirstAfterKey, Last, SecondOfPairs};
 use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
-use crate::command::{NeedsFn, ReadFn, TimeoutFn, WriteFn};
-use level::Level;
+use crate::guard::Listing;
 
 #[rustfmt::skip]
 pub static TABLE: &[Command] = &[
@@ -32,12 +35,12 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns a string."),
     write(String, "getdel", 2, strings::getdel)
         .doc("key", "Returns a string and deletes it."),
-    write(String, "getex", -2, strings::getex)
+    write(String, "getex", -2, strings::getex).sets_ttl(ALWAYS)
         .doc("key [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | PERSIST]",
              "Returns a string and changes its expiry."),
     read(String, "getrange", 4, strings::getrange)
         .doc("key start end", "Returns part of a string."),
-    write(String, "getset", 3, strings::getset).grows()
+    write(String, "getset", 3, strings::getset).grows().stores(FirstAfterKey)
         .doc("key value", "Sets a string and returns the old one."),
     write(String, "incr", 2, |db, args| counters::add(db, &args[1], 1)).grows()
         .doc("key", "Adds one to a counter."),
@@ -50,18 +53,21 @@ pub static TABLE: &[Command] = &[
              "Finds the longest common subsequence of two strings."),
     read(String, "mget", -2, strings::mget).each_key(Concat)
         .doc("key [key ...]", "Returns several strings."),
-    write(String, "mset", -3, strings::mset).grows().at(PAIRS)
+    write(String, "mset", -3, strings::mset).grows().at(PAIRS).stores(SecondOfPairs)
         .doc("key value [key value ...]", "Sets several strings."),
-    write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS)
+    write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS).stores(SecondOfPairs)
         .doc("key value [key value ...]", "Sets several strings, if none of them exists."),
-    write(String, "psetex", 4, |db, args| strings::setex(db, args, Millis)).grows()
+    write(String, "psetex", 4, |db, args| strings::setex(db, args, Millis)).grows().stores(Last)
+        .overwriting(ALWAYS).sets_ttl(ALWAYS)
         .doc("key ms value", "Sets a string that expires in so many milliseconds."),
-    write(String, "set", -3, strings::set).grows()
+    write(String, "set", -3, strings::set).grows().stores(FirstAfterKey).overwriting(strings::set_overwrites)
+        .sets_ttl(|args| args.len() > 4)
         .doc("key value [NX | XX] [GET] [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
              "Sets a string."),
-    write(String, "setex", 4, |db, args| strings::setex(db, args, Seconds)).grows()
+    write(String, "setex", 4, |db, args| strings::setex(db, args, Seconds)).grows().stores(Last)
+        .overwriting(ALWAYS).sets_ttl(ALWAYS)
         .doc("key seconds value", "Sets a string that expires in so many seconds."),
-    write(String, "setnx", 3, strings::msetnx).grows()
+    write(String, "setnx", 3, strings::msetnx).grows().stores(FirstAfterKey)
         .doc("key value", "Sets a string, if the key does not exist."),
     write(String, "setrange", 4, strings::setrange).grows()
         .doc("key offset value", "Overwrites part of a string."),
@@ -77,6 +83,7 @@ pub static TABLE: &[Command] = &[
              "Acknowledges entries and deletes them."),
     write(Stream, "xadd", -5, streams::xadd).grows()
         .later(&[("KEEPREF", GROUPS), ("DELREF", GROUPS), ("ACKED", GROUPS), ("IDMP", GROUPS), ("IDMPAUTO", GROUPS)])
+        .stores(SecondOfPairs)
         .doc("key [NOMKSTREAM] [KEEPREF | DELREF | ACKED] [IDMP producer message-id | IDMPAUTO producer] \
               [<MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]] <* | new-id> \
               field value [field value ...]",
@@ -96,12 +103,12 @@ pub static TABLE: &[Command] = &[
     write(Stream, "xdelex", -5, streams::xdelex).since(GROUPS)
         .doc("key [KEEPREF | DELREF | ACKED] IDS numids id [id ...]",
              "Deletes entries, with a say in what becomes of those that are pending."),
-    write(Stream, "xgroup", -2, streams::xgroup).since(GROUPS).at(AFTER_VERB)
+    write(Stream, "xgroup", -2, streams::xgroup).since(GROUPS).at(AFTER_VERB).subcommands()
         .doc("<CREATE key group after-id [MKSTREAM] [ENTRIESREAD count] | SETID key group after-id \
               [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer \
               | DELCONSUMER key group consumer>",
              "Makes, changes or removes a consumer group or one of its consumers."),
-    read(Stream, "xinfo", -2, streams::xinfo).at(AFTER_VERB).later(&[("CONSUMERS", GROUPS)])
+    read(Stream, "xinfo", -2, streams::xinfo).at(AFTER_VERB).later(&[("CONSUMERS", GROUPS)]).subcommands()
         .doc("<STREAM key [FULL [COUNT count]] | GROUPS key | CONSUMERS key group>",
              "Describes a stream, its groups or a group's consumers."),
     read(Stream, "xlen", 2, streams::xlen)
@@ -170,7 +177,7 @@ pub static TABLE: &[Command] = &[
         .doc("source destination timeout", "RPOPLPUSH, waiting for an item."),
     read(List, "lindex", 3, lists::lindex)
         .doc("key index", "Returns the item at an index."),
-    write(List, "linsert", 5, lists::linsert).grows()
+    write(List, "linsert", 5, lists::linsert).grows().stores(Last)
         .doc("key <BEFORE | AFTER> pivot item", "Inserts an item beside another."),
     read(List, "llen", 2, lists::llen)
         .doc("key", "Returns a list's length."),
@@ -185,14 +192,15 @@ pub static TABLE: &[Command] = &[
     read(List, "lpos", -3, lists::lpos)
         .doc("key item [RANK rank] [COUNT count] [MAXLEN length]", "Finds where an item is."),
     write(List, "lpush", -3, |db, args| lists::push(db, &args[1], Left, &args[2..])).grows()
+        .stores(AllAfterKey)
         .doc("key item [item ...]", "Adds items at the head of a list."),
-    write(List, "lpushx", -3, |db, args| lists::pushx(db, args, Left)).grows()
+    write(List, "lpushx", -3, |db, args| lists::pushx(db, args, Left)).grows().stores(AllAfterKey)
         .doc("key item [item ...]", "LPUSH, if the list exists."),
     read(List, "lrange", 4, lists::lrange)
         .doc("key start stop", "Returns a range of items."),
     write(List, "lrem", 4, lists::lrem)
         .doc("key count item", "Removes copies of an item."),
-    write(List, "lset", 4, lists::lset).grows()
+    write(List, "lset", 4, lists::lset).grows().stores(Last)
         .doc("key index item", "Replaces the item at an index."),
     write(List, "ltrim", 4, lists::ltrim)
         .doc("key start stop", "Keeps only a range of items."),
@@ -201,8 +209,9 @@ pub static TABLE: &[Command] = &[
     write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO).pops()
         .doc("source destination", "Moves the tail of one list to the head of another."),
     write(List, "rpush", -3, |db, args| lists::push(db, &args[1], Right, &args[2..])).grows()
+        .stores(AllAfterKey)
         .doc("key item [item ...]", "Adds items at the tail of a list."),
-    write(List, "rpushx", -3, |db, args| lists::pushx(db, args, Right)).grows()
+    write(List, "rpushx", -3, |db, args| lists::pushx(db, args, Right)).grows().stores(AllAfterKey)
         .doc("key item [item ...]", "RPUSH, if the list exists."),
 
     write(Hash, "hdel", -3, hashes::hdel)
@@ -223,36 +232,36 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Counts the fields."),
     read(Hash, "hmget", -3, hashes::hmget)
         .doc("key field [field ...]", "Returns several fields' values."),
-    write(Hash, "hmset", -4, hashes::hmset).grows()
+    write(Hash, "hmset", -4, hashes::hmset).grows().stores(AllAfterKey)
         .doc("key field value [field value ...]", "The old form of HSET."),
     read(Hash, "hrandfield", -2, hashes::hrandfield)
         .doc("key [count [WITHVALUES]]", "Returns random fields."),
     read(Hash, "hscan", -3, scan::hscan)
         .doc("key cursor [MATCH pattern] [COUNT count]", "Walks the fields a page at a time."),
-    write(Hash, "hset", -4, hashes::hset).grows()
+    write(Hash, "hset", -4, hashes::hset).grows().stores(AllAfterKey)
         .doc("key field value [field value ...]", "Sets fields."),
-    write(Hash, "hsetnx", 4, hashes::hsetnx).grows()
+    write(Hash, "hsetnx", 4, hashes::hsetnx).grows().stores(AllAfterKey)
         .doc("key field value", "Sets a field, if it does not exist."),
     read(Hash, "hstrlen", 3, hashes::hstrlen)
         .doc("key field", "Returns the length of a field's value."),
     read(Hash, "hvals", 2, hashes::hvals)
         .doc("key", "Returns all values."),
 
-    write(Set, "sadd", -3, sets::sadd).grows()
+    write(Set, "sadd", -3, sets::sadd).grows().stores(AllAfterKey)
         .doc("key member [member ...]", "Adds members."),
     read(Set, "scard", 2, sets::scard)
         .doc("key", "Counts the members."),
     read(Set, "sdiff", -2, |db, args| algebra::of_sets(db, args, Difference)).at(ALL)
         .doc("key [key ...]", "Returns the members of the first set that no other has."),
     write(Set, "sdiffstore", -3, |db, args| algebra::store_set(db, args, Difference))
-        .grows().at(ALL)
+        .grows().at(ALL).derives(FirstFromOthers)
         .doc("destination key [key ...]", "Stores the result of SDIFF."),
     read(Set, "sinter", -2, |db, args| algebra::of_sets(db, args, Intersection)).at(ALL)
         .doc("key [key ...]", "Returns the members that all the sets have."),
     read(Set, "sintercard", -3, algebra::sintercard).at(COUNTED)
         .doc("numkeys key [key ...] [LIMIT count]", "Counts the result of SINTER."),
     write(Set, "sinterstore", -3, |db, args| algebra::store_set(db, args, Intersection))
-        .grows().at(ALL)
+        .grows().at(ALL).derives(FirstFromOthers)
         .doc("destination key [key ...]", "Stores the result of SINTER."),
     read(Set, "sismember", 3, sets::sismember)
         .doc("key member", "Says whether a set has a member."),
@@ -273,6 +282,7 @@ pub static TABLE: &[Command] = &[
     read(Set, "sunion", -2, |db, args| algebra::of_sets(db, args, Union)).at(ALL)
         .doc("key [key ...]", "Returns the members that any of the sets has."),
     write(Set, "sunionstore", -3, |db, args| algebra::store_set(db, args, Union)).grows().at(ALL)
+        .derives(FirstFromOthers)
         .doc("destination key [key ...]", "Stores the result of SUNION."),
 
     write(SortedSet, "bzmpop", -5, |db, args| FROM_SORTED_SETS.run_or_block(db, args))
@@ -287,7 +297,7 @@ pub static TABLE: &[Command] = &[
         .at(ALL_BUT_LAST).blocks(pops::last_timeout)
         .doc("key [key ...] timeout",
              "Takes the lowest member of the first sorted set that has one, waiting if none has."),
-    write(SortedSet, "zadd", -4, sorted_sets::zadd).grows()
+    write(SortedSet, "zadd", -4, sorted_sets::zadd).grows().stores(SecondOfPairs)
         .doc("key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]",
              "Adds members, or changes their scores."),
     read(SortedSet, "zcard", 2, sorted_sets::zcard)
@@ -299,9 +309,9 @@ pub static TABLE: &[Command] = &[
         .doc("numkeys key [key ...] [WITHSCORES]",
              "Returns the members of the first sorted set that no other has."),
     write(SortedSet, "zdiffstore", -4, |db, args| algebra::store_sorted_set(db, args, Difference))
-        .grows().at(KeySpec::DestinationAndCounted)
+        .grows().at(KeySpec::DestinationAndCounted).derives(FirstFromOthers)
         .doc("destination numkeys key [key ...]", "Stores the result of ZDIFF."),
-    write(SortedSet, "zincrby", 4, sorted_sets::zincrby).grows()
+    write(SortedSet, "zincrby", 4, sorted_sets::zincrby).grows().stores(Last)
         .doc("key increment member", "Adds to a member's score."),
     read(SortedSet, "zinter", -3, |db, args| algebra::of_sorted_sets(db, args, Intersection))
         .at(COUNTED)
@@ -310,7 +320,7 @@ pub static TABLE: &[Command] = &[
     read(SortedSet, "zintercard", -3, algebra::zintercard).at(COUNTED)
         .doc("numkeys key [key ...] [LIMIT count]", "Counts the result of ZINTER."),
     write(SortedSet, "zinterstore", -4, |db, args| algebra::store_sorted_set(db, args, Intersection))
-        .grows().at(KeySpec::DestinationAndCounted)
+        .grows().at(KeySpec::DestinationAndCounted).derives(FirstFromOthers)
         .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
               [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZINTER."),
     read(SortedSet, "zlexcount", 4, |db, args| ranges::count_range(db, args, By::Name))
@@ -334,12 +344,12 @@ pub static TABLE: &[Command] = &[
     read(SortedSet, "zrangebyscore", -4, |db, args| ranges::zrange(db, args, Some((By::Score, Up))))
         .doc("key min max [WITHSCORES] [LIMIT offset count]",
              "The old form of ZRANGE with BYSCORE."),
-    write(SortedSet, "zrangestore", -5, ranges::zrangestore).grows().at(TWO)
+    write(SortedSet, "zrangestore", -5, ranges::zrangestore).grows().at(TWO).derives(FirstFromOthers)
         .doc("destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]",
              "Stores the result of ZRANGE."),
     read(SortedSet, "zrank", 3, |db, args| sorted_sets::zrank(db, args, false))
         .doc("key member", "Returns a member's rank, from the lowest score."),
-    write(SortedSet, "zrem", -3, sorted_sets::zrem)
+    write(SortedSet, "zrem", -3, sorted_sets::zrem).claims()
         .doc("key member [member ...]", "Removes members."),
     write(SortedSet, "zremrangebylex", 4, |db, args| ranges::remove_range(db, args, By::Name))
         .doc("key min max", "Removes the members in a range of names."),
@@ -366,35 +376,35 @@ pub static TABLE: &[Command] = &[
         .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] \
               [WITHSCORES]", "Returns the members that any of the sorted sets has."),
     write(SortedSet, "zunionstore", -4, |db, args| algebra::store_sorted_set(db, args, Union))
-        .grows().at(KeySpec::DestinationAndCounted)
+        .grows().at(KeySpec::DestinationAndCounted).derives(FirstFromOthers)
         .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
               [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZUNION."),
 
-    write(Key, "copy", -3, keys::copy).grows().at(TWO)
+    write(Key, "copy", -3, keys::copy).grows().at(TWO).derives(CopiesToSecond)
         .doc("source destination [DB 0] [REPLACE]", "Copies a key within its database."),
-    read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum))
+    read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum)).reveals(Count)
         .doc("", "Counts the keys of the selected database."),
     write(Key, "del", -2, keys::del).at(ALL)
         .doc("key [key ...]", "Deletes keys."),
     read(Key, "exists", -2, keys::exists).each_key(Sum)
         .doc("key [key ...]", "Counts how many of the keys exist."),
-    write(Key, "expire", -3, |db, args| expiry::expire(db, args, Seconds))
+    write(Key, "expire", -3, |db, args| expiry::expire(db, args, Seconds)).sets_ttl(ALWAYS)
         .doc("key seconds [NX | XX | GT | LT]", "Makes a key expire in so many seconds."),
     write(Key, "expireat", -3, |db, args| expiry::expire(db, args, UnixSeconds))
         .doc("key unix-seconds [NX | XX | GT | LT]", "Makes a key expire at a Unix second."),
     read(Key, "expiretime", 2, |db, args| expiry::ttl(db, args, UnixSeconds))
         .doc("key", "Returns the Unix second at which a key expires."),
-    write(Key, "flushall", -1, keys::flushall).keyless(AllShards(Merge::Ok))
+    write(Key, "flushall", -1, keys::flushall).keyless(AllShards(Merge::Ok)).spans_databases()
         .doc("[ASYNC | SYNC]", "Deletes every key of every database."),
     write(Key, "flushdb", -1, keys::flushdb).keyless(AllShards(Merge::Ok))
         .doc("[ASYNC | SYNC]", "Deletes every key of the selected database."),
-    read(Key, "keys", 2, scan::keys).keyless(AllShards(Concat))
+    read(Key, "keys", 2, scan::keys).keyless(AllShards(Concat)).reveals(Names(|_| Some(Listing::Keys)))
         .doc("pattern", "Returns every key that fits a pattern."),
-    read(Key, "memory", -2, keys::memory).at(KeySpec::Range { first: 2, last: 2, step: 1 })
+    read(Key, "memory", -2, keys::memory).at(KeySpec::Range { first: 2, last: 2, step: 1 }).subcommands()
         .doc("USAGE key [SAMPLES count]", "Estimates the bytes that a key takes on each replica."),
     write(Key, "persist", 2, expiry::persist)
         .doc("key", "Removes a key's expiry."),
-    write(Key, "pexpire", -3, |db, args| expiry::expire(db, args, Millis))
+    write(Key, "pexpire", -3, |db, args| expiry::expire(db, args, Millis)).sets_ttl(ALWAYS)
         .doc("key ms [NX | XX | GT | LT]", "Makes a key expire in so many milliseconds."),
     write(Key, "pexpireat", -3, |db, args| expiry::expire(db, args, UnixMillis))
         .doc("key unix-ms [NX | XX | GT | LT]", "Makes a key expire at a Unix millisecond."),
@@ -404,17 +414,17 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns the milliseconds that a key has left."),
     read(Key, "randomkey", 1, scan::randomkey).keyless(AllShards(Any))
         .doc("", "Returns a random key."),
-    write(Key, "rename", 3, keys::rename).at(TWO)
+    write(Key, "rename", 3, keys::rename).at(TWO).derives(RenamesToSecond)
         .doc("key newkey", "Renames a key."),
-    write(Key, "renamenx", 3, keys::renamenx).at(TWO)
+    write(Key, "renamenx", 3, keys::renamenx).at(TWO).derives(RenamesToSecond)
         .doc("key newkey", "Renames a key, if the new name is free."),
-    read(Key, "scan", -2, scan::scan).keyless(Scope::Cursor)
+    read(Key, "scan", -2, scan::scan).keyless(Scope::Cursor).reveals(Names(|_| Some(Listing::Page)))
         .doc("cursor [MATCH pattern] [COUNT count] [TYPE type]",
              "Walks the keys a page at a time."),
-    write(Key, "sort", -2, sort::sort).grows().at(KeySpec::Sort)
+    write(Key, "sort", -2, sort::sort).grows().at(KeySpec::Sort).shows_values()
         .doc("key [BY NOSORT] [LIMIT offset count] [GET #] [ASC | DESC] [ALPHA] [STORE destination]",
              "Sorts the elements of a list, set or sorted set."),
-    read(Key, "sort_ro", -2, sort::sort_ro)
+    read(Key, "sort_ro", -2, sort::sort_ro).shows_values()
         .doc("key [BY NOSORT] [LIMIT offset count] [GET #] [ASC | DESC] [ALPHA]",
              "SORT without STORE, as a read."),
     read(Key, "touch", -2, keys::exists).each_key(Sum)
@@ -430,11 +440,11 @@ pub static TABLE: &[Command] = &[
         .keyless(Scope::Keys)
         .doc("channel message", "Sends a message to the subscribers in all regions, and counts them."),
     row(Group::PubSub, "pubsub", -2, Access::Read, Handler::Audience(super::pubsub::pubsub))
-        .keyless(Scope::Keys)
+        .keyless(Scope::Keys).subcommands().reveals(Names(Listing::of_pubsub))
         .doc("<CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...]>",
              "Shows the subscriptions of the whole cluster."),
     write(Group::PubSub, "spublish", 3, |db, args| super::pubsub::publish(db, args, ShardChannel))
-        .keyless(Scope::Keys)
+        .keyless(Scope::Keys).routed_by_channel()
         .doc("channel message", "The same as PUBLISH, for those who used SSUBSCRIBE."),
     scripting("eval", Access::Write)
         .doc("script numkeys [key ...] [argument ...]", "Runs a Lua script as one step of the order."),
@@ -444,102 +454,6 @@ pub static TABLE: &[Command] = &[
         .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL, for a script that was sent before."),
     scripting("evalsha_ro", Access::Read)
         .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL_RO, for a script that was sent before."),
-    Command { arity: -2, ..scripting("script", Access::Read).at(KeySpec::None) }
+    Command { arity: -2, ..scripting("script", Access::Read).at(KeySpec::None) }.subcommands()
         .doc("<LOAD script | EXISTS sha1 [sha1 ...] | FLUSH | KILL>", "Manages the scripts of all shards."),
 ];
-
-const ONE: KeySpec = KeySpec::Range { first: 1, last: 1, step: 1 };
-const AFTER_VERB: KeySpec = KeySpec::Range { first: 2, last: 2, step: 1 };
-const TWO: KeySpec = KeySpec::Range { first: 1, last: 2, step: 1 };
-const ALL: KeySpec = KeySpec::Range { first: 1, last: -1, step: 1 };
-const ALL_BUT_LAST: KeySpec = KeySpec::Range { first: 1, last: -2, step: 1 };
-const COUNTED: KeySpec = KeySpec::Counted { at: 1 };
-const PAIRS: KeySpec = KeySpec::Range { first: 1, last: -1, step: 2 };
-
-const fn read(group: Group, name: &'static str, arity: i32, handler: ReadFn) -> Command {
-    row(group, name, arity, Access::Read, Handler::Read(handler))
-}
-
-const fn write(group: Group, name: &'static str, arity: i32, handler: WriteFn) -> Command {
-    row(group, name, arity, Access::Write, Handler::Write(handler))
-}
-
-const fn scripting(name: &'static str, access: Access) -> Command {
-    let refuse: ReadFn = |_, _| Err(crate::errors::error("ERR only a shard can run scripts"));
-    row(Group::Scripting, name, -3, access, Handler::Read(refuse)).at(KeySpec::Counted { at: 2 })
-}
-
-const fn row(
-    group: Group,
-    name: &'static str,
-    arity: i32,
-    access: Access,
-    handler: Handler,
-) -> Command {
-    Command {
-        name,
-        arity,
-        access,
-        grows: false,
-        pops: false,
-        scope: Scope::Keys,
-        blocking: false,
-        key_spec: ONE,
-        group,
-        level: Level::FIRST,
-        later_options: &[],
-        syntax: "",
-        summary: "",
-        handler,
-        timeout: None,
-        needs: None,
-    }
-}
-
-impl Command {
-    /// Moves do not count, unlike in Redis: workers must be able to drain a full node.
-    const fn grows(self) -> Self {
-        Command { grows: true, ..self }
-    }
-
-    const fn pops(self) -> Self {
-        Command { pops: true, ..self }
-    }
-
-    const fn since(self, level: Level) -> Self {
-        Command { level, ..self }
-    }
-
-    const fn later(self, later_options: &'static [(&'static str, Level)]) -> Self {
-        Command { later_options, ..self }
-    }
-
-    const fn at(self, key_spec: KeySpec) -> Self {
-        Command { key_spec, ..self }
-    }
-
-    const fn each_key(self, merge: Merge) -> Self {
-        Command { key_spec: ALL, scope: Scope::EachKey(merge), ..self }
-    }
-
-    const fn keyless(self, scope: Scope) -> Self {
-        Command { key_spec: KeySpec::None, scope, ..self }
-    }
-
-    /// A pop that waits for an item in any of its keys.
-    const fn blocks(self, timeout: TimeoutFn) -> Self {
-        self.pops().waits(timeout).needing(pops::item_in_any)
-    }
-
-    const fn needing(self, needs: NeedsFn) -> Self {
-        Command { needs: Some(needs), ..self }
-    }
-
-    const fn waits(self, timeout: TimeoutFn) -> Self {
-        Command { blocking: true, timeout: Some(timeout), ..self }
-    }
-
-    const fn doc(self, syntax: &'static str, summary: &'static str) -> Self {
-        Command { syntax, summary, ..self }
-    }
-}

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use format::records;
 pub use recorder::{Batch, Mark, Recorder};
 
-use crate::value::{Entry, Value};
+use crate::value::{Entry, Type};
 use crate::{Keyspace, Kind, Origin};
 
 /// Each series has files and a bound of its own, so that no flood of records pushes out those of another.
@@ -124,7 +124,7 @@ impl<'a> Holder<'a> {
     }
 
     pub fn items(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        items_from(self.0, 0).map(|(_, item)| item)
+        self.0.value().items_from(0).map(|(_, item)| item)
     }
 }
 
@@ -132,28 +132,5 @@ impl Keyspace {
     /// A slot's keys. Those that have expired count until they are freed, since only then are their items recorded.
     pub fn holders(&self, slot: u16) -> impl Iterator<Item = Holder<'_>> {
         self.slot(slot).entries.iter().map(|(_, entry)| Holder(entry))
-    }
-}
-
-/// Zero for a key that is no list, set or sorted set.
-#[inline]
-fn item_count(entry: &Entry) -> usize {
-    match entry.value() {
-        Value::List(list) => list.len(),
-        Value::Set(set) => set.len(),
-        Value::SortedSet(set) => set.len(),
-        Value::String(_) | Value::Hash(_) | Value::Stream(_) => 0,
-    }
-}
-
-fn items_from(entry: &Entry, rank: usize) -> Box<dyn Iterator<Item = (Origin, &[u8])> + '_> {
-    match entry.value() {
-        Value::List(list) => Box::new(list.unmetered_from(rank).map(|item| (Origin::List, item))),
-        Value::Set(set) => Box::new(set.unmetered().skip(rank).map(|name| (Origin::Set, name))),
-        Value::SortedSet(set) => {
-            let members = set.unmetered_range(rank..set.len());
-            Box::new(members.map(|(name, score)| (Origin::SortedSet(score), &name[..])))
-        }
-        Value::String(_) | Value::Hash(_) | Value::Stream(_) => Box::new(std::iter::empty()),
     }
 }

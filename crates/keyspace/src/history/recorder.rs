@@ -6,9 +6,9 @@ use bytes::Bytes;
 use cluster::Database;
 use timestamp::Time;
 
-use super::{EXPIRED, Event, Record, Request, Series, format, item_count, items_from};
+use super::{EXPIRED, Event, Record, Request, Series, format};
 use crate::Origin;
-use crate::value::Entry;
+use crate::value::{Entry, Type};
 
 /// Dropping a key or a range takes no time, however many items it has, but listing them does. So one envelope
 /// lists only this much of such items, each of which counts for its length and [`ITEM_COST`].
@@ -134,7 +134,7 @@ impl Recorder {
     /// Call this when a command removes or overwrites a whole key, of any type.
     #[inline]
     pub(crate) fn note_key(&mut self, entry: &Entry) {
-        if let count @ 1.. = item_count(entry) {
+        if let count @ 1.. = entry.value().item_count() {
             self.note_range(entry, 0..count);
         }
     }
@@ -142,7 +142,7 @@ impl Recorder {
     /// Call this when a key is freed that has expired.
     #[inline]
     pub(crate) fn note_expired(&mut self, database: Database, entry: &Entry) {
-        let (Some(it), count @ 1..) = (&mut self.0, item_count(entry)) else { return };
+        let (Some(it), count @ 1..) = (&mut self.0, entry.value().item_count()) else { return };
         // No client has done this, though a write to the key may be what frees it.
         let op = (std::mem::take(&mut it.node), it.request, it.command);
         (it.request, it.command) = (Request::Command, EXPIRED);
@@ -198,7 +198,7 @@ impl Recording {
             return;
         }
         let key = entry.label().key;
-        for (rank, (origin, item)) in ranks.clone().zip(items_from(entry, ranks.start)) {
+        for (rank, (origin, item)) in ranks.clone().zip(entry.value().items_from(ranks.start)) {
             let Some(left) = self.bulk_bytes_left.checked_sub(item.len() + ITEM_COST) else {
                 return self.add(key, Event::Unlisted((ranks.end - rank) as u64));
             };

@@ -85,9 +85,7 @@ impl Reach {
         self.may_publish |= command.publishes();
         match command.scope {
             _ if command.group == Group::Scripting => self.add_script(database, args),
-            _ if command.spans_databases() => {
-                (self.is_keyless, self.spans_databases) = (true, true)
-            }
+            _ if command.spans_databases => (self.is_keyless, self.spans_databases) = (true, true),
             Scope::Cursor if !database.is_undivided() => {
                 keyspace::cursor_slot(args).into_iter().for_each(|slot| self.add_slot(slot));
             }
@@ -151,8 +149,7 @@ impl State {
     #[inline]
     pub(super) fn must_place_first(&self, database: Database, op: &Op) -> bool {
         let Op::Command(args) = op else { return true };
-        let is_script = args[0].get(..4).is_some_and(|start| start.eq_ignore_ascii_case(b"eval"));
-        is_script
+        ScriptCommand::is_eval(&args[0])
             || self.tables.moves.is_handing_over()
             || self.keyspace.owned().is_empty()
             || database.is_undivided() && !self.keyspace.owns(database.slots().start)

@@ -104,10 +104,3 @@ fn is_named(args: &[Bytes], name: &str) -> bool {
     name.as_bytes().first() == args[0].first().map(u8::to_ascii_lowercase).as_ref()
         && name.split(' ').zip(args).all(|(word, arg)| arg.eq_ignore_ascii_case(word.as_bytes()))
 }
-
-/// Whether a command of the keyspace's table has subcommands, and so has rows here.
-pub fn has_subcommands(name: &[u8]) -> bool {
-    ["memory", "pubsub", "script", "xinfo"]
-        .iter()
-        .any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
-}

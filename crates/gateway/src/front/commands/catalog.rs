@@ -94,10 +94,9 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
         access: (command.group != Group::PubSub).then_some(command.access),
         grows: command.grows,
         blocking: command.blocking,
-        key_spec: match command.name {
-            // Cluster clients choose its node by its channel, as if that were a key.
-            "spublish" => KeySpec::Range { first: 1, last: 1, step: 1 },
-            _ => command.key_spec,
+        key_spec: match command.is_routed_by_channel {
+            true => KeySpec::Range { first: 1, last: 1, step: 1 },
+            false => command.key_spec,
         },
         scope: command.scope,
     });

@@ -151,7 +151,7 @@ fn run_local(
 }
 
 fn refuse_arity(call: &mut Call, command: &LocalCommand) -> Reply {
-    if command.description.name != "exec" {
+    if !command.ends_transaction {
         return wrong_arity(command.description.name);
     }
     call.profile.transaction = Transaction::default();
@@ -173,8 +173,7 @@ fn queue_in_transaction(
         unreachable!("a command that can be queued answers at once")
     };
     // What Redis might have run, such as `CONFIG SET`, must not fail while the rest is applied.
-    let fails_in_redis_too =
-        command.description.name == "ping" || kept == Reply::error(cluster::DISABLED);
+    let fails_in_redis_too = command.fails_as_in_redis || kept == Reply::error(cluster::DISABLED);
     if kept.is_error() && !fails_in_redis_too {
         return Err(kept);
     }

@@ -20,6 +20,10 @@ pub struct LocalCommand {
     /// It reads or changes something that commands in flight depend on, and so waits for them.
     pub waits_for_replies: bool,
     pub in_multi: InMulti,
+    /// It ends the open transaction even if it has the wrong number of arguments.
+    pub ends_transaction: bool,
+    /// Redis has the same errors for it, so one of them need not spoil a transaction.
+    pub fails_as_in_redis: bool,
 }
 
 /// What becomes of a command between `MULTI` and `EXEC`.
@@ -45,7 +49,7 @@ const OURS: &str = "waybill";
 pub const COMMANDS: &[LocalCommand] = &[
     row(MULTI, "discard", 1, Runs, transaction::discard)
         .doc("", "Drops the open transaction."),
-    row(MULTI, "exec", 1, Runs, transaction::exec)
+    LocalCommand { ends_transaction: true, ..row(MULTI, "exec", 1, Runs, transaction::exec) }
         .doc("", "Runs the open transaction as one step of the order."),
     row(MULTI, "multi", 1, Runs, transaction::multi)
         .doc("", "Opens a transaction."),
@@ -63,7 +67,7 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("message", "Returns the message."),
     row(CONNECTION, "hello", -1, Refused, handshake::hello).alone().needs(None)
         .doc("[version [AUTH user password] [SETNAME name]]", "Chooses RESP2 or RESP3."),
-    row(CONNECTION, "ping", -1, Queued, handshake::ping)
+    LocalCommand { fails_as_in_redis: true, ..row(CONNECTION, "ping", -1, Queued, handshake::ping) }
         .doc("[message]", "Checks that this node is alive, though not that it can write."),
     row(CONNECTION, "quit", -1, Runs, handshake::quit).needs(None)
         .doc("", "Closes the connection once all before it is answered."),
@@ -158,6 +162,8 @@ const fn row(
         run,
         role: Some(Role::ReadOnly),
         waits_for_replies: false,
+        ends_transaction: false,
+        fails_as_in_redis: false,
         in_multi,
     }
 }

@@ -6,7 +6,7 @@ use crate::command::Outcome;
 use crate::commands::args::{at_least, is};
 use crate::commands::count;
 use crate::errors::{SYNTAX, error};
-use crate::value::{ConsumerGroup, Stream, StreamId};
+use crate::value::{ConsumerGroup, Stream, StreamId, Type};
 use bytes::Bytes;
 use level::Prices;
 use resp::Reply;

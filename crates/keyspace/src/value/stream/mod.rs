@@ -7,6 +7,7 @@ mod keys;
 mod notes;
 mod producers;
 mod progress;
+mod stored;
 
 pub use groups::{Consumer, ConsumerGroup, Cursor, Pending};
 pub use producers::{Idempotence, Producers};
@@ -117,16 +118,6 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn weight(&self) -> usize {
-        96 + self.items.size() + self.groups_weight + self.producers.weight()
-    }
-
-    /// Roughly how many calls to the allocator it takes to free it.
-    pub fn allocations(&self) -> usize {
-        self.len().min(self.items.size() >> 13)
-            + (self.groups_weight + self.producers.weight()) / 512
-    }
-
     /// Its groups and producers, under these marks.
     pub fn without_entries(&self, marks: StreamMarks) -> Stream {
         let (groups, producers) = (self.groups.clone(), self.producers.clone());

@@ -2,6 +2,8 @@
 //! order of their hashes, for lookups and scans. The second is in the order of their scores, and
 //! since a tree counts its items, every range comes down to a range of ranks.
 
+mod stored;
+
 use super::Score;
 use super::set::{Member, lookup_cost};
 use crate::collections::{Named, Tree, position_of};
@@ -26,12 +28,13 @@ struct Scored(Member, Score);
 struct Ranked(Member);
 
 impl SortedSet {
-    pub fn len(&self) -> usize {
-        self.by_name.len()
+    /// The memory that its members take.
+    pub fn members_weight(&self) -> usize {
+        self.weight
     }
 
-    pub fn weight(&self) -> usize {
-        self.weight
+    pub fn len(&self) -> usize {
+        self.by_name.len()
     }
 
     /// The work of adding, moving or removing a member of a sorted set that a snapshot may share.

@@ -1,6 +1,8 @@
 //! Hashes. A small one is packed into its entry, in the order its fields were added, as in Redis.
 //! One that outgrows that becomes a tree, and stays one.
 
+mod stored;
+
 use super::{Blob, SHARED_BYTES_MIN};
 use crate::collections::{Named, Tree, framing, position_of};
 use crate::meter::{Excess, Meter};
@@ -121,10 +123,6 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn weight(&self) -> usize {
-        self.weight
-    }
-
     /// The fields at `position` and above, with their positions.
     pub fn scan(
         &self,

@@ -1,5 +1,7 @@
 //! Sets. One of any size is a tree, in the order of its members' hashes.
 
+mod stored;
+
 use crate::collections::{Named, Tree, position_of};
 use crate::meter::Meter;
 use level::Prices;
@@ -23,10 +25,6 @@ pub struct Set {
 impl Set {
     pub fn len(&self) -> usize {
         self.members.len()
-    }
-
-    pub fn weight(&self) -> usize {
-        self.weight
     }
 
     /// The work of adding or removing a member of a set that a snapshot may share.
