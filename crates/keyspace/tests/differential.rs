@@ -6,7 +6,7 @@ use crate::redis;
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};
-use keyspace::{Context, Keyspace};
+use keyspace::{Command, Context, Group, Keyspace, Level, Meter};
 use redis::{Redis, Server};
 use resp::{Protocol, Reply};
 use std::collections::BTreeSet;
@@ -19,6 +19,7 @@ struct Ours {
     protocol: Protocol,
     time: u64,
     database: Database,
+    level: Level,
 }
 
 impl Ours {
@@ -28,6 +29,7 @@ impl Ours {
             protocol,
             time: 0,
             database: Database::ZERO,
+            level: Level::FIRST,
         }
     }
 }
@@ -37,7 +39,8 @@ impl Server for Ours {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
         self.time = self.time.max(now);
         let command = keyspace::lookup(&args[0]).unwrap();
-        let mut context = Context { database: self.database, ..Context::default() };
+        let mut context =
+            Context { database: self.database, meter: Meter::at(self.level), ..Context::default() };
         let reply = self.keyspace.execute(command, args, Time::from_nanos(self.time), &mut context);
         let mut bytes = Vec::new();
         reply.encode(self.protocol, &mut bytes);
@@ -89,12 +92,82 @@ fn run(protocol: Protocol, seed: u64) {
     }
     let missed = keyspace::commands().iter().filter(|command| {
         !succeeded.contains(command.name)
-            && command.group != keyspace::Group::Scripting
-            && command.level == keyspace::Level::FIRST
+            && command.group != Group::Scripting
+            && command.level == Level::FIRST
     });
     let missed: Vec<_> =
         missed.map(|command| command.name).filter(|name| !name.starts_with("flush")).collect();
     assert!(missed.is_empty(), "only errors were compared for {missed:?}");
+}
+
+/// A server without what Redis has reworded since 7.0: the texts of errors, and the digits of scores.
+struct Unworded<S>(S);
+
+impl<S: Server> Server for Unworded<S> {
+    fn call(&mut self, args: &[Bytes]) -> Reply {
+        let mut reply = self.0.call(args);
+        let command = keyspace::lookup(&args[0]).unwrap();
+        // A scan's cursor is no score, and its scores are compared as numbers anyway.
+        unword(&mut reply, command.group == Group::SortedSet && command.name != "zscan");
+        reply
+    }
+}
+
+fn unword(reply: &mut Reply, has_scores: bool) {
+    match reply {
+        Reply::Error(text) => *text = text.split(' ').next().unwrap().to_owned().into(),
+        Reply::Bulk(text) | Reply::Double(text) if has_scores => {
+            if let Ok(number) = String::from_utf8_lossy(text).parse::<f64>() {
+                *text = format!("{:e}", number + 0.0).into();
+            }
+        }
+        Reply::Array(items) => items.iter_mut().for_each(|it| unword(it, has_scores)),
+        _ => {}
+    }
+}
+
+/// Commands of every level, but for those of streams, which `groups` compares.
+#[test]
+fn agrees_with_redis_8() {
+    let Some(redis) = Redis::start_8() else { return };
+    let mut theirs = Unworded(Unblocked(redis.connect(Protocol::Resp3)));
+    let mut ours = Unworded(Ours { level: Level::OF_THIS_BUILD, ..Ours::new(Protocol::Resp3) });
+    let mut generator = generate::Generator::new(setting("SEED", 0), "", false);
+    let is_compared = |command: &Command| {
+        !matches!(command.group, Group::Stream | Group::Scripting)
+            && !command.name.starts_with("wb.")
+            && !command.name.starts_with("flush")
+    };
+    let mut succeeded = BTreeSet::new();
+    for step in 0..setting("STEPS", 60_000) {
+        let (command, args) = generator.command();
+        if is_compared(command)
+            && redis::is_safe_for_redis(&args)
+            && !has_changed_since_7(command, &args)
+            && !redis::compare(&mut theirs, &mut ours, &args).is_error()
+        {
+            succeeded.insert(command.name);
+        }
+        if step % 100 == 0 {
+            redis::compare_state(&mut theirs, &mut ours, &generator.keys());
+        }
+    }
+    let rows = keyspace::commands().iter().filter(|it| is_compared(it));
+    let missed = Vec::from_iter(rows.map(|it| it.name).filter(|it| !succeeded.contains(it)));
+    assert!(missed.is_empty(), "only errors were compared for {missed:?}");
+}
+
+/// The calls that Redis 8.8 answers otherwise than 7.0, which we follow.
+fn has_changed_since_7(command: &Command, args: &[Bytes]) -> bool {
+    let number = |at: usize| args.get(at).and_then(|it| resp::parse_integer(it));
+    match command.name {
+        // It cuts the index to 32 bits.
+        "lset" => number(2).is_some_and(|it| i32::try_from(it).is_err()),
+        // It checks the range before it looks at the key.
+        "bitcount" => args.len() > 2 && (args.len() != 4 || (2..4).any(|at| number(at).is_none())),
+        "bitpos" => (3..args.len()).any(|at| number(at).is_none()) || args.len() > 5,
+        _ => false,
+    }
 }
 
 /// Ranges of names are defined only where all scores are equal, so they get sorted sets of their own.

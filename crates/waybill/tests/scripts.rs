@@ -257,7 +257,7 @@ fn random_commands_agree_with_redis_from_within_a_script() {
             // Redis refuses an unknown subcommand as an unknown command, counts expired keys,
             // pops other members, and lets a script flush all databases.
             let differs = command.name.ends_with("scan")
-                || command.spans_databases()
+                || command.spans_databases
                 || is_allowed_only_later(args)
                 || ["dbsize", "memory", "pubsub", "randomkey", "spop", "xinfo", "xread"]
                     .contains(&command.name);
