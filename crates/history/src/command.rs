@@ -22,14 +22,15 @@ pub enum Effect {
     Move,
     /// Takes an item out of a list by its value.
     Remove,
-    /// Adds entries to a stream, or drops some.
+    /// Adds entries to a stream, drops some, or shares them out.
     Stream,
 }
 
-const VERBS: [(Effect, &[&str]); 12] = [
+const VERBS: [(Effect, &[&str]); 13] = [
     (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
     (Effect::Read, &["XRANGE", "XLEN", "XREAD"]),
     (Effect::Stream, &["XADD", "XTRIM", "XDEL"]),
+    (Effect::Stream, &["XREADGROUP", "XACK", "XACKDEL", "XNACK"]),
     (Effect::Increment, &["INCR", "INCRBY", "HINCRBY"]),
     (Effect::Append, &["APPEND"]),
     (Effect::Set, &["SET"]),
@@ -67,7 +68,7 @@ impl<'a> Command<'a> {
         let (arguments, last) = (&words[1..], *words.last()?);
         let keys = match verb {
             "MGET" | "DEL" => arguments,
-            "XREAD" => arguments.last_chunk::<2>()?.split_at(1).0,
+            "XREAD" | "XREADGROUP" => arguments.last_chunk::<2>()?.split_at(1).0,
             "BLPOP" | "BZPOPMIN" | "BZPOPMAX" => arguments.split_last()?.1,
             "LMPOP" | "ZMPOP" => arguments.get(1..=arguments.first()?.parse().ok()?)?,
             _ => arguments.get(..if effect == Effect::Move { 2 } else { 1 })?,
@@ -93,7 +94,9 @@ impl<'a> Command<'a> {
             },
             life: has_life.then(|| millis(1.0)).flatten(),
             timeout: match arguments {
-                ["BLOCK", time, ..] if verb == "XREAD" => {
+                ["BLOCK", time, ..] | ["GROUP", _, _, "BLOCK", time, ..]
+                    if verb.starts_with("XREAD") =>
+                {
                     time.parse().ok().map(Duration::from_millis)
                 }
                 _ => verb.starts_with('B').then(|| millis(1e3)).flatten(),

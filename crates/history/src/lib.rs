@@ -7,6 +7,7 @@
 mod call;
 mod command;
 pub mod graph;
+mod group;
 pub mod model;
 pub mod stream;
 

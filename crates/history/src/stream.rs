@@ -1,8 +1,10 @@
 //! The model of a stream, and what each way of reading it shows.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crate::Answer;
+use crate::group::{Group, Messages};
 
 /// A millisecond and a sequence number.
 pub type Id = (u64, u64);
@@ -12,12 +14,18 @@ pub fn parse_id(text: &str) -> Option<Id> {
     Some((millis.parse().ok()?, sequence.parse().ok()?))
 }
 
+pub(crate) fn show_id((millis, sequence): Id) -> Answer {
+    Answer::Text(format!("{millis}-{sequence}"))
+}
+
 /// It is cheap to copy, since every version is kept.
 #[derive(Clone, Default)]
 pub struct Stream {
     /// Each entry as it is in a reply.
     entries: Vec<(Id, Rc<Answer>)>,
     last: Id,
+    pub(crate) groups: BTreeMap<String, Group>,
+    pub(crate) messages: Messages,
 }
 
 impl Stream {
@@ -25,7 +33,7 @@ impl Stream {
     /// the millisecond, unless that is below the last entry's.
     pub(crate) fn add(&mut self, alleged: Option<Id>, field: &str, value: &str) -> Answer {
         self.last = (self.last.0, self.last.1 + 1).max((alleged.unwrap_or_default().0, 0));
-        let id = Answer::Text(format!("{}-{}", self.last.0, self.last.1));
+        let id = show_id(self.last);
         let fields = Answer::List([field, value].map(|it| Answer::Text(it.into())).into());
         self.entries.push((self.last, Rc::new(Answer::List(vec![id.clone(), fields]))));
         id
@@ -42,6 +50,17 @@ impl Stream {
 
     pub(crate) fn entries(&self) -> impl ExactSizeIterator<Item = &Answer> {
         self.entries.iter().map(|(_, entry)| &**entry)
+    }
+
+    pub(crate) fn entry(&self, id: Id) -> Option<&Answer> {
+        self.entries.binary_search_by_key(&id, |it| it.0).ok().map(|index| &*self.entries[index].1)
+    }
+
+    pub(crate) fn entries_after(&self, after: Id) -> impl Iterator<Item = (Id, &Answer)> + use<'_> {
+        self.entries
+            .iter()
+            .skip_while(move |(id, _)| *id <= after)
+            .map(|(id, entry)| (*id, &**entry))
     }
 
     pub fn has_entry_after(&self, after: Id) -> bool {

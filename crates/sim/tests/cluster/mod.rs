@@ -6,6 +6,7 @@ mod answer_times;
 mod backlogs;
 mod clocks;
 mod cluster_address;
+mod consumers;
 mod dates;
 mod due_keys;
 mod excuses;

@@ -168,7 +168,7 @@ const FLAWS: &[(&str, Flaw)] = &[
     // A waiter is left beside its item.
     ("waiters", |it| {
         let trail = it.trails[1].values_mut();
-        trail.for_each(|steps| steps.retain(|step| step.kind != StepKind::Woken));
+        trail.for_each(|steps| steps.retain(|step| !matches!(step.kind, StepKind::Woken(_))));
     }),
     // The later waiter pretends to have waited longest.
     ("waiters", |it| {

@@ -6,6 +6,7 @@
 
 pub mod broadcast;
 mod cache;
+mod consumers;
 pub mod large;
 mod loners;
 pub mod members;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::cache::Cache;
+use self::consumers::Consumer;
 use self::large::LargeValues;
 use self::loners::Loner;
 use self::routers::Router;
@@ -90,6 +92,7 @@ pub struct Workload {
     streamer: Option<Streamer>,
     loners: Vec<Loner>,
     cache: Option<Cache>,
+    consumers: Vec<Consumer>,
     /// Those of the client whose turn it is.
     keys: Keys,
     /// Those of the other kind of client, if plain and cluster clients are in different databases.
@@ -145,6 +148,9 @@ impl Workload {
             .flatten()
             .collect(),
             cache: has(Feature::Cache).then(|| Cache::new(Dice::new(dice.bits()))),
+            consumers: (0..4 * usize::from(has(Feature::Groups)))
+                .map(|name| Consumer::new(name, Dice::new(dice.bits())))
+                .collect(),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
@@ -199,6 +205,9 @@ impl Workload {
         let mut loners = std::mem::take(&mut self.loners);
         loners.iter_mut().for_each(|loner| loner.act(self, world));
         self.loners = loners;
+        let mut consumers = std::mem::take(&mut self.consumers);
+        consumers.iter_mut().for_each(|consumer| consumer.act(self, world));
+        self.consumers = consumers;
         if let Some(mut cache) = self.cache.take() {
             self.use_cache(&mut cache, world);
             self.cache = Some(cache);
