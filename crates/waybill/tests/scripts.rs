@@ -22,7 +22,8 @@ fn command(words: &[&str]) -> Vec<Bytes> {
 /// Redis 7.0 forbids these in scripts, and later versions run them. So they undo their script here.
 fn is_allowed_only_later(args: &[Bytes]) -> bool {
     let names = ["blmove", "blpop", "brpop", "brpoplpush", "bzpopmax", "bzpopmin", "wait"];
-    names.iter().any(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))
+    let is = |name: &str| args[0].eq_ignore_ascii_case(name.as_bytes());
+    names.into_iter().any(is) || is("bitcount") && args.len() == 3
 }
 
 /// A cluster that gives up on an endless script soon.
@@ -195,7 +196,8 @@ fn a_request_that_fails_only_here_changes_nothing() {
     };
     let mut commands = calls_of(&theirs.say(&["command"]));
     let mut generator = Generator::new(4, "", false);
-    let drawn = std::iter::repeat_with(|| generator.command().1);
+    let drawn = std::iter::repeat_with(|| generator.command());
+    let drawn = drawn.filter(|(command, args)| redis::is_in_redis_7(command, args)).map(|it| it.1);
     commands.extend(drawn.filter(|args| redis::is_safe_for_redis(args)).take(500));
     commands
         .retain(|args| !redis::name_of(args).starts_with("flush") && !is_allowed_only_later(args));
@@ -259,7 +261,8 @@ fn random_commands_agree_with_redis_from_within_a_script() {
             let differs = command.name.ends_with("scan")
                 || command.spans_databases
                 || is_allowed_only_later(args)
-                || ["dbsize", "memory", "pubsub", "randomkey", "spop", "xinfo", "xread"]
+                || !redis::is_in_redis_7(command, args)
+                || ["dbsize", "memory", "pubsub", "randomkey", "spop", "xinfo", "xread", "xsetid"]
                     .contains(&command.name);
             !differs && keyspace::fits_arity(command.arity, args) && redis::is_safe_for_redis(args)
         });
