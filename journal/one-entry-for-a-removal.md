@@ -25,6 +25,8 @@ Recalls were numbered, which stopped only their own repeats. To keep them apart 
 
 The marks took over two older mechanisms. The table of put-backs did not move with its slot, and a repeated `WB.ONCE` pop was recognised only while its record was unchanged.
 
+A mark's slot was at first part of its identity. Outside database 0 a `WB.ONCE` has another slot than its key, so those marks were never found, and seed 3001272 listed a job twice. Our tests had all used database 0.
+
 Marks are bounded by count. A shard remembers the time of the latest that it has forgotten, and refuses older recalls, so the bound can miss an entry but never double one.
 
 An item that the gateway cannot copy now keeps its receipt open until the connection's next command. That errs towards doubt: the death of its node, or a move that outlasts a minute, lists a job that is still running.

@@ -8,6 +8,10 @@ impl Rig {
     /// Runs a pop, and returns the copies that its gateway would keep.
     pub(super) fn pop_unread(&mut self, session: u64, pop: Op) -> Vec<Recalled> {
         self.send(session, &[pop]);
+        self.last_items(session)
+    }
+
+    fn last_items(&self, session: u64) -> Vec<Recalled> {
         let outcomes = self.state.tables.outcomes_after(session, 0).last().unwrap().clone();
         let items = Receipt::unpack(outcomes.receipts, outcomes.replies);
         let recall = |(name, receipt)| Recalled { name, popped_at: outcomes.time, receipt };
@@ -162,4 +166,32 @@ fn a_removal_whose_mark_may_be_forgotten_is_not_listed_again() {
     let new = rig.pop_unread(1, command("lpop q"));
     rig.recall(&[old, new].concat());
     assert_eq!(Vec::from_iter(rig.state.ledger().iter().map(|it| &it.item)), ["new"]);
+}
+
+/// Seed 3001272. There a `WB.ONCE` goes by its database's first slot, and an entry by its key's.
+#[test]
+fn a_repeat_or_a_put_back_stops_a_recall_in_any_database() {
+    let all = SlotSet::all();
+    let state = State::new(all.clone(), Keyspace::new(all), Tables::default());
+    let mut rig = Rig { state, ..Rig::new() };
+    let run = |rig: &mut Rig, op: Op| {
+        let mut ops = Vec::new();
+        push_op(&mut ops, &op.encode_in(Database::new(6).unwrap(), Protocol::Resp2));
+        let batch = Batch { ops: ops.into(), ..rig.batch(1, &[op]) };
+        assert!(!rig.apply(1, vec![batch])[0].1.is_error());
+        rig.last_items(1)
+    };
+    run(&mut rig, command("rpush q a b c"));
+    let repeated = run(&mut rig, once("id", "lpop q"));
+    run(&mut rig, once("id", "lpop q"));
+    rig.state.history.take();
+    let put_back = run(&mut rig, command("lpop q"));
+    let batch = rig.state.history.take().remove(0);
+    let record = keyspace::history::records(&batch.series[0]).last().unwrap();
+    let name = wire::RecordName { id: record.id(), time: record.time, index: record.index };
+    let id = format!("\0{}", Once::id_to_settle(name)).into();
+    let unread = run(&mut rig, command("lpop q"));
+    run(&mut rig, Op::Once(Once { id, digest: "lpush".into() }, words("lpush q b")));
+    assert!(rig.recall(&[repeated, put_back, unread].concat()));
+    assert_eq!(Vec::from_iter(rig.state.ledger().iter().map(|it| &it.item)), ["c"]);
 }
