@@ -21,8 +21,10 @@ class Library:
     folder: str
     work: str
     produce: str
-    features: str
+    features: str | None = None
     variables: dict = field(default_factory=dict)
+    # Its jobs of any other kind are plain ones.
+    kinds: tuple = tuple(KINDS)
 
 
 def python_library(name, work, environment="python", **variables):
@@ -31,6 +33,13 @@ def python_library(name, work, environment="python", **variables):
     commands = [f"{programs}/{work}", f"{python} with_{name}.py", f"{python} features_{name}.py"]
     return Library("python", *commands, variables)
 
+
+def stream_library(name, work, *kinds):
+    programs = "{tools}/streams/bin"
+    return Library("python", f"{programs}/{work}", f"{programs}/python with_{name}.py", kinds=kinds)
+
+
+SPRING = "java -cp {tools}/spring:{tools}/spring/* Jobs"
 
 # Each has the database of its position, from 1.
 LIBRARIES = {
@@ -45,6 +54,10 @@ LIBRARIES = {
     "asynq": Library("asynq", "{tools}/asynq work", "{tools}/asynq produce", "{tools}/asynq features"),
     "huey": python_library("huey", "huey_consumer with_huey.huey --workers 10"),
     "arq": python_library("arq", "arq with_arq.Worker", environment="arq"),
+    "faststream": stream_library("faststream", "python with_faststream.py work"),
+    "taskiq": stream_library("taskiq", "taskiq worker with_taskiq:broker --workers 1", "retried"),
+    "docket": stream_library("docket", "python with_docket.py work", *KINDS),
+    "spring": Library("spring", f"{SPRING} work", f"{SPRING} produce", kinds=()),
 }
 
 
@@ -125,6 +138,7 @@ class Fleet:
 
     def submit(self, kind):
         """Gives a job to each producer."""
+        kind = kind if kind in LIBRARIES[self.name].kinds else "plain"
         for (role, _), process in self.processes.items():
             if role == "produce":
                 name = f"{kind}-{len(self.submitted)}-job"

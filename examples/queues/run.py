@@ -68,6 +68,8 @@ def speed(fleet):
 
 
 def features(fleet):
+    if not LIBRARIES[fleet.name].features:
+        return "has no such trial"
     run = fleet.try_features("us-east", "ap")
     if run.returncode:
         raise Failure(f"not every feature works\n{run.stdout}")

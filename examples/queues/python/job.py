@@ -1,5 +1,6 @@
-"""The job and the producer's loop that the five Python libraries share. ../README.md describes both."""
+"""The job and the producer's loop that the Python libraries share. ../README.md describes both."""
 
+import asyncio
 import os
 import sys
 import time
@@ -48,3 +49,9 @@ def produce(enqueue):
     with ThreadPoolExecutor(PRODUCER_THREADS) as pool:
         for line in sys.stdin:
             pool.submit(attempt, line.strip())
+
+
+async def produce_async(enqueue):
+    """As produce, where enqueue(name) is to be awaited."""
+    loop = asyncio.get_running_loop()
+    await asyncio.to_thread(produce, lambda name: asyncio.run_coroutine_threadsafe(enqueue(name), loop).result())

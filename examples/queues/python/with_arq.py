@@ -23,13 +23,8 @@ class Worker:
 
 
 async def produce():
-    pool, loop = await create_pool(Worker.redis_settings), asyncio.get_running_loop()
-
-    def enqueue(name):
-        call = pool.enqueue_job("perform", name, _defer_by=job.delay_of(name))
-        asyncio.run_coroutine_threadsafe(call, loop).result()
-
-    await asyncio.to_thread(job.produce, enqueue)
+    pool = await create_pool(Worker.redis_settings)
+    await job.produce_async(lambda name: pool.enqueue_job("perform", name, _defer_by=job.delay_of(name)))
 
 
 if __name__ == "__main__":
