@@ -21,6 +21,7 @@ fn every_load_passes_on_a_correct_server() {
     for (load, class) in [
         ("hot-queue --rate 500", Class::Pop),
         ("hot-queue --closed --pipeline 3 --wait 2", Class::Pop),
+        ("hot-queue --closed --take group", Class::Pop),
         ("dispatch --rate 200 --lists 2 --burst 2", Class::Pickup),
         ("mixed --rate 2000 --keys 1000 --connections 16 --writes 30", Class::Read),
         ("mixed --rate 2000 --keys 1000 --connections 16 --small-keys --hot-queue 200", Class::Pop),

@@ -22,6 +22,7 @@ mod remains;
 mod report;
 mod route;
 mod run;
+mod taking;
 mod tally;
 
 pub use jobs::Verdict;

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum, value_parser};
 
+use super::taking::Taking;
 use crate::Login;
 use crate::local::Fault;
 
@@ -105,6 +106,9 @@ pub struct Plan {
     /// Pops or pushes that a connection sends together
     #[arg(long, value_name = "N", default_value_t = 1, help_heading = "Queues", value_parser = value_parser!(u32).range(1..))]
     pub pipeline: u32,
+    /// How the hot queue's workers take jobs
+    #[arg(long, value_enum, default_value = "pop", help_heading = "Queues")]
+    pub take: Taking,
     /// Bytes in a job
     #[arg(long, default_value_t = 200, help_heading = "Queues", value_parser = value_parser!(u32).range(32..=1 << 20))]
     pub job_bytes: u32,
@@ -179,7 +183,12 @@ impl Plan {
             let pace = if self.closed { "closed loop".into() } else { format!("{rate} pops/s") };
             let batch =
                 if *pipeline > 1 { format!(", pipelined by {pipeline}") } else { "".into() };
-            format!("hot-queue: {workers} workers, {pace}{batch}")
+            let taking = match self.take {
+                Taking::Pop => "",
+                Taking::Group => " in one group",
+                Taking::Lease => " with leases",
+            };
+            format!("hot-queue: {workers} workers{taking}, {pace}{batch}")
         });
         let other = match self.load {
             LoadKind::HotQueue => None,

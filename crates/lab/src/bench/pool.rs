@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent};
 use super::jobs::{Account, Job};
+use super::taking::token_and_item;
 use super::tally::{Class, Micros, SECOND, Tally};
 
 const REDIAL_MS: std::ops::Range<u64> = 250..750;
@@ -196,9 +197,14 @@ impl<Op> Pool<Op> {
     /// Every request gets exactly one answer from [`Self::next_answer`], even if it cannot be sent.
     /// Its key is `args[1]`. Only `MOVED` makes it go out a second time.
     pub fn send(&mut self, request: Request<Op>, args: &[&[u8]]) {
+        self.send_for(args[1], request, args);
+    }
+
+    /// As [`Self::send`], for a command whose key may be anywhere.
+    pub fn send_for(&mut self, key: &[u8], request: Request<Op>, args: &[&[u8]]) {
         self.outstanding += usize::from(request.kind != Kind::Parked);
         let map = &self.endpoint(request.connection).map;
-        let server = map.as_ref().map_or(0, |map| map.owner_of(args[1]));
+        let server = map.as_ref().map_or(0, |map| map.owner_of(key));
         match self.usable(request.connection, server) {
             Some(connection) => connection.send(request, args),
             None => self.inbox.answers.push_back((request, Err(Failure::Unsent))),
@@ -302,7 +308,9 @@ impl<Op> Pool<Op> {
         Op: Debug,
     {
         if self
-            .judge(class, answer, |reply| matches!(reply, Reply::Integer(1..)).then_some(()))
+            .judge(class, answer, |reply| {
+                matches!(reply, Reply::Integer(1..) | Reply::Bulk(_)).then_some(())
+            })
             .is_some()
         {
             self.account.pushed.0.insert(id);
@@ -315,7 +323,7 @@ impl<Op> Pool<Op> {
     where
         Op: Debug,
     {
-        if matches!(answer.1, Ok(Reply::Nil)) {
+        if matches!(answer.1, Ok(Reply::Nil | Reply::NilArray)) {
             self.tally(class, &answer.0, answer.0.due).misses.nil += 1;
             return None;
         }
@@ -326,12 +334,12 @@ impl<Op> Pool<Op> {
     }
 }
 
-/// The job in the reply to `LPOP`, `BLMOVE` or `BLPOP`.
+/// The job in the reply to any command that takes one.
 pub(super) fn job_in(reply: &Reply, job_bytes: usize) -> Option<Job> {
     match reply {
         Reply::Bulk(item) => Job::read(item, job_bytes),
         Reply::Array(pair) if pair.len() == 2 => job_in(&pair[1], job_bytes),
-        _ => None,
+        _ => Job::read(token_and_item(reply)?.1, job_bytes),
     }
 }
 

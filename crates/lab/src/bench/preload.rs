@@ -209,12 +209,13 @@ impl Filler<'_> {
         let mut sent = Vec::new();
         for &(list, count) in window {
             let ids = Vec::from_iter((0..count).map(|_| self.ids.next()));
-            let mut args = vec![b"RPUSH".to_vec(), list.into()];
+            let fill = self.setting.taking_of(list).fill(list.as_bytes());
+            let mut args = Vec::from_iter(fill.into_iter().map(<[u8]>::to_vec));
             for &id in &ids {
                 Job { id, pushed_at: 0 }
                     .write(self.setting.item_bytes(), args.push_mut(Vec::new()));
             }
-            client.queue(&args);
+            client.queue_for(list.as_bytes(), &args);
             sent.push(ids);
         }
         let (mut is_broken, mut trouble) = (false, None);

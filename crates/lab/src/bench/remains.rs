@@ -9,6 +9,7 @@ use resp::Reply;
 use super::jobs::{Account, Job, JobSet, Remains};
 use super::loads::Setting;
 use super::route::Pipeline;
+use super::taking::{Taking, leases_of, token_and_item};
 use crate::Node;
 use crate::system::Interrupt;
 
@@ -61,15 +62,29 @@ fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) ->
     client.set_timeout(Duration::from_secs(5))?;
     let bytes = setting.item_bytes();
     for list in all_lists(setting) {
-        for item in read_list(client, &list, bytes)? {
+        let (waiting, taken) = match setting.taking_of(&list) {
+            Taking::Pop => (
+                read_list(client, &list, bytes)?,
+                read_list(client, &Setting::in_progress(&list), bytes)?,
+            ),
+            Taking::Lease => (
+                read_list(client, &list, bytes)?,
+                read_stream(client, &leases_of(&list), ["-", "+"], bytes)?,
+            ),
+            Taking::Group => {
+                let last = last_delivered(client, &list)?;
+                let waiting = read_stream(client, &list, [&format!("({last}"), "+"], bytes)?;
+                (waiting, read_stream(client, &list, ["-", &last], bytes)?)
+            }
+        };
+        for item in waiting {
             match item {
                 Some(id) if remains.listed.0.insert(id) => {}
                 Some(id) => _ = remains.listed_again.0.insert(id),
                 None => remains.garbled += 1,
             }
         }
-        let in_progress = read_list(client, &Setting::in_progress(&list), bytes)?;
-        remains.in_progress.0.extend(in_progress.into_iter().flatten());
+        remains.in_progress.0.extend(taken.into_iter().flatten());
         if let Some(items) = read_ledger(client, &list)? {
             let JobSet(unclaimed) = remains.unclaimed.get_or_insert_default();
             unclaimed.extend(items.iter().filter_map(|item| id_of(item, bytes)));
@@ -112,6 +127,42 @@ fn read_list(client: &mut Pipeline, list: &str, item_bytes: usize) -> Result<Vec
     }
 }
 
+fn last_delivered(client: &mut Pipeline, stream: &str) -> Result<String> {
+    client.queue_for(stream.as_bytes(), &["XINFO", "GROUPS", stream]);
+    let reply = client.receive()?;
+    if let Reply::Array(groups) = &reply
+        && let [Reply::Array(fields)] = &groups[..]
+        && let Some([_, Reply::Bulk(id)]) =
+            fields.chunks(2).find(|it| it[0] == Reply::bulk("last-delivered-id"))
+    {
+        return Ok(String::from_utf8_lossy(id).into());
+    }
+    bail!("XINFO GROUPS got {reply:?}")
+}
+
+fn read_stream(
+    client: &mut Pipeline,
+    stream: &str,
+    [first, last]: [&str; 2],
+    item_bytes: usize,
+) -> Result<Vec<Option<u64>>> {
+    let (mut ids, mut first, page) =
+        (Vec::new(), first.to_owned(), PAGE_BYTES.div_ceil(item_bytes.max(400)));
+    loop {
+        let reply = client.call(&["XRANGE", stream, &first, last, "COUNT", &page.to_string()])?;
+        let Reply::Array(entries) = reply else { bail!("XRANGE got {reply:?}") };
+        ids.extend(
+            entries.iter().map(|entry| Some(Job::read(token_and_item(entry)?.1, item_bytes)?.id)),
+        );
+        match entries.last().and_then(token_and_item) {
+            Some((id, _)) if entries.len() == page => {
+                first = format!("({}", String::from_utf8_lossy(&id))
+            }
+            _ => return Ok(ids),
+        }
+    }
+}
+
 fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
     let Reply::Bulk(item) = item else { return None };
     Some(Job::read(item, item_bytes)?.id)
@@ -119,7 +170,8 @@ fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
 
 /// Deletes the run's lists through the first node that will. They are only litter if none does.
 pub(super) fn delete_lists(setting: &Setting, nodes: &[Node]) {
-    let lists = all_lists(setting);
+    let mut lists = all_lists(setting);
+    lists.extend((setting.plan.take == Taking::Lease).then(|| leases_of(&setting.hot_list())));
     let delete = |node: &Node| -> Result<bool> {
         let mut client = setting.pipeline(node)?;
         client.set_timeout(Duration::from_secs(3))?;

@@ -189,7 +189,12 @@ impl Pipeline {
     }
 
     pub fn queue(&mut self, args: &[impl AsRef<[u8]>]) {
-        let client = self.map.as_ref().map_or(0, |map| map.owner_of(args[1].as_ref()));
+        self.queue_for(args[1].as_ref(), args);
+    }
+
+    /// For a command whose key is not its first argument.
+    pub fn queue_for(&mut self, key: &[u8], args: &[impl AsRef<[u8]>]) {
+        let client = self.map.as_ref().map_or(0, |map| map.owner_of(key));
         self.clients[client].queue(args);
         self.awaited.push_back(client);
     }

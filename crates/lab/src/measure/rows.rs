@@ -69,6 +69,8 @@ fn rows() -> BTreeMap<String, (&'static str, Option<String>, Beside)> {
     let table = [
         ("open", "", "hot-queue", "", Nothing),
         ("closed", "", "hot-queue", "--closed", Nothing),
+        ("closed-group", "", "hot-queue", "--closed --take group", Nothing),
+        ("closed-lease", "", "hot-queue", "--closed --take lease", Nothing),
         ("forty", "", "hot-queue", "--closed --workers 40", Nothing),
         ("rtt-60", "--rtt 60", "hot-queue", "", Nothing),
         ("rtt-150", "--rtt 150", "hot-queue", "", Nothing),

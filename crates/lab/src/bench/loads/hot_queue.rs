@@ -8,12 +8,14 @@ use crate::bench::generator::Load;
 use crate::bench::jobs::{Job, JobIds};
 use crate::bench::plan::Route;
 use crate::bench::pool::Pool;
+use crate::bench::taking::{Taking, leases_of, token_and_item};
 use crate::bench::tally::{Class, Micros};
 
 #[derive(Debug)]
 pub enum Op {
     Pop { ends_batch: bool },
     Push(u64),
+    Finish,
 }
 
 enum Pace {
@@ -30,6 +32,10 @@ enum Pace {
 
 pub struct HotQueue {
     list: String,
+    leases: String,
+    taking: Taking,
+    /// The number of this thread's first worker.
+    first_worker: u64,
     pace: Pace,
     pipeline: u32,
     job_bytes: usize,
@@ -43,6 +49,7 @@ impl HotQueue {
         let (workers, producers) =
             (share.part.of(plan.workers.into()), setting.producers(share.part));
         let (worker_count, producer_count) = (length(&workers), length(&producers));
+        let first_worker = workers.start;
         let mut endpoints = setting.queue_endpoints(workers, producers);
         for endpoint in &mut endpoints {
             endpoint.only_key = Some(setting.hot_list());
@@ -66,24 +73,45 @@ impl HotQueue {
         };
         let (list, job_bytes) = (setting.hot_list(), setting.item_bytes());
         let (pipeline, ids) = (plan.pipeline, share.ids);
-        (HotQueue { list, pace, pipeline, job_bytes, ids, item: Vec::new() }, endpoints)
+        let (leases, taking) = (leases_of(&list), plan.take);
+        (
+            HotQueue {
+                list,
+                leases,
+                taking,
+                first_worker,
+                pace,
+                pipeline,
+                job_bytes,
+                ids,
+                item: Vec::new(),
+            },
+            endpoints,
+        )
     }
 
     fn pop(&self, (due, connection): (Micros, usize), pool: &mut Pool<Op>) {
+        let worker = (self.first_worker + connection as u64).to_string();
+        let take = self.taking.take(self.keys(), worker.as_bytes());
         for count in 1..=self.pipeline {
             let op = Op::Pop { ends_batch: count == self.pipeline };
-            pool.send(
+            pool.send_for(
+                self.list.as_bytes(),
                 Request { connection, due, kind: Kind::Write, op },
-                &[b"LPOP", self.list.as_bytes()],
+                &take,
             );
         }
+    }
+
+    fn keys(&self) -> [&[u8]; 2] {
+        [self.list.as_bytes(), self.leases.as_bytes()]
     }
 
     fn push(&mut self, (due, connection): (Micros, usize), pool: &mut Pool<Op>) {
         let id = self.ids.next();
         Job { id, pushed_at: due }.write(self.job_bytes, &mut self.item);
         let request = Request { connection, due, kind: Kind::Write, op: Op::Push(id) };
-        pool.send(request, &[b"RPUSH", self.list.as_bytes(), &self.item]);
+        pool.send(request, &self.taking.push(self.list.as_bytes(), &self.item));
     }
 }
 
@@ -113,10 +141,19 @@ impl Load for HotQueue {
     fn handle(&mut self, answer: Answer<Op>, pool: &mut Pool<Op>) {
         let ends_batch = match answer.0.op {
             Op::Push(id) => return pool.judge_push(Class::Push, &answer, id),
+            Op::Finish => {
+                pool.judge(Class::Write, &answer, |it| Taking::is_finished(it).then_some(()));
+                return;
+            }
             Op::Pop { ends_batch } => ends_batch,
         };
         let job = pool.judge_pop(Class::Pop, &answer, self.job_bytes);
         let (worker, now) = (answer.0.connection, pool.now);
+        if let Some((token, _)) = answer.1.as_ref().ok().and_then(token_and_item) {
+            let request =
+                Request { connection: worker, due: now, kind: Kind::Write, op: Op::Finish };
+            pool.send(request, &self.taking.finish(self.keys(), &token));
+        }
         let Pace::Closed { resting, producers_by_region } = &mut self.pace else { return };
         let near = &producers_by_region[pool.endpoint(worker).region];
         let producer = near[worker / producers_by_region.len() % near.len()];

@@ -24,6 +24,7 @@ use super::connection::Endpoint;
 use super::jobs::{HEADER_BYTES, JobIds};
 use super::plan::{LoadKind, Part, Route};
 use super::route::{Pipeline, SlotMap};
+use super::taking::Taking;
 use super::tally::{Micros, SECOND};
 use crate::Node;
 
@@ -65,6 +66,10 @@ impl Setting<'_> {
             Some(tag) => format!("bench:{:x}:{{{tag}}}:jobs", self.run),
             None => format!("bench:{:x}:jobs", self.run),
         }
+    }
+
+    pub fn taking_of(&self, list: &str) -> Taking {
+        if list == self.hot_list() { self.plan.take } else { Taking::Pop }
     }
 
     /// The lists of `dispatch` or `mixed`. Each has a hash tag, to share with its jobs in progress.

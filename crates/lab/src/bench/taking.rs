@@ -1,0 +1,97 @@
+//! The three ways in which the hot queue's workers can take jobs, and the commands and replies of each.
+
+use bytes::Bytes;
+use clap::ValueEnum;
+use resp::Reply;
+
+const GROUP: &[u8] = b"workers";
+
+/// No run lasts this many milliseconds, so a job that is taken twice is always a fault.
+const LEASE: &[u8] = b"86400000";
+
+const FILL_STREAM: &[u8] = b"redis.pcall('XGROUP', 'CREATE', KEYS[1], 'workers', 0, 'MKSTREAM') \
+    for _, job in ipairs(ARGV) do redis.call('XADD', KEYS[1], '*', 'job', job) end return #ARGV";
+
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Taking {
+    /// RPUSH and LPOP
+    Pop,
+    /// XADD and XREADGROUP, and then XACKDEL
+    Group,
+    /// RPUSH and WB.TAKE, and then WB.DONE
+    Lease,
+}
+
+/// Where a leased list's jobs wait until they are done.
+pub(super) fn leases_of(list: &str) -> String {
+    if list.contains('{') { format!("{list}:taken") } else { format!("{{{list}}}:taken") }
+}
+
+impl Taking {
+    pub(super) fn push<'a>(self, queue: &'a [u8], job: &'a [u8]) -> Vec<&'a [u8]> {
+        match self {
+            Taking::Group => vec![b"XADD", queue, b"*", b"job", job],
+            _ => vec![b"RPUSH", queue, job],
+        }
+    }
+
+    /// The words that go before the jobs of a backlog.
+    pub(super) fn fill(self, queue: &[u8]) -> Vec<&[u8]> {
+        match self {
+            Taking::Group => vec![b"EVAL", FILL_STREAM, b"1", queue],
+            _ => vec![b"RPUSH", queue],
+        }
+    }
+
+    pub(super) fn take<'a>(
+        self,
+        [queue, leases]: [&'a [u8]; 2],
+        worker: &'a [u8],
+    ) -> Vec<&'a [u8]> {
+        match self {
+            Taking::Pop => vec![b"LPOP", queue],
+            Taking::Group => vec![
+                b"XREADGROUP",
+                b"GROUP",
+                GROUP,
+                worker,
+                b"COUNT",
+                b"1",
+                b"STREAMS",
+                queue,
+                b">",
+            ],
+            Taking::Lease => vec![b"WB.TAKE", queue, leases, LEASE],
+        }
+    }
+
+    /// The command that says that a job is done.
+    pub(super) fn finish<'a>(
+        self,
+        [queue, leases]: [&'a [u8]; 2],
+        token: &'a [u8],
+    ) -> Vec<&'a [u8]> {
+        match self {
+            Taking::Group => vec![b"XACKDEL", queue, GROUP, b"IDS", b"1", token],
+            _ => vec![b"WB.DONE", leases, token],
+        }
+    }
+
+    pub(super) fn is_finished(reply: &Reply) -> bool {
+        *reply == Reply::OK || *reply == Reply::Array(vec![Reply::Integer(1)])
+    }
+}
+
+/// The token and the item in the reply to `XREADGROUP` or `WB.TAKE`, or in an entry of `XRANGE`.
+pub(super) fn token_and_item(reply: &Reply) -> Option<(Bytes, &Bytes)> {
+    let Reply::Array(parts) = reply else { return None };
+    match &parts[..] {
+        [Reply::Integer(token), Reply::Bulk(item), _] => Some((token.to_string().into(), item)),
+        [Reply::Bulk(token), Reply::Bulk(item), _] => Some((token.clone(), item)),
+        [Reply::Bulk(id), Reply::Array(fields)] if let [_, Reply::Bulk(item), ..] = &fields[..] => {
+            Some((id.clone(), item))
+        }
+        [only] | [Reply::Bulk(_), only] => token_and_item(only),
+        _ => None,
+    }
+}
