@@ -19,6 +19,7 @@ LEAST_DELAY = 1
 LINGER = 2
 # Enough jobs to keep four workers busy for about 20 s, with the default round trips.
 BACKLOGS = {"sidekiq": 6000, "bullmq": 6000, "dramatiq": 3000, "huey": 2000, "asynq": 600, "rq": 48}
+BACKLOGS |= {"faststream": 500, "taskiq": 12000, "docket": 1500, "spring": 300}
 
 
 def check_each_ran_once(fleet):

@@ -5,9 +5,8 @@ import asyncio
 import sys
 from datetime import UTC, datetime, timedelta
 
-from docket import Docket, Retry, Worker
-
 import job
+from docket import Docket, Retry, Worker
 
 RETRY = Retry(attempts=2, delay=timedelta(seconds=1))
 
@@ -17,7 +16,8 @@ async def perform(name: str, retry: Retry = RETRY) -> None:
 
 
 def due(name: str) -> datetime:
-    return datetime.now(UTC) + timedelta(seconds=job.delay_of(name) or 0)
+    delay: int = job.delay_of(name) or 0
+    return datetime.now(UTC) + timedelta(seconds=delay)
 
 
 async def main() -> None:

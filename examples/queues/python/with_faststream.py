@@ -6,11 +6,10 @@ import os
 import sys
 from contextlib import suppress
 
+import job
 from faststream import FastStream
 from faststream.redis import RedisBroker, StreamSub
 from redis import ResponseError
-
-import job
 
 broker = RedisBroker(job.URL)
 

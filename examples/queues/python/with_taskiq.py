@@ -3,10 +3,9 @@
 
 import asyncio
 
+import job
 from taskiq import SimpleRetryMiddleware
 from taskiq_redis import RedisStreamBroker
-
-import job
 
 broker = RedisStreamBroker(job.URL).with_middlewares(SimpleRetryMiddleware())
 
