@@ -28,6 +28,14 @@ ARQ_CLAIM = re.compile(rb"PSETEX\r\n\$\d+\r\narq:in-progress:(\w+)")
 JOB_NAME = re.compile(rb"(?:plain|delayed|retried)-\d+-job")
 # Sidekiq never hands a job out again, so only a second push may explain a second run.
 RECORDS_RESENDS = {"sidekiq": {"RUBYOPT": "-r./resends.rb"}}
+PENDING_ENTRIES = """
+local entries = {}
+for _, group in ipairs(redis.call('XINFO', 'GROUPS', KEYS[1])) do
+  for _, pending in ipairs(redis.call('XPENDING', KEYS[1], group[2], '-', '+', 1000)) do
+    entries[#entries + 1] = redis.call('XRANGE', KEYS[1], pending[1], pending[1])
+  end
+end
+return entries"""
 BREACHES = {"MISSING", "RAN MORE OFTEN THAN IT WAS PUSHED"}
 
 
@@ -87,6 +95,12 @@ def under_claim(fleet, tap):
     return names_in(b" ".join(ask(fleet, "GET", f"arq:job:{job_id}") for job_id in ids))
 
 
+def pending_in_groups(fleet):
+    """The jobs that are still in a stream, where a group awaits their acknowledgement."""
+    streams = ask(fleet, "SCAN", "0", "COUNT", "100000", "TYPE", "stream").split()[1:]
+    return names_in(b" ".join(ask(fleet, "EVAL_RO", PENDING_ENTRIES, "1", stream) for stream in streams))
+
+
 def keep_busy(fleets, seconds, regions):
     """Submits jobs for so long. The workers of these regions must run some in the second half."""
     began, rounds = time.time(), int(seconds / INTERVAL)
@@ -121,6 +135,7 @@ def account(fleet, tap):
     """Returns how many acknowledged jobs had each fate, and the jobs whose fate breaks a promise."""
     queued, ran, ledger, held = fleet.events("queued"), fleet.events("ran"), in_ledger(fleet), tap.jobs()
     claimed, resent = under_claim(fleet, tap), fleet.events("resent")
+    pending = pending_in_groups(fleet)
 
     def fate_of_repeated(name):
         if fleet.name not in RECORDS_RESENDS:
@@ -134,6 +149,8 @@ def account(fleet, tap):
             return "ran once" if len(ran[name]) == 1 else fate_of_repeated(name)
         if name in ledger:
             return "in the ledger"
+        if name in pending:
+            return "pending in its group"
         if name in claimed:
             return "queued, and claimed by the killed worker"
         return "held by the killed worker" if name in held else "MISSING"
