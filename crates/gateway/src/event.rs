@@ -58,3 +58,25 @@ pub struct Search {
     /// Absent if the user may see everything.
     pub permissions: Option<Permissions>,
 }
+
+/// What a connection has lately been sending. A node that is short of time serves the first kind most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Pops,
+    /// A connection begins here, so that a new worker does not wait behind a flood of reads.
+    #[default]
+    Writes,
+    Reads,
+}
+
+impl Priority {
+    pub const ALL: [Priority; 3] = [Priority::Pops, Priority::Writes, Priority::Reads];
+}
+
+/// A password for the gateway's caller to check. It has no `Debug`, so that it cannot end up in a log.
+pub struct Attempt {
+    pub client: ClientId,
+    pub from: std::net::IpAddr,
+    pub user: bytes::Bytes,
+    pub password: bytes::Bytes,
+}

@@ -1,6 +1,5 @@
 //! One client: joins its connection's bytes to its pipeline of commands.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::{Patience, ShardId};
@@ -10,21 +9,21 @@ use wire::{Found, Op, Question, Watch};
 
 use crate::conduct::Conduct;
 use crate::config::Config;
-use crate::delivery::confirmations::Confirmations;
 use crate::delivery::popped::Popped;
 use crate::delivery::unread::Unread;
-use crate::event::Event;
+use crate::event::{Event, Priority};
 use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
-use crate::front::commands::{self, Action, Attempt, Call, STRANGER_LIMITS};
+use crate::front::commands::{self, Action, Call, STRANGER_LIMITS};
 use crate::front::connection::{Input, Login, Output, PasswordCheck, Profile, Timing, Vouching};
 use crate::grace::Departure;
+use crate::node::Node;
 use crate::node::latency::Kind;
 use crate::node::pubsub::{Delivery, Loss, PubSub};
 use crate::node::server::{Server, Usage};
 use crate::pipeline::plan::{Finish, Piece, Plan, Planned, WriteKind};
 use crate::pipeline::{
-    Arrival, Command, Failure, Interruption, Pacer, Parts, Pipeline, Policy, Stage, Traffic, Wait,
+    Arrival, Command, Failure, Interruption, Parts, Pipeline, Policy, Stage, Traffic, Wait,
     are_committing,
 };
 use crate::shards::{Shards, WitnessQuestion, Write};
@@ -34,8 +33,8 @@ use crate::shards::{Shards, WitnessQuestion, Write};
 const TURN_COMMANDS: usize = 4096;
 const REPLY_BYTES_PER_COMMAND: usize = 64;
 
-/// A client counts as a reader until its first write, and again after this many reads with none.
-const READER_AFTER: u8 = 16;
+/// A client keeps the priority of a command for this many of its later ones.
+const PRIORITY_LASTS: u8 = 16;
 
 /// How long a *stranger*, a client that has not logged in, may take to do so, and how much output
 /// it may leave unread until then.
@@ -63,18 +62,6 @@ const PENDING_CHANGES_MAX: usize = 4096;
 
 /// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
 pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
-
-/// What all the clients of a gateway share.
-pub struct Shared {
-    pub server: Server,
-    pub shards: Shards,
-    pub pacer: Pacer,
-    pub confirmations: Confirmations,
-    pub pubsub: PubSub,
-    pub follow_ups: FollowUps,
-    pub events: VecDeque<Event>,
-    pub attempts: VecDeque<Attempt>,
-}
 
 /// When a client that has been served must be served again.
 pub struct Served {
@@ -111,8 +98,9 @@ pub struct Client {
     notices_end: u64,
     /// Its deferred command waits for the homes that it has pinged in this turn.
     awaits_homes: bool,
-    wait: Wait,
-    reads_since_write: u8,
+    pub wait: Wait,
+    /// And for how many more commands.
+    priority: (Priority, u8),
     vouching: Vouching,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
@@ -137,7 +125,7 @@ impl Client {
             notices_end: 0,
             awaits_homes: false,
             wait: Wait::default(),
-            reads_since_write: READER_AFTER,
+            priority: (Priority::default(), 0),
             vouching: Vouching::default(),
             usage: Usage::default(),
         };
@@ -149,8 +137,8 @@ impl Client {
         self.life == Life::Open
     }
 
-    pub fn only_reads(&self) -> bool {
-        self.reads_since_write >= READER_AFTER
+    pub fn priority(&self) -> Priority {
+        self.priority.0
     }
 
     pub fn is_finished(&self) -> bool {
@@ -192,7 +180,7 @@ impl Client {
     }
 
     /// Moves every command as far as it can go. `now` must have been read after the input arrived.
-    pub fn serve(&mut self, now: Duration, shared: &mut Shared, local: ReadLocal) -> Served {
+    pub fn serve(&mut self, now: Duration, node: &mut Node, local: ReadLocal) -> Served {
         let had_output = !self.output.is_empty();
         let deliveries = self.output.deliveries();
         let mut budget = TURN_COMMANDS;
@@ -202,42 +190,41 @@ impl Client {
             let Client { profile, patience, .. } = self;
             let silence_max =
                 || if profile.may_repeat_writes() { patience.reply } else { Duration::MAX };
-            self.pipeline.extend_wait_for_turn(silence_max, &shared.shards);
+            self.pipeline.extend_wait_for_turn(silence_max, &node.shards);
         }
         if self.input.is_socket_paused() {
             self.pipeline.note_behind(now);
         }
-        shared.shards.show(|view| self.pipeline.expire(now, view));
-        self.write_replies(now, shared);
+        node.shards.show(|view| self.pipeline.expire(now, view));
+        self.write_replies(now, node);
         loop {
-            if shared.follow_ups.is_stopping() {
-                self.review_leaving(now, shared);
+            if node.follow_ups.is_stopping() {
+                self.review_leaving(now, node);
             }
-            survey = survey.or_else(|| self.take_commands(now, &mut budget, shared, local));
+            survey = survey.or_else(|| self.take_commands(now, &mut budget, node, local));
             if self.is_time_to_leave(now) {
                 self.dismiss(now, true);
             }
-            self.wait = self.dispatch(now, shared);
-            let has_notices =
-                self.is_subscriber && self.write_notices(now, shared, &mut notices_due);
-            if !self.write_replies(now, shared) && !has_notices {
+            self.wait = self.dispatch(now, node);
+            let has_notices = self.is_subscriber && self.write_notices(now, node, &mut notices_due);
+            if !self.write_replies(now, node) && !has_notices {
                 break;
             }
         }
-        if !shared.follow_ups.is_empty() {
-            self.conduct.report_waiting(self.pipeline.oldest_arrival(), &mut shared.follow_ups);
+        if !node.follow_ups.is_empty() {
+            self.conduct.report_waiting(self.pipeline.oldest_arrival(), &mut node.follow_ups);
         }
-        shared.server.errors.absorb(&mut self.output.errors);
+        node.server.errors.absorb(&mut self.output.errors);
         let id = self.profile.id;
         if !had_output && !self.output.is_empty() {
-            shared.events.push_back(Event::Output(id));
+            node.events.push_back(Event::Output(id));
         }
         if self.output.deliveries() > deliveries {
-            shared.events.push_back(Event::AwaitDelivery(id));
+            node.events.push_back(Event::AwaitDelivery(id));
         }
         self.review_fences();
         if self.input.end_turn(now, self.pipeline.awaited_input()) {
-            shared.events.push_back(Event::Resume(id));
+            node.events.push_back(Event::Resume(id));
         }
         let mut timeout =
             self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
@@ -245,18 +232,18 @@ impl Client {
             timeout = timeout.min(now + PONG_TAKES);
         }
         timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
-        if self.must_be_dropped(now, &shared.server) {
-            self.abort(now, shared);
+        if self.must_be_dropped(now, &node.server) {
+            self.abort(now, node);
             timeout = now;
         } else if budget == 0 {
             timeout = now;
         } else if survey.is_none() && self.pipeline.is_empty() && !self.input.is_stalled() {
-            self.rest(shared);
+            self.rest(node);
         }
         if self.is_subscriber {
-            self.review_subscriptions(now, shared);
+            self.review_subscriptions(now, node);
         }
-        self.count_usage(&mut shared.server);
+        self.count_usage(&mut node.server);
         Served { wait: self.wait, timeout, survey }
     }
 
@@ -280,11 +267,11 @@ impl Client {
     }
 
     /// The connection was reset or has timed out.
-    pub fn note_break(&mut self, shared: &mut Shared) {
+    pub fn note_break(&mut self, node: &mut Node) {
         if cluster::closes_with_reset(&self.profile.library) {
-            self.confirm_delivery(self.unread.read_in_turn(), shared);
+            self.confirm_delivery(self.unread.read_in_turn(), node);
         }
-        self.unread.note_break(&mut shared.shards);
+        self.unread.note_break(&mut node.shards);
     }
 
     /// The socket has taken more output.
@@ -296,19 +283,19 @@ impl Client {
     /// Gives a subscriber its next notices, if the socket has taken the last. Returns whether it must
     /// then be served.
     #[inline]
-    pub fn refill(&mut self, now: Duration, shared: &mut Shared) -> bool {
+    pub fn refill(&mut self, now: Duration, node: &mut Node) -> bool {
         if !self.is_subscriber {
             return false;
         }
-        let (unconfirmed, mut due) = (self.unconfirmed(&shared.pubsub), Duration::MAX);
-        self.write_notices(now, shared, &mut due);
-        due < Duration::MAX || self.unconfirmed(&shared.pubsub) < unconfirmed
+        let (unconfirmed, mut due) = (self.unconfirmed(&node.pubsub), Duration::MAX);
+        self.write_notices(now, node, &mut due);
+        due < Duration::MAX || self.unconfirmed(&node.pubsub) < unconfirmed
     }
 
     /// Closes the connection of a subscriber that would otherwise miss messages.
-    pub fn lose_subscriptions(&mut self, now: Duration, loss: Loss, shared: &mut Shared) {
+    pub fn lose_subscriptions(&mut self, now: Duration, loss: Loss, node: &mut Node) {
         match loss {
-            Loss::TooSlow => self.abort(now, shared),
+            Loss::TooSlow => self.abort(now, node),
             Loss::Gap { reply } => {
                 reply.into_iter().for_each(|reply| self.answer_later(now, reply));
                 self.dismiss(now, false);
@@ -317,15 +304,15 @@ impl Client {
     }
 
     /// Closes the connection, and drops its output.
-    fn abort(&mut self, now: Duration, shared: &mut Shared) {
-        shared.events.push_back(Event::Abort(self.profile.id));
-        self.unread.note_break(&mut shared.shards);
+    fn abort(&mut self, now: Duration, node: &mut Node) {
+        node.events.push_back(Event::Abort(self.profile.id));
+        self.unread.note_break(&mut node.shards);
         self.stop_parsing();
-        self.disconnect(now, &mut shared.shards);
+        self.disconnect(now, &mut node.shards);
     }
 
-    pub fn confirm_delivery(&mut self, position: u64, shared: &mut Shared) {
-        let Shared { confirmations, shards, .. } = shared;
+    pub fn confirm_delivery(&mut self, position: u64, node: &mut Node) {
+        let Node { confirmations, shards, .. } = node;
         for popped in self.output.confirm(position) {
             self.unread.note_delivered(popped, shards);
             confirmations.note(popped, shards);
@@ -356,20 +343,20 @@ impl Client {
     }
 
     /// A stopping node serves a client as usual while there are follow-ups, unless it asks for work.
-    fn review_leaving(&mut self, now: Duration, shared: &mut Shared) {
-        self.pipeline.stop_sending_at(shared.follow_ups.grace_ends());
-        self.conduct.report_pop(now, &mut shared.follow_ups);
+    fn review_leaving(&mut self, now: Duration, node: &mut Node) {
+        self.pipeline.stop_sending_at(node.follow_ups.grace_ends());
+        self.conduct.report_pop(now, &mut node.follow_ups);
         // The pop may yet get an item, and the connection then stays for the follow-up.
-        if shared.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
+        if node.follow_ups.refuse_pops() && self.pipeline.is_blocked_in_pop() {
             self.pipeline.interrupt_for_stop(now);
         }
-        match (shared.follow_ups.keep_node_up(), self.departure) {
+        match (node.follow_ups.keep_node_up(), self.departure) {
             (false, Departure::Staying) => {
                 self.departure = Departure::Leaving { by: self.finish_pipeline(now) };
             }
             (true, Departure::Leaving { .. }) if self.life < Life::Draining => {
                 self.departure = Departure::Staying;
-                self.apply_profile(&shared.server.config);
+                self.apply_profile(&node.server.config);
             }
             _ => {}
         }
@@ -467,24 +454,22 @@ impl Client {
         &mut self,
         now: Duration,
         budget: &mut usize,
-        shared: &mut Shared,
+        node: &mut Node,
         local: ReadLocal,
     ) -> Option<Args> {
         if self.wait == Wait::Witness {
-            *budget = budget.saturating_sub(
-                self.resume_local_read(now, shared, local) / REPLY_BYTES_PER_COMMAND,
-            );
+            *budget = budget
+                .saturating_sub(self.resume_local_read(now, node, local) / REPLY_BYTES_PER_COMMAND);
         }
         while self.life < Life::Draining {
-            if *budget == 0 || !self.has_room(shared) || self.departure.is_due(now) {
+            if *budget == 0 || !self.has_room(node) || self.departure.is_due(now) {
                 self.input.stall();
                 return None;
-            } else if self.crowds_node(&shared.server) || self.awaits_local_read(&shared.shards) {
+            } else if self.crowds_node(&node.server) || self.awaits_local_read(&node.shards) {
                 self.input.hold_back();
                 return None;
             }
-            let limits =
-                self.profile.role().map_or(STRANGER_LIMITS, |_| shared.server.config.limits);
+            let limits = self.profile.role().map_or(STRANGER_LIMITS, |_| node.server.config.limits);
             self.review_fences();
             let (parsed, waiting_since) = self.input.next(limits)?;
             let was_held_back = self.input.was_held_back(now, waiting_since);
@@ -494,7 +479,7 @@ impl Client {
             }
             let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
             let action = match parsed {
-                Ok(args) => self.interpret(now, args, shared),
+                Ok(args) => self.interpret(now, args, node),
                 Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
                     self.profile.transaction.spoil(error.reply()).into()
                 }
@@ -505,10 +490,10 @@ impl Client {
                     self.input.stall();
                     return Some(args);
                 }
-                action => self.act(action, arrival, shared, local),
+                action => self.act(action, arrival, node, local),
             };
             *budget = budget.saturating_sub(1 + reply_bytes / REPLY_BYTES_PER_COMMAND);
-            self.count_usage(&mut shared.server);
+            self.count_usage(&mut node.server);
         }
         None
     }
@@ -523,12 +508,12 @@ impl Client {
     }
 
     /// Returns the size of that read's reply, if it now has one.
-    fn resume_local_read(&mut self, now: Duration, shared: &mut Shared, local: ReadLocal) -> usize {
+    fn resume_local_read(&mut self, now: Duration, node: &mut Node, local: ReadLocal) -> usize {
         let Some((Piece { slot, op }, question)) = self.pipeline.lone_read() else { return 0 };
         let (slot, (op, _)) = (*slot, Op::decode(op.clone()).expect("it was encoded here"));
         let arrived = self.pipeline.oldest_arrival().expect("it is queued");
-        let read = self.read_locally((slot, &op), question, arrived, shared, local);
-        read.inspect(|_| shared.shards.show(|view| self.pipeline.drop_lone_read(now, view)))
+        let read = self.read_locally((slot, &op), question, arrived, node, local);
+        read.inspect(|_| node.shards.show(|view| self.pipeline.drop_lone_read(now, view)))
             .unwrap_or(0)
     }
 
@@ -539,7 +524,7 @@ impl Client {
         (slot, op): (u16, &Op),
         to_witness: WitnessQuestion,
         arrived: Duration,
-        Shared { server, shards, .. }: &mut Shared,
+        Node { server, shards, .. }: &mut Node,
         local: ReadLocal,
     ) -> Option<usize> {
         if !self.pipeline.is_vouched_for(to_witness, shards) {
@@ -558,7 +543,7 @@ impl Client {
     }
 
     /// Sends all that the pipeline's order and the shards allow.
-    fn dispatch(&mut self, now: Duration, Shared { shards, pacer, .. }: &mut Shared) -> Wait {
+    fn dispatch(&mut self, now: Duration, Node { shards, pacer, .. }: &mut Node) -> Wait {
         loop {
             match shards.show(|view| self.pipeline.dispatch(now, view, pacer)) {
                 Ok(()) => {}
@@ -576,7 +561,7 @@ impl Client {
         }
     }
 
-    fn has_room(&self, Shared { server, pubsub, .. }: &Shared) -> bool {
+    fn has_room(&self, Node { server, pubsub, .. }: &Node) -> bool {
         let unconfirmed = self.unconfirmed(pubsub);
         let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
         let is_deferring = self.profile.password_check == PasswordCheck::Pending
@@ -599,8 +584,8 @@ impl Client {
     }
 
     #[inline]
-    fn interpret(&mut self, now: Duration, args: Args, shared: &mut Shared) -> Action {
-        let Shared { server, shards, pubsub, follow_ups, .. } = shared;
+    fn interpret(&mut self, now: Duration, args: Args, node: &mut Node) -> Action {
+        let Node { server, shards, pubsub, follow_ups, .. } = node;
         self.profile.writes_lower_case |= !args[0].iter().any(u8::is_ascii_uppercase);
         let may_be_push = self.conduct.may_be_push(&args, follow_ups);
         let mut call = Call { now, profile: &mut self.profile, server, shards, pubsub };
@@ -617,17 +602,17 @@ impl Client {
         &mut self,
         action: Action,
         arrival: Arrival,
-        shared: &mut Shared,
+        node: &mut Node,
         local: ReadLocal,
     ) -> usize {
         let (reply, kept_bytes) = match action {
             Action::Send(planned) => {
-                shared.server.stats.commands += 1;
-                shared.server.sampler.note(&planned, self.profile.database);
-                return self.send(planned, arrival, shared, local);
+                node.server.stats.commands += 1;
+                node.server.sampler.note(&planned, self.profile.database);
+                return self.send(planned, arrival, node, local);
             }
             Action::Confirm { rest } => {
-                shared.server.stats.commands += 1;
+                node.server.stats.commands += 1;
                 self.is_subscriber = true;
                 self.output.skips_reply = false;
                 rest.into_iter().for_each(|rest| self.input.defer(rest, arrival.waiting_since));
@@ -637,12 +622,12 @@ impl Client {
                 self.output.skips_reply = true;
                 return 0;
             }
-            Action::Reply(reply) if self.unconfirmed(&shared.pubsub) > 0 => {
-                shared.pubsub.reply_in_turn(arrival.now, self.profile.id, reply);
+            Action::Reply(reply) if self.unconfirmed(&node.pubsub) > 0 => {
+                node.pubsub.reply_in_turn(arrival.now, self.profile.id, reply);
                 return 0;
             }
             Action::CheckHomes(args) => {
-                shared.shards.ping_homes(arrival.now);
+                node.shards.ping_homes(arrival.now);
                 self.awaits_homes = true;
                 self.input.defer(args, arrival.waiting_since);
                 return 0;
@@ -652,7 +637,7 @@ impl Client {
                 return 0;
             }
             Action::CheckPassword(attempt, args) => {
-                shared.attempts.push_back(attempt);
+                node.attempts.push_back(attempt);
                 self.input.defer(args, arrival.waiting_since);
                 return 0;
             }
@@ -668,11 +653,11 @@ impl Client {
                 (reply, 0)
             }
         };
-        shared.server.stats.commands += 1;
+        node.server.stats.commands += 1;
         let reply_bytes = reply.weight() + kept_bytes;
         if self.pipeline.is_empty() {
             // Only a command that finds the pipeline empty can change the profile.
-            self.apply_profile(&shared.server.config);
+            self.apply_profile(&node.server.config);
             self.output.push_reply(&reply, self.profile.protocol);
         } else {
             self.pipeline.push_reply(reply, arrival);
@@ -686,29 +671,35 @@ impl Client {
         &mut self,
         planned: Planned,
         arrival: Arrival,
-        shared: &mut Shared,
+        node: &mut Node,
         local: ReadLocal,
     ) -> usize {
         let allows_stale_reads = self.pipeline.allows_stale_reads();
         let to_witness =
-            self.vouching.question_for(&planned, allows_stale_reads, &self.input, &shared.shards);
+            self.vouching.question_for(&planned, allows_stale_reads, &self.input, &node.shards);
         let database = self.profile.database;
-        let is_write = matches!(&planned, Planned::Other(plan) if plan.is_write());
-        self.reads_since_write =
-            if is_write { 0 } else { self.reads_since_write.saturating_add(1) };
+        let priority = match &planned {
+            Planned::Other(plan) if plan.takes() => Priority::Pops,
+            Planned::Other(plan) if plan.is_write() => Priority::Writes,
+            _ => Priority::Reads,
+        };
+        self.priority = match self.priority {
+            (held, left @ 1..) if held < priority => (held, left - 1),
+            _ => (priority, PRIORITY_LASTS),
+        };
         let mut plan = match planned {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => {
                 if self.pipeline.is_empty()
                     && let Some(bytes) =
-                        self.read_locally((slot, &op), to_witness, arrival.now, shared, local)
+                        self.read_locally((slot, &op), to_witness, arrival.now, node, local)
                 {
                     return bytes;
                 }
                 Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
-        let Shared { server, shards, follow_ups, .. } = shared;
+        let Node { server, shards, follow_ups, .. } = node;
         let is_watched = !follow_ups.is_empty() || follow_ups.is_stopping();
         if is_watched && !self.admit(&plan, arrival, follow_ups) {
             self.dismiss(arrival.now, true);
@@ -764,18 +755,18 @@ impl Client {
 
     /// Writes its next messages and confirmations, and sets when more are `due`. Returns whether
     /// there were any.
-    fn write_notices(&mut self, now: Duration, shared: &mut Shared, due: &mut Duration) -> bool {
+    fn write_notices(&mut self, now: Duration, node: &mut Node, due: &mut Duration) -> bool {
         if self.output.written() < self.notices_end {
             return false;
         }
         let (protocol, mut has_written) = (self.profile.protocol, false);
-        *due = shared.pubsub.take_notices(now, self.profile.id, |delivery| {
+        *due = node.pubsub.take_notices(now, self.profile.id, |delivery| {
             has_written = true;
             match delivery {
                 Delivery::Reply(reply) => self.output.push_reply(reply, protocol),
                 Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
                 Delivery::Message { words, payload, time } => {
-                    shared.shards.show(|view| self.pipeline.raise_floor(time, view));
+                    node.shards.show(|view| self.pipeline.raise_floor(time, view));
                     self.output.push_message(words, payload, protocol);
                 }
             }
@@ -786,50 +777,44 @@ impl Client {
         has_written
     }
 
-    fn review_subscriptions(&mut self, now: Duration, shared: &mut Shared) {
+    fn review_subscriptions(&mut self, now: Duration, node: &mut Node) {
         if self.life >= Life::Draining || self.output.is_closed() {
-            shared.pubsub.remove(self.profile.id);
+            node.pubsub.remove(self.profile.id);
         }
-        self.is_subscriber = shared.pubsub.subscriber(self.profile.id).is_some();
-        shared.pubsub.report(now, &mut shared.shards);
+        self.is_subscriber = node.pubsub.subscriber(self.profile.id).is_some();
+        node.pubsub.report(now, &mut node.shards);
     }
 
     /// Writes the replies that are ready, in order. Returns whether the pipeline has moved.
-    fn write_replies(&mut self, now: Duration, shared: &mut Shared) -> bool {
+    fn write_replies(&mut self, now: Duration, node: &mut Node) -> bool {
         let before = self.pipeline.progress();
-        while let Some(command) = shared.shards.show(|view| self.pipeline.pop_answered(now, view)) {
+        while let Some(command) = node.shards.show(|view| self.pipeline.pop_answered(now, view)) {
             if command.plan().setup.is_some() || command.plan().finish.is_some() {
                 self.record_watches(&command);
-                record_scripts(&command, &mut shared.shards);
+                record_scripts(&command, &mut node.shards);
             }
-            self.conduct.report_result(&command, &mut shared.follow_ups, &mut shared.shards);
+            self.conduct.report_result(&command, &mut node.follow_ups, &mut node.shards);
             let protocol = self.profile.protocol;
             match command.stage() {
                 Stage::Read(parts) | Stage::Applied(parts) => {
-                    self.write_answer(now, &command, parts, shared);
-                    self.record_latency(now, &command, shared);
+                    self.write_answer(now, &command, parts, node);
+                    self.record_latency(now, &command, node);
                 }
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
-                Stage::Cancelled if shared.follow_ups.is_stopping() => self.dismiss(now, true),
+                Stage::Cancelled if node.follow_ups.is_stopping() => self.dismiss(now, true),
                 &Stage::Failed { failure, .. } => {
-                    self.write_failure(&command, failure, &mut shared.server);
-                    self.record_if_slow(now, &command, shared);
+                    self.write_failure(&command, failure, &mut node.server);
+                    self.record_if_slow(now, &command, node);
                 }
                 _ => {}
             }
         }
-        self.count_usage(&mut shared.server);
+        self.count_usage(&mut node.server);
         self.pipeline.progress() != before
     }
 
     #[inline]
-    fn write_answer(
-        &mut self,
-        now: Duration,
-        command: &Command,
-        parts: &Parts,
-        shared: &mut Shared,
-    ) {
+    fn write_answer(&mut self, now: Duration, command: &Command, parts: &Parts, node: &mut Node) {
         let (plan, protocol) = (command.plan(), self.profile.protocol);
         let listing = match plan.finish.as_deref() {
             Some(&Finish::List(listing)) => Some(listing),
@@ -837,13 +822,13 @@ impl Client {
         };
         if let Some(merge) = plan.work.merge() {
             let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
-            let salt = shared.server.stats.commands;
+            let salt = node.server.stats.commands;
             return self.write_decoded(merge.merge(replies.collect(), salt), listing);
         }
         let (shard, answer) = parts.answers().next().expect("it has one part");
-        let home = shared.shards.get(shard).home();
+        let home = node.shards.get(shard).home();
         if self.profile.entrance.is_cluster() && !home.is_hosted_here() {
-            shared.server.stats.forwarded += 1;
+            node.server.stats.forwarded += 1;
             if home.has_been_unwell()
                 && !self.profile.bypassed_homes.contains(&shard)
                 && plan.is_routed_by_key()
@@ -861,7 +846,7 @@ impl Client {
             // A user's hold is the operator's choice, and says nothing of the client's patience.
             let hold = self.profile.hold.unwrap_or_default();
             let sent = command.waiting_since();
-            let lost = |at| shared.shards.ages().lost(shard, (sent, at), wire::Time::ZERO);
+            let lost = |at| node.shards.ages().lost(shard, (sent, at), wire::Time::ZERO);
             let followed = followed.map(|at| at.saturating_add(lost(at)));
             let late_after = Timing { sent, hold, blocking, followed }.late_after(self.patience);
             Popped { shard, receipt, sent, late_after, reached: now }
@@ -870,7 +855,7 @@ impl Client {
             Some(Finish::Splice(splice)) => splice.apply(&answer.reply, protocol),
             _ => None,
         };
-        let Shared { follow_ups, shards, .. } = shared;
+        let Node { follow_ups, shards, .. } = node;
         if self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped) {
             self.conduct.report_answer(now, (command, answer, popped), follow_ups, shards);
         } else if let Some(popped) = popped {
@@ -918,28 +903,28 @@ impl Client {
     }
 
     #[inline]
-    fn record_latency(&self, now: Duration, command: &Command, shared: &mut Shared) {
+    fn record_latency(&self, now: Duration, command: &Command, node: &mut Node) {
         let kind = match command.plan().write_kind() {
             _ if command.parked_at().is_some() => Kind::ParkedPop,
             Some(WriteKind::Pop) => Kind::Pop,
             Some(_) => Kind::Write,
             None => Kind::Read,
         };
-        shared.server.latencies.record(kind, now.saturating_sub(command.began()));
-        self.record_if_slow(now, command, shared);
+        node.server.latencies.record(kind, now.saturating_sub(command.began()));
+        self.record_if_slow(now, command, node);
     }
 
     #[inline]
-    fn record_if_slow(&self, now: Duration, command: &Command, shared: &mut Shared) {
+    fn record_if_slow(&self, now: Duration, command: &Command, node: &mut Node) {
         let took = now.saturating_sub(command.began());
-        if took >= shared.server.config.slow_after
+        if took >= node.server.config.slow_after
             && self.profile.hold.is_none_or(|hold| hold.is_zero())
             && command.plan().blocks_for().is_none()
             && let Some(op) = command.plan().work.op(0)
         {
-            let time_of_day = shared.shards.time_of_day(now).unwrap_or_default();
+            let time_of_day = node.shards.time_of_day(now).unwrap_or_default();
             let client = (self.profile.peer, &self.profile.name[..]);
-            shared.server.slow_log.record(now, time_of_day, took, op, client);
+            node.server.slow_log.record(now, time_of_day, took, op, client);
         }
     }
 
@@ -983,13 +968,13 @@ impl Client {
     }
 
     /// Nothing is left to do. Frees spare memory, and closes a connection that is to take no more.
-    fn rest(&mut self, shared: &mut Shared) {
+    fn rest(&mut self, node: &mut Node) {
         self.pipeline.shrink();
         self.input.shrink();
-        let has_ended = self.life == Life::InputEnded && self.unconfirmed(&shared.pubsub) == 0;
+        let has_ended = self.life == Life::InputEnded && self.unconfirmed(&node.pubsub) == 0;
         if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
             self.life = Life::Closing;
-            shared.events.push_back(Event::Close(self.profile.id));
+            node.events.push_back(Event::Close(self.profile.id));
         }
     }
 }

@@ -6,7 +6,6 @@
 //! commands    checks each command, and runs those that need no shard
 //! share       confines a cluster client's keyless command to this node's slots
 //! scheduler   which connections to serve, and when
-//! unfinished  the memory of commands that have not fully arrived
 //! ```
 
 pub mod client;
@@ -14,4 +13,173 @@ pub mod commands;
 pub mod connection;
 pub mod scheduler;
 mod share;
-pub mod unfinished;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cluster::ShardId;
+use resp::Args;
+use rustc_hash::FxHashMap;
+
+use crate::event::ClientId;
+use crate::node::Node;
+use crate::pipeline::{Interruption, Rank, Wait};
+use crate::shards::Shards;
+use client::{Client, ReadLocal, Served};
+use commands::clients::{self, Intervention};
+use scheduler::Scheduler;
+
+/// The connections that one thread serves. All that they have in common is in the [`Node`].
+#[derive(Default)]
+pub struct Front {
+    pub clients: FxHashMap<ClientId, Box<Client>>,
+    pub scheduler: Scheduler,
+}
+
+impl Front {
+    /// Acts on a client, if it still exists, and has it served.
+    pub fn with_client(&mut self, id: ClientId, act: impl FnOnce(&mut Client)) {
+        if let Some(client) = self.clients.get_mut(&id) {
+            act(client);
+            self.scheduler.wake(id);
+        }
+    }
+
+    pub fn serve_ready(&mut self, now: Duration, node: &mut Node, local: ReadLocal) {
+        for id in self.scheduler.take_ready() {
+            if self.scheduler.is_ready(id) {
+                self.serve(now, id, node, local);
+            }
+        }
+    }
+
+    /// Serves the clients that wait for a shard, for as long as it has room. They go ahead of those that
+    /// have only just asked, and each gets an equal part, so that a long pipeline keeps no other waiting.
+    pub fn serve_waiters(
+        &mut self,
+        now: Duration,
+        shard: ShardId,
+        node: &mut Node,
+        local: ReadLocal,
+    ) {
+        if !self.scheduler.is_waiting_for(shard) || !node.shards.get(shard).is_free() {
+            return;
+        }
+        let turnless = self.scheduler.waiters_of(shard).take_while(|(rank, _)| rank.is_none());
+        for (_, id) in Vec::from_iter(turnless) {
+            self.serve(now, id, node, local);
+        }
+        let has_room = |node: &Node, is_pop| node.shards.get(shard).has_room_for(is_pop, false);
+        for is_pop in [true, false] {
+            let in_line = |(rank, id): (Option<Rank>, _)| (rank?.is_pop == is_pop).then_some(id);
+            let line = has_room(node, is_pop)
+                .then(|| self.scheduler.waiters_of(shard).filter_map(in_line));
+            let line = Vec::from_iter(line.into_iter().flatten());
+            for &id in &line {
+                node.shards.get_mut(shard).ration(line.len());
+                self.serve(now, id, node, local);
+                let left = self.end_ration(id, shard, node);
+                if let Some(client) = self.clients.get_mut(&id) {
+                    client.pipeline.end_turn(shard, left, client.wait);
+                }
+                if !has_room(node, is_pop) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Returns what the client has left of its part of the window. If it wants more, it is served again after the others.
+    fn end_ration(&mut self, id: ClientId, shard: ShardId, node: &mut Node) -> usize {
+        let shard = node.shards.get_mut(shard);
+        let (was_crowded, left) = (shard.is_crowded(), shard.end_ration());
+        if was_crowded && !shard.is_crowded() {
+            self.scheduler.wake(id);
+        }
+        left
+    }
+
+    fn serve(&mut self, now: Duration, id: ClientId, node: &mut Node, local: ReadLocal) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        let Served { wait, timeout, survey } = client.serve(now, node, local);
+        if client.is_finished() {
+            node.follow_ups.note_gone(client.conduct.peer());
+            self.clients.remove(&id);
+            self.scheduler.remove(id);
+            node.shards.witnesses_mut().forget(id);
+            node.unfinished.set(id, 0);
+            node.strangers.set(id, 0);
+            node.server.stats.clients -= 1;
+            return;
+        }
+        let (as_user, as_stranger) = match client.profile.role() {
+            Some(_) => (client.unfinished_bytes(), 0),
+            None => (0, client.input.len()),
+        };
+        node.unfinished.set(id, as_user);
+        node.strangers.set(id, as_stranger);
+        let rank = client.pipeline.needs_turn(wait).then(|| client.pipeline.rank());
+        self.scheduler.sleep(id, wait, rank, timeout);
+        if let Wait::Shard(shard) = wait {
+            node.note_demand(now, shard);
+        }
+        if let Some(args) = survey {
+            self.survey(now, id, &args, node);
+        }
+    }
+
+    /// Runs a `CLIENT` command that looks at connections from outside.
+    fn survey(&mut self, now: Duration, id: ClientId, args: &Args, node: &mut Node) {
+        let connected = self.clients.values().filter(|client| !client.output.is_closed());
+        let pubsub = &node.pubsub;
+        let all = connected.map(|client| client.summary(pubsub));
+        let surveyed = clients::survey(now, args, self.clients[&id].summary(pubsub), all);
+        let (reply, interventions) = surveyed.unwrap_or_else(|error| (error, Vec::new()));
+        node.server.stats.commands += 1;
+        self.with_client(id, |client| client.answer_later(now, reply));
+        for (target, intervention) in interventions {
+            self.with_client(target, |client| match intervention {
+                Intervention::Kill => client.dismiss(now, false),
+                Intervention::Unblock { with_error } => {
+                    let reason =
+                        if with_error { Interruption::Error } else { Interruption::Timeout };
+                    client.pipeline.interrupt(now, reason);
+                }
+            });
+        }
+    }
+
+    /// Starts a round for all the clients that want one.
+    pub fn begin_round(&mut self, now: Duration, shards: &mut Shards) {
+        if shards.is_in_round() {
+            return;
+        }
+        let mut members = BTreeSet::new();
+        let mut floor = None;
+        self.scheduler.start_round(|id| {
+            let client = self.clients.get_mut(&id);
+            let own = client.and_then(|it| it.pipeline.join_round(now, &mut members, shards));
+            floor = floor.max(own);
+            own.is_some()
+        });
+        if let Some(floor) = floor {
+            shards.begin_round(members, floor);
+        }
+    }
+
+    /// If the round is over, serves its clients while its shards still take the run.
+    pub fn conclude_round(&mut self, now: Duration, node: &mut Node, local: ReadLocal) {
+        let Some(members) = node.shards.conclude_round(now) else { return };
+        let mut clients = self.scheduler.end_round();
+        clients
+            .sort_by_cached_key(|id| self.clients.get(id).map(|it| it.pipeline.rank().last_logged));
+        for &id in &clients {
+            members.iter().for_each(|&it| node.shards.get_mut(it).ration(clients.len()));
+            self.serve(now, id, node, local);
+            members.iter().for_each(|&it| _ = self.end_ration(id, it, node));
+        }
+        for shard in members {
+            node.shards.release(now, shard);
+        }
+    }
+}

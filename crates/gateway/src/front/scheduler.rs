@@ -7,7 +7,7 @@ use cluster::ShardId;
 use rustc_hash::FxHashMap;
 
 use crate::event::ClientId;
-use crate::pipeline::Wait;
+use crate::pipeline::{Rank, Wait};
 
 /// Where one client is on the scheduler's lists.
 #[derive(Default)]
@@ -15,7 +15,7 @@ struct Entry {
     is_ready: bool,
     timer: Option<Duration>,
     /// The shard that it waits for, and its rank among those that do.
-    waiting: Option<(ShardId, Duration)>,
+    waiting: Option<(ShardId, Option<Rank>)>,
 }
 
 #[derive(Default)]
@@ -23,7 +23,7 @@ pub struct Scheduler {
     entries: FxHashMap<ClientId, Entry>,
     ready: Vec<ClientId>,
     timers: BTreeSet<(Duration, ClientId)>,
-    waiting: BTreeSet<(ShardId, Duration, ClientId)>,
+    waiting: BTreeSet<(ShardId, Option<Rank>, ClientId)>,
     want_round: BTreeSet<ClientId>,
     in_round: Vec<ClientId>,
     /// The clients that wait for a slot to change hands.
@@ -54,9 +54,9 @@ impl Scheduler {
         }
     }
 
-    /// Notes what a client that has just been served waits for. Among those that wait for one shard,
-    /// the lowest `rank` is served first.
-    pub fn sleep(&mut self, id: ClientId, wait: Wait, rank: Duration, timeout: Duration) {
+    /// Notes what a client that has just been served waits for. With no `rank` it needs no turn, and is served
+    /// whenever its shard has news.
+    pub fn sleep(&mut self, id: ClientId, wait: Wait, rank: Option<Rank>, timeout: Duration) {
         let entry = self.entries.get_mut(&id).expect("it has just been served");
         entry.is_ready = false;
         let waiting = match wait {
@@ -151,9 +151,9 @@ impl Scheduler {
         assert!(entries().all(|(id, entry)| !entry.is_ready || self.ready.contains(id)));
     }
 
-    /// The clients that wait for a shard, in the order in which to serve them.
-    pub fn waiters_of(&self, shard: ShardId) -> impl Iterator<Item = ClientId> {
-        let from = self.waiting.range((shard, Duration::ZERO, 0)..);
-        from.take_while(move |waiter| waiter.0 == shard).map(|waiter| waiter.2)
+    /// The clients that wait for a shard, line by line, in the order in which to serve them.
+    pub fn waiters_of(&self, shard: ShardId) -> impl Iterator<Item = (Option<Rank>, ClientId)> {
+        let from = self.waiting.range((shard, None, 0)..);
+        from.take_while(move |waiter| waiter.0 == shard).map(|waiter| (waiter.1, waiter.2))
     }
 }

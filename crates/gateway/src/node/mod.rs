@@ -7,6 +7,7 @@
 //! latency       how long commands take
 //! slowlog       the latest slow commands
 //! load          which keys are hot
+//! unfinished    the memory of commands that have not fully arrived
 //! topology      what cluster clients are told
 //! old_lists     whether such a client's list of masters lacks one
 //! pubsub        the subscriptions, and their messages
@@ -23,3 +24,66 @@ pub mod pubsub;
 pub mod server;
 pub mod slowlog;
 pub mod topology;
+mod unfinished;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::ShardId;
+
+use crate::config::Config;
+use crate::delivery::confirmations::Confirmations;
+use crate::event::{Attempt, Event};
+use crate::follow_ups::FollowUps;
+use crate::pipeline::Pacer;
+use crate::shards::Shards;
+use calls::CallCounts;
+use pubsub::PubSub;
+use server::Server;
+use unfinished::Unfinished;
+
+pub struct Node {
+    pub server: Server,
+    pub shards: Shards,
+    pub pacer: Pacer,
+    pub confirmations: Confirmations,
+    pub pubsub: PubSub,
+    pub follow_ups: FollowUps,
+    pub unfinished: Unfinished,
+    /// All input of the clients that have not logged in. It has its own limit, so that they evict no user.
+    pub strangers: Unfinished,
+    /// What the gateway's caller has yet to take.
+    pub events: VecDeque<Event>,
+    pub attempts: VecDeque<Attempt>,
+    /// When links and sessions are next looked at.
+    pub next_tick: Duration,
+}
+
+impl Node {
+    pub fn new(config: Config, seed: u64, calls: CallCounts) -> Node {
+        Node {
+            shards: Shards::new(&config, seed),
+            pacer: Pacer::default(),
+            confirmations: Confirmations::default(),
+            pubsub: PubSub::new(&config),
+            follow_ups: FollowUps::default(),
+            unfinished: Unfinished::new(config.max_unfinished_bytes()),
+            strangers: Unfinished::new(unfinished::STRANGERS_BYTES_MAX),
+            events: VecDeque::new(),
+            attempts: VecDeque::new(),
+            next_tick: Duration::ZERO,
+            server: Server::new(config, calls),
+        }
+    }
+
+    /// Work is outstanding.
+    pub fn tick_soon(&mut self, now: Duration) {
+        self.next_tick = self.next_tick.min(now + self.server.config.busy_tick);
+    }
+
+    /// A write waits for the shard. The next tick dials other replicas, if that is what it lacks.
+    pub fn note_demand(&mut self, now: Duration, shard: ShardId) {
+        self.shards.get_mut(shard).note_demand(now);
+        self.tick_soon(now);
+    }
+}

@@ -48,6 +48,8 @@ struct Repeating {
 
 pub struct ReadOrder {
     window: usize,
+    /// A read has timed out, and none has been answered since.
+    has_timed_out: bool,
     /// One past the number of the last read that was sent.
     end: u64,
     /// Until when its reads get times, and the last time given to one that is still in flight.
@@ -70,6 +72,7 @@ impl Default for ReadOrder {
     fn default() -> ReadOrder {
         ReadOrder {
             window: FIRST_WINDOW,
+            has_timed_out: false,
             end: 0,
             overlaps_until: Duration::ZERO,
             last_time: Time::ZERO,
@@ -152,7 +155,17 @@ impl ReadOrder {
         *repeating.repeat_floor.insert(floor)
     }
 
+    /// Its replica may still be working on it, and on all the others that were in flight.
+    pub fn note_timeout(&mut self) {
+        (self.window, self.has_timed_out) = (1, true);
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.has_timed_out
+    }
+
     pub fn note_answer(&mut self, reply_bytes: usize) {
+        self.has_timed_out = false;
         if self.window * reply_bytes > WINDOW_BYTES {
             self.window = (WINDOW_BYTES / reply_bytes).max(1);
         } else if (self.window + 1) * reply_bytes <= WINDOW_BYTES {

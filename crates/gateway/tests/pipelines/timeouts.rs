@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use wire::{Outcome, Response, Status, Time};
+use wire::{Outcome, Request, Response, Status, Time};
 
-use super::rig::{NEAR, Rig};
+use super::rig::{FIRST, NEAR, Rig, open};
 
 #[test]
 fn a_pop_whose_lease_lapses_after_its_timeout_gets_no_more_time() {
@@ -140,4 +140,37 @@ fn a_void_write_is_not_sent_again_behind_a_pop_that_its_client_has_left() {
     rig.gateway.handle_eof(rig.now, client);
     rig.tell(NEAR[0], 1, 1, Outcome::Void);
     assert_eq!(rig.wait(client, 350), ["-TRYAGAIN"]);
+}
+
+/// The replica needs 0.6 s for each read, also for one that has been given up, and it begins with a stall.
+#[test]
+fn a_stream_of_slow_reads_is_answered_again_after_one_has_timed_out() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    let (mut queue, mut free_at, mut answered) = (std::collections::VecDeque::new(), 1000, 0);
+    for millis in 0..60_000 {
+        if millis % 100 == 0 {
+            rig.send(client, &format!("GET {FIRST}\r\n").repeat(2));
+        }
+        rig.advance();
+        while let Some((replica, request)) = rig.gateway.poll_request() {
+            match request {
+                Request::Ping(()) => rig.respond(replica, Response::Pong(open())),
+                Request::Read(read) => {
+                    free_at = free_at.max(millis) + 600;
+                    queue.push_back((free_at, read.id));
+                }
+                _ => {}
+            }
+        }
+        if let Some((_, id)) = queue.pop_front_if(|it| it.0 <= millis) {
+            let (stamp, valid_until, reply) = (Time::ZERO, Time::MAX, ":1\r\n".into());
+            rig.respond(NEAR[0], Response::Answer(wire::Answer { id, stamp, valid_until, reply }));
+        }
+        let output = rig.gateway.output(client);
+        answered += output.split(|&it| it == b'\n').filter(|it| it.starts_with(b":")).count();
+        rig.gateway.handle_written(rig.now, client, output.len());
+        rig.now += Duration::from_millis(1);
+    }
+    assert!(answered > 20, "{answered}");
 }

@@ -1,31 +1,56 @@
-//! The sockets that wait for a turn's attention, in one line for writers and one for readers.
+//! The sockets that wait for a turn's attention, in one line for each [`Priority`].
+//!
+//! Each line has its own slice of a turn, so that a flood of one kind delays the others by no more than that.
+//! The slice of the writes grows with the time that their line has waited, and that of the pops faster. So a node that is short
+//! of time makes longer turns, keeps up with its pops, and leaves the reads in their sockets, where they cost nothing.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use gateway::ClientId;
+use gateway::{ClientId, Priority};
 
-/// What a connection has lately been doing. Each kind has its own part of a turn, so that a flood of reads
-/// delays no pop by more than one such part.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Kind {
-    Writer,
-    Reader,
-}
+/// Workers that wait for the same commit are answered together, and ask again together. If a turn read all of
+/// them, they would stay bunched and queue behind each other.
+const READ_SLICE: Duration = Duration::from_micros(100);
+/// This is some 500 small commands. Each byte of them brings this much work later in the turn.
+const READ_BYTES: usize = 16 << 10;
+const BYTE_WORK: Duration = Duration::from_nanos(50);
+/// Writing costs more than reading, and replies must not pile up behind requests.
+const WRITE_SLICE: Duration = READ_SLICE.saturating_mul(3);
+/// No slice grows by more than this.
+const CATCH_UP_MAX: Duration = Duration::from_millis(10);
 
-impl Kind {
-    /// In the order of their parts.
-    pub const ALL: [Kind; 2] = [Kind::Writer, Kind::Reader];
-}
-
+/// Each socket comes with the time at which it joined its line.
 #[derive(Default)]
-pub struct Lines([VecDeque<ClientId>; 2]);
+pub struct Lines([VecDeque<(ClientId, Duration)>; Priority::ALL.len()]);
 
 impl Lines {
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(VecDeque::is_empty)
     }
 
-    pub fn of(&mut self, kind: Kind) -> &mut VecDeque<ClientId> {
-        &mut self.0[kind as usize]
+    pub fn of(&mut self, priority: Priority) -> &mut VecDeque<(ClientId, Duration)> {
+        &mut self.0[priority as usize]
+    }
+
+    /// For how long a turn may read, and after how many bytes it goes on to no other socket.
+    pub fn read_slice(&self, priority: Priority, now: Duration) -> (Duration, usize) {
+        let catch_up = (self.waited(priority, now) / 2).min(CATCH_UP_MAX);
+        let more = match priority {
+            Priority::Pops => catch_up / 2,
+            Priority::Writes => catch_up / 4,
+            Priority::Reads => Duration::ZERO,
+        };
+        (READ_SLICE + more, READ_BYTES + (more.as_nanos() / BYTE_WORK.as_nanos()) as usize)
+    }
+
+    /// A reply finishes work that has been paid for, so all kinds catch up alike.
+    pub fn write_slice(&self, priority: Priority, now: Duration) -> Duration {
+        WRITE_SLICE + self.waited(priority, now).min(CATCH_UP_MAX)
+    }
+
+    fn waited(&self, priority: Priority, now: Duration) -> Duration {
+        let oldest = self.0[priority as usize].front();
+        oldest.map_or(Duration::ZERO, |&(_, since)| now.saturating_sub(since))
     }
 }

@@ -7,6 +7,7 @@ use waybill_sim::system::load::{Command, Traffic};
 use waybill_sim::system::{Capacity, Plan};
 
 use super::scene::Scene;
+use super::script::millis;
 
 /// Each link between regions carries this many bytes a second. Any other traffic on it changes what happens, so
 /// there is a scene with witnesses and one without.
@@ -84,7 +85,9 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     let (load, history) = (&scene.load, &scene.history);
     let pops = load.measure(&spans[2], is_hot);
     println!("{pops}; {} unclaimed", scene.unclaimed(0));
-    assert!(pops.refused > pops.done() / 2, "it was not overloaded");
+    let pushes = load.measure(&spans[2], |it| it.shard == 0 && it.command == Command::Push);
+    assert!(pushes.goodput < 8.0 * 17.5 * 1.9 * 2.2 * 2.0 / 3.0, "it was not overloaded");
+    assert!(pops.goodput >= pushes.goodput, "pushes have outrun pops");
     assert!(scene.unclaimed(0) <= pops.done() / 100);
     check_goodput(load, is_hot, &spans).unwrap();
     check_unnoticed(load, |it| it.shard == 1, &spans[0], &spans[2]).unwrap();
@@ -210,4 +213,23 @@ fn known_bug_54_first_windows_at_every_gateway_strand_no_job_on_the_narrowest_li
             assert_eq!(stranded, 0, "bug 54: jobs are listed at {kilobytes} kB/s");
         }
     }
+}
+
+/// It used to get one write for each of its turns, since it must stop for a time bound after each.
+#[test]
+fn a_light_connection_that_changes_shard_keeps_up_beside_a_crowd() {
+    let mut scene = Scene::new(Plan::finite(2, 4));
+    let capacity = Capacity { disk_bytes_per_second: 1e6, ..Capacity::VM };
+    (0..4).for_each(|node| scene.set_capacity(node, capacity));
+    let flood = Traffic::bulk_loader(0, 0, 100);
+    scene.add(Traffic { connections: 16, value_bytes: Some(500), ..flood });
+    let tags = [0, 1].map(|shard| scene.tag(shard).replace('}', "}light"));
+    let command = Command::Any(tags.map(|tag| format!("INCR {tag}")).into());
+    let light = Traffic::new(0, 0, command.clone(), 50.0);
+    scene.add(Traffic { connections: 1, depth: 100_000, ..light });
+    let span = scene.run(6000);
+    scene.finish_load();
+    let light = scene.load.measure(&span, |it| it.command == command);
+    assert!(light.failed() == 0 && light.percentile(99) < millis(1500), "{light}");
+    scene.end();
 }

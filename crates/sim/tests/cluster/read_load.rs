@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::judge::overload::check_lanes_stay_open;
+use waybill_sim::system::judge::overload::{check_goodput, check_lanes_stay_open};
 use waybill_sim::system::load::{Command, Measure, Span, Traffic};
 use waybill_sim::system::{Capacity, Plan, World};
 
@@ -135,5 +135,39 @@ fn pops_pass_a_flood_of_reads_at_their_gateway() {
     let delay = pops[1].percentile(99).saturating_sub(pops[0].percentile(99));
     assert!(pops[1].failed() == 0 && delay < reads.percentile(50) / 2, "{delay:?}");
     assert!(reads.goodput > 2000.0, "{reads}");
+    scene.end();
+}
+
+/// Each worker has a connection and one pop at a time, so the pops take many more reads of sockets than the flood does.
+#[test]
+fn no_pop_fails_or_falls_behind_however_many_reads_and_writes_its_gateway_is_offered() {
+    let mut scene = Scene::new(Plan::finite(2, 4));
+    scene.add(Traffic { connections: 300, depth: 1, ..Traffic::new(0, 0, Command::Pop, 400.0) });
+    scene.add(Traffic::new(1, 0, Command::Push, 400.0));
+    for (command, rate) in [(Command::Get(10), 300.0), (Command::Set(10), 30.0)] {
+        let traffic = Traffic::new(0, 1, command, rate);
+        scene.add(Traffic { connections: 200, depth: 8, value_bytes: Some(9), ..traffic });
+    }
+    scene.run(1000);
+    let mut spans = vec![scene.run(1500)];
+    for factor in [5.0, 5.0] {
+        scene.load.scale_rate(|it| it.shard == 1, factor);
+        spans.push(scene.run(1500));
+    }
+    scene.load.scale_rate(|it| it.shard == 1, 0.0);
+    scene.run(2000);
+    let is_pop = |it: &Traffic| it.command == Command::Pop;
+    for span in &spans {
+        let pops = scene.load.measure(span, is_pop);
+        let [reads, writes] = [Command::Get(10), Command::Set(10)]
+            .map(|command| scene.load.measure(span, |it| it.command == command));
+        println!("pops: {pops}\nreads: {reads}\nwrites: {writes}");
+    }
+    let flood = scene.load.measure(&spans[2], |it| it.shard == 1);
+    assert!(flood.goodput < 0.8 * 25.0 * 330.0, "it was not overloaded");
+    let pops = scene.load.measure(&(spans[0].start..spans[2].end), is_pop);
+    assert!(pops.failed() == 0 && pops.percentile(99) < millis(400), "{pops}");
+    check_goodput(&scene.load, is_pop, &spans).unwrap();
+    check_goodput(&scene.load, |_| true, &spans).unwrap();
     scene.end();
 }

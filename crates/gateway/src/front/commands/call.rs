@@ -1,12 +1,10 @@
 //! What a command that the gateway runs itself can see, and what it can ask for.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use resp::{Args, Reply};
 
-use crate::event::ClientId;
+use crate::event::Attempt;
 use crate::front::connection::Profile;
 use crate::node::pubsub::PubSub;
 use crate::node::server::Server;
@@ -26,14 +24,6 @@ impl Call<'_> {
         let Profile { database, protocol, .. } = *self.profile;
         Planner { map: self.shards.map(), database, protocol }
     }
-}
-
-/// A password for the gateway's caller to check. It has no `Debug`, so that it cannot end up in a log.
-pub struct Attempt {
-    pub client: ClientId,
-    pub from: IpAddr,
-    pub user: Bytes,
-    pub password: Bytes,
 }
 
 /// What the connection must do for a command.

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use cluster::Role;
 use resp::{Args, Limits, Reply};
 
-use super::call::{Action, Attempt, Call, Handled};
+use super::call::{Action, Call, Handled};
 use crate::config::Config;
+use crate::event::Attempt;
 use crate::front::connection::{Login, PasswordCheck, Profile, Verdict};
 use crate::words::{SYNTAX, quote};
 

@@ -27,7 +27,7 @@ use crate::front::connection::Transaction;
 use crate::node::topology::Topology;
 use crate::pipeline::plan::{DataCommand, Recognised};
 use crate::words::{is, unknown, wrong_arity};
-pub use call::{Action, Attempt, Call};
+pub use call::{Action, Call};
 pub use catalog::Description;
 pub use login::{STRANGER_LIMITS, log_in_by_certificate};
 pub use table::catalog;

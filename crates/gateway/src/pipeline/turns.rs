@@ -1,0 +1,86 @@
+//! A connection's place among those that wait for room in a shard.
+//!
+//! They take turns, and each turn is worth an equal part of the window. A connection that writes to several shards
+//! cannot use its part at once, since it must stop for a time bound at each change of shard. So it keeps the rest.
+//! Otherwise it would get one write for each turn.
+
+use std::time::Duration;
+
+use cluster::ShardId;
+
+use super::Pipeline;
+use super::dispatch::Wait;
+use crate::shards::Shards;
+
+/// Pops and other writes stand in two lines. In each, those that have gone longest without a write are served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    pub is_pop: bool,
+    pub last_logged: Duration,
+}
+
+/// The bytes that are left of the connection's last turn in each shard.
+#[derive(Default)]
+pub struct KeptTurns(Vec<(ShardId, usize)>);
+
+impl KeptTurns {
+    #[inline]
+    fn has(&self, shard: ShardId) -> bool {
+        self.0.iter().any(|it| it.0 == shard)
+    }
+
+    #[inline]
+    pub fn spend(&mut self, shard: ShardId, bytes: usize) {
+        self.0.retain_mut(|(kept_in, left)| {
+            *left = left.saturating_sub(if *kept_in == shard { bytes } else { 0 });
+            *left > 0
+        });
+    }
+}
+
+impl Pipeline {
+    /// Its turn in the shard has ended with so many bytes unused.
+    pub fn end_turn(&mut self, shard: ShardId, left: usize, wait: Wait) {
+        self.turns.spend(shard, usize::MAX);
+        let is_changing_shard = match wait {
+            Wait::Shard(other) => other != shard,
+            _ => matches!(wait, Wait::TimeBound { .. } | Wait::Round),
+        };
+        if is_changing_shard && left > 0 {
+            self.turns.0.push((shard, left));
+        }
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank { is_pop: self.goes_as_pop(self.queue.cursor()), last_logged: self.last_logged }
+    }
+
+    /// A pop behind its own connection's push would gain nothing by passing others, and its reply would be late.
+    #[inline]
+    pub(super) fn goes_as_pop(&self, number: u64) -> bool {
+        let takes = |number| self.queue.get(number).is_some_and(|it| it.plan().takes());
+        takes(number) && (number == self.queue.head() || takes(number - 1))
+    }
+
+    /// Whether a connection with this wait needs a new turn, and not only news of the shard.
+    pub fn needs_turn(&self, wait: Wait) -> bool {
+        matches!(wait, Wait::Shard(shard) if !self.turns.has(shard))
+    }
+
+    /// The first shard that keeps the command out of the log. `is_open` says which can be asked at all.
+    #[inline]
+    pub(super) fn busy_shard(
+        &self,
+        number: u64,
+        shards: &Shards,
+        is_open: impl Fn(ShardId) -> bool,
+    ) -> Option<ShardId> {
+        let (command, is_pop) = (self.queue.at(number), self.goes_as_pop(number));
+        let has_room = |shard| shards.get(shard).has_room_for(is_pop, self.turns.has(shard));
+        // The last write's shard need only tell its time.
+        let last = self.writes.untimed_shard().filter(|&it| !is_open(it));
+        last.or_else(|| {
+            command.plan().work.shards(shards.map()).find(|&it| !is_open(it) || !has_room(it))
+        })
+    }
+}
