@@ -56,12 +56,12 @@ impl Keyspace {
         lives.collect()
     }
 
-    /// Adds `millis` to a life, in a slot that it need not own. Returns false if no key has that life at `time`.
+    /// Adds `millis` to a life at `time`, in a slot that it need not own, and though it may be over. Returns false if no
+    /// key has that life.
     pub fn put_off(&mut self, life: &Life, millis: u64, time: Time) -> bool {
-        let (number, age) = (life.slot(), self.ageing().measured_at(time.nanos()));
+        let number = life.slot();
         let entry = self.slot(number).entries.get(position_of(&life.key), &life.key[..]);
-        let label = entry.map(|it| it.label());
-        let is_there = label.is_some_and(|it| it.expiry == Some(life.expiry) && it.is_alive(age));
+        let is_there = entry.is_some_and(|it| it.label().expiry == Some(life.expiry));
         if is_there {
             // Transfers and moves find what has changed by its stamp.
             self.change_slot(number, |slot| slot.put_off(&life.key, millis, Some(time.nanos())));

@@ -4,45 +4,36 @@
 //! The applied time reaches any time `t` after the last envelope at or below `t` is applied and
 //! before the first above it. So it is enough to look between envelopes.
 //!
-//! A restore counts all of a snapshot's lives as settled. So a snapshot is held back until the log has settled them,
-//! and gets the repayments that come meanwhile. Those are in the log, so all replicas' snapshots are still alike.
+//! A restore begins unsettled lives anew. So a snapshot is held back until the log has settled them, and gets the
+//! repayments that come meanwhile. Those are in the log, so all replicas' snapshots are still alike.
 
 use std::collections::BTreeSet;
 
 use order::Time;
 
+use crate::state::Timing;
 use crate::{Replica, Rule, Snapshot, State};
 
 #[derive(Default)]
 pub struct TimedSnapshots {
     awaited: BTreeSet<Time>,
-    held: Vec<Held>,
+    /// Those whose lives may yet be owed time.
+    held: Vec<(Time, Snapshot)>,
     finished: Vec<(Time, Option<Snapshot>)>,
 }
 
-/// A snapshot whose lives may yet be owed time.
-struct Held {
-    time: Time,
-    snapshot: Snapshot,
-    /// The stamp of the last repayment that it has had.
-    repaid_at: Time,
-}
-
 impl TimedSnapshots {
-    /// Call it after each envelope that is applied.
-    pub fn follow(&mut self, state: &State) {
-        let lives = &state.tables.lives;
-        let is_settled = |held: &mut Held| {
-            let Snapshot { keyspace, tables, .. } = &mut held.snapshot;
-            if std::mem::replace(&mut held.repaid_at, lives.repaid_at()) < lives.repaid_at() {
-                tables.repay(keyspace, lives.last_repayment().clone());
+    /// Call it after each envelope that is applied, with its timing.
+    pub fn follow(&mut self, state: &State, timing: impl Fn() -> Timing) {
+        let is_final = |(_, Snapshot { keyspace, tables, .. }): &mut (Time, Snapshot)| {
+            let is_moot = !state.has_lives() || !Rule::SnapshotsAwaitRepayments.is_kept();
+            if is_moot {
+                tables.forget_unsettled();
             }
-            tables.stamp <= state.tables.settled().through
-                || !state.has_lives()
-                || !Rule::SnapshotsAwaitRepayments.is_kept()
+            is_moot || tables.catch_up(keyspace, &timing())
         };
-        let settled = self.held.extract_if(.., is_settled);
-        self.finished.extend(settled.map(|it| (it.time, Some(it.snapshot))));
+        let finished = self.held.extract_if(.., is_final);
+        self.finished.extend(finished.map(|(time, snapshot)| (time, Some(snapshot))));
     }
 
     fn pop_due(&mut self, applied: Time) -> Option<Time> {
@@ -70,9 +61,8 @@ impl Replica {
     /// Takes the snapshots whose times have been reached. Call it before each envelope is applied.
     pub(crate) fn take_due_snapshots(&mut self) {
         while let Some(time) = self.timed_snapshots.pop_due(self.order.applied_time()) {
-            let (snapshot, repaid_at) = (self.snapshot(), self.state.tables.lives.repaid_at());
-            self.timed_snapshots.held.push(Held { time, snapshot, repaid_at });
-            self.timed_snapshots.follow(&self.state);
+            self.timed_snapshots.held.push((time, self.snapshot()));
+            self.timed_snapshots.follow(&self.state, Timing::default);
         }
     }
 
@@ -80,7 +70,7 @@ impl Replica {
     /// state.
     pub(crate) fn skip_due_snapshots(&mut self) {
         let snapshots = &mut self.timed_snapshots;
-        snapshots.finished.extend(snapshots.held.drain(..).map(|it| (it.time, None)));
+        snapshots.finished.extend(snapshots.held.drain(..).map(|(time, _)| (time, None)));
         while let Some(time) = snapshots.pop_due(self.order.applied_time()) {
             snapshots.finished.push((time, None));
         }

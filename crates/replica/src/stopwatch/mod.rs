@@ -1,112 +1,155 @@
 //! Keeps this replica from getting to the end of a life that no quorum has timed.
 //!
-//! A replica that has held an envelope with the stamp `s` for a time `x` stands for the order time `s + x`, for the
-//! lives which that began. This is its *limit*. If order time is further, it has a *debt* to those lives, and otherwise
-//! it is *square*. It tells its peers in its [`Word`].
+//! No replica holds an envelope before its client has sent it, a sound stopwatch does not gain, and a quorum includes a
+//! sound one. So a life may end once a quorum has held its envelope for its length. Each replica's [`Word`] says two things:
 //!
-//! [`Stopwatch::gate`] is the one rule that safety needs. No replica holds an envelope before its client has sent it,
-//! a sound stopwatch does not gain, and a quorum includes a sound one. So once a quorum's limits have reached the end of
-//! a life, its whole length has passed, whatever order time has done. A repayment adds the same to the end and to the
-//! limits, and only keeps the gate from making anything wait.
+//! - **When it got the unsettled envelopes.** The log settles a life by counting it from when a quorum had it.
+//! - **The age up to which it has timed the settled lives.** If the shard's age is further, order time has leapt, and
+//!   the replica has a *debt*. The log writes off what a quorum owes.
+//!
+//! `quorum` makes a [`Timing`] of the words, for each envelope. The `gate` holds the replica back where the log cannot
+//! act in time: after a leap, and at the end of a brief life that came late.
 
 mod elapsed;
-mod proposer;
+mod gate;
+mod quorum;
 mod word;
 
 use std::time::Duration;
 
 use clock::Bounds;
-use machine::Rule;
-use machine::payload::has_ops;
-use machine::state::{Repayment, Settled, State};
-use order::{Calendar, Now, Order, Time};
+use machine::state::{Arrival, Finding, State, Tables, Timing};
+use machine::{Rule, payload};
+use order::{Now, Order, Time};
 use prost::Message;
 
 use crate::Config;
 use elapsed::{Elapsed, Lap};
-use proposer::{Laggards, Proposer};
-use word::{DEBT_MIN, Mark, TOLERANCE, Word};
+use quorum::Words;
+use word::{DEBT_MIN, TOLERANCE, Word, is_late, span};
 
-/// An envelope's stamp is a few nanoseconds above its time if other lanes share that.
-const STAMP_LEAD_MAX: Duration = Duration::from_nanos(16);
 /// A peer counts as heard for this long.
 const WORD_LIFE: Duration = Duration::from_millis(500);
-/// The replicas that are not heard have this long to show that nothing is owed.
+/// A replica that is further behind is away. After a start, the others have this long to show that nothing is owed.
 const GRACE: Duration = Duration::from_secs(1);
+/// While the shard has lives, a lane writes at least this often, so that the age may run on.
+const INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Stopwatch {
     own: Word,
     /// By lane, each peer's last word and when that came.
     heard: Vec<Option<(Duration, Word)>>,
-    /// What the disk has.
+    /// What the disk has, and whether the envelopes that have come since need another.
     saved: Word,
-    /// By lane, the time of the last envelope that has been marked.
-    seen: Vec<Time>,
+    is_saved_stale: bool,
     pub elapsed: Elapsed,
-    /// A second stopwatch, which was started before the cluster's clock got to `after`.
-    spare: Mark,
-    proposer: Proposer,
-    /// Since when settling has trailed what a quorum holds by more than a word's life.
-    trailing_since: Option<Duration>,
-    /// When it first knew the cluster's time.
+    /// Whether it knows the cluster's clock, and since when it has been able to make findings.
+    knows_time: bool,
     running_since: Option<Duration>,
+    /// The age up to which it has timed the settled lives, but for the finding that it has `missed`.
+    timed: Time,
+    /// The highest age that any finding has vouched for. So no debt holds the shard for longer than the age may lead that.
+    vouched: Time,
+    /// It has followed order time up to here, so it knows of any fall.
+    witnessed: Time,
+    /// The latest finding that was made while it was away.
+    missed: Option<Finding>,
+    /// A second stopwatch, which shows order time. It was started before the cluster's clock got to `spare_since`.
+    spare: Time,
+    spare_since: Time,
+    /// Its own last finding, and whether that is from this turn.
+    finding: Finding,
+    is_current: bool,
+    /// Nothing is owed to the applied lives that began up to this stamp. Something may be to the next.
+    square: Time,
+    is_in_doubt: bool,
     presumes_lives: bool,
 }
 
 impl Stopwatch {
     pub fn new(config: &Config, order: &Order, state: &State) -> Stopwatch {
-        let last = |lane| order.unapplied_in(lane, Time::ZERO).last().map(|it| it.time);
-        let seen = (0..order.replicas()).map(|lane| last(lane).unwrap_or(order.applied_time()));
-        let seen = Vec::from_iter(seen);
-        let held = seen.iter().copied().fold(state.tables.stamp, Time::max) + STAMP_LEAD_MAX;
         let memo = order.memo().and_then(|it| Word::decode(it).ok()).filter(Word::is_sound);
-        let mut own = memo.unwrap_or_else(|| {
-            let marks = vec![Mark { after: Time::ZERO, limit: Time::MAX }];
-            let mut word = Word { marks, ..Word::default() };
-            word.change(Time::ZERO + STAMP_LEAD_MAX, held, |_| Time::ZERO);
-            word
-        });
-        own.lane = config.lane as u32;
+        let saved = memo.unwrap_or(Word { timed: Time::MAX, ..Word::default() });
+        let mut own = Word { lane: config.lane as u32, ..saved.clone() };
+        // The envelopes that came soon after the saved word were punctual, or there would be a newer one.
+        let mut presumed = own.at + 2 * GRACE;
         if !Rule::LatenessIsRemembered.is_kept() {
-            own.marks.truncate(1);
+            (own.arrivals, presumed) = (Vec::new(), Time::MAX);
         }
-        // A peer's checkpoint may have reached the disk before the word that tells of it.
-        own.change(own.horizon + 2 * GRACE, state.tables.stamp, |_| Time::ZERO);
-        Stopwatch {
+        let mut witnessed = own.horizon;
+        for lane in 0..order.replicas() {
+            let last = order.unapplied_in(lane, Time::ZERO).last();
+            let through = last.map_or(state.tables.stamp, |it| it.time).min(presumed);
+            if own.at != Time::ZERO && through > own.settled {
+                own.add(Arrival { lane: lane as u32, through, ..Arrival::default() }, false);
+            }
+            witnessed = witnessed.max(through.min(own.horizon + 2 * GRACE));
+        }
+        let stopped = if Rule::OutagesCount.is_kept() { own.wall } else { Time::ZERO };
+        let mut stopwatch = Stopwatch {
             heard: vec![None; order.replicas()],
-            saved: own.clone(),
-            seen,
-            elapsed: Elapsed::since(if Rule::OutagesCount.is_kept() {
-                own.wall
-            } else {
-                Time::ZERO
-            }),
-            spare: Mark { after: Time::MAX, limit: Time::ZERO },
-            proposer: Proposer::default(),
-            presumes_lives: config.presumes_lives,
-            trailing_since: None,
+            is_saved_stale: false,
+            elapsed: Elapsed::since(stopped),
+            knows_time: false,
             running_since: None,
+            timed: own.timed,
+            vouched: Time::ZERO,
+            witnessed,
+            missed: None,
+            spare: Time::ZERO,
+            spare_since: Time::MAX,
+            finding: Finding::default(),
+            is_current: false,
+            square: Time::ZERO,
+            is_in_doubt: false,
+            presumes_lives: config.presumes_lives,
             own,
-        }
+            saved,
+        };
+        // A peer's checkpoint may have reached the disk before the word that tells of it.
+        stopwatch.note_finding(state.tables.finding());
+        stopwatch
     }
 
     /// Call it at the start of each turn.
     pub fn advance(&mut self, now: Now, bounds: Bounds, order: &mut Order, state: &State) {
-        let Lap { gain, loss } = self.elapsed.lap(now.mono, bounds, order.is_started());
-        let marks = self.own.marks.iter_mut().chain([&mut self.spare]);
-        marks.filter(|it| it.limit < Time::MAX).for_each(|it| it.limit = it.limit + gain - loss);
-        self.own.wall = self.elapsed.clocks().1;
-        (self.own.at, self.own.horizon) = (now.cluster_time, order.horizon());
-        self.mark_arrivals(order);
+        let tables = &state.tables;
+        self.run_on(now, bounds, order.is_started());
+        self.own.written_off = tables.written_off();
+        self.own.applied = self.own.applied.max(order.applied_time());
+        let unsettled = tables.lives.first_unsettled().map_or(Time::MAX, |it| it.time);
+        self.own.forget_settled(order.applied_time().min(unsettled.previous()));
+        self.note_state(tables);
+        self.note_arrivals(order, tables);
+        self.own.horizon = order.horizon();
+        if self.knows_time && order.is_started() && self.own.at <= self.own.horizon + GRACE {
+            self.witnessed = self.own.horizon;
+            if self.missed.is_some() {
+                (self.timed, self.missed) = (self.own.timed, None);
+                self.spare_since = Time::MAX;
+            }
+        }
         let words = order.take_notes().filter_map(|it| Word::decode(&*it).ok());
         for word in words.filter(|it| it.is_sound() && it.lane != self.own.lane) {
             if let Some(heard) = self.heard.get_mut(word.lane as usize) {
                 *heard = Some((now.mono, word));
             }
         }
-        self.follow(state);
-        if now.cluster_time != Time::ZERO && !self.awaits_region() {
-            self.settle(now.mono, bounds, state);
+        let finding = self.find(now.mono, order, state);
+        (self.finding, self.is_current) = (finding.unwrap_or(self.finding), finding.is_some());
+        self.make_up_lost_time(bounds);
+    }
+
+    fn run_on(&mut self, now: Now, bounds: Bounds, is_started: bool) {
+        let Lap { gain, loss } = self.elapsed.lap(now.mono, bounds, is_started);
+        let by_stopwatch = self.own.at + gain - loss;
+        self.knows_time = now.cluster_time != Time::ZERO;
+        self.own.at = if self.knows_time { now.cluster_time } else { by_stopwatch };
+        self.own.wall = self.elapsed.clocks().1;
+        self.own.shift(span(by_stopwatch, self.own.at));
+        self.spare = self.spare + gain - loss;
+        if self.timed < Time::MAX {
+            self.timed = self.timed + gain - loss;
         }
     }
 
@@ -115,238 +158,150 @@ impl Stopwatch {
         self.heard.len() == 1 && !self.elapsed.unchecked().is_zero()
     }
 
-    /// A life is timed from the arrival of its envelope, which cannot be before its client sent it.
-    fn mark_arrivals(&mut self, order: &Order) {
-        let now = self.own.at;
-        // The lives that have yet to begin are owed nothing.
-        if self.own.debts().any(|(_, through)| through == Time::MAX) {
-            let last = self.seen.iter().copied().fold(Time::ZERO, Time::max) + STAMP_LEAD_MAX;
-            self.own.change(last, Time::MAX, |it| it.max(now + TOLERANCE));
+    /// A peer's checkpoint has just been installed, with these tables.
+    pub fn note_skip(&mut self, tables: &Tables) {
+        self.note_finding(tables.finding());
+    }
+
+    /// The unsettled lives of a checkpoint have come with it.
+    fn note_state(&mut self, tables: &Tables) {
+        let unknown = (0..self.heard.len() as u32).map(|lane| self.own.held(lane)).min();
+        let after = unknown.unwrap_or_default().max(self.square);
+        for begun in tables.lives.unsettled_after(after) {
+            if self.own.held(begun.lane) < begun.time {
+                let is_timed = Rule::LatenessIsRemembered.is_kept();
+                self.add_arrival(
+                    begun.lane,
+                    begun.time,
+                    if is_timed { self.own.at } else { begun.time },
+                );
+            }
         }
-        for (lane, seen) in self.seen.iter_mut().enumerate() {
-            for envelope in order.unapplied_in(lane, *seen) {
-                let time = envelope.time;
-                *seen = time;
-                if now != Time::ZERO && now <= time + TOLERANCE {
-                    let limit = time.clamp(now, now + TOLERANCE);
-                    self.own.change(time.previous(), Time::MAX, |it| it.min(limit));
-                } else if has_ops(envelope.ops.clone()) && Rule::LivesAreTimedFromArrival.is_kept()
-                {
-                    self.own.change(time.previous(), time + STAMP_LEAD_MAX, |it| it.min(time));
+    }
+
+    fn note_arrivals(&mut self, order: &Order, tables: &Tables) {
+        for lane in 0..self.heard.len() {
+            for envelope in order.unapplied_in(lane, self.own.held(lane as u32)) {
+                let finding = payload::timing(envelope.ops.clone()).finding;
+                self.add_arrival(lane as u32, envelope.time, self.own.at);
+                self.note_finding(finding);
+                // Its lives begin at this age or later, and it is only from now that they are timed here.
+                let written_off = finding.written_off.max(tables.written_off());
+                let age = envelope.time.max(self.own.at) - Duration::from_millis(written_off);
+                if self.knows_time {
+                    self.lower_to(age.max(tables.age()));
                 }
-                self.own.compact();
             }
         }
-    }
-
-    /// The envelopes between these stamps have just come, in a peer's checkpoint.
-    pub fn note_skip(&mut self, after: Time, through: Time) {
-        if Rule::LatenessIsRemembered.is_kept() {
-            self.own.change(after.next(), through, |it| it.min(after));
+        // A stopwatch that is far ahead of the age may have gained, so it saves nothing up against a later leap.
+        if self.knows_time {
+            let age = self.own.at + TOLERANCE - tables.ageing.written_off();
+            self.lower_to(age.max(tables.age()));
         }
-        self.seen.iter_mut().for_each(|it| *it = (through - STAMP_LEAD_MAX).max(*it));
+        let by_wall = self.missed.map_or(Time::MAX, |it| it.age_by(self.own.wall));
+        self.timed = self.timed.max(self.vouched);
+        self.own.timed = self.timed.min(by_wall).max(self.vouched).max(Time::ZERO.next());
     }
 
-    /// Call it after each envelope that is applied.
-    pub fn follow(&mut self, state: &State) {
-        let tables = &state.tables;
-        self.heard.iter_mut().flatten().for_each(|(_, word)| word.credit(tables));
-        if self.own.repaid_at < tables.lives.repaid_at() {
-            self.own.credit(tables);
-            (self.own.repaid_at, self.own.settled) = (tables.lives.repaid_at(), tables.settled());
-            self.proposer = Proposer::default();
-        }
-        // A shard with no lives ignores repayments, so a debt that outlasted its lives would never be repaid.
-        if !state.has_lives() {
-            let applied = tables.stamp.max(Time::ZERO + STAMP_LEAD_MAX);
-            for word in self.all_words() {
-                let at = word.at;
-                word.change(Time::ZERO, applied, |it| if it + DEBT_MIN < at { at } else { it });
-            }
-        } else if !self.presumes_lives && self.hears_majority() {
-            // Lives that were dated or moved here are not listed. A replica that was away must take those from the quorum
-            // that settled them, and it has done so once it hears a majority.
-            self.all_words().for_each(|it| it.drop_idle_debts(tables));
-        }
+    fn lower_to(&mut self, age: Time) {
+        (self.timed, self.vouched) = (self.timed.min(age), self.vouched.min(age));
     }
 
-    fn hears_majority(&self) -> bool {
-        self.words(self.elapsed.clocks().0).count() > self.heard.len() / 2
+    fn add_arrival(&mut self, lane: u32, through: Time, at: Time) {
+        let late = span(through, at);
+        let arrival = Arrival { lane, through, late, last: late };
+        self.own.add(arrival, self.knows_time);
+        let drift = |word: &Word| span(word.wall, word.at);
+        self.is_saved_stale |= is_late(arrival)
+            || !self.knows_time
+            || through > self.saved.at + GRACE
+            || drift(&self.own).abs_diff(drift(&self.saved)) > DEBT_MIN.as_nanos() as u64 / 2;
     }
 
-    fn all_words(&mut self) -> impl Iterator<Item = &mut Word> {
-        self.heard.iter_mut().flatten().map(|it| &mut it.1).chain([&mut self.own])
-    }
-
-    /// The words of this replica and of the peers that it hears, if they have had the same repayments.
-    fn words(&self, now: Duration) -> impl Iterator<Item = &Word> + Clone {
-        let heard = self.heard.iter().flatten().filter(move |(came, _)| now < *came + WORD_LIFE);
-        heard.map(|it| &it.1).filter(|it| it.repaid_at == self.own.repaid_at).chain([&self.own])
-    }
-
-    /// So many replicas include a sound one. Of two, either alone is a single machine.
-    fn half(&self) -> usize {
-        let lanes = self.heard.len();
-        if Rule::StopwatchesNeedQuorum.is_kept() { lanes.div_ceil(2).max(2).min(lanes) } else { 1 }
-    }
-
-    /// Where two replicas stand against two, lives get the benefit of the doubt.
-    fn quorum(&self, now: Duration) -> usize {
-        self.half().max(if self.half() > 1 { self.words(now).count() / 2 + 1 } else { 1 })
-    }
-
-    /// A quorum owes nothing to the lives that began up to this stamp.
-    pub fn square_through(&self, now: Duration) -> Time {
-        nth_highest(self.words(now).map(Word::square_through), self.quorum(now))
-    }
-
-    /// The lives that began after this stamp may be about to be put off, since some replica has a debt.
-    pub fn in_doubt_after(&self, now: Duration) -> Time {
-        let has_debt = self.words(now).flat_map(Word::debts).next().is_some();
-        if has_debt { self.square_through(now).max(self.own.settled.through) } else { Time::MAX }
-    }
-
-    /// Takes the furthest that the log, a peer or the words at hand have settled.
-    fn settle(&mut self, now: Duration, bounds: Bounds, state: &State) {
-        let mut settled = self.own.settled;
-        if self.own.repaid_at == state.tables.lives.repaid_at() {
-            settled.raise(state.tables.settled());
-        }
-        self.words(now).for_each(|it| settled.raise(it.settled));
-        self.running_since.get_or_insert(now);
-        self.settled_by_words(now, settled.through).inspect(|&it| settled.raise(it));
-        self.make_up_lost_time(settled, bounds);
-        for word in self.all_words() {
-            if word.repaid_at == state.tables.lives.repaid_at() {
-                word.settle(settled);
-            }
+    /// Order time may have fallen and leapt back while this replica was away. Only the date of a finding shows that.
+    fn note_finding(&mut self, finding: Finding) {
+        self.vouched = self.vouched.max(finding.age());
+        let is_prompt = self.running_since.is_some() && self.own.at <= finding.at + GRACE;
+        if finding.at > self.missed.map_or(self.witnessed + INTERVAL, |it| it.at)
+            && !is_prompt
+            && Rule::MissedFindingsGoByDate.is_kept()
+        {
+            self.missed = Some(finding);
         }
     }
 
-    /// What the words at hand settle, given that all is settled up to `known`.
-    fn settled_by_words(&self, now: Duration, known: Time) -> Option<Settled> {
-        // All that are nearly as far take part, so that they can outvote a wall clock that is ahead.
-        let (top, at) = (self.square_through(now), self.own.at);
-        let least = (top - 4 * TOLERANCE).max(known.next()).min(top);
-        let words = self.words(now).filter(|it| it.square_through() >= least);
-        let count = words.clone().count();
-        // After a cold start, the first half to hear each other would leave the others only their wall clocks to go by.
-        let is_starting = self.running_since.is_none_or(|since| now < since + GRACE);
-        let needed = if is_starting { self.heard.len() / 2 + 1 } else { self.half() };
-        if least == Time::ZERO || count < needed {
+    /// The words of this replica and of the peers that it hears.
+    fn words(&self) -> Words<'_> {
+        let now = self.elapsed.clocks().0;
+        let heard = self.heard.iter().flatten().filter(|(came, _)| now < *came + WORD_LIFE);
+        Words::new(heard.map(|it| &it.1).chain([&self.own]), self.heard.len())
+    }
+
+    /// After a cold start, the first to hear each other need not be those that have timed the most.
+    fn awaits_peers(&self) -> bool {
+        let now = self.elapsed.clocks().0;
+        self.running_since.is_none_or(|it| now < it + GRACE) && !self.words().is_everyone()
+    }
+
+    fn find(&mut self, now: Duration, order: &Order, state: &State) -> Option<Finding> {
+        if !self.knows_time || !order.is_started() || self.awaits_region() {
             return None;
         }
-        let dates = words.clone().map(|it| it.wall + at.since(it.at) - it.at.since(at));
-        let date = nth_highest(dates, count + 1 - self.half());
-        let millis = (date.nanos() as i128 - at.nanos() as i128 + 500_000).div_euclid(1_000_000);
-        Some(Settled {
-            through: words.clone().map(Word::square_through).min()?,
-            at: words.map(|it| it.at).min()?,
-            calendar: Calendar::from_millis(millis as i64),
-        })
+        self.running_since.get_or_insert(now);
+        let words = Some(self.words()).filter(|it| it.is_majority())?;
+        let finding = words.finding(&self.own)?;
+        let debt = Duration::from_millis(finding.written_off - self.own.written_off);
+        (debt <= TOLERANCE || !state.has_lives() || !self.awaits_peers()).then_some(finding)
     }
 
-    /// A replica that has lost time, as in a freeze, sets its stopwatch by a quorum that has been square since.
-    fn make_up_lost_time(&mut self, settled: Settled, bounds: Bounds) {
-        let at = self.own.at;
-        let certain = at.min(bounds.earliest + DEBT_MIN);
-        self.spare = match bounds.latest {
-            Some(_) if self.spare.limit + DEBT_MIN >= certain && self.spare.after < Time::MAX => {
-                Mark { limit: self.spare.limit.min(at), ..self.spare }
-            }
-            latest => Mark { after: latest.unwrap_or(Time::MAX), limit: certain },
-        };
-        let is_borne_out = self.spare.after <= settled.at && at <= settled.at + WORD_LIFE;
-        if is_borne_out && self.own.debts().any(|(it, _)| it.after < settled.through) {
-            let limit = self.spare.limit;
-            self.own.change(Time::ZERO, settled.through, |it| it.max(limit));
+    /// A replica that has lost time, as in a freeze, sets its stopwatch by a finding that was made since.
+    fn make_up_lost_time(&mut self, bounds: Bounds) {
+        let certain = self.own.at.min(bounds.earliest + DEBT_MIN);
+        if bounds.latest.is_some()
+            && self.spare + DEBT_MIN >= certain
+            && self.spare_since < Time::MAX
+        {
+            self.spare = self.spare.min(self.own.at);
+        } else {
+            (self.spare, self.spare_since) = (certain, bounds.latest.unwrap_or(Time::MAX));
         }
+        if self.is_current && self.spare_since <= self.finding.at {
+            let age = self.spare - Duration::from_millis(self.finding.written_off);
+            self.timed = self.timed.max(age);
+        }
+    }
+
+    /// What the next envelope should say.
+    pub fn timing(&self) -> Timing {
+        let late_max = if self.awaits_peers() { GRACE } else { Duration::MAX };
+        let arrivals = || self.words().arrivals(self.finding.written_off, late_max);
+        Timing {
+            finding: self.finding,
+            arrivals: self.is_current.then(arrivals).unwrap_or_default(),
+        }
+    }
+
+    /// For how long the lane may be quiet. It is less while a read may be waiting for a timing, or soon will be.
+    pub fn interval(&self, state: &State) -> Duration {
+        let (tables, at) = (&state.tables, self.own.at);
+        let is_awaited = self.is_in_doubt
+            || self.finding.written_off > tables.written_off()
+            || tables.ageing.has_gap(at)
+            || tables.first_unsettled_end(at + 2 * INTERVAL).is_some();
+        if is_awaited && self.is_current { INTERVAL / 4 } else { INTERVAL }
     }
 
     /// Tells the peers and the disk. Call it when the turn's envelopes have been appended, and before anything is sent or written.
-    pub fn publish(&mut self, order: &mut Order, has_lives: bool) {
-        self.mark_arrivals(order);
-        self.own.compact();
-        self.own.set_held(&self.seen);
-        let (own, saved) = (&self.own, &self.saved);
-        let by_disk = |after| saved.limit(after) + own.wall.since(saved.wall);
-        let mut edges = own.marks.iter().chain(&saved.marks).map(|it| it.after);
-        let is_overstated = edges.any(|it| own.limit(it) + DEBT_MIN / 2 < by_disk(it));
-        if is_overstated || has_lives && own.wall.abs_diff(saved.wall) > GRACE {
-            order.set_memo(own.encode_to_vec().into());
-            self.saved = own.clone();
+    pub fn publish(&mut self, order: &mut Order, state: &State) {
+        self.note_arrivals(order, &state.tables);
+        let by_disk = self.saved.timed + self.own.wall.since(self.saved.wall);
+        let is_overstated = self.saved.at != Time::ZERO && self.own.timed + DEBT_MIN / 2 < by_disk;
+        if std::mem::take(&mut self.is_saved_stale) || is_overstated {
+            order.set_memo(self.own.encode_to_vec().into());
+            self.saved = self.own.clone();
         }
-        if own.at != Time::ZERO && order.is_started() && self.heard.len() > 1 {
-            order.set_note(own.encode_to_vec());
+        if self.knows_time && order.is_started() && self.heard.len() > 1 {
+            order.set_note(self.own.encode_to_vec());
         }
     }
-
-    /// The order time up to which this replica may apply and answer. No life ends by then that a quorum has not timed.
-    pub fn gate(&self, now: Now, order: &Order, state: &State) -> Time {
-        if !state.has_lives() {
-            return Time::MAX;
-        }
-        let allows = |limit: Time, after, through| match self.presumes_lives {
-            true => limit.max(after),
-            false => limit.max(state.first_end(after, limit, |it| it.stamp <= through).previous()),
-        };
-        let by_debt = |(Mark { after, limit }, through): (Mark, Time)| {
-            // One mark may stand for several envelopes, which will all be put off by its debt. None is applied sooner
-            // than that after its stamp, or a life would outlast its length as counted from its reply.
-            let is_pending = after != Time::ZERO && limit + DEBT_MIN < through;
-            if is_pending { limit.max(after) } else { allows(limit, after, through) }
-        };
-        let by_debts = |word: &Word| word.debts().map(by_debt).fold(Time::MAX, Time::min);
-        let by_peer = |(_, word): &(Duration, Word)| {
-            let fresh = word.at + order.allowance(now, word.lane as usize);
-            let held = word
-                .horizon
-                .max(state.first_end(word.horizon, Time::ZERO, |it| !word.holds(it)).previous());
-            by_debts(word).min(allows(fresh, Time::ZERO, Time::MAX)).min(held)
-        };
-        let checked =
-            if self.awaits_region() { self.own.at - self.elapsed.unchecked() } else { Time::MAX };
-        let own = by_debts(&self.own).min(allows(checked, Time::ZERO, Time::MAX));
-        let times = self.heard.iter().flatten().map(by_peer).chain([own]);
-        let gate = nth_highest(times, self.quorum(now.mono)).max(self.own.settled.through);
-        // Beyond `until` the age stands still.
-        if state.tables.ageing.until().is_none_or(|it| it <= gate) { Time::MAX } else { gate }
-    }
-
-    pub fn settled(&self) -> Settled {
-        self.own.settled
-    }
-
-    /// The repayment that would make a quorum square, if it is time to propose one.
-    pub fn repayment(&mut self, now: Duration, state: &State) -> Option<Repayment> {
-        let follows = self.own.repaid_at;
-        let is_current = follows == state.tables.lives.repaid_at();
-        let last = state.tables.lives.last_repayment();
-        let sweep = self.sweep(now);
-        let owed = |laggards| {
-            proposer::owed(self.words(now), self.quorum(now), laggards, sweep, follows, last)
-                .filter(|_| is_current)
-        };
-        let (least, most) = (owed(Laggards::Count), owed(Laggards::LeaveOut));
-        let hears_all = self.words(now).count() == self.heard.len();
-        self.proposer.review(now, least, most, hears_all)
-    }
-
-    /// A sweep makes some lives longer than is owed. So there is none until exact repayments have had their chance, and
-    /// the shard is on its way to a gap, in which it would reject every batch.
-    fn sweep(&mut self, now: Duration) -> Duration {
-        let held = nth_highest(self.words(now).map(|it| it.horizon.min(it.at)), self.quorum(now));
-        let trails = held.since(self.own.settled.through) > WORD_LIFE;
-        self.trailing_since = trails.then(|| self.trailing_since.unwrap_or(now));
-        let is_due = self.trailing_since.is_some_and(|since| now >= since + WORD_LIFE);
-        if is_due { proposer::sweep(self.words(now), self.quorum(now)) } else { Duration::ZERO }
-    }
-}
-
-/// Zero if there are too few.
-fn nth_highest(times: impl Iterator<Item = Time>, nth: usize) -> Time {
-    let mut sorted = [Time::ZERO; order::MAX_REPLICAS];
-    sorted.iter_mut().zip(times).for_each(|(place, time)| *place = time);
-    sorted.sort_unstable();
-    sorted[order::MAX_REPLICAS - nth]
 }

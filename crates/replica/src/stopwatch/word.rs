@@ -3,31 +3,24 @@
 use std::time::Duration;
 
 use machine::Rule;
-use machine::state::{Begun, PutOff, Settled, Tables};
+use machine::state::Arrival;
 use order::Time;
 use prost::Message;
 
 /// Expiries are whole milliseconds, so a smaller debt is none.
 pub const DEBT_MIN: Duration = Duration::from_millis(1);
-/// An envelope that comes no later than this after its stamp counts as punctual. Wall clocks that are this close agree.
+/// An envelope that comes no later than this after its time counts as punctual.
 pub const TOLERANCE: Duration = wire::PUNCTUAL_WITHIN;
-const MARKS_MAX: usize = 16;
-
-/// The lives that began after this stamp, and up to the next mark's, have been timed up to the order time `limit`.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct Mark {
-    #[prost(message, required, tag = "1")]
-    pub after: Time,
-    #[prost(message, required, tag = "2")]
-    pub limit: Time,
-}
+/// For each lane.
+const ARRIVALS_MAX: usize = 8;
 
 /// A disk of level 1 may have another message in its place, with the tags 1 and 2.
 #[derive(Clone, PartialEq, Message)]
 pub struct Word {
     #[prost(uint32, tag = "3")]
     pub lane: u32,
-    /// The cluster's clock and the wall clock, as the replica had them.
+    /// The cluster's clock and the wall clock, as the replica had them. While it does not know the cluster's clock, its
+    /// stopwatch stands in for that.
     #[prost(message, required, tag = "4")]
     pub at: Time,
     #[prost(message, required, tag = "5")]
@@ -35,146 +28,113 @@ pub struct Word {
     /// The replica holds every envelope up to this time.
     #[prost(message, required, tag = "6")]
     pub horizon: Time,
-    /// The limits include the repayments up to this one.
-    #[prost(message, required, tag = "7")]
-    pub repaid_at: Time,
-    #[prost(message, required, tag = "8")]
-    pub settled: Settled,
-    /// In ascending order, from zero.
-    #[prost(message, repeated, tag = "9")]
-    pub marks: Vec<Mark>,
-    /// By lane, the nanoseconds beyond the horizon up to which it holds the envelopes. It says nothing of later ones.
-    #[prost(uint32, repeated, tag = "10")]
-    pub held: Vec<u32>,
+    /// It has applied them up to this one, and they were settled up to the next.
+    #[prost(message, required, tag = "11")]
+    pub applied: Time,
+    #[prost(message, required, tag = "12")]
+    pub settled: Time,
+    /// The milliseconds that its state has written off.
+    #[prost(uint64, tag = "13")]
+    pub written_off: u64,
+    /// The age up to which it has timed the settled lives.
+    #[prost(message, required, tag = "14")]
+    pub timed: Time,
+    /// For the envelopes beyond `settled`: `at`, less the time for which it has held them. In order of lane and time.
+    #[prost(message, repeated, tag = "15")]
+    pub arrivals: Vec<Arrival>,
 }
 
 impl Word {
-    /// Takes the time of the last envelope that has come in each lane.
-    pub fn set_held(&mut self, last: &[Time]) {
-        let beyond = |it: &Time| it.since(self.horizon).as_nanos().try_into().unwrap_or(u32::MAX);
-        self.held.clear();
-        self.held.extend(last.iter().map(beyond));
-    }
-
-    pub fn holds(&self, envelope: &Begun) -> bool {
-        let beyond = self.held.get(envelope.lane as usize).copied().unwrap_or(0);
-        envelope.time <= self.horizon + Duration::from_nanos(beyond.into())
-    }
-
     pub fn is_sound(&self) -> bool {
-        self.marks.first().is_some_and(|it| it.after == Time::ZERO)
-            && self.marks.is_sorted_by(|a, b| a.after < b.after)
+        self.timed != Time::ZERO
+            && self.arrivals.len() <= ARRIVALS_MAX * order::MAX_REPLICAS
+            && self.arrivals.is_sorted_by_key(|it| (it.lane, it.through))
     }
 
-    /// Each mark, with the last stamp that it covers.
-    pub fn spans(&self) -> impl Iterator<Item = (Mark, Time)> {
-        let ends = self.marks.iter().skip(1).map(|it| it.after).chain([Time::MAX]);
-        self.marks.iter().copied().zip(ends)
+    /// The milliseconds that must be written off in all for the age to be no more than it has timed.
+    pub fn owed(&self) -> u64 {
+        let owed = self.at.since(self.timed);
+        let has_debt = owed > Duration::from_millis(self.written_off) + DEBT_MIN
+            && Rule::LivesAwaitStopwatches.is_kept();
+        if has_debt { owed.as_millis() as u64 + 1 } else { self.written_off }
     }
 
-    /// Those for which order time has passed that this replica has not seen pass.
-    pub fn debts(&self) -> impl Iterator<Item = (Mark, Time)> {
-        self.spans().filter(|(mark, _)| {
-            mark.limit + DEBT_MIN < self.at && Rule::LivesAwaitStopwatches.is_kept()
-        })
+    /// When it got an envelope, in the order time of a shard that has so many milliseconds written off. If that is more
+    /// than it knows to be owed, its own clock has yet to leap. A punctual envelope came at its time.
+    pub fn arrival(&self, lane: u32, time: Time, written_off: u64) -> Option<Arrival> {
+        let arrival = Arrival::find(&self.arrivals, lane, time).filter(|_| self.settled < time)?;
+        let leap = Duration::from_millis(written_off.saturating_sub(self.owed()));
+        let arrival = shifted(arrival, span(Time::ZERO, Time::ZERO + leap));
+        Some(if is_late(arrival) { arrival } else { Arrival { late: 0, last: 0, ..arrival } })
     }
 
-    /// What it would cost to clear this word: each debt times the width of the stamps that it is owed to.
-    pub fn burden(&self) -> u128 {
-        let burden = |(it, through): (Mark, Time)| {
-            self.at.since(it.limit).as_nanos() * through.since(it.after).as_nanos()
-        };
-        self.debts().map(burden).fold(0, u128::saturating_add)
+    /// The time of the last envelope in this lane that it speaks of.
+    pub fn held(&self, lane: u32) -> Time {
+        let last = self.arrivals.iter().rfind(|it| it.lane == lane);
+        last.map_or(self.settled, |it| it.through)
     }
 
-    /// The limit of a life that began just after this stamp.
-    pub fn limit(&self, after: Time) -> Time {
-        self.marks[self.marks.partition_point(|it| it.after <= after) - 1].limit
+    /// Order time has run so many nanoseconds further than the stopwatch.
+    pub fn shift(&mut self, nanos: i64) {
+        self.arrivals.iter_mut().for_each(|it| *it = shifted(*it, nanos));
     }
 
-    /// Nothing is owed to the lives that began up to this stamp.
-    pub fn square_through(&self) -> Time {
-        let first_debt = self.debts().next().map_or(Time::MAX, |(mark, _)| mark.after);
-        first_debt.min(self.horizon).min(self.at)
-    }
-
-    /// Changes the limit of the lives that began after the one stamp, and up to the other.
-    pub fn change(&mut self, after: Time, through: Time, change: impl Fn(Time) -> Time) {
-        let is_affected = |(it, end): (Mark, Time)| {
-            after < end && it.after < through && change(it.limit) != it.limit
-        };
-        if after >= through || !self.spans().any(is_affected) {
-            return;
-        }
-        for after in [after, through].into_iter().filter(|&it| it < Time::MAX) {
-            if let Err(index) = self.marks.binary_search_by_key(&after, |it| it.after) {
-                self.marks.insert(index, Mark { after, ..self.marks[index - 1] });
+    /// Takes the next envelopes of a lane. Punctual ones need not be told apart, if the time `is_known`.
+    pub fn add(&mut self, arrival: Arrival, is_known: bool) {
+        let index = self.arrivals.partition_point(|it| it.lane <= arrival.lane);
+        match self.arrivals[..index].last_mut().filter(|it| it.lane == arrival.lane) {
+            Some(last) if arrival.through <= last.through => {}
+            Some(last) if is_known && !is_late(*last) && !is_late(arrival) => {
+                *last = merged(*last, arrival);
+            }
+            _ => {
+                self.arrivals.insert(index, arrival);
+                compact(&mut self.arrivals, arrival.lane);
             }
         }
-        for mark in self.marks.iter_mut().filter(|it| (after..through).contains(&it.after)) {
-            mark.limit = change(mark.limit);
-        }
-        self.marks.dedup_by_key(|it| it.limit);
     }
 
-    /// Bounds the marks. A lower limit is always safe, so two become one where that costs the fewest lives the least.
-    /// The first debt never spreads to earlier lives, or a repayment's credit could be undone for ever.
-    pub fn compact(&mut self) {
-        while self.marks.len() > MARKS_MAX {
-            let cost = |(a, b): ((Mark, Time), (Mark, Time))| {
-                let (higher, end) = if a.0.limit > b.0.limit { a } else { b };
-                let width =
-                    if higher.after == Time::ZERO { Time::MAX } else { end }.since(higher.after);
-                a.0.limit.abs_diff(b.0.limit).as_nanos() * width.as_nanos()
-            };
-            let costs = self.spans().zip(self.spans().skip(1)).map(cost).enumerate();
-            let first_debt = self.debts().next().map(|it| it.0);
-            let costs = costs.filter(|&(index, _)| Some(self.marks[index + 1]) != first_debt);
-            let (index, _) = costs.min_by_key(|it| it.1).expect("there are several");
-            let later = self.marks.remove(index + 1);
-            self.marks[index].limit = self.marks[index].limit.min(later.limit);
-        }
+    pub fn forget_settled(&mut self, settled: Time) {
+        self.settled = self.settled.max(settled);
+        self.arrivals.retain(|it| self.settled < it.through);
     }
+}
 
-    /// Drops each debt as far as its envelopes have been applied and began no life. A repayment would put nothing off.
-    pub fn drop_idle_debts(&mut self, tables: &Tables) {
-        let idle =
-            self.debts().map(|(it, end)| (it.after, end.min(tables.lifeless_through(it.after))));
-        let at = self.at;
-        for (after, through) in Vec::from_iter(idle.filter(|(after, through)| after < through)) {
-            self.change(after, through, |_| at);
-        }
-    }
+pub fn is_late(arrival: Arrival) -> bool {
+    arrival.late > TOLERANCE.as_nanos() as i64
+        && Rule::LivesAreTimedFromArrival.is_kept()
+        && Rule::LivesAwaitStopwatches.is_kept()
+}
 
-    /// Takes account of the state's last repayment, if that is the next.
-    pub fn credit(&mut self, tables: &Tables) {
-        let (repayment, stamp) = (tables.lives.last_repayment(), tables.lives.repaid_at());
-        if self.repaid_at == repayment.follows && self.repaid_at < stamp {
-            let (after, millis) = (Time::ZERO, repayment.write_off);
-            let all = PutOff { after, through: stamp.previous(), millis };
-            for it in repayment.put_offs.iter().chain([&all]) {
-                let (length, most) = (Duration::from_millis(it.millis), self.at + TOLERANCE);
-                self.change(it.after, it.through, |limit| (limit + length).min(most).max(limit));
-            }
-            self.settled.write_off(millis);
-            self.repaid_at = stamp;
-        }
-    }
+/// The nanoseconds from one time to another.
+pub fn span(from: Time, to: Time) -> i64 {
+    (i128::from(to.nanos()) - i128::from(from.nanos())).clamp(i64::MIN.into(), i64::MAX.into())
+        as i64
+}
 
-    /// Gives all settled lives one mark. Those that the replica got late are as far as its oldest are, provided that
-    /// its wall clock has come as far from the date at which they were settled.
-    pub fn settle(&mut self, settled: Settled) {
-        self.settled.raise(settled);
-        let Settled { through, calendar, .. } = self.settled;
-        let limits = self.marks.iter().take_while(|it| it.after < through).map(|it| it.limit);
-        let Some(first_hand) = limits.min() else { return };
-        let by_wall =
-            order::Calendar::from_millis(calendar.millis().saturating_neg()).date(self.wall);
-        let by_wall = if self.at <= by_wall + TOLERANCE { by_wall.max(self.at) } else { by_wall };
-        let oldest = if Rule::OutagesCount.is_kept() { self.marks[0].limit } else { Time::ZERO };
-        let second_hand = oldest.min(by_wall);
-        self.change(Time::ZERO, through, |_| first_hand.max(second_hand));
-        self.change(Time::ZERO, Time::MAX, |it| it.max(through));
+fn shifted(arrival: Arrival, nanos: i64) -> Arrival {
+    let [late, last] = [arrival.late, arrival.last].map(|it| it.saturating_add(nanos));
+    Arrival { late, last, ..arrival }
+}
+
+/// Bounds that hold for both, up to the end of the second.
+pub fn merged(a: Arrival, b: Arrival) -> Arrival {
+    let last = a.last.saturating_sub(span(a.through, b.through)).max(b.last);
+    Arrival { late: a.late.max(b.late), last, ..b }
+}
+
+/// Bounds the arrivals of a lane. A later one is always safe, so two become one where that puts lives off the least.
+pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32) {
+    while arrivals.iter().filter(|it| it.lane == lane).count() > ARRIVALS_MAX {
+        let cost = |&[a, b]: &[Arrival; 2]| {
+            let rise = |it: Arrival, time| span(it.of(time), merged(a, b).of(time));
+            rise(a, a.through).max(rise(b, a.through.next()))
+        };
+        let pairs = arrivals.array_windows().enumerate();
+        let pairs = pairs.filter(|(_, [a, b])| a.lane == lane && b.lane == lane);
+        let (index, _) = pairs.min_by_key(|it| cost(it.1)).expect("there are several");
+        let first = arrivals.remove(index);
+        arrivals[index] = merged(first, arrivals[index]);
     }
 }
 
@@ -182,16 +142,23 @@ impl Word {
 mod tests {
     use super::*;
 
-    /// Otherwise the same put-off is logged at every commit, and the shard takes no more writes.
+    fn millis(count: u64) -> Time {
+        Time::ZERO + Duration::from_millis(count)
+    }
+
+    /// Every other envelope is late, and the last hundred come only after an outage.
     #[test]
-    fn compacting_never_takes_back_what_has_been_repaid() {
-        let second = |count: usize| Time::ZERO + Duration::from_secs(count as u64);
-        let (at, repaid) = (second(1000), second(1) + Duration::from_nanos(10));
-        let marks = vec![Mark { after: Time::ZERO, limit: at + TOLERANCE }];
-        let mut word = Word { at, horizon: at, marks, ..Word::default() };
-        (1..MARKS_MAX).for_each(|it| word.change(second(it), Time::MAX, |_| second(100 + it)));
-        word.change(second(1), repaid, |_| at);
-        word.compact();
-        assert_eq!((word.marks.len(), word.square_through()), (MARKS_MAX, repaid));
+    fn merging_makes_no_arrival_earlier_and_spreads_no_outage() {
+        let came = |time: u64| if time < 400 { time + time % 2 * 60 } else { 60_000 + time / 10 };
+        let mut word = Word::default();
+        for time in 1..500 {
+            let late = span(millis(time), millis(came(time)));
+            word.add(Arrival { lane: 1, through: millis(time), late, last: late }, true);
+        }
+        assert_eq!(word.arrivals.len(), ARRIVALS_MAX);
+        for time in 1..500 {
+            let bound = word.arrival(1, millis(time), 0).unwrap().of(millis(time));
+            assert!((millis(came(time))..=millis(came(time) + 60)).contains(&bound), "{time}");
+        }
     }
 }

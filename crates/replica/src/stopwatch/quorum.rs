@@ -1,0 +1,148 @@
+//! Draws conclusions from the words at hand. Each is borne out by half of the replicas, and so by a sound one.
+
+use std::time::Duration;
+
+use machine::Rule;
+use machine::state::{Arrival, Finding};
+use order::{Calendar, MAX_REPLICAS, Time};
+
+use super::word::{Word, compact, merged, span};
+use super::{GRACE, WORD_LIFE};
+
+/// Some words of a shard with so many lanes.
+#[derive(Clone, Copy)]
+pub struct Words<'a> {
+    words: [Option<&'a Word>; MAX_REPLICAS],
+    lanes: usize,
+}
+
+/// What the words say of an envelope's arrival.
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub arrival: Arrival,
+    /// No word that is about to come would change it.
+    pub is_final: bool,
+}
+
+impl<'a> Words<'a> {
+    pub fn new(heard: impl Iterator<Item = &'a Word>, lanes: usize) -> Words<'a> {
+        let mut words = [None; MAX_REPLICAS];
+        words.iter_mut().zip(heard).for_each(|(place, word)| *place = Some(word));
+        Words { words, lanes }
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = &'a Word> + Clone {
+        self.words.into_iter().flatten()
+    }
+
+    pub fn only(self, keeps: impl Fn(&Word) -> bool) -> Words<'a> {
+        Words::new(self.iter().filter(|it| keeps(it)), self.lanes)
+    }
+
+    pub fn is_majority(self) -> bool {
+        self.iter().count() > self.lanes / 2
+    }
+
+    pub fn is_everyone(self) -> bool {
+        self.iter().count() == self.lanes
+    }
+
+    /// So many replicas include a sound one. Of two, either alone is a single machine.
+    fn half(self) -> usize {
+        let half = self.lanes.div_ceil(2).max(2).min(self.lanes);
+        if Rule::StopwatchesNeedQuorum.is_kept() { half } else { 1 }
+    }
+
+    /// Where two replicas stand against two, lives get the benefit of the doubt.
+    fn quorum(self) -> usize {
+        self.half().max(if self.half() > 1 { self.iter().count() / 2 + 1 } else { 1 })
+    }
+
+    /// The highest time that a quorum has reached, or zero.
+    pub fn reached(self, time: impl Fn(&Word) -> Time) -> Time {
+        let times = self.iter().map(|it| std::cmp::Reverse(time(it)));
+        nth_lowest(times, self.quorum()).map_or(Time::ZERO, |it| it.0)
+    }
+
+    pub fn highest(self, time: impl Fn(&Word) -> Time) -> Time {
+        self.iter().map(time).max().unwrap_or_default()
+    }
+
+    /// The least that must be written off for a quorum to have no debt, as `own` finds it.
+    pub fn finding(self, own: &Word) -> Option<Finding> {
+        // One that lacks many envelopes may have missed a fall of order time. And `own` must have seen any leap.
+        let horizon = self.highest(|it| it.horizon);
+        let words = self.only(|it| horizon <= it.horizon + GRACE && it.at <= own.at + WORD_LIFE);
+        let owed = nth_lowest(words.iter().map(Word::owed), words.quorum())?;
+        let written_off = owed.max(own.written_off);
+        let at = words.reached(|it| if it.owed() <= written_off { it.at } else { Time::ZERO });
+        let square = words.iter().filter(|it| it.owed() <= written_off);
+        let nanos = nth_lowest(square.map(|it| span(it.at, it.wall)), self.half())?;
+        let calendar = Calendar::from_millis(nanos.saturating_add(500_000).div_euclid(1_000_000));
+        Some(Finding { at, calendar, written_off })
+    }
+
+    /// When half of the replicas had the envelope of this lane with this time.
+    ///
+    /// That is no later than its reply, even if only two disks had it then. But two that were frozen together take
+    /// their own stamps for punctual until they have found the time. So they outvote the others only by words from after
+    /// those had it too.
+    pub fn verdict(self, lane: u32, time: Time, written_off: u64) -> Option<Verdict> {
+        let by = |words: Words, count: usize| {
+            let arrivals = words.iter().filter_map(|it| it.arrival(lane, time, written_off));
+            let last = nth_lowest(arrivals.clone().map(|it| (it.of(time), it.late)), count)?;
+            let first = arrivals.filter(|it| (it.of(time), it.late) <= last);
+            let up_to_time =
+                |it: Arrival| Arrival { through: time, last: span(time, it.of(time)), ..it };
+            first.map(up_to_time).reduce(merged)
+        };
+        let Some(arrival) = by(self, self.quorum()) else {
+            return Some(Verdict { arrival: by(self, self.half())?, is_final: false });
+        };
+        if arrival.late == 0 {
+            return Some(Verdict { arrival, is_final: true });
+        }
+        let since = self.only(|it| arrival.end() <= it.at);
+        let earlier = by(since, self.half()).filter(|_| since.iter().count() >= self.quorum());
+        Some(Verdict { arrival: earlier.unwrap_or(arrival), is_final: earlier.is_some() })
+    }
+
+    /// The final verdicts on the envelopes that no word calls settled, as far as they are at most `late_max` late.
+    pub fn arrivals(self, written_off: u64, late_max: Duration) -> Vec<Arrival> {
+        let (settled, mut found) = (self.highest(|it| it.settled), Vec::<Arrival>::new());
+        for lane in 0..self.lanes as u32 {
+            let mut after = settled;
+            loop {
+                let next = |word: &Word| Arrival::find(&word.arrivals, lane, after.next());
+                let Some(time) = self.iter().filter_map(next).map(|it| it.through).min() else {
+                    break;
+                };
+                let verdict = self.verdict(lane, time, written_off).filter(|it| it.is_final);
+                let Some(Verdict { arrival, .. }) = verdict else { break };
+                if arrival.end() > time + late_max || time <= after {
+                    break;
+                }
+                let is_alike = |it: &mut Arrival| {
+                    it.lane == lane
+                        && it.late == arrival.late
+                        && (it.late == 0 || it.end() == arrival.end())
+                };
+                found.pop_if(is_alike);
+                found.push(arrival);
+                after = time;
+            }
+            compact(&mut found, lane);
+        }
+        found
+    }
+}
+
+/// Counts from one. Absent if there are too few.
+fn nth_lowest<T: Copy + Ord>(values: impl Iterator<Item = T>, nth: usize) -> Option<T> {
+    let (mut sorted, mut count) = ([None; MAX_REPLICAS], 0);
+    for (place, value) in sorted.iter_mut().zip(values) {
+        (*place, count) = (Some(value), count + 1);
+    }
+    sorted[..count].sort_unstable();
+    sorted[nth - 1]
+}
