@@ -47,3 +47,12 @@ gateway a thread of its own on nodes with many cores. We did not build it, becau
 then cost a wake-up: see [one-loop.md](one-loop.md).
 
 It was built later, without that wake-up: see [two-sides.md](two-sides.md).
+
+## Runs of pushes and pops
+
+Later the replica's thread was the limit again, at over 80%. Each op was decoded, placed, metered and looked up by itself, though its neighbours named the same list.
+Now the ops behind a successful push or pop of one item share one look-up, as long as they are pushes or pops of that list (`machine/src/state/queue_run.rs`).
+A popped item goes straight from its block into the reply and the history. A trial had joined only equal ops, and skipped the meter. These runs mix both ends and both kinds,
+since workers and producers share a gateway's batch. They are metered without the look-up, so they belong to level 2.
+
+At 500,000 pops a second the four replicas' loops took 3.04 cores before and 1.82 after, in one run each on a busy machine. With [one tick](one-tick.md) too they took 1.18.

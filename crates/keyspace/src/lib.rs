@@ -36,6 +36,7 @@ mod listing;
 mod meter;
 mod needs;
 mod patch;
+mod queue;
 mod reaper;
 mod removals;
 mod slot;
@@ -50,7 +51,7 @@ pub use audience::{Audience, Listener, Published, Topic, TopicKind};
 pub use by_prefix::{ByPrefix, Visit, prefix_of};
 pub use changes::{ChangedKey, Changes, How};
 pub use chunks::{ChunkError, SlotBuilder};
-pub use collections::position_of;
+pub use collections::{End, position_of};
 pub use command::{
     Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, commands, fits_arity, lookup,
     lookup_at,
@@ -66,6 +67,7 @@ pub use listing::{Contents, Elements, Listed};
 pub use meter::{Excess, Meter};
 pub use needs::{Need, Needs, Readiness};
 pub use patch::{Patch, SlotChunks};
+pub use queue::Queue;
 pub use removals::Removals;
 pub use slot::Slot;
 pub use taken::{Origin, Taken};

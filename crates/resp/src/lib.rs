@@ -11,7 +11,7 @@ mod reply;
 
 pub use decode::DEPTH_MAX;
 pub use parser::{Args, Limits, Parser};
-pub use reply::{Protocol, Reply, encode_command, encode_push_start};
+pub use reply::{Protocol, Reply, encode_bulk, encode_command, encode_length, encode_push_start};
 
 /// Input that is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -105,7 +105,7 @@ impl Reply {
             Reply::Simple(text) => write_line(b'+', text, out),
             Reply::Error(text) => write_line(b'-', text, out),
             Reply::Integer(number) => write_header(b':', *number, out),
-            Reply::Bulk(bytes) => write_bulk(bytes, out),
+            Reply::Bulk(bytes) => encode_bulk(bytes, out),
             Reply::Nil | Reply::NilArray if form == Form::Resp3 => out.extend_from_slice(b"_\r\n"),
             Reply::Nil => out.extend_from_slice(b"$-1\r\n"),
             Reply::NilArray => out.extend_from_slice(b"*-1\r\n"),
@@ -148,7 +148,7 @@ impl Reply {
             Reply::Verbatim(text) | Reply::Double(text) | Reply::BigNumber(text)
                 if form == Form::Resp2 =>
             {
-                write_bulk(text, out)
+                encode_bulk(text, out)
             }
             Reply::Double(text) | Reply::BigNumber(text) => {
                 out.push(if matches!(self, Reply::Double(_)) { b',' } else { b'(' });
@@ -168,7 +168,7 @@ impl Reply {
 /// Appends a command as a client sends it.
 pub fn encode_command(args: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {
     write_header(b'*', args.len(), out);
-    args.iter().for_each(|arg| write_bulk(arg.as_ref(), out));
+    args.iter().for_each(|arg| encode_bulk(arg.as_ref(), out));
 }
 
 /// Appends a push of these words and one more, up to where the last begins. The caller adds its
@@ -180,17 +180,26 @@ pub fn encode_push_start(
     out: &mut Vec<u8>,
 ) {
     write_header(if protocol == Protocol::Resp3 { b'>' } else { b'*' }, words.len() + 1, out);
-    words.iter().for_each(|word| write_bulk(word, out));
+    words.iter().for_each(|word| encode_bulk(word, out));
     write_header(b'$', last_bytes, out);
 }
 
+#[inline]
 fn write_header(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
     out.push(marker);
     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
     out.extend_from_slice(b"\r\n");
 }
 
-fn write_bulk(bytes: &[u8], out: &mut Vec<u8>) {
+/// Encodes a count as [`Reply::Integer`] does.
+#[inline]
+pub fn encode_length(length: usize, out: &mut Vec<u8>) {
+    write_header(b':', length, out);
+}
+
+/// Encodes a string as [`Reply::Bulk`] does.
+#[inline]
+pub fn encode_bulk(bytes: &[u8], out: &mut Vec<u8>) {
     out.reserve(bytes.len() + 16);
     write_header(b'$', bytes.len(), out);
     out.extend_from_slice(bytes);

@@ -102,6 +102,8 @@ const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
 
+type ShortCommand<'a> = (&'a [u8], &'a [u8], Option<&'a [u8]>);
+
 impl Op {
     /// As [`Op::encode_in`], for database 0.
     pub fn encode(&self, protocol: Protocol) -> Bytes {
@@ -216,6 +218,25 @@ impl Op {
             Op::Transaction { commands, .. } => commands,
             _ => &[],
         }
+    }
+
+    /// The words of an [`Op::Command`] that has two or three, without the cost of decoding it.
+    #[inline(always)]
+    pub fn short_command(encoded: &[u8]) -> Option<ShortCommand<'_>> {
+        let (count, mut rest) = match *encoded {
+            [tag, count, ref rest @ ..] if tag & !RESP3 == COMMAND => (count, rest),
+            [tag, database, count, ref rest @ ..] if tag & !RESP3 == COMMAND | HAS_DATABASE => {
+                (Database::new(database).map(|_| count)?, rest)
+            }
+            _ => return None,
+        };
+        let mut word = || get_length(&mut rest).ok().and_then(|length| rest.split_off(..length));
+        let words = match count {
+            2 => (word()?, word()?, None),
+            3 => (word()?, word()?, Some(word()?)),
+            _ => return None,
+        };
+        rest.is_empty().then_some(words)
     }
 
     /// Whether these bytes hold an [`Op::Transaction`], without decoding them.
@@ -508,6 +529,13 @@ mod tests {
             decoder.decode(&both[..first.len()]);
             let found = decoder.decode(&both[first.len()..]).as_ref().ok();
             assert_eq!(found, Op::decode(second.clone().into()).as_ref().ok());
+            let short = found.and_then(|(op, _)| match op {
+                Op::Command(args) if matches!(args.len(), 2 | 3) => {
+                    Some((&args[0][..], &args[1][..], args.get(2).map(|it| &it[..])))
+                }
+                _ => None,
+            });
+            assert_eq!(Op::short_command(second), short);
         }
     }
 
