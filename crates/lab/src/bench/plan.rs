@@ -168,7 +168,7 @@ impl Plan {
     }
 
     /// Pops a second from the hot queue, if this plan has one.
-    pub(super) fn hot_rate(&self) -> Option<u64> {
+    pub(crate) fn hot_rate(&self) -> Option<u64> {
         match self.load {
             LoadKind::HotQueue => Some(self.rate()),
             LoadKind::Dispatch => None,

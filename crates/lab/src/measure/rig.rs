@@ -111,11 +111,15 @@ impl Trial<'_> {
 
     /// Starts loads whose warm-ups begin in the same second.
     pub fn launch_together<const N: usize>(&self, options: [String; N]) -> Result<[Load; N]> {
-        let mut parts = 0;
+        const JOBS_FILLED_IN_A_SECOND: u64 = 150_000;
+        let (mut parts, mut jobs) = (0, 0);
         for options in &options {
-            parts += self.bench(options)?.1.connections.div_ceil(CONNECTIONS_PER_GENERATOR);
+            let plan = self.bench(options)?.1;
+            parts += plan.connections.div_ceil(CONNECTIONS_PER_GENERATOR);
+            jobs += plan.backlog.or(plan.hot_rate()).unwrap_or(0);
         }
-        let start_at = unix_time().as_secs() + 2 + self.rig.lead * u64::from(parts);
+        let filling = jobs / JOBS_FILLED_IN_A_SECOND;
+        let start_at = unix_time().as_secs() + 2 + filling + self.rig.lead * u64::from(parts);
         let launch = |(index, options): (usize, &String)| self.launch_at(options, start_at, index);
         let loads = Result::<Vec<_>>::from_iter(options.iter().enumerate().map(launch))?;
         Ok(loads.try_into().unwrap_or_else(|_| unreachable!("there is one for each")))

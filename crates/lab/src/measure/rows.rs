@@ -77,6 +77,7 @@ fn rows() -> BTreeMap<String, (&'static str, Option<String>, Beside)> {
         ("doubled", "--rtt 120,160,300,280,200,300", "hot-queue", "", Nothing),
         ("jitter", "--jitter 10", "hot-queue", "", Nothing),
         ("peak", "", PEAK, "--rate 500000 --duration 60", Nothing),
+        ("million", "--shards 3", PEAK, "--rate 1000000 --duration 60", Nothing),
         ("peak-tls", "--tls", PEAK, "--rate 500000 --duration 60", Nothing),
         ("capacity", "", "hot-queue", SATURATED, Nothing),
         ("overload", "", PEAK, "--rate 1500000 --backlog 500000", Nothing),
