@@ -38,6 +38,10 @@ impl HeadStart {
         self.outlasts_heartbeat
     }
 
+    pub fn has_contended_reads(&self, now: Duration) -> bool {
+        now < self.contended_until
+    }
+
     pub fn note_contended_read(&mut self, now: Duration) {
         self.contended_until = now + CONTENTION_LASTS;
     }
@@ -45,7 +49,7 @@ impl HeadStart {
     /// Works the head start out afresh, unless no majority is in reach.
     pub fn review(&mut self, view: &View, is_left_behind: bool) -> Option<Duration> {
         let (config, delays) = (view.config, &view.delays());
-        let has_contended_reads = view.now.mono < self.contended_until;
+        let has_contended_reads = self.has_contended_reads(view.now.mono);
         let saved = time_to_save(config, delays, has_contended_reads)?;
         // The shard may turn idle before the next heartbeat.
         let heartbeat_interval =

@@ -1,7 +1,7 @@
 //! When to send the next heartbeat.
 //!
 //! *News* is anything that the peers should hear soon, such as an acknowledgement or a seal. It
-//! goes out after a short gap, so that one heartbeat can carry more of it. Without news, heartbeats
+//! goes out as soon as the [tick](super::tick) allows. Without news, heartbeats
 //! follow a timer, which is slower in an idle shard.
 
 use std::time::Duration;
@@ -97,8 +97,7 @@ impl HeartbeatTimer {
         // will carry the time.
         let is_urgent =
             self.has_news || (self.owes_time(view.core) && !view.core.disk().has_records());
-        let pause =
-            if is_urgent { view.gap(view.config.heartbeat_gap) } else { view.heartbeat_interval() };
-        self.last_sent.map_or(Duration::ZERO, |last| last + pause)
+        let last = self.last_sent.filter(|_| !is_urgent);
+        last.map_or(Duration::ZERO, |last| last + view.heartbeat_interval())
     }
 }

@@ -106,9 +106,6 @@ pub(crate) struct Disk {
     deferred: Vec<Deferred>,
     in_flight: Option<InFlight>,
     last_id: u64,
-    /// When the last write began, and how long the next may wait for more to join it.
-    last_began: Duration,
-    gap: Duration,
     sync_times: Peak,
     room: LogRoom,
     /// The replica is doing long work, and neither begins a write nor hears of its end meanwhile.
@@ -142,16 +139,13 @@ impl Disk {
         !self.records.is_empty()
     }
 
-    /// When the next write may begin, if there is one to make and none is in flight.
-    pub fn next_write(&self) -> Option<Duration> {
-        let gap = match self.record_bytes {
-            // Votes and starts are rare, and someone is waiting for each.
-            _ if !self.deferred.is_empty() => Duration::ZERO,
-            ..WORTH_A_SYNC_BYTES => self.gap,
-            _ => hurried(self.gap),
-        };
-        let due = self.last_began + gap;
-        (self.in_flight.is_none() && self.has_records()).then_some(due)
+    /// Whether a vote or a start waits for the next write.
+    pub fn is_awaited(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.in_flight.is_some()
     }
 
     /// The longest that an fsync has taken lately.
@@ -168,15 +162,6 @@ impl Disk {
 /// An fsync counts as no longer than this, so that one hang is not taken for the disk's usual
 /// speed.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
-
-/// Once this many bytes are queued, the write waits only for the [`hurried`] gap.
-const WORTH_A_SYNC_BYTES: usize = 16 << 10;
-
-/// The shorter gap that a large write waits for, since gathering more would save little. A busy
-/// shard thus stays quick even on a machine that is set to batch for a long time.
-pub fn hurried(gap: Duration) -> Duration {
-    (gap / 8).max(gap.min(Duration::from_millis(1)))
-}
 
 impl Core {
     pub(crate) fn leave_disk_unattended(&mut self) {
@@ -197,13 +182,11 @@ impl Core {
         self.disk.unsynced_bytes() >= self.disk.room.most.min(self.config.unsynced_bytes)
     }
 
-    /// Begins the write that is due. The one after it will wait up to `gap` for more to join it.
-    pub(crate) fn begin_write(&mut self, gap: Duration) -> Write {
+    /// Begins the write that is due.
+    pub(crate) fn begin_write(&mut self) -> Write {
         assert!(self.disk.in_flight.is_none(), "one write is in flight at a time");
         let durable = self.summarize();
         let disk = &mut self.disk;
-        disk.last_began = self.now.mono;
-        disk.gap = gap;
         disk.last_id += 1;
         disk.has_memo = false;
         disk.in_flight = Some(InFlight {

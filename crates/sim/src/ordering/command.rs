@@ -125,7 +125,7 @@ pub struct Latency {
     #[arg(long, value_name = "MS")]
     repair_after: Option<f64>,
     #[arg(long, value_name = "MS")]
-    heartbeat_gap: Option<f64>,
+    tick: Option<f64>,
     #[arg(long, value_name = "MS")]
     active_heartbeat: Option<f64>,
     #[arg(long, value_name = "MS")]
@@ -182,7 +182,7 @@ impl Latency {
             patience: or(self.patience, usual.patience),
             trail_limit: or(self.trail_limit, usual.trail_limit),
             repair_after: or(self.repair_after, usual.repair_after),
-            heartbeat_gap: or(self.heartbeat_gap, usual.heartbeat_gap),
+            tick: or(self.tick, usual.tick),
             active_heartbeat: or(self.active_heartbeat, usual.active_heartbeat),
             idle_heartbeat: or(self.idle_heartbeat, usual.idle_heartbeat),
             commit_margin: or(self.commit_margin, usual.commit_margin),

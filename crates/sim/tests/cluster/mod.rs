@@ -49,6 +49,7 @@ pub mod stalls;
 mod streams;
 mod subscribers;
 mod suspensions;
+mod ticks;
 pub mod timed_lives;
 mod timekeeping;
 mod unread;
