@@ -6,10 +6,14 @@ use crate::world::World;
 pub struct Ghost {
     /// Envelope times. A replica reads an entry only if it holds that envelope.
     times: [[Vec<u64>; TERMS]; N],
+    /// The partners that each envelope names for the next, one bit each. The same holds of these.
+    partners: [[Vec<u8>; TERMS]; N],
     pub owner: [[Boot; TERMS]; N],
     /// Lowest seq that some horizon has passed without holding it.
     missed: [[Option<u8>; TERMS]; N],
     saved: [[u8; TERMS]; N],
+    /// How far some replica has counted a term saved on a pair's word.
+    paired: [[u8; TERMS]; N],
     seal: [[Option<u8>; TERMS]; N],
     horizon: u64,
     /// The one sequence. An op is acknowledged when its author applies it, so it is in here.
@@ -23,8 +27,13 @@ pub struct Ghost {
     proposed: Vec<(usize, usize, Ballot, u8, bool)>,
     pub seals: u64,
     pub starts: u64,
+    pub pairings: u64,
+    pub encores: u64,
 }
 impl Ghost {
+    pub fn partners(&self, j: usize, k: usize, s: u8) -> u8 {
+        if s == 0 { 0 } else { self.partners[j][k][s as usize - 1] }
+    }
     pub fn time(&self, j: usize, k: usize, s: u8) -> u64 {
         if s == 0 { 0 } else { self.times[j][k][s as usize - 1] }
     }
@@ -36,7 +45,7 @@ impl World {
         self.error.get_or_insert((kind, detail));
     }
     fn audit(&mut self, j: usize, k: usize) {
-        let saved = self.g.saved[j][k];
+        let saved = self.g.saved[j][k].max(self.g.paired[j][k]);
         if let Some(s) = self.g.missed[j][k].filter(|&s| s <= saved) {
             self.fail(
                 "horizon",
@@ -57,6 +66,9 @@ impl World {
             return self.fail("fork", format!("two envelopes are named {j}.{k}.{s}"));
         }
         self.g.times[j][k].push(time);
+        let partners = self.draw_partners();
+        self.note(|| format!("r{j} names the partners {partners:05b}"));
+        self.g.partners[j][k].push(partners);
         self.g.owner[j][k] = self.r[j].v.boot;
         if self.calm {
             self.g.fresh[j].get_or_insert((k, s));
@@ -81,6 +93,12 @@ impl World {
     pub fn on_saved(&mut self, r: usize, j: usize, k: usize, s: u8) {
         self.note(|| format!("r{r} counts {j}.{k}.{s} SAVED"));
         self.g.saved[j][k] = self.g.saved[j][k].max(s);
+        self.audit(j, k);
+    }
+    pub fn on_paired(&mut self, r: usize, j: usize, k: usize, s: u8) {
+        self.note(|| format!("r{r} counts {j}.{k}.{s} SAVED BY A PAIR"));
+        self.g.pairings += (s > self.g.paired[j][k].max(self.g.saved[j][k])) as u64;
+        self.g.paired[j][k] = self.g.paired[j][k].max(s);
         self.audit(j, k);
     }
     pub fn on_open(&mut self, r: usize, k: u8) {
@@ -143,9 +161,10 @@ impl World {
     /// The steps of the safety argument. They break many moves before a promise does.
     /// Whatever a quorum once established stays on q disks, counting the one being rebuilt.
     pub fn lemmas(&mut self) {
-        let kept = |f: &dyn Fn(&State) -> bool| {
-            (0..self.n).filter(|&r| self.bad[r] || f(&self.r[r].disk)).count() >= self.q
+        let copies = |f: &dyn Fn(&State) -> bool| {
+            (0..self.n).filter(|&r| self.bad[r] || f(&self.r[r].disk)).count()
         };
+        let kept = |f: &dyn Fn(&State) -> bool| copies(f) >= self.q;
         let mut broken = vec![];
         if !kept(&|d| d.ceiling >= self.g.horizon) {
             broken.push("horizons stay under q ceilings")
@@ -160,6 +179,9 @@ impl World {
             for k in 0..=self.g.opened[j] as usize {
                 if !kept(&|d| d.t[j][k].hold >= self.g.saved[j][k]) {
                     broken.push("saved envelopes stay on q disks")
+                }
+                if copies(&|d| d.t[j][k].hold >= self.g.paired[j][k]) + self.q <= self.n {
+                    broken.push("what a pair saved stays on a disk of every majority")
                 }
             }
         }

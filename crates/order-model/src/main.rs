@@ -49,6 +49,9 @@ struct Args {
     /// How many continuations to try after a broken lemma [default: 0 for check, or else 300]
     #[arg(long)]
     dig: Option<u32>,
+    /// Let an envelope be saved by its owner and a partner, and let crashes leave last words
+    #[arg(long)]
+    pairs: bool,
     /// Ignore seeds in which the shard merely stops
     #[arg(long)]
     safety_only: bool,
@@ -61,17 +64,24 @@ impl Args {
         self.dig.unwrap_or(if self.mode == Mode::Check { 0 } else { 300 })
     }
 
+    fn world(&self, seed: u64, switch: Option<&str>, trace: bool) -> World {
+        let mut world = World::new(self.replicas.into(), seed, Off::new(switch), trace);
+        world.pairs = self.pairs;
+        world
+    }
+
     /// Runs seeds in order until one fails. Returns a line for `results.txt`, as an error if so.
     fn search(&self, switch: Option<&str>, seeds: Range<u64>) -> Result<String, String> {
         let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
-        let (failures, totals) = (Mutex::new(Vec::new()), [0; 5].map(AtomicU64::new));
+        let (failures, totals) = (Mutex::new(Vec::new()), [0; 7].map(AtomicU64::new));
         let work = || {
             let seeds = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for seed in seeds.take_while(|&seed| seed < end.load(Relaxed)) {
-                let mut world = World::new(self.replicas.into(), seed, Off::new(switch), false);
+                let mut world = self.world(seed, switch, false);
                 world.run(self.dig());
                 let commits = world.g.order.len() as u64;
-                let counts = [1, commits, world.g.seals, world.g.starts, world.disks_lost];
+                let (g, disks) = (&world.g, world.disks_lost);
+                let counts = [1, commits, g.seals, g.starts, disks, g.pairings, g.encores];
                 totals.iter().zip(counts).for_each(|(sum, it)| _ = sum.fetch_add(it, Relaxed));
                 if let Some(error) = world.error.filter(|it| !(self.safety_only && it.0 == "stuck"))
                 {
@@ -85,10 +95,15 @@ impl Args {
         if let Some((seed, (kind, detail))) = failures.into_inner().unwrap().into_iter().min() {
             return Err(format!("{label} CAUGHT seed {seed} {kind}: {detail}"));
         }
-        let [runs, commits, seals, starts, disks] = totals.map(AtomicU64::into_inner);
+        let [runs, commits, seals, starts, disks, pairings, encores] =
+            totals.map(AtomicU64::into_inner);
+        let of_pairs = match self.pairs {
+            true => format!(", {pairings} saved by a pair, {encores} restarts in an outage"),
+            false => String::new(),
+        };
         Ok(format!(
             "{label} clean: {runs} schedules, {commits} commits, {seals} seals, {starts} starts, \
-             {disks} disks lost"
+             {disks} disks lost{of_pairs}"
         ))
     }
 }
@@ -106,7 +121,10 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let switches = match args.mode {
         _ if !args.off.is_empty() => Vec::from_iter(args.off.iter().map(|it| Some(it.as_str()))),
-        Mode::Mutate => ALL.map(|(name, _)| Some(name)).into(),
+        Mode::Mutate => {
+            let names = ALL.iter().map(|it| it.0).filter(|it| it.starts_with("p_") == args.pairs);
+            names.map(Some).collect()
+        }
         _ => vec![None],
     };
     for switch in switches {
@@ -119,7 +137,7 @@ fn main() -> ExitCode {
                 }
             }
             Mode::Trace => {
-                World::new(args.replicas.into(), args.from, Off::new(switch), true).run(args.dig());
+                args.world(args.from, switch, true).run(args.dig());
             }
             Mode::Script => println!("{}", play_scripts(switch).join("\n")),
             Mode::Switches => ALL.iter().for_each(|(name, what)| println!("{name:16} {what}")),

@@ -81,6 +81,11 @@ pub enum Body {
         seen: [(u8, u8); N],
         terms: [u8; N],
     },
+    /// Sent for a process that has died: its term `k` has nothing after `s`.
+    LastWord {
+        k: u8,
+        s: u8,
+    },
     Data {
         j: usize,
         k: usize,
@@ -182,6 +187,8 @@ pub struct Volatile {
     hello: u32,
     nonce: u32,
     asking: bool,
+    /// The disk is known not to be old.
+    proved: bool,
     /// Each peer's boot, my latest hello when it first answered, and the latest that it answered.
     answers: [Option<(Boot, u32, u32)>; N],
 }
@@ -472,10 +479,14 @@ impl World {
                     a[o] = os
                 }
             }
+            let by_replica = a;
             a[..n].sort_unstable();
             if a[n - q] > self.r[r].v.saved[j][k as usize] {
                 self.r[r].v.saved[j][k as usize] = a[n - q];
                 self.on_saved(r, j, k as usize, a[n - q]);
+            }
+            if self.counts_pairs() {
+                self.count_pairs(r, j, k as usize, by_replica)
             }
         }
         if let Lane::Knocking(k) = self.r[r].lane {
@@ -490,6 +501,52 @@ impl World {
                     self.beat(r, true)
                 }
             }
+        }
+    }
+
+    // ---- pairs ----
+    /// Two disks meet every majority only where there are at most four.
+    fn counts_pairs(&self) -> bool {
+        self.pairs && (self.n <= 4 || self.off.p_five)
+    }
+    /// `a` has each replica's acknowledgement of the term.
+    fn count_pairs(&mut self, r: usize, j: usize, k: usize, a: [u8; N]) {
+        let o = self.off;
+        for s in self.r[r].v.saved[j][k] + 1..=self.r[r].mem.t[j][k].hold {
+            let named = match s {
+                1 if o.p_first => u8::MAX,
+                1 => 0,
+                _ if o.p_named => u8::MAX,
+                _ => self.g.partners(j, k, s - !o.p_names_itself as u8),
+            };
+            let partners = (0..self.n).filter(|&p| p != j && named >> p & 1 == 1 && a[p] >= s);
+            let partners = partners.count();
+            if (a[j] >= s && partners >= 1) || (o.p_owner && partners >= 2) {
+                self.r[r].v.saved[j][k] = s;
+                self.on_paired(r, j, k, s)
+            } else if !o.p_in_turn {
+                return;
+            }
+        }
+    }
+    /// Whether r and p may be the only holders of a saved envelope that r now lacks.
+    pub fn is_tied(&self, r: usize, p: usize) -> bool {
+        let (x, o) = (&self.r[r], self.off);
+        let names = |j: usize, whom: usize| {
+            (0..=x.mem.terms[j] as usize).any(|k| {
+                let t = x.mem.t[j][k];
+                let has_end = t.seal != OPEN || t.ab > 0 || (o.p_start_fenced && t.fence > 0);
+                !has_end && self.g.partners(j, k, t.hold) >> whom & 1 == 1
+            })
+        };
+        self.counts_pairs()
+            && !(x.v.proved || o.p_start || p == r)
+            && ((names(r, p) && !o.p_start_own) || (names(p, r) && !o.p_start_theirs))
+    }
+    pub fn last_word(&mut self, r: usize) {
+        if let (Mode::Up, Lane::Open(k)) = (self.r[r].mode, self.r[r].lane) {
+            let s = self.r[r].mem.t[r][k as usize].hold.saturating_sub(self.off.p_stale_word as u8);
+            self.broadcast(r, Body::LastWord { k, s })
         }
     }
 
@@ -508,7 +565,7 @@ impl World {
     fn ballot(&self, round: u64, p: usize, boot: Boot) -> Ballot {
         (round + 1) << 40 | (p as u64) << 32 | if self.off.t_ballot { 0 } else { boot as u64 }
     }
-    fn unsealed(&self, r: usize, j: usize) -> Option<usize> {
+    pub fn unsealed(&self, r: usize, j: usize) -> Option<usize> {
         let m = &self.r[r].mem;
         let top = m.terms[j] as usize;
         (if self.off.t_seal_top { top } else { 0 }..=top).find(|&k| m.t[j][k].seal == OPEN)
@@ -698,6 +755,8 @@ impl World {
             }
         }
         self.start(r);
+        let may_prove = self.pairs && (!self.bad[r] || self.off.p_false_proof);
+        self.r[r].v.proved = may_prove && !self.calm && self.rng.pct(25);
     }
     fn start(&mut self, r: usize) {
         let (nonce, asking) = (self.nonce(), self.as_drafted());
@@ -788,6 +847,20 @@ impl World {
             }
             return;
         }
+        // Those boots must include every peer that this replica is tied to.
+        let covers = |hello: u32| {
+            let is_witness = |o: usize| {
+                a[o].is_some_and(|a| self.current(r, o, a.0, false) && a.1 < hello && hello <= a.2)
+            };
+            (0..self.n).filter(|&o| is_witness(o)).count() >= need
+                && (0..self.n).all(|o| is_witness(o) || !self.is_tied(r, o))
+        };
+        if self.pairs && !once && !live().any(|c| covers(c.2)) {
+            if live().any(|a| a.1 == hello) {
+                self.hello(r)
+            }
+            return;
+        }
         let x = &mut self.r[r];
         if !self.off.ceiling {
             x.mem.ceiling = x.mem.ceiling.max(x.v.clock)
@@ -800,7 +873,7 @@ impl World {
         }
     }
     fn started(&mut self, r: usize) {
-        self.r[r].mode = Mode::Up;
+        (self.r[r].mode, self.r[r].v.proved) = (Mode::Up, false);
         self.on_started(r);
     }
 
@@ -847,6 +920,12 @@ impl World {
             _ if mode != Mode::Up => return,
             Body::Beat { time, env, at, seen, terms } => {
                 self.on_beat(r, p, boot, time, env, at, seen, terms)
+            }
+            Body::LastWord { k, s } => {
+                let x = &mut self.r[r];
+                if x.mem.t[p][k as usize].hold >= s {
+                    x.v.promise[p] = x.v.promise[p].max((boot, k, u64::MAX - 1))
+                }
             }
             Body::Data { j, k, upto, seal } => {
                 self.learn_seal(r, j, k, seal);

@@ -77,6 +77,8 @@ pub struct World {
     pub n: usize,
     pub q: usize,
     pub off: Off,
+    /// Envelopes name partners, some disks are known not to be old, and some crashes leave a last word.
+    pub pairs: bool,
     pub trace: bool,
     pub r: Vec<Replica>,
     pub g: Ghost,
@@ -99,6 +101,8 @@ pub struct World {
     wake: [u32; N],
     images: [Vec<State>; N],
     doomed: Option<usize>,
+    /// The minority that stays down once faults have stopped.
+    dead: [bool; N],
     shift: bool,
     nonces: u32,
 }
@@ -126,7 +130,7 @@ impl Climate {
 
 fn kind(b: &Body) -> usize {
     match b {
-        Body::Beat { env: false, .. } => 0,
+        Body::Beat { env: false, .. } | Body::LastWord { .. } => 0,
         Body::Beat { .. } => 1,
         Body::Data { .. } => 2,
         Body::Prepare { .. } | Body::Refuse { .. } => 3,
@@ -209,6 +213,7 @@ impl World {
             n,
             q: n / 2 + 1,
             off,
+            pairs: false,
             trace,
             r,
             g: ghost,
@@ -227,6 +232,7 @@ impl World {
             wake: [0; N],
             images: std::array::from_fn(|_| vec![st]),
             doomed: None,
+            dead: [false; N],
             shift: false,
             nonces: g.below(1 << 15) as u32,
             c,
@@ -246,6 +252,17 @@ impl World {
     }
     pub fn eager(&mut self) -> bool {
         !self.calm && self.rng.mille(self.c.eager)
+    }
+    /// Any choice is safe. Once faults have stopped, an owner names the living.
+    pub fn draw_partners(&mut self) -> u8 {
+        if !self.pairs {
+            0
+        } else if self.calm {
+            (0..self.n).map(|p| (!self.dead[p] as u8) << p).sum()
+        } else {
+            let any = self.rng.below(32);
+            self.rng.pick(&[31, 31, any, any, 0]) as u8
+        }
     }
     /// Unique, and unordered.
     pub fn nonce(&mut self) -> u32 {
@@ -356,6 +373,9 @@ impl World {
             return;
         }
         self.note(|| format!("r{r} CRASHES"));
+        if self.pairs && self.rng.pct(30) {
+            self.last_word(r)
+        }
         let lands = self.rng.pct(25);
         let x = &mut self.r[r];
         if let Some(s) = x.syncing.take().filter(|_| lands) {
@@ -548,6 +568,9 @@ impl World {
         match act {
             0 if up => {
                 self.beat(a, true);
+                while self.pairs && self.rng.pct(40) {
+                    self.beat(a, true)
+                }
                 self.beats(&cast, rounds)
             }
             1 if up && self.rng.pct(60) => self.take_over(a, j),
@@ -625,6 +648,10 @@ impl World {
         let known = self.cracked.len();
         while self.error.is_none() && self.now as u64 <= self.c.ticks && self.cracked.len() == known
         {
+            if self.off.p_early_word && self.rng.pct(10) {
+                let r = self.any();
+                self.last_word(r)
+            }
             match self.c.scenes {
                 Some(w) => self.scene(w),
                 None => self.storm_tick(),
@@ -665,8 +692,14 @@ impl World {
     /// With `dig` = 0 a broken lemma is a failure. Otherwise it is a lead, worth that many continuations.
     pub fn run(&mut self, dig: u32) {
         self.note(|| format!("{:?}", self.c));
+        if self.pairs && self.rng.pct(70) {
+            self.prologue()
+        }
         if !self.faults() {
             self.settle();
+            if self.pairs && self.n == 4 {
+                self.encore()
+            }
             self.lemmas();
         } else if dig > 0 {
             for salt in self.dig(dig, &mut (dig * 20)).unwrap_or_default() {
@@ -676,6 +709,31 @@ impl World {
         if let Some(&lemma) = self.cracked.first().filter(|_| dig == 0) {
             self.fail("lemma", lemma.into())
         }
+    }
+    /// No pair counts until a majority has saved a term's first envelope, so most runs begin with that.
+    fn prologue(&mut self) {
+        let all = Vec::from_iter(0..self.n);
+        self.beats(&all, 2);
+        for r in 0..self.n {
+            if self.r[r].mode == Mode::Up {
+                self.beat(r, true)
+            }
+        }
+        self.beats(&all, 2)
+    }
+    /// One replica has been dead for a while. Any of the others now restart, one perhaps with an old or
+    /// empty disk, and they must commit again without the dead one.
+    fn encore(&mut self) {
+        if !self.dead.contains(&true) || !self.recover(false) {
+            return;
+        }
+        self.note(|| "ENCORE".into());
+        self.g.encores += 1;
+        (self.c.blackout, self.c.bad_disk) = (500, 700);
+        let living = Vec::from_iter((0..self.n as u64).filter(|&r| !self.dead[r as usize]));
+        let r = self.rng.pick(&living) as usize;
+        self.crash(r);
+        self.recover(false);
     }
     fn settle(&mut self) {
         if self.error.is_some() {
@@ -700,11 +758,25 @@ impl World {
                 dead[self.any()] = true
             }
         }
-        let before = self.g.order.len();
+        self.dead = dead;
+        self.recover(true);
+    }
+    /// Runs until every living replica has committed a new op. With `may_lend`, the dead come back for
+    /// as long as a start is tied to them.
+    fn recover(&mut self, may_lend: bool) -> bool {
+        if self.error.is_some() {
+            return false;
+        }
+        let (n, dead, before) = (self.n, self.dead, self.g.order.len());
+        (self.g.fresh, self.g.served) = Default::default();
+        let mut was_tied = false;
         for _ in 0..600 {
             // For odd n, a start needs one more replica than a majority.
             let starting = (0..n).any(|r| !dead[r] && self.r[r].mode != Mode::Up);
-            let lend = starting && n % 2 == 1 && !self.off.x_bare_majority;
+            let is_tied = |r: usize| (0..n).any(|p| dead[p] && self.is_tied(r, p));
+            was_tied |= (0..n).any(|r| !dead[r] && self.r[r].mode == Mode::Starting && is_tied(r));
+            let lend =
+                starting && ((n % 2 == 1 && !self.off.x_bare_majority) || (may_lend && was_tied));
             for r in 0..n {
                 if dead[r] && !lend {
                     self.power_off(r);
@@ -739,11 +811,15 @@ impl World {
             }
             self.drain();
             self.now += 1;
+            let is_rid_of = |r, p| self.unsealed(r, p).is_none() && !self.is_tied(r, p);
             let done = |r: usize| {
-                self.r[r].mode == Mode::Up && self.g.served[r] && self.r[r].v.applied >= before
+                self.r[r].mode == Mode::Up
+                    && self.g.served[r]
+                    && self.r[r].v.applied >= before
+                    && (may_lend || (0..n).all(|p| !dead[p] || is_rid_of(r, p)))
             };
             if self.error.is_some() || (0..n).all(|r| dead[r] || done(r)) {
-                return;
+                return self.error.is_none();
             }
         }
         for r in 0..n {
@@ -758,5 +834,6 @@ impl World {
             "stuck",
             "a live replica never commits a new op, or never applies an acknowledged one".into(),
         );
+        false
     }
 }
