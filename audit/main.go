@@ -19,6 +19,7 @@ func main() {
 	seed := flag.Int64("seed", 1, "chooses the faults and the commands, though not their timing")
 	seconds := flag.Int("seconds", 0, "how long each profile's load lasts (default: until each of its faults has struck once)")
 	port := flag.Int("port", 18000, "the first of the 123 ports to use")
+	commit := flag.String("commit", "majority", "the cluster's commit rule: majority or nearest")
 	flag.Usage = func() {
 		fmt.Println("run [OPTIONS], or run RECORD... to check records again. Exits with 1 if a promise is broken, and 2 if it cannot tell.")
 		flag.PrintDefaults()
@@ -41,7 +42,12 @@ func main() {
 		if *seconds > 0 {
 			profile.seconds = *seconds
 		}
-		report := judge(fmt.Sprintf("%s, seed %d", name, *seed), Record(profile, dir, *port, *seed))
+		title := fmt.Sprintf("%s, seed %d", name, *seed)
+		if *commit != "majority" {
+			profile.settings = append(slices.Clone(profile.settings), fmt.Sprintf("tuning.commit = %q", *commit))
+			title += ", commit " + *commit
+		}
+		report := judge(title, Record(profile, dir, *port, *seed))
 		if total.Add(report); report.IsClean() {
 			os.RemoveAll(dir)
 		} else {

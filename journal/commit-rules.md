@@ -1,7 +1,7 @@
 # How many disks a write waits for
 
-**A write waits for a majority of disks, and there is no setting for fewer.** Two faster rules were built and later
-removed. `2415558` is the last commit that had them.
+**By default a write waits for a majority of disks.** Two faster rules were built and later removed. `2415558` is the last commit that had them.
+[Pairs](nearest-commit.md) have since met the main objections below, and are a setting.
 
 ## The problem
 

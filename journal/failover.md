@@ -1,5 +1,7 @@
 # Sealing a dead lane in two trips
 
+A process that dies on a living machine now leaves [a last word](last-word.md), and nobody waits for its seal.
+
 ## The problem
 
 Every write waits for every open lane, so when a region dies, all others wait for its seal. The target

@@ -34,7 +34,7 @@ pub use patience::{LATE_AFTER, Patience, closes_with_reset};
 pub use permissions::Permissions;
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};
-pub use settings::{Limits, Links, ReadProof, Storage, Transport, Tuning};
+pub use settings::{CommitRule, Limits, Links, ReadProof, Storage, Transport, Tuning};
 pub use slot_map::SlotMap;
 pub use slot_set::{BadSlots, SlotSet};
 pub use slots::{ALL_SLOTS, SLOTS, founding_slots, shard_of, slot_of, slots_of};

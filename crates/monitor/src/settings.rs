@@ -25,7 +25,7 @@ impl StartSettings {
             let values = values.as_object().into_iter().flatten();
             values.map(move |(key, value)| (format!("{table}.{key}"), value.clone()))
         });
-        StartSettings(settings.collect())
+        StartSettings(settings.filter(|(name, _)| name != "tuning.commit").collect())
     }
 
     /// The names of those that differ. One that only one side knows is of another version.

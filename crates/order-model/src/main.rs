@@ -161,6 +161,7 @@ mod tests {
         for replicas in 3..=5 {
             args(&format!("check --replicas {replicas}")).search(None, 1..1001).unwrap();
         }
+        args("check --pairs").search(None, 1..1001).unwrap();
     }
 
     #[test]

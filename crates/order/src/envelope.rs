@@ -23,6 +23,28 @@ pub struct Envelope {
     pub(crate) record: Bytes,
     /// Whether this is an empty envelope that `order` wrote for its own purposes.
     pub(crate) filler: bool,
+    /// The partners that it names for the next envelope of its term.
+    pub(crate) names: Partners,
+    /// Those that the envelope before it named. The lane fills this in.
+    pub(crate) partners: Partners,
+}
+
+/// The peers that may save an envelope together with its owner, one bit each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Partners(pub u8);
+
+impl Partners {
+    pub const NONE: Partners = Partners(0);
+
+    pub fn contains(self, replica: usize) -> bool {
+        self.0 >> replica & 1 == 1
+    }
+}
+
+impl FromIterator<usize> for Partners {
+    fn from_iter<T: IntoIterator<Item = usize>>(replicas: T) -> Partners {
+        Partners(replicas.into_iter().fold(0, |bits, replica| bits | 1 << replica))
+    }
 }
 
 impl Envelope {
@@ -43,11 +65,19 @@ impl Envelope {
         record: Bytes,
         replicas: usize,
     ) -> Result<Envelope, Error> {
-        let EnvelopeRecord { lane, position, time, ops, filler, .. } = fields;
+        let EnvelopeRecord { lane, position, time, ops, filler, names, .. } = fields;
         ensure((lane as usize) < replicas && time < MAX_TIME, "envelope")?;
         ensure(position.is_sane() && position.seq > 0, "envelope position")?;
+        ensure(names >> replicas == 0, "partners")?;
         let Position { term, seq } = position;
-        Ok(Envelope { lane: lane as usize, term, seq, time, ops, record, filler })
+        let (names, partners) = (Partners(names as u8), Partners::NONE);
+        Ok(Envelope { lane: lane as usize, term, seq, time, ops, record, filler, names, partners })
+    }
+
+    /// Whether it may commit on the disks of its owner and one peer, before any other has it. Every
+    /// replica that holds it says the same.
+    pub fn may_be_saved_by_pair(&self) -> bool {
+        self.partners != Partners::NONE
     }
 
     /// Its place in its lane.

@@ -144,6 +144,7 @@ pub enum Event {
     Opened { term: u64 },
     Suspected { lane: usize, term: u64, suspicion: Suspicion },
     Sealed { lane: usize, end: Position },
+    LastWord { lane: usize, last: Position },
     Slow,
     NoLongerSlow,
     BadChunk { lane: usize },
@@ -152,6 +153,7 @@ pub enum Event {
     Retired,
     Outranked { generation: u32 },
     AwaitsPeer { lane: usize },
+    AwaitsPartner { lane: usize },
     OtherFounding { lane: usize },
     Outvoted,
     AwaitsEveryPeer,
@@ -177,6 +179,9 @@ impl fmt::Display for Event {
             Event::Sealed { lane, end } => {
                 write!(f, "term {} of lane {lane} is sealed at seq {}", end.term, end.seq)
             }
+            Event::LastWord { lane, last } => {
+                write!(f, "the process of lane {lane} has ended, and wrote nothing after {last}")
+            }
             Event::Slow => write!(f, "late while its peers are not, so its lane is kept closed"),
             Event::NoLongerSlow => write!(f, "no longer later than its peers"),
             Event::BadChunk { lane } => {
@@ -193,6 +198,12 @@ impl fmt::Display for Event {
             }
             Event::AwaitsPeer { lane } => {
                 write!(f, "another machine may hold this lane, so lane {lane} must answer too")
+            }
+            Event::AwaitsPartner { lane } => {
+                write!(
+                    f,
+                    "lane {lane} may hold the only other copy of a write, so it must answer too"
+                )
             }
             Event::OtherFounding { lane } => {
                 write!(f, "ignoring lane {lane}: its disk belongs to another founding")

@@ -6,11 +6,11 @@ use std::path::Path;
 /// Each module may name only those before it.
 const LAYERS: &str =
     "alarm peak config record envelope pieces message status safety liveness transport order";
-const SAFETY: &str = "lane peer disk clock commit cut barrier heartbeat tenure seal succession \
+const SAFETY: &str = "lane peer disk clock pairs commit cut barrier heartbeat last_word tenure seal succession \
     start founding invariants";
 const LIVENESS: &str = "link_stats patience network view jitter_margin head_start tick heartbeat_timer \
     ballots start_delay fetch_server retention straggler sources large_gaps repair pace reopening \
-    failure_detector backlog heartbeat_room";
+    failure_detector backlog heartbeat_room partners";
 
 #[test]
 fn modules_import_only_downward() {

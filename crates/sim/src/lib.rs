@@ -9,5 +9,6 @@ pub mod route;
 pub mod seeds;
 pub mod system;
 mod violation;
+pub mod watcher;
 
 pub use violation::{Violation, require};

@@ -9,6 +9,7 @@ mod link;
 #[cfg(feature = "mutations")]
 mod mutations;
 mod ordering;
+mod pairs;
 mod replacing;
 mod scripts;
 mod stragglers;

@@ -24,6 +24,7 @@ fn promises_hold_under_seeded_faults() {
     let Tally { runs, commits, seals_learned, disks_lost, checkpoints_installed, .. } = total;
     assert!(commits.min(seals_learned).min(total.barriers).min(disks_lost) > runs, "{total:?}");
     assert!(checkpoints_installed > runs / 10, "{total:?}");
+    assert!(total.commits_allowing_pairs > runs && total.last_words_heard > runs / 10, "{total:?}");
 }
 
 #[test]
@@ -67,6 +68,17 @@ fn a_lost_region_holds_the_others_up_briefly() {
         }
         assert!(experiment(Trouble::Sever(region)).run().unwrap().slowest() < ms(390));
         assert!(experiment(Trouble::Leave(region)).run().unwrap().slowest() < ms(160));
+    }
+}
+
+#[test]
+fn a_last_word_spares_the_others_the_wait_for_the_seal() {
+    for (region, pairs) in (0..4).flat_map(|region| [(region, false), (region, true)]) {
+        let mut experiment = experiment(Trouble::LastWord(region));
+        experiment.config.pairs = pairs;
+        let outcome = experiment.run().unwrap();
+        assert!(outcome.slowest() < ms(160), "{region}, {pairs}: {:?}", outcome.slowest());
+        assert_eq!(outcome.seals, 1);
     }
 }
 

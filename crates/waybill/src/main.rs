@@ -61,6 +61,9 @@ enum Command {
     Serve(serve::Args),
     /// Run one node of a cluster
     Node(node::Args),
+    /// Tell a replica's peers once its node has ended. Each node runs this by itself
+    #[command(hide = true)]
+    Watch(node::Watch),
     /// Say what is wrong with a cluster, or whether a node can be stopped
     Status(status::Args),
     /// Say how far an upgrade has got, or finish it once every node runs the new release
@@ -126,6 +129,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(command) => return command.run(),
         Command::Serve(serve) => return serve.run(),
         Command::Node(node) => return Ok(node.run()),
+        Command::Watch(watch) => watch.run()?,
         Command::Status(status) => return Ok(status.run()),
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Upgrade(upgrade) => upgrade.run()?,

@@ -23,6 +23,13 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
+pub struct Watch {
+    node: String,
+    shard: usize,
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
 pub struct LogArgs {
     /// error, warn, info or debug
     #[arg(long, value_name = "LEVEL", default_value = "info")]
@@ -40,6 +47,12 @@ enum Format {
 impl Args {
     pub fn run(self) -> ExitCode {
         self.log.run_node(&self.config, &self.name)
+    }
+}
+
+impl Watch {
+    pub fn run(self) -> anyhow::Result<()> {
+        node::watch(&self.config, &self.node, cluster::ShardId(self.shard))
     }
 }
 

@@ -18,11 +18,13 @@ mod generate;
 mod guarantees;
 mod heal;
 mod history;
+mod last_word;
 mod later_release;
 mod local;
 mod main_job;
 mod migrating;
 mod moves;
+mod nearest;
 mod packets;
 mod pubsub;
 #[path = "../../keyspace/tests/support/redis.rs"]

@@ -1,6 +1,7 @@
 //! One pipelined client connection of the load generator.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -93,17 +94,31 @@ pub(super) struct Connection<Op> {
     replication: Option<Replication<Op>>,
 }
 
+/// What a Redis primary must confirm before a write counts as done.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub replicas: u32,
+    pub on_disk: bool,
+}
+
+/// As the command, without its timeout.
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {}", if self.on_disk { "WAITAOF 1" } else { "WAIT" }, self.replicas)
+    }
+}
+
 /// `WAIT` blocks its connection, so one for each pipelined write would serialise them. As a good
 /// Redis client would, we keep one `WAIT` in flight, which covers every write before it.
 struct Replication<Op> {
-    replicas: String,
+    command: Vec<String>,
     in_flight: bool,
     has_uncovered_writes: bool,
     unconfirmed: Vec<Answer<Op>>,
 }
 
 impl<Op> Connection<Op> {
-    pub fn new(endpoint: Arc<Endpoint>, addr: SocketAddr, wait: Option<u32>) -> Self {
+    pub fn new(endpoint: Arc<Endpoint>, addr: SocketAddr, wait: Option<Wait>) -> Self {
         Connection {
             endpoint,
             addr,
@@ -115,8 +130,8 @@ impl<Op> Connection<Op> {
             written: 0,
             input: Vec::new(),
             awaited: VecDeque::new(),
-            replication: wait.map(|replicas| Replication {
-                replicas: replicas.to_string(),
+            replication: wait.map(|wait| Replication {
+                command: format!("{wait} 0").split(' ').map(String::from).collect(),
                 in_flight: false,
                 has_uncovered_writes: false,
                 unconfirmed: Vec::new(),
@@ -192,7 +207,7 @@ impl<Op> Connection<Op> {
             && replication.has_uncovered_writes
             && !replication.in_flight
         {
-            resp::encode_command(&["WAIT", &replication.replicas, "0"], &mut self.output);
+            resp::encode_command(&replication.command, &mut self.output);
             self.awaited.push_back(Awaited::Replicas);
             (replication.in_flight, replication.has_uncovered_writes) = (true, false);
         }

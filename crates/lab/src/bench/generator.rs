@@ -97,7 +97,7 @@ impl<'a, L: Load> Generator<'a, L> {
     fn new(context: &'a Context, load: L, endpoints: Vec<Endpoint>) -> Result<Self> {
         let (plan, poll) = (context.plan, Poll::new()?);
         let end = Micros::from(plan.warmup + plan.duration) * SECOND;
-        let pool = Pool::new(endpoints, plan.wait, poll.registry().try_clone()?, end);
+        let pool = Pool::new(endpoints, plan.wait(), poll.registry().try_clone()?, end);
         Ok(Generator { context, load, pool, poll, events: Events::with_capacity(1024) })
     }
 

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum, value_parser};
 
+use super::connection::Wait;
 use super::taking::Taking;
 use crate::Login;
 use crate::local::Fault;
@@ -75,6 +76,9 @@ pub struct Plan {
     /// Count a write as done only once WAIT says that N replicas have it (for Redis)
     #[arg(long, value_name = "N")]
     pub wait: Option<u32>,
+    /// With --wait, use WAITAOF: the primary and those replicas have it on disk (Redis 7.2, or Valkey)
+    #[arg(long, requires = "wait")]
+    pub on_disk: bool,
     /// Ask for writes to be held this many seconds through an outage (WB.HOLD)
     #[arg(long, value_name = "S")]
     pub hold: Option<u64>,
@@ -159,6 +163,10 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub(super) fn wait(&self) -> Option<Wait> {
+        self.wait.map(|replicas| Wait { replicas, on_disk: self.on_disk })
+    }
+
     pub fn rate(&self) -> u64 {
         self.rate.unwrap_or(match self.load {
             LoadKind::HotQueue => 25_000,
@@ -206,7 +214,7 @@ impl Plan {
             Route::Direct => Some("direct"),
             Route::Partitioned => Some("partitioned"),
         };
-        let wait = self.wait.map(|replicas| format!("WAIT {replicas}"));
+        let wait = self.wait().map(|wait| wait.to_string());
         [other, hot, wait, route.map(String::from)]
             .into_iter()
             .flatten()

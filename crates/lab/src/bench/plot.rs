@@ -13,13 +13,14 @@ const WIDTH: u32 = 960;
 const PANEL_HEIGHT: u32 = 250;
 const FONT: &str = "sans-serif";
 /// Told apart by colour-blind readers too.
-const COLORS: [RGBColor; 6] = [
+const COLORS: [RGBColor; 7] = [
     RGBColor(0, 114, 178),
     RGBColor(230, 159, 0),
     RGBColor(0, 158, 115),
     RGBColor(204, 121, 167),
     RGBColor(86, 180, 233),
     RGBColor(213, 94, 0),
+    RGBColor(240, 228, 66),
 ];
 const FAINT: RGBColor = RGBColor(228, 228, 228);
 
@@ -37,18 +38,23 @@ fn picture(
     height: u32,
     draw: impl FnOnce(&Area) -> Result<()>,
 ) -> Result<String> {
-    let mut svg = String::new();
+    let mut next = (20, 42);
+    let legend = Vec::from_iter(names.iter().map(|&name| {
+        let width = 44 + 8 * name.len() as i32;
+        let place = if next.0 + width > WIDTH as i32 { (20, next.1 + 22) } else { next };
+        next = (place.0 + width, place.1);
+        (name, place)
+    }));
+    let (top, mut svg) = (next.1 as u32 + 22, String::new());
     {
-        let root = SVGBackend::with_string(&mut svg, (WIDTH, height + 64)).into_drawing_area();
+        let root = SVGBackend::with_string(&mut svg, (WIDTH, height + top)).into_drawing_area();
         root.fill(&WHITE)?;
         root.draw(&Text::new(title, (20, 12), (FONT, 20)))?;
-        let mut x = 20;
-        for (index, &name) in names.iter().enumerate() {
-            root.draw(&Rectangle::new([(x, 42), (x + 12, 54)], color(index).filled()))?;
-            root.draw(&Text::new(name, (x + 18, 42), (FONT, 17)))?;
-            x += 44 + 8 * name.len() as i32;
+        for (index, (name, (x, y))) in legend.into_iter().enumerate() {
+            root.draw(&Rectangle::new([(x, y), (x + 12, y + 12)], color(index).filled()))?;
+            root.draw(&Text::new(name, (x + 18, y), (FONT, 17)))?;
         }
-        draw(&root.margin(64, 0, 0, 0))?;
+        draw(&root.margin(top, 0, 0, 0))?;
         root.present()?;
     }
     Ok(svg)

@@ -15,7 +15,7 @@ use monitor::histogram::Histogram;
 use resp::Reply;
 use rustc_hash::FxHashMap;
 
-use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent};
+use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent, Wait};
 use super::jobs::{Account, Job};
 use super::taking::token_and_item;
 use super::tally::{Class, Micros, SECOND, Tally};
@@ -59,7 +59,7 @@ pub(super) struct Pool<Op> {
 impl<Op> Pool<Op> {
     pub fn new(
         endpoints: Vec<Endpoint>,
-        wait: Option<u32>,
+        wait: Option<Wait>,
         registry: Registry,
         end: Micros,
     ) -> Self {

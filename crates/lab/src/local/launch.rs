@@ -66,6 +66,7 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
     let mut state = State {
         id: format!("local-{:08x}", rand::random::<u32>()),
         program: program.canonicalize().with_context(|| format!("cannot find {program:?}"))?,
+        redis_program: options.redis_program.clone(),
         layout,
         formed: false,
         joining: Vec::new(),
@@ -255,7 +256,7 @@ impl Cluster {
                 let dir = self.data_dir(&name);
                 fs::create_dir_all(&dir)?;
                 fs::write(dir.join("redis.conf"), state.layout.redis_file(node))?;
-                let mut command = gated("redis-server");
+                let mut command = gated(&state.redis_program);
                 command.arg("./redis.conf").current_dir(dir);
                 command
             }

@@ -58,6 +58,8 @@ pub struct Options {
     /// Another build of `waybill` to run the nodes, such as an older one to compare with.
     pub node_program: Option<PathBuf>,
     pub server: Server,
+    /// What runs [`Server::Redis`]: a name in `PATH`, or an absolute path.
+    pub redis_program: PathBuf,
     /// `None`: as in the folder's last run, or 1.
     pub shards: Option<usize>,
     /// How many of the [`REGIONS`] it has. `None`: as in the folder's last run, or all.
@@ -84,6 +86,7 @@ impl Options {
             dir: dir.into(),
             program: program.into(),
             node_program: None,
+            redis_program: "redis-server".into(),
             server: Server::Waybill,
             shards: None,
             regions: None,

@@ -18,6 +18,8 @@ pub(super) struct State {
     pub id: String,
     /// The `waybill` program that runs the nodes.
     pub program: PathBuf,
+    #[serde(default)]
+    pub redis_program: PathBuf,
     pub layout: Layout,
     /// Whether the founding members have been marked. A disk that is empty after that was lost.
     pub formed: bool,

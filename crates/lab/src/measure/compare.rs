@@ -12,14 +12,17 @@ use crate::bench::Report;
 use crate::bench::plot::{self, Contender};
 use crate::system::Interrupt;
 
-/// One load against this build, an older one, and Redis with WAIT 2, in turn and several times over
+/// One load against this build, an older one and Valkey, in turn and several times over
 ///
-/// The generator and the proxies are the same for all. It prints a table of every run, and draws a plot.
+/// This build runs under each commit rule, and Valkey waits for as many disks as each does. The generator and the proxies are the same for all. It prints a table of every run, and draws a plot.
 #[derive(clap::Args)]
 pub struct Compare {
     /// The older build: a commit of the checkout that you are in, a program, or `none`
-    #[arg(long, default_value = "3a91789")]
+    #[arg(long, default_value = "da9cfe78")]
     baseline: String,
+    /// A name in PATH, or an absolute path. Redis 7.2 or later will do too
+    #[arg(long, value_name = "PROGRAM", default_value = "valkey-server")]
+    valkey: String,
     /// Runs of each system
     #[arg(long, default_value_t = 3)]
     rounds: u32,
@@ -33,26 +36,23 @@ pub struct Compare {
     rig: Rig,
 }
 
+/// A contender, and its options for `local up` and for `bench`.
+struct System {
+    name: String,
+    rig: Rig,
+    up: String,
+    wait: String,
+}
+
 impl Compare {
     pub(super) fn run(self, interrupt: &Interrupt) -> Result<()> {
         fs::create_dir_all(&self.out)?;
         let load = shlex::try_join(self.load.iter().map(String::as_str))?;
-        let version = output_of(Command::new("redis-server").arg("--version"))?;
-        let version = version.split_once(" v=").and_then(|(_, rest)| rest.split(' ').next());
-        let redis = format!("Redis {} WAIT 2", version.unwrap_or_default());
-        let mut systems = vec![("Waybill".to_owned(), self.rig.clone(), "", "")];
-        if let Some(program) = self.baseline()? {
-            systems.push(("Baseline".into(), self.rig.running(Some(program)), "", ""));
-        }
-        // Which of these two is faster depends on the machine and the load, so Redis gets both.
-        let threads = "--redis --set 'io-threads 4' --set 'io-threads-do-reads yes'";
-        for (name, up) in [(redis.clone(), "--redis"), (redis + ", 4 I/O threads", threads)] {
-            systems.push((name, self.rig.running(None), up, "--wait 2"));
-        }
-        let contender = |name: &String| Contender { name: name.clone(), runs: Vec::new() };
-        let mut contenders = Vec::from_iter(systems.iter().map(|system| contender(&system.0)));
+        let systems = self.systems()?;
+        let contender = |it: &System| Contender { name: it.name.clone(), runs: Vec::new() };
+        let mut contenders = Vec::from_iter(systems.iter().map(contender));
         for round in 1..=self.rounds {
-            for (index, (name, rig, up, wait)) in systems.iter().enumerate() {
+            for (index, System { name, rig, up, wait }) in systems.iter().enumerate() {
                 println!("\n== {name}, round {round}");
                 let record = rig.up(up, interrupt)?.load(&format!("{load} {wait}"))?.record()?;
                 record.save(&self.out.join(format!("run-{round}-{index}.json")))?;
@@ -68,6 +68,47 @@ impl Compare {
         let mut runs = contenders.iter().flat_map(|contender| &contender.runs);
         ensure!(!runs.any(|run| run.failed), "a run broke a promise, and is marked in the table");
         Ok(())
+    }
+
+    fn systems(&self) -> Result<Vec<System>> {
+        let valkey = self.valkey_release()?;
+        let waybill = |name: &str, rig, up: &str| System {
+            name: name.into(),
+            rig,
+            up: up.into(),
+            wait: String::new(),
+        };
+        let mut systems = vec![
+            waybill("Waybill", self.rig.clone(), ""),
+            waybill("Waybill, nearest", self.rig.clone(), r#"--set 'tuning.commit = "nearest"'"#),
+        ];
+        systems
+            .extend(self.baseline()?.map(|it| waybill("Baseline", self.rig.running(Some(it)), "")));
+        let server = format!("--redis --redis-program {}", shlex::try_quote(&self.valkey)?);
+        let on_disk = "--set 'appendonly yes' --set 'appendfsync always'";
+        // Which of these two is faster depends on the machine and the load, so Valkey gets both.
+        let threads = "--set 'io-threads 4' --set 'io-threads-do-reads yes'";
+        for replicas in [2, 1] {
+            for (label, threads) in [("", ""), (", 4 I/O threads", threads)] {
+                systems.push(System {
+                    name: format!("{valkey} WAITAOF 1 {replicas}{label}"),
+                    rig: self.rig.running(None),
+                    up: format!("{server} {on_disk} {threads}"),
+                    wait: format!("--wait {replicas} --on-disk"),
+                });
+            }
+        }
+        Ok(systems)
+    }
+
+    /// Such as "Valkey 9.1.0".
+    fn valkey_release(&self) -> Result<String> {
+        let said = output_of(Command::new(&self.valkey).arg("--version")).context(
+            "install Valkey, as with `micromamba install valkey-server`, or name it with --valkey",
+        )?;
+        let (name, version) =
+            said.split_once(" server v=").context("that is no Valkey or Redis")?;
+        Ok(format!("{name} {}", version.split(' ').next().unwrap_or_default()))
     }
 
     /// Builds the commit, unless an earlier run has.

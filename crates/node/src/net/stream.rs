@@ -1,4 +1,4 @@
-//! A blocking link, for work that has a thread to itself: transfers and backups.
+//! A blocking link, for work that has a thread to itself: transfers, backups and last words.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -21,9 +21,14 @@ pub struct Stream {
 
 /// Opens a transfer link to `node`'s replica of `shard`, in the name of `identity`.
 pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::Result<Stream> {
+    dial(identity, Channel { kind: Kind::Transfer, shard, node })
+}
+
+/// Returns once the other end has welcomed the link.
+pub(crate) fn dial(identity: &Identity, channel: Channel) -> io::Result<Stream> {
+    let node = channel.node;
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
-    let channel = Channel { kind: Kind::Transfer, shard, node };
     identity.adjust_socket((&stream.socket).into(), channel);
 
     stream.write_frame(&identity.hello(channel).encode_to_vec())?;
@@ -58,7 +63,12 @@ impl Stream {
         self.socket.set_write_timeout(Some(timeout))
     }
 
-    fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {
+    /// A second handle on the connection, by which another thread can wait for its end.
+    pub(crate) fn socket(&self) -> io::Result<TcpStream> {
+        self.socket.try_clone()
+    }
+
+    pub(crate) fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {
         let mut bytes = Vec::new();
         frame::encode(&mut bytes, |out| out.extend_from_slice(body));
         self.write_all(&bytes)?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::jitter_margin::JitterMargin;
 use super::view::{Delays, View};
-use crate::{Config, MAX_REPLICAS};
+use crate::MAX_REPLICAS;
 
 /// Where saving an envelope takes less than this, the margin shrinks in proportion.
 const FULL_MARGIN_FROM: Duration = Duration::from_millis(50);
@@ -50,7 +50,7 @@ impl HeadStart {
     pub fn review(&mut self, view: &View, is_left_behind: bool) -> Option<Duration> {
         let (config, delays) = (view.config, &view.delays());
         let has_contended_reads = self.has_contended_reads(view.now.mono);
-        let saved = time_to_save(config, delays, has_contended_reads)?;
+        let saved = time_to_save(view, delays, has_contended_reads)?;
         // The shard may turn idle before the next heartbeat.
         let heartbeat_interval =
             view.network.heartbeat_interval(config, view.now.mono + config.active_heartbeat);
@@ -77,7 +77,7 @@ impl HeadStart {
 /// That takes `saved` in all, and I may be among the first to learn.
 fn overdue(view: &View, delays: &Delays, saved: Duration) -> Option<Duration> {
     let me = view.config.me;
-    let my_lead = saved.saturating_sub(known_saved_at(view.config, delays, me, me)?);
+    let my_lead = saved.saturating_sub(known_saved_at(view, delays, me, me)?);
     let last_learns_at = view.core.cluster_time(view.now) + my_lead;
     let oldest = view.core.oldest_unsaved_time()?;
     (last_learns_at >= oldest).then(|| last_learns_at.since(oldest))
@@ -89,9 +89,10 @@ fn overdue(view: &View, delays: &Delays, saved: Duration) -> Option<Duration> {
 /// their keys wait. A longer head start would spare those reads. But if one lane's head start
 /// exceeds another's, the first lane's writes are slower by the difference whenever the second
 /// fails or is late. So a replica includes its own delay in full only while it has contended reads.
-fn time_to_save(config: &Config, delays: &Delays, has_contended_reads: bool) -> Option<Duration> {
+fn time_to_save(view: &View, delays: &Delays, has_contended_reads: bool) -> Option<Duration> {
+    let config = view.config;
     let replicas = || 0..config.replicas;
-    let known_at = |author, observer| known_saved_at(config, delays, author, observer);
+    let known_at = |author, observer| known_saved_at(view, delays, author, observer);
     let everywhere = |author| replicas().filter_map(|it| known_at(author, it)).max();
     if has_contended_reads {
         return everywhere(config.me);
@@ -101,9 +102,9 @@ fn time_to_save(config: &Config, delays: &Delays, has_contended_reads: bool) -> 
     everywhere(config.me).min(at_peers.max(quickest))
 }
 
-/// How long after `author` sends an envelope `observer` has a majority's acknowledgements of it.
+/// How long after `author` sends an envelope `observer` has the acknowledgements of a majority or a pair.
 fn known_saved_at(
-    config: &Config,
+    view: &View,
     delays: &Delays,
     author: usize,
     observer: usize,
@@ -112,6 +113,9 @@ fn known_saved_at(
         let legs = delays[author][saver].zip(delays[saver][observer]);
         legs.map_or(Duration::MAX, |(there, onward)| there + onward)
     });
+    let partners = (0..MAX_REPLICAS).filter(|&it| view.lanes[author].head_names.contains(it));
+    let by_partner = partners.map(|it| acknowledgements[it]).min().unwrap_or(Duration::MAX);
+    let by_pair = by_partner.max(acknowledgements[author]);
     acknowledgements.sort_unstable();
-    Some(acknowledgements[config.majority() - 1]).filter(|&it| it < Duration::MAX)
+    Some(acknowledgements[view.config.majority() - 1].min(by_pair)).filter(|&it| it < Duration::MAX)
 }

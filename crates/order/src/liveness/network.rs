@@ -41,6 +41,8 @@ pub(crate) struct Gossip {
     pub cluster_time: Time,
     /// Whether the peer knows the seal of my lane's highest term.
     pub knows_my_seal: bool,
+    /// Whether the peer may be named as a partner.
+    pub takes_pairs: bool,
     /// One bit for each replica that the peer does not hear directly.
     deaf_to: u32,
     /// The id of the peer's latest fetch of each lane.
@@ -131,6 +133,7 @@ impl Network {
             }
             (gossip.applied, gossip.applied_as_of) = (heartbeat.applied, message.cluster_time);
             gossip.sync_time = Duration::from_millis(heartbeat.sync_millis.into());
+            gossip.takes_pairs = heartbeat.takes_pairs;
             gossip.knows_my_seal =
                 heartbeat.lanes[me].seal.is_some_and(|it| it.term == core.lanes()[me].top);
         }

@@ -67,11 +67,12 @@ impl Core {
         }
     }
 
-    /// Whether a message must be dropped. Envelopes come with a heartbeat, or are fetched after one.
+    /// Whether a message must be dropped. Envelopes come with a heartbeat or a last word, or are fetched after one.
     pub(super) fn is_fenced_from(&self, message: &Message) -> bool {
         let theirs = match &message.body {
             Some(Body::Heartbeat(heartbeat)) => heartbeat.time,
             Some(Body::Answer(answer)) => answer.clock,
+            Some(Body::LastWord(word)) => word.time,
             _ => Time::ZERO,
         };
         self.is_beyond_fence(self.now, theirs.max(self.clock.latest))

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 
 use super::Core;
+use crate::envelope::Partners;
 use crate::record::{self, Boots, Founding, Mark, Position, Record, TermRecord};
 use crate::status::Event;
 use crate::{Error, MAX_NUMBER, MAX_REPLICAS, MAX_TIME, Rule, Time, ensure};
@@ -26,6 +27,9 @@ pub struct Cut {
     /// The founding whose order this is a position in.
     #[prost(message, optional, tag = "5")]
     founding: Option<Founding>,
+    /// The partners that the last envelope of each lane names, a byte for each lane from the lowest.
+    #[prost(uint64, tag = "6")]
+    names: u64,
 }
 
 impl Cut {
@@ -92,7 +96,7 @@ pub fn founding_at(
     // empty disk cannot fetch them, and has to copy the state.
     let end = Position::new(1, time.nanos());
     let positions = vec![end; replicas];
-    let cut = Cut { positions, applied_time: time, last_time: time, count: 0, founding: None };
+    let cut = Cut { positions, applied_time: time, last_time: time, ..Cut::default() };
     let seals = (0..replicas).map(|lane| Record::Term(TermRecord::sealed(lane, end)));
     let records = seals.chain([Record::Mark(Mark::new(shard, time, token))]);
     Ok((Cut::decode(cut.encode())?, records.map(|record| record.to_bytes()).collect()))
@@ -101,7 +105,9 @@ pub fn founding_at(
 impl Core {
     /// The position up to which the order has been applied.
     pub fn cut(&self) -> Cut {
+        let names = self.lanes.iter().rfold(0, |all, it| all << 8 | u64::from(it.cursor_names.0));
         Cut {
+            names: if Rule::CutKeepsPartners.is_kept() { names } else { 0 },
             positions: self.lanes.iter().map(|lane| lane.cursor).collect(),
             applied_time: self.progress.applied_time,
             last_time: self.progress.last_time,
@@ -154,8 +160,9 @@ impl Core {
     }
 
     pub(super) fn skip_to(&mut self, cut: &Cut) {
-        for (lane, &position) in self.lanes.iter_mut().zip(&cut.positions) {
-            lane.skip_to(position);
+        let ends = cut.positions.iter().zip(cut.names.to_le_bytes());
+        for (lane, (&position, names)) in self.lanes.iter_mut().zip(ends) {
+            lane.skip_to(position, Partners(names));
         }
         self.clock.raise(cut.applied_time.max(cut.last_time));
         let progress = &mut self.progress;

@@ -93,7 +93,7 @@ impl Core {
         }
     }
 
-    fn count_promise(&mut self, lane: usize, promise: Option<Promise>) {
+    pub(super) fn count_promise(&mut self, lane: usize, promise: Option<Promise>) {
         let peer = &mut self.peers[lane];
         peer.promise = peer.promise.max(promise);
         if promise.is_some_and(|promise| promise.last <= self.lanes[lane].head) {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, Partners};
 use crate::pieces::{Assembly, Offset, Piece};
 use crate::record::{Position, TermRecord};
 use crate::{Error, Time, ensure};
@@ -39,6 +39,9 @@ pub(crate) struct Lane {
     assembly: Assembly,
     /// The time of the envelope at `head`, if that is in the head's term.
     pub head_time: Time,
+    /// The partners that the envelopes at `head` and at `cursor` name. In a sealed term they mean nothing.
+    pub head_names: Partners,
+    pub cursor_names: Partners,
     pub applied_bytes: usize,
     pub unapplied_bytes: usize,
     early_bytes: usize,
@@ -59,6 +62,8 @@ impl Lane {
             early: BTreeMap::new(),
             assembly: Assembly::default(),
             head_time: Time::ZERO,
+            head_names: Partners::NONE,
+            cursor_names: Partners::NONE,
             applied_bytes: 0,
             unapplied_bytes: 0,
             early_bytes: 0,
@@ -119,6 +124,11 @@ impl Lane {
     /// Whether the lane is closed: its highest term is sealed, and held up to the seal.
     pub fn is_closed(&self) -> bool {
         self.seal(self.head.term) == Some(self.head.seq)
+    }
+
+    /// Whether the highest term is neither fenced nor decided.
+    pub fn is_open(&self) -> bool {
+        !self.is_decided(self.top) && self.term(self.top).fence.is_none()
     }
 
     /// Whether everything up to `position` is held, leaving aside what a seal made void.
@@ -186,7 +196,7 @@ impl Lane {
                 break;
             }
             self.head = Position::new(end.term + 1, 0);
-            self.head_time = Time::ZERO;
+            (self.head_time, self.head_names) = (Time::ZERO, Partners::NONE);
         }
         while self.partial().is_some_and(|it| self.has_arrived(it.position)) {
             self.assembly.discard_first();
@@ -197,8 +207,9 @@ impl Lane {
         envelope.position() == self.head.next() && !self.is_closed()
     }
 
-    pub fn push(&mut self, envelope: Envelope) {
+    pub fn push(&mut self, mut envelope: Envelope) {
         assert!(self.fits(&envelope));
+        envelope.partners = std::mem::replace(&mut self.head_names, envelope.names);
         self.head = envelope.position();
         self.head_time = envelope.time;
         self.unapplied_bytes += envelope.weight();
@@ -293,7 +304,7 @@ impl Lane {
         let envelope = self.unapplied.pop_front()?;
         self.unapplied_bytes -= envelope.weight();
         self.applied_bytes += envelope.weight();
-        self.cursor = envelope.position();
+        (self.cursor, self.cursor_names) = (envelope.position(), envelope.names);
         self.applied.push_back(envelope);
         self.applied.back()
     }
@@ -320,8 +331,9 @@ impl Lane {
         }
     }
 
-    /// Counts everything up to `position` as applied, because a checkpoint includes it.
-    pub fn skip_to(&mut self, position: Position) {
+    /// Counts everything up to `position` as applied, because a checkpoint includes it. The envelope
+    /// there `names` these partners.
+    pub fn skip_to(&mut self, position: Position, names: Partners) {
         if position <= self.cursor {
             return;
         }
@@ -330,10 +342,10 @@ impl Lane {
         }
         if position > self.head {
             self.head = position;
-            self.head_time = Time::ZERO;
+            (self.head_time, self.head_names) = (Time::ZERO, names);
         }
         self.top = self.top.max(position.term);
-        self.cursor = position;
+        (self.cursor, self.cursor_names) = (position, names);
         self.drop_through(position);
         self.settle();
     }

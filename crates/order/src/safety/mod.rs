@@ -13,6 +13,8 @@ pub mod founding;
 mod heartbeat;
 mod invariants;
 pub mod lane;
+pub mod last_word;
+mod pairs;
 pub mod peer;
 mod seal;
 mod start;
@@ -37,7 +39,7 @@ use self::peer::Peer;
 use self::seal::Sealings;
 use self::start::Life;
 use self::tenure::Tenure;
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, Partners};
 use crate::message::{Body, Chunk, Message, Packet};
 use crate::record::{self, Boot, Member, Position, Record, TermRecord};
 use crate::status::Event;
@@ -75,7 +77,8 @@ pub struct Core {
     is_cleared: bool,
     uptime: Option<start::Uptime>,
 
-    // The caller sets these two. Any value is safe.
+    // The caller sets these three. Any value is safe.
+    partners: Partners,
     head_start: Duration,
     deaf_to: u32,
 
@@ -175,6 +178,7 @@ impl Core {
             sealings: Sealings::default(),
             is_cleared: false,
             uptime: None,
+            partners: Partners::NONE,
             head_start: Duration::ZERO,
             deaf_to: 0,
             disk: Disk::default(),
@@ -334,6 +338,7 @@ impl Core {
             _ if !self.is_from_latest_boot(message) => {}
             Some(Body::Heartbeat(heartbeat)) => self.handle_heartbeat(message, heartbeat)?,
             Some(Body::Vote(vote)) => self.handle_vote(message.author as usize, *vote)?,
+            Some(Body::LastWord(word)) => self.handle_last_word(message.author as usize, word.last),
             Some(Body::Hello(hello)) => self.handle_hello(message, *hello),
             Some(Body::Answer(answer)) => self.handle_answer(message, answer)?,
             Some(Body::Fetch(_) | Body::Chunk(_) | Body::Confirm(_)) | None => {}

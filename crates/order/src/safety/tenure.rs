@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Core, Effect};
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, Partners};
 use crate::message::Promise;
 use crate::record::EnvelopeRecord;
 use crate::status::Event;
@@ -91,11 +91,23 @@ impl Core {
             seen: self.disk.durable.lanes[..replicas].iter().map(|lane| lane.seen()).collect(),
             ops,
             filler,
+            names: self.partners.0.into(),
         });
         self.tenure.promised = time;
         self.effects.push_back(Effect::Wrote(envelope.clone()));
         self.hold(envelope);
         true
+    }
+
+    /// Sets the partners that my next envelopes name, and writes a filler if my last one names others.
+    pub(crate) fn name_partners(&mut self, partners: Partners) {
+        self.partners = if self.config.has_room_for_pairs() { partners } else { Partners::NONE };
+        if self.lanes[self.config.me].head_names != self.partners && self.open_term().is_some() {
+            let time = self.clock(self.now).next().min(self.promise_limit());
+            if time > self.tenure.promised {
+                self.write(time, Bytes::new(), true);
+            }
+        }
     }
 
     /// Stops writing. The lane goes on promising until it is sealed.

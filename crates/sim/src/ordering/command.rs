@@ -13,7 +13,7 @@ use super::operator::{self, Deed};
 use crate::seeds::sweep;
 
 /// Every rule that can be broken, by its name on the command line.
-pub const RULES: [(&str, Rule); 11] = [
+pub const RULES: [(&str, Rule); 16] = [
     ("vouching", Rule::Vouching),
     ("fence-durability", Rule::FenceDurability),
     ("highest-seq", Rule::HighestSeq),
@@ -24,6 +24,11 @@ pub const RULES: [(&str, Rule); 11] = [
     ("start-merge", Rule::StartMerge),
     ("generations-rank-first", Rule::GenerationsRankFirst),
     ("bid-needs-majority", Rule::BidNeedsMajority),
+    ("named-partners", Rule::NamedPartners),
+    ("tied-by-own-lane", Rule::TiedByOwnLane),
+    ("tied-by-peers-lane", Rule::TiedByPeersLane),
+    ("cut-keeps-partners", Rule::CutKeepsPartners),
+    ("last-word-covers-head", Rule::LastWordCoversHead),
     ("pieces", Rule::Pieces),
 ];
 
@@ -66,6 +71,12 @@ pub struct Faults {
     /// Keep replaced machines apart from their successors, and reinstall some [default: each seed chooses]
     #[arg(long, value_name = "BOOL", conflicts_with = "operator")]
     former_holders: Option<bool>,
+    /// Let an owner and a partner save an envelope, in a shard of four [default: each seed chooses]
+    #[arg(long, value_name = "BOOL")]
+    pairs: Option<bool>,
+    /// Let half of the crashes leave a last word [default: each seed chooses]
+    #[arg(long, value_name = "BOOL")]
+    last_words: Option<bool>,
     /// Make the links slow, and some ops large
     #[arg(long)]
     narrow: bool,
@@ -84,6 +95,8 @@ impl Faults {
             without: self.without,
             replacement: self.replacement,
             former_holders: self.former_holders,
+            pairs: self.pairs,
+            last_words: self.last_words,
             narrow: self.narrow,
             trace: self.replay.is_some(),
         };
@@ -134,6 +147,9 @@ pub struct Latency {
     commit_margin: Option<f64>,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=5))]
     replicas: u8,
+    /// Let an owner and a partner save an envelope
+    #[arg(long)]
+    pairs: bool,
     /// Envelopes a second from each region, up to 1000
     #[arg(long, default_value_t = 500.0)]
     rate: f64,
@@ -179,6 +195,7 @@ impl Latency {
         };
         Config {
             fence: None,
+            pairs: self.pairs,
             patience: or(self.patience, usual.patience),
             trail_limit: or(self.trail_limit, usual.trail_limit),
             repair_after: or(self.repair_after, usual.repair_after),
@@ -242,6 +259,7 @@ fn experiments() -> Vec<(String, Rtts, Trouble)> {
         ("hang disk", Trouble::HangDisk),
         ("restart", Trouble::Restart),
         ("leave", Trouble::Leave),
+        ("last word", Trouble::LastWord),
     ];
     for (failure, trouble) in failures {
         for (region, name) in REGIONS.iter().enumerate() {

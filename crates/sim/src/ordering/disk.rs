@@ -6,6 +6,7 @@ use order::Cut;
 /// Every simulated op ends in this and its number, so a disk can be searched for it without
 /// trusting the code under test to say what it has written.
 const OP_MARK: &[u8] = b"op number ";
+const TRAILING_BYTES_MAX: usize = 16;
 
 /// The padding differs from place to place, so that a piece in the wrong place shows.
 pub fn encode_op(op: usize, padding: usize) -> Bytes {
@@ -13,9 +14,12 @@ pub fn encode_op(op: usize, padding: usize) -> Bytes {
     [&padding, OP_MARK, &(op as u64).to_le_bytes()].concat().into()
 }
 
+/// Takes an op, or the log record of its envelope, in which a few small fields may follow the op.
 pub fn decode_op(bytes: &[u8]) -> Option<usize> {
-    let (rest, number) = bytes.split_last_chunk()?;
-    rest.ends_with(OP_MARK).then_some(u64::from_le_bytes(*number) as usize)
+    (0..TRAILING_BYTES_MAX.min(bytes.len())).find_map(|trailing| {
+        let (rest, number) = bytes[..bytes.len() - trailing].split_last_chunk()?;
+        rest.ends_with(OP_MARK).then_some(u64::from_le_bytes(*number) as usize)
+    })
 }
 
 #[derive(Clone, Default)]

@@ -20,6 +20,8 @@ pub struct Op {
     pub acknowledged: bool,
     /// Some horizon passed it by, so it must never commit.
     missed: bool,
+    /// Its envelope says that two disks may save it.
+    allows_pair: bool,
 }
 
 #[derive(Default)]
@@ -48,7 +50,17 @@ impl Judge {
         let (op, missed) = (self.ops.len(), time <= self.highest_horizon);
         let position = envelope.position();
         let bytes = envelope.ops.clone();
-        self.ops.push(Op { lane, position, time, bytes, place: None, acknowledged: false, missed });
+        let (place, allows_pair) = (None, envelope.may_be_saved_by_pair());
+        self.ops.push(Op {
+            lane,
+            position,
+            time,
+            bytes,
+            place,
+            acknowledged: false,
+            missed,
+            allows_pair,
+        });
         self.by_time.insert((time, op));
         let is_new = self.names.insert((lane, term, seq), op).is_none();
         require(is_new, "agreement", || format!("two envelopes are named {}", name(envelope)))
@@ -61,7 +73,8 @@ impl Judge {
             format!("{} is applied, though it is of an earlier founding", name(envelope))
         })?;
         let intact = (self.ops[op].lane, self.ops[op].time) == (envelope.lane, envelope.time)
-            && self.ops[op].bytes == envelope.ops;
+            && self.ops[op].bytes == envelope.ops
+            && self.ops[op].allows_pair == envelope.may_be_saved_by_pair();
         require(intact, "agreement", || format!("{} was altered", name(envelope)))?;
         require(!self.ops[op].missed, "horizon", || {
             format!("{} commits below a horizon that passed it by", name(envelope))
@@ -79,16 +92,21 @@ impl Judge {
         Ok(op)
     }
 
-    /// A committed op must be on `quorum` disks, counting one that is being rebuilt.
+    /// A committed op must be on `quorum` disks, or on two if it allows a pair, counting one that is being rebuilt.
     pub fn durable(&self, op: usize, machines: &[Machine], quorum: usize) -> Result<(), Violation> {
         let place = self.ops[op].place.expect("the op has committed");
         let copies = machines.iter().filter(|machine| !machine.replaced).filter(|machine| {
             machine.rebuilding || machine.disk.checkpointed() > place || machine.disk.has_op(op)
         });
-        let copies = copies.count();
+        let (copies, quorum) = (copies.count(), if self.ops[op].allows_pair { 2 } else { quorum });
         require(copies >= quorum, "durability", || {
             format!("the envelope at place {place} has committed, but is on {copies} disks")
         })
+    }
+
+    /// How many committed ops allowed a pair.
+    pub fn paired(&self) -> usize {
+        self.order.iter().filter(|&&op| self.ops[op].allows_pair).count()
     }
 
     /// Whatever a horizon passes without holding must never commit, and whatever the applied time

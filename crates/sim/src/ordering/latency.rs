@@ -72,6 +72,8 @@ pub enum Trouble {
     Leave(usize),
     /// The node is killed and started at once.
     Restart(usize),
+    /// Only the process dies, and its watcher tells the peers.
+    LastWord(usize),
 }
 
 impl Trouble {
@@ -89,7 +91,7 @@ impl Trouble {
     fn victim(self) -> Option<usize> {
         use Trouble::*;
         match self {
-            Stutter(region, _) | Lag(region, _) | Sever(region) => Some(region),
+            Stutter(region, _) | Lag(region, _) | Sever(region) | LastWord(region) => Some(region),
             Pulsed(region, ..) | SlowDisk(region, _) | Crash(region) => Some(region),
             Kill(region) | Cut(region) | HangDisk(region) | Leave(region) | Restart(region) => {
                 Some(region)
@@ -306,6 +308,7 @@ impl Experiment {
                 world.links[region].iter_mut().for_each(|it| it.delay += lag)
             }
             Trouble::HangDisk(region) => world.machines[region].disk_hung = true,
+            Trouble::LastWord(region) => world.kill_watched(region),
             Trouble::Leave(region) => world.leave(region),
             _ => {}
         }

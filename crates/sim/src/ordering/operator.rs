@@ -389,6 +389,12 @@ impl Operator {
             if waiting.is_empty() && machines.iter().all(|it| is_on(world, it)) {
                 return Ok(());
             }
+            // A start that is tied to a stray must wait. The run goes on, and must commit once that is emptied.
+            let orders = machines.iter().filter_map(|&it| world.order(it));
+            let is_stray = |peer: usize| world.machines[peer].is_stray;
+            if world.now >= deadline && orders.flat_map(|it| it.tied_peers()).any(is_stray) {
+                return Ok(());
+            }
             require(world.now < deadline, "progress", || {
                 format!("{waiting:?} never commit again")
             })?;

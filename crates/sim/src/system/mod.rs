@@ -15,6 +15,7 @@ mod clients;
 mod clock_faults;
 mod cluster_file;
 pub mod command;
+mod commit_rules;
 mod directory;
 pub mod drill;
 pub mod features;

@@ -294,7 +294,7 @@ impl World {
     }
 
     /// Whether the node has restarted, and too few peers are in its reach to tell one of its replicas what that may have
-    /// forgotten. Of three replicas, it needs both others. A peer that stands still beyond `until` is out of reach. So is
+    /// forgotten. Of three replicas, it needs both others, and it needs any to which it is tied. A peer that stands still beyond `until` is out of reach. So is
     /// one whose disk does, since it must record the boot before it answers.
     fn lacks_peers_to_start(&self, node: usize, until: Duration) -> bool {
         let Some(process) = self.nodes[node].process.as_ref().filter(|it| it.id.boot > 1) else {
@@ -315,6 +315,7 @@ impl World {
             let hosts = process.file.hosts(it.shard);
             let peers = hosts.iter().filter(|&&peer| peer != node);
             peers.clone().filter(is_in_reach).count() < hosts.len().div_ceil(2).min(peers.count())
+                || it.replica.order().tied_peers().any(|lane| !is_in_reach(&&hosts[lane]))
         })
     }
 

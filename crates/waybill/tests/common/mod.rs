@@ -13,6 +13,7 @@ use lab::bench::{self, Plan, Report};
 use lab::local::{Cluster, Options, RoundTrips, free_ports};
 use lab::system::Interrupt;
 use resp::Reply;
+use rustix::process::Pid;
 use tempfile::TempDir;
 
 pub const WAYBILL: &str = env!("CARGO_BIN_EXE_waybill");
@@ -49,6 +50,11 @@ impl TestCluster {
         let socket = TcpStream::connect(self.addr(target).unwrap()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         socket
+    }
+
+    pub fn pid(&self, node: &str) -> Pid {
+        let node = self.nodes().unwrap().into_iter().find(|it| it.name == node);
+        Pid::from_raw(node.unwrap().pid.expect("the node runs") as i32).unwrap()
     }
 
     pub fn log(&self, node: &str) -> String {
