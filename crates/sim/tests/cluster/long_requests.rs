@@ -18,7 +18,7 @@ fn run_beside_a_queue(command: &str, node: usize, cores: [f64; 4]) -> (Scene, Sp
     scene.add_queue(0, 20.0);
     let client = scene.connect_raw(node);
     let call = |steps| [format!("{command} for\ti=1,ARGV[1]\tdo\tend\treturn(7) 0 {steps}")];
-    // The first call of any script goes through the log, so that every replica keeps its text.
+    // The first call of any script brings its text to every replica.
     scene.send_raw(client, &call(1));
     scene.run(1000);
     let before = scene.run(1000);
@@ -72,5 +72,33 @@ fn endless_scripts_with_new_arguments_are_refused_and_delay_nobody_after_the_fir
     check_lanes_stay_open(&scene.history, &(first.start..later.end)).unwrap();
     check_only_delayed(&scene.load, |_| true, &before, &first, millis(150)).unwrap();
     check_only_delayed(&scene.load, |_| true, &before, &later, millis(20)).unwrap();
+    scene.end();
+}
+
+#[test]
+fn a_replica_that_takes_a_peers_state_in_the_middle_of_a_long_script_goes_on_from_that() {
+    let mut scene = Scene::new(Plan { retained_bytes: 2 << 10, ..Plan::finite(1, 4) });
+    scene.set_capacity(3, Capacity { replica_cores: 0.06, ..Capacity::VM });
+    scene.load.add_queue(&scene.script, &[0], 0, 5.0);
+    let client = scene.connect_raw(0);
+    let script = "for\ti=1,12e7\tdo\tend\treturn(redis.call('incr',KEYS[1]))";
+    scene.send_raw(client, &[format!("EVAL {script} 1 runs")]);
+    scene.run(3000);
+    scene.set_capacity(3, Capacity::VM);
+    scene.cut_off(3);
+    scene.run(2000);
+    scene.heal();
+    scene.run(3000);
+    let replica =
+        |scene: &Scene, node| scene.replicas().nth(node).map(|(_, it)| it.snapshot().tables.stamp);
+    let long_runs = |scene: &Scene| scene.replicas().nth(3).unwrap().1.costly_requests().long;
+    assert_eq!((scene.transfers > 0, long_runs(&scene)), (true, 1), "the script is still running");
+    scene.run(6000);
+    assert_eq!(long_runs(&scene), 2);
+    assert!(replica(&scene, 0).unwrap().since(replica(&scene, 3).unwrap()) < millis(500));
+    let reader = scene.connect_raw(3);
+    scene.send_raw(reader, &["GET runs".into()]);
+    scene.run(1000);
+    assert_eq!(scene.take_raw(reader)[0].1, Reply::bulk("1"));
     scene.end();
 }
