@@ -38,10 +38,19 @@ whose pings take half as long. Where a whole shard is overloaded, none does.
 Most seals on the full machine were of stragglers. A heartbeat counted as late from 20 ms past its promise, so a replica with stalls of 120 ms had all the lateness, and its peers with stalls of 60 had none.
 That tolerance is now twice the delay that the judge itself, or two of its peers, have lately had.
 
+A shard has too few replicas to learn this by itself: one of them stalls, and the other three have seen nothing. On a host that withheld 8 to 20 of its 32 cores, 240 processes suspected a lane 33 to 165 times in a run.
+So gateways pass their company's delay on, in packets that they send anyway. A replica uses it as a judge, and does not plead it for itself. A region that is late alone thus still has its lanes sealed by the others.
+
+## What did not help
+
+A node that is slow only under load gets its gateways back whenever its lane opens again. We had them wait until little was in flight, and begin with a first window ([the patch](trials/return-with-a-first-window.patch)).
+Eight drills with a slow way out gave the same results to within 40 ms. Drill 13 fails earlier than that: with doubled RTTs, the seal takes so long that the writes have too little time left for a second copy.
+
 ## Loops
 
 | Loop | Verdict |
 |---|---|
 | Lateness | Gone. It had a queue of probes, its own estimate of a commit, and a count of steady ones. The write window has that estimate anyway, and one empty batch at a time now feeds it while pops wait. Pops also wait sooner: once a batch has been out for half of the time that they have left, and not after 1.3 s |
 | Key sampler | Gone. A reservoir has the right size without knowing the last window's load |
+| Rest on TCP | Gone. It doubled from 8 to 64 s, and is now 16 s. More probations showed that one can pass by luck at 10% loss, and then delay messages by 600 ms. So one that follows a rest now also fails if the path still loses 5% |
 | Crowded detour | Kept. In its place we let a crowded detour have no more reads until it had dealt with those that it had ([the patch](trials/drain-a-crowded-detour.patch)). The reads of the region that took the detour then had a p50 of 211 ms and a p99 of 2 s, and 62 failed, where none does |

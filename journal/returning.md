@@ -105,8 +105,24 @@ A rebuild of 128 MB on real processes, with links of 20 ms. One run each, at a l
 | Down | 11.9 s | 2.5 s |
 | 100 kB a second | 22.1 s | 1.3 s |
 
+## Catching up in proportion
+
+On 16 VMs a heal made reads in the other regions take 2 s. No scene showed that, because a simulated node's connections took turns on its network. A VM's tunnel has one deep queue. With `has_one_queue`
+the simulator has the same symptom. The table gives the slowest pop and read in the other regions in ms, after a cut of 10 s, with the pops that failed. Each is one run of `healing::figures`.
+
+| A node can send | 60 MB a second | 30 | 20, which the detour's reads alone overfill |
+|---|---|---|---|
+| Before | 470; 301 | 2,239; 2,777 (871) | 2,201; 2,956 (1,286) |
+| Full speed, but 4 MiB a second while commits are late | 392; 240 | 3,177; 3,017 (1,031) | 2,185; 3,699 (1,703) |
+| Each peer sends 1.5 times what the shard writes, and 0.5 times while commits are late | 225; 53 | 631; 306 | 3,213; 3,048 (1,394) |
+| The same with 1 and 0.33 times | | 477; 208 | 1,812; 4,918 (2,263) |
+| **1.5 and 0.5, and no read on a detour while echoes are late** | | 613; 453 | 804; 283 |
+
+Reacting was not enough, since a whole portion is queued before any commit is late. The rate needs no measuring either: the envelopes that are kept for the peer have their sizes and times.
+A shard counts as writing 8 MB a second at least, and a peer that the majority needs is still served at full speed.
+
+The price is time. Where nothing is short, ap counts again after 2.8 s and not 1.3. Where links are full, it is ap's own reads that are refused. This has not run on VMs, and a rebuild's stripes keep [their own loop](giving-way.md).
+
 ## What is still known
 
 A replica that has keys, and is too far behind for the log, copies the changes from one peer. It leaves that peer if it fails, but not if it is slow.
-
-Fetched portions share a peer's uplink equally with its live messages. Where a node can send only 30 or 40 MB a second, pops and reads elsewhere take up to 560 and 380 ms while the catch-up lasts.

@@ -24,7 +24,8 @@ A replica whose link is broken, and whose other links are full, must fetch the e
 Parity ended as soon as a queue showed, and the padding followed the load. On real packets and a starved machine, the links then served 1,800 to 2,000 of those pops a second where they had served 700 to 1,400.
 But the gap was about as frequent, in 3 of 12 trials: when a link overflows, what was already sent is late on every connection at once. It also cost a write up to 40 ms, and put one more feedback loop into the order's failure detector, so we dropped it.
 
-A link of 2 MB/s that suddenly narrows to 1.5 can also lose its QUIC connection, and rest on TCP. That was not traced, and `known_bug_57_a_sudden_bottleneck_is_no_reason_to_fall_back` shows it.
+A link of 2 MB/s that suddenly narrowed to 1.5 also lost its QUIC connection. The full queue dropped a packet and then its repair, so nothing was confirmed for two round trips, before the losses counted as congestion.
+TCP then sent the whole backlog into the same queue. Now a connection whose packets are acknowledged, and whose RTT shows a queue, has a second for that. `a_sudden_bottleneck_is_no_reason_to_fall_back` tests it.
 
 **Test.** `packets::lossy_udp_falls_back_to_a_sound_tcp` and `lossy_udp_is_left_for_tcp_until_the_loss_ends` in the simulator, and `no_envelope_is_relayed_unasked_over_a_link_that_has_a_queue` in `crates/order`.
 `packets::known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown` shows what is open.

@@ -22,6 +22,12 @@ An independent check ran six of those drills on a later build, with both changes
 **Test.** For the rebuild, the tests in `stripe_rate.rs` and `overload::a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room`. For the gateway, `a_backlog_goes_to_another_replica_in_order_over_several_turns` and
 `uploads::an_upload_goes_on_in_time_through_another_region_when_its_replica_stops_politely`.
 
+## Fixed later
+
+- **A held write waited 30 s for a replica that was cut off** (seed 18100060). It now waits 2 s. Only a run across shards waits longer, and only while that replica says that it hears its majority.
+- **A sudden bottleneck sent a link to TCP.** [Bug 46](46-lossy-udp-and-narrow-links.md) has the cause.
+- **A dial to a machine that was off took 3 s to fail**, but only in the simulator. A node gives up after 1 s, and the simulator now takes both limits from the same constants.
+
 ## What was no bug, or was gone
 
 - **An overloaded witness in a region of two nodes** delays its neighbour, and fails nothing. Only another region could stand in for it, and the delay is less than that trip. So it is [only slow](../results-of-0.1.md#other-things-that-are-slow).
@@ -47,8 +53,6 @@ Each has a test whose name begins with `known_bug_57_`, and which is expected to
 | A hand-over takes over 500 ms if its driver dies and a replica of the taker stalls too | No time was left. The seal of that lane comes on top of the three commits | `late_takes.rs` |
 | A late `FLUSHALL` gets a needless `UNKNOWN` | No time was left. The gateway would have to learn when a shard's slots changed | The gateway's `runs.rs` |
 | A link that suddenly narrows strands jobs | Even a pop that is sent 8 ms later times out, since its acknowledgements queue behind the peers' writes, and [the order cannot refuse it](54-late-pops-on-narrow-links.md). They would have to overtake envelopes, and no time was left for that | `known_bugs.rs` |
-| A held write waits up to 30 s for its own region's replica, though another takes writes (seed 18100060) | No time was left. A run across shards needs that wait, as that seed's did. Other writes do not, but a long backlog would then share the links with the replica's catching up | `known_bugs.rs` |
 | A write is refused over 3 s after most of a shard's clocks have jumped, though those are few of the nodes (18100482) | No time was left. The bounds stayed 0.6 s wide for 4 s, since votes overlap and then come down slowly. Each commit still takes that much longer. Its scene passes now that nothing waits for a key's end, but seed 39100185 had a refusal with such bounds | `regressions.rs` |
 | With a `log_size` of 16 KiB, lanes keep closing (18100573) | So small a log fills during one slow checkpoint. Each of that seed's 27 late seals fell in a checkpoint of 0.3 s, and with quick ones it had none, and passed. The default is 1 GiB. Its scene has passed since the new expiry. That was not traced, and a heavier load may still show it | `regressions.rs` |
 | A removed node that is alone in its region refuses reads once the others have reloaded (18020689) | Its only witnesses were the removed shard's replicas. No time was left | `known_bugs.rs` |
-| A sudden bottleneck sends a link to TCP | No time was left to trace it | The simulator's `link.rs` |

@@ -131,8 +131,7 @@ fn at_a_bottleneck_the_sender_slows_down_and_sends_no_parity() {
 }
 
 #[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_a_sudden_bottleneck_is_no_reason_to_fall_back() {
+fn a_sudden_bottleneck_is_no_reason_to_fall_back() {
     for seed in 1..=20 {
         let mut link = Link::new(ms(150), seed);
         link.impair(losing(0.001));
@@ -140,7 +139,7 @@ fn known_bug_57_a_sudden_bottleneck_is_no_reason_to_fall_back() {
         link.run_for(seconds(8));
         link.limit(1.5 * MB, ms(50));
         link.run_for(seconds(8));
-        assert_eq!(link.stats(0).fallbacks, 0, "bug 57: seed {seed} gave up its QUIC connection");
+        assert_eq!(link.stats(0).fallbacks, 0, "seed {seed} gave up its QUIC connection");
     }
 }
 

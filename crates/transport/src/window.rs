@@ -97,6 +97,10 @@ impl Window {
         self.is_lossy
     }
 
+    pub fn has_queue(&self) -> bool {
+        self.flights.have_queue()
+    }
+
     pub fn has_heavy_loss_without_queue(&self) -> bool {
         self.flights.have_heavy_loss() && !self.flights.have_queue()
     }

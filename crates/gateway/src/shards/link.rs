@@ -72,6 +72,8 @@ pub struct Link {
     delay: (Duration, Duration),
     /// That of its company, as of the last look.
     usual_delay: Duration,
+    /// The least that this has been since the replica was last told it.
+    told_delay: Duration,
     /// What a ping takes at present, at least.
     ping_time: Duration,
     next_probe: Duration,
@@ -99,6 +101,7 @@ impl Link {
             unjudged_pong: None,
             delay: Default::default(),
             usual_delay: Duration::ZERO,
+            told_delay: Duration::ZERO,
             ping_time: MAX_RTT,
             next_probe: Duration::ZERO,
             reserve_sent: None,
@@ -235,6 +238,12 @@ impl Link {
     pub fn send(&mut self, request: Request, outbox: &mut Outbox) {
         if self.is_up() {
             outbox.requests.push_back((self.replica, request));
+            // The replica has too few peers to find that out soon. The news needs no packet of its own.
+            if self.usual_delay > self.told_delay + CALM_DELAY {
+                self.told_delay = self.usual_delay;
+                let millis = self.usual_delay.as_millis() as u32;
+                outbox.requests.push_back((self.replica, Request::UsualDelay(millis)));
+            }
         }
     }
 
@@ -290,7 +299,7 @@ impl Link {
         usual_delay: Duration,
         outbox: &mut Outbox,
     ) {
-        self.usual_delay = usual_delay;
+        (self.usual_delay, self.told_delay) = (usual_delay, self.told_delay.min(usual_delay));
         if !self.is_up() {
             return;
         }

@@ -1,4 +1,8 @@
 //! Serves peers' fetches in small chunks, in turn and at a limited rate.
+//!
+//! A peer that is catching up would take all that the links and the CPU can give, just when the shard has no
+//! replica to spare. By the time that commits showed that, seconds of it would be queued ahead of them. So it is
+//! served in proportion to what the shard writes, for which the machine is sized, unless commits wait for it.
 
 use std::time::Duration;
 
@@ -21,6 +25,15 @@ const DETOUR_BYTES: u64 = 256 << 10;
 /// Sending may run this far ahead of its pace, since timers are coarse.
 const PACE_BURST: Duration = Duration::from_millis(2);
 
+/// Each peer sends a replica that is catching up so many times what the shard has written in a second,
+/// while commits are in time and while they are late.
+const SPEED: f64 = 1.5;
+const SPEED_WHILE_LATE: f64 = 0.5;
+/// Commits are late while this replica applies so far behind the clock.
+const LATE_FROM: Duration = Duration::from_millis(30);
+/// A shard counts as writing at least this much.
+const WRITTEN_BYTES_PER_SECOND_MIN: f64 = 8e6;
+
 /// One message's worth of a fetch.
 pub(crate) struct Delivery {
     pub to: usize,
@@ -34,6 +47,8 @@ pub(crate) struct FetchServer {
     serving: Vec<(usize, Fetch)>,
     /// When everything sent so far would have left, at the configured pace.
     busy_until: Duration,
+    /// The same for what has been sent to peers that are catching up, at their pace.
+    catch_up_until: Duration,
 }
 
 impl FetchServer {
@@ -75,15 +90,21 @@ impl FetchServer {
     }
 
     /// When the next chunk may leave, if there is one.
-    pub fn next_due(&self) -> Option<Duration> {
-        (!self.serving.is_empty()).then(|| self.busy_until.saturating_sub(PACE_BURST))
+    pub fn next_due(&self, view: &View) -> Option<Duration> {
+        self.serving.iter().map(|it| self.due(view, it)).min()
+    }
+
+    fn due(&self, view: &View, (peer, fetch): &(usize, Fetch)) -> Duration {
+        let is_paced = is_catching_up(view, *peer, fetch);
+        let paced_until = if is_paced { self.catch_up_until } else { Duration::ZERO };
+        self.busy_until.max(paced_until).saturating_sub(PACE_BURST)
     }
 
     /// The next chunk, if one is due.
     pub fn poll(&mut self, view: &View) -> Option<Delivery> {
         let (now, config) = (view.now.mono, view.config);
-        self.next_due().filter(|&due| due <= now)?;
-        let (to, mut fetch) = self.serving.remove(0);
+        let next = self.serving.iter().position(|it| self.due(view, it) <= now)?;
+        let (to, mut fetch) = self.serving.remove(next);
         if view.gossip[to].is_deaf_to(config.me) {
             fetch.bytes = fetch.bytes.min(DETOUR_BYTES);
         }
@@ -95,8 +116,34 @@ impl FetchServer {
         let bytes = whole + chunk.piece.as_ref().map_or(0, Piece::len);
         let cost = Duration::from_secs(bytes).as_nanos() / config.fetch_bytes_per_second as u128;
         self.busy_until = self.busy_until.max(now) + Duration::from_nanos(cost as u64);
+        if is_catching_up(view, to, &fetch) {
+            let cost = Duration::from_secs(bytes).div_f64(catch_up_rate(view));
+            // A replica that rests between its turns would otherwise lose most of its rate.
+            let began = self.catch_up_until.max(now.saturating_sub(view.heartbeat_interval()));
+            self.catch_up_until = began + cost;
+        }
         Some(Delivery { to, chunk, records })
     }
+}
+
+/// Whether the fetch is of a peer that is far behind, and without which the shard goes on.
+fn is_catching_up(view: &View, peer: usize, fetch: &Fetch) -> bool {
+    let goes_on = |&other: &usize| view.keeps_up(other);
+    fetch.id != 0
+        && !view.keeps_up(peer)
+        && 1 + view.config.others().filter(goes_on).count() >= view.config.majority()
+}
+
+/// In bytes a second. All that the peer has missed is still kept, so that shows how fast it was written.
+fn catch_up_rate(view: &View) -> f64 {
+    let applied = view.core.applied_time();
+    let written_rate = |lane: &Lane| {
+        let span = applied.since(lane.oldest_applied()?.time).max(Duration::from_secs(1));
+        Some(lane.applied_bytes as f64 / span.as_secs_f64())
+    };
+    let written: f64 = view.lanes.iter().filter_map(written_rate).sum();
+    let is_late = view.core.cluster_time(view.now) > applied + LATE_FROM;
+    written.max(WRITTEN_BYTES_PER_SECOND_MIN) * if is_late { SPEED_WHILE_LATE } else { SPEED }
 }
 
 /// Takes the next chunk off the front of `fetch`: some whole envelopes, or a piece of a large one.

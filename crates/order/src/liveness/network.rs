@@ -176,6 +176,10 @@ impl Network {
         self.patience.review(core, &self.links, interval)
     }
 
+    pub fn note_usual_delay(&mut self, now: Duration, delay: Duration) {
+        self.patience.note_usual_delay(now, delay);
+    }
+
     pub fn expect_stall(&mut self) {
         self.patience.expect_stall();
     }

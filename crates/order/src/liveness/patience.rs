@@ -1,7 +1,7 @@
 //! The *patience* is the silence that this replica still takes for normal.
 //!
-//! It grows after stalls of this process and gaps in several peers' heartbeats, so that an
-//! overloaded shard does not keep sealing healthy lanes.
+//! It grows after stalls of this process or of several neighbours, and gaps in several peers' heartbeats, so
+//! that an overloaded shard does not keep sealing healthy lanes.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ const STALL_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Patience {
     last_review: Option<Duration>,
-    /// The longest recent delay in waking this process.
+    /// The longest recent delay in waking this process, or in the answers of several nodes around it.
     stalls: Peak,
     /// The stall before the next review is work that all replicas do, and no pause.
     expects_stall: bool,
@@ -59,6 +59,11 @@ impl Patience {
 
     pub fn may_peers_be_busy(&self, now: Duration) -> bool {
         now < self.busy_until
+    }
+
+    /// A shard has too few replicas to tell load from one's failure, until several of them have stalled.
+    pub fn note_usual_delay(&mut self, now: Duration, delay: Duration) {
+        self.stalls.record(now, delay.min(STALL_MAX));
     }
 
     pub fn expect_stall(&mut self) {

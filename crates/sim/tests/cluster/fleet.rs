@@ -2,9 +2,11 @@
 //!
 //! Each gateway has only a few commands on each link, so pings, witnesses and detours weigh as they do in a fleet.
 
-use waybill_sim::system::judge::overload::{check_goodput, check_lanes_stay_open, check_recovery};
+use waybill_sim::system::judge::overload::{
+    check_goodput, check_lanes_stay_open, check_recovery, closures,
+};
 use waybill_sim::system::load::{Command, Traffic};
-use waybill_sim::system::{Capacity, Crash, Plan};
+use waybill_sim::system::{Capacity, Crash, Plan, Side};
 
 use super::scene::Scene;
 use super::script::millis;
@@ -68,6 +70,31 @@ fn work_done_does_not_fall_as_load_rises() {
     assert_eq!(scene.resends(), resends, "no node failed");
     let most_loaded = load.measure(&spans[2], is_mixed);
     assert!(most_loaded.percentile(50) > millis(200), "it was not overloaded: {most_loaded}");
+}
+
+/// A replica has only three peers, so its own shard shows too few stalls to tell it that the next is no death.
+#[test]
+fn stalls_that_strike_every_node_in_turn_close_no_lane() {
+    let mut scene = fleet();
+    let nodes = scene.plan().nodes();
+    // Each round stalls one node in every region, each of another shard.
+    let stall_in_turn = |scene: &mut Scene, rounds: std::ops::Range<usize>| {
+        for round in rounds {
+            for region in 0..4 {
+                let node = (4 * (round + 2 * region) + region) % nodes;
+                scene.stall_thread(node, Side::Replicas, millis(350));
+            }
+            scene.run(400);
+        }
+    };
+    stall_in_turn(&mut scene, 0..3);
+    let began = scene.now();
+    stall_in_turn(&mut scene, 3..SHARDS);
+    scene.run(500);
+    let mut closed = closures(&scene.history, &(began..scene.now()));
+    // The first nodes that stall with no warning cannot be told from dead ones.
+    closed.retain(|it| it.span.start > began + millis(400));
+    assert!(closed.is_empty(), "{closed:?}");
 }
 
 /// They are many, but none answers late, so no gateway takes them for load.

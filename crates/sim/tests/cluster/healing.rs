@@ -43,6 +43,11 @@ fn connections_of(megabytes: u32) -> Capacity {
     Capacity { inbound, ..Capacity::VM }
 }
 
+/// Each node can send this many bytes a second, and they all wait in one queue.
+fn tunnels_of(network_bytes_per_second: f64) -> Capacity {
+    Capacity { network_bytes_per_second, has_one_queue: true, ..Capacity::VM }
+}
+
 fn cut_and_heal(scene: &mut Scene, length: u64) {
     scene.cut_off(AP);
     scene.run(length);
@@ -117,6 +122,23 @@ fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
     assert!(detoured.done() > own.done() * 3 / 4, "{detoured}");
 }
 
+/// What ap had missed, and the answers to its reads, used to queue ahead of the other regions' commits for seconds.
+#[test]
+fn a_region_that_heals_is_hardly_felt_where_links_have_little_room() {
+    for (megabytes, slowest_pop, slowest_read) in [(60.0, 400, 200), (20.0, 1000, 500)] {
+        let mut scene = hot_shard(tunnels_of(megabytes * 1e6), &[0, 1, 2, 3], 760.0);
+        scene.run(1000);
+        cut_and_heal(&mut scene, 5000);
+        let span = scene.run(5000);
+        scene.run(1500);
+        for (command, most) in [(Command::Pop, slowest_pop), (Command::Get(20), slowest_read)] {
+            let calls = scene.load.measure(&span, |it| it.command == command && it.node % 4 != AP);
+            assert!(calls.failed() == 0 && calls.percentile(100) < millis(most), "{calls}");
+        }
+        assert!(time_to_count(&mut scene, 100).is_some());
+    }
+}
+
 /// Cluster seed 18100060. The first node has a sound majority of both shards again, but its region's replica of one is cut off.
 #[test]
 fn a_held_write_goes_on_through_another_region_once_that_takes_writes() {
@@ -159,6 +181,9 @@ fn figures() {
         ("one-producer", &|| hot_shard(connections_of(20), &[0], 760.0)),
         ("uplinks-40", &|| plain(uplinks_of(40e6), 760.0)),
         ("uplinks-30", &|| plain(uplinks_of(30e6), 760.0)),
+        ("tunnels-30", &|| plain(tunnels_of(30e6), 760.0)),
+        ("tunnels-20", &|| plain(tunnels_of(20e6), 760.0)),
+        ("tunnels-60", &|| plain(tunnels_of(60e6), 760.0)),
         ("large-values", &|| with_large_values(hot_shard(connections_of(20), &[0], 10.0))),
         ("weak-ap", &|| {
             let mut scene = plain(connections_of(20), 760.0);

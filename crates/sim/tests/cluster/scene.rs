@@ -52,7 +52,7 @@ impl Scene {
     pub fn end(mut self) {
         self.finish_load();
         // Closing the load's connections is work too, and what follows is timed as if the nodes had none.
-        self.run(100);
+        self.run(500);
         self.script.end();
     }
 }

@@ -33,6 +33,10 @@ impl Lateness {
 
     pub fn is_due_to_loss(&self, window: &Window) -> bool {
         self.sum >= LATE_MAX && window.is_lossy()
-            || self.sum >= LATE_MAX_WITH_QUEUE && window.steady_loss() >= LOSS_MAX_WITH_QUEUE
+            || self.sum >= LATE_MAX_WITH_QUEUE && loses_much(window)
     }
+}
+
+pub fn loses_much(window: &Window) -> bool {
+    window.steady_loss() >= LOSS_MAX_WITH_QUEUE
 }

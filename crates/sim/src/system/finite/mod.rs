@@ -36,6 +36,8 @@ pub struct Capacity {
     /// What it can send to other nodes.
     pub packets_per_second: f64,
     pub network_bytes_per_second: f64,
+    /// All that it sends waits in one deep queue, as in a tunnel. Otherwise its connections take turns.
+    pub has_one_queue: bool,
     /// What each connection from another region can bring it, as when its congestion window is small.
     pub inbound: Bandwidth,
     pub disk_bytes_per_second: f64,
@@ -51,6 +53,7 @@ impl Capacity {
         longest_wait_for_core: Duration::ZERO,
         packets_per_second: 300e3,
         network_bytes_per_second: 250e6,
+        has_one_queue: false,
         inbound: Bandwidth::UNLIMITED,
         disk_bytes_per_second: 200e6,
     };
@@ -81,6 +84,7 @@ pub(super) enum Flow {
     Transfer { to: usize, shard: usize },
     Clock { to: usize },
     Link(usize),
+    All,
 }
 
 /// A file that competes for a machine's disk, with its shard.
@@ -112,6 +116,7 @@ impl Hardware {
         };
         let packets = (bytes as f64 / PACKET_BYTES as f64).max(least);
         let seconds = (packets / packets_per_second).max(bytes as f64 / network_bytes_per_second);
+        let flow = if self.capacity.has_one_queue { Flow::All } else { flow };
         self.interface.enqueue(now, flow, Duration::from_secs_f64(seconds))
     }
 
