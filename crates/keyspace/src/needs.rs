@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use timestamp::Time;
 
 use crate::access::{Place, Present};
+use crate::commands::streams::leases::LEASES;
 use crate::keyspace::Keyspace;
 use crate::value::Kind;
 
@@ -27,6 +28,8 @@ pub enum Need {
     NewEntry(Arc<Bytes>),
     /// That one of the group's pending entries has been idle for so many milliseconds.
     IdleEntry(Arc<Bytes>, u64),
+    /// That the stream has a job whose lease or delay is over.
+    DueJob,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,7 +55,7 @@ impl Need {
 
     /// Whether time alone can meet it.
     pub fn is_timed(&self) -> bool {
-        matches!(self, Need::IdleEntry(..))
+        matches!(self, Need::IdleEntry(..) | Need::DueJob)
     }
 
     /// The kind, if this is a need for an item.
@@ -88,18 +91,22 @@ impl Keyspace {
             Some((stream, stream.group(name)?))
         };
         let now_if = |is_met| if is_met { Readiness::Now } else { Readiness::NotYet };
+        let first_pending = |name: &[u8]| Some(group(name)?.1.line().next()?.0);
+        let from = |date: Option<u64>| match date {
+            Some(date) if date > self.date_at(time) => Readiness::At(date),
+            date => now_if(date.is_some()),
+        };
         match need {
             Need::Item(kind) => now_if(entry.is_some_and(|it| it.kind() == *kind)),
             Need::NewEntry(name) => {
                 now_if(group(name).is_none_or(|(it, group)| it.has_news(group)))
             }
-            Need::IdleEntry(name, idle) => match group(name).and_then(|it| it.1.line().next()) {
-                None => Readiness::NotYet,
-                Some((since, _)) => match since.saturating_add(*idle) {
-                    due if *idle == 0 || due <= self.date_at(time) => Readiness::Now,
-                    due => Readiness::At(due),
-                },
-            },
+            // An entry whose date lies ahead counts as idle for no time.
+            Need::IdleEntry(name, 0) => now_if(first_pending(name).is_some()),
+            Need::IdleEntry(name, idle) => {
+                from(first_pending(name).map(|it| it.saturating_add(*idle)))
+            }
+            Need::DueJob => from(first_pending(LEASES)),
         }
     }
 }

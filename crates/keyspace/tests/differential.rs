@@ -163,6 +163,7 @@ fn has_changed_since_7(command: &Command, args: &[Bytes]) -> bool {
     match command.name {
         // It cuts the index to 32 bits.
         "lset" => number(2).is_some_and(|it| i32::try_from(it).is_err()),
+        "lrem" => number(2) == Some(i64::MIN),
         // It checks the range before it looks at the key.
         "bitcount" => args.len() > 2 && (args.len() != 4 || (2..4).any(|at| number(at).is_none())),
         "bitpos" => (3..args.len()).any(|at| number(at).is_none()) || args.len() > 5,

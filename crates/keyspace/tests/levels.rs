@@ -28,7 +28,10 @@ fn call_accepted_at(level: Level, command: &Command, option: &str) -> Option<Vec
     };
     (0..3000).find_map(|_| {
         let (other, args) = generator.command();
-        run(other, &args);
+        // A shard of this level never runs a later command, so no key can hold what only that makes.
+        if other.level <= level {
+            run(other, &args);
+        }
         let call = generator.call_of(command);
         // Where a word stands for a value it is no option, and any other word would do as well.
         let other_word = |arg: &Bytes| if arg == option { "?".into() } else { arg.clone() };

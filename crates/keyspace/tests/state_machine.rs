@@ -75,6 +75,12 @@ fn a_replica_that_loads_chunks_agrees_with_one_that_ran_the_history() {
             (reply, context.meter, context.effects.taken, context.effects.changed)
         });
         assert_eq!(ours, theirs, "{args:?}");
+        if let Reply::Array(jobs) = &ours.0
+            && let Some(Reply::Array(job)) = jobs.last()
+            && let [Reply::Integer(token), Reply::Bulk(_), Reply::Integer(_)] = job[..]
+        {
+            generator.token = token;
+        }
         if step % 37 == 0 {
             assert_eq!(
                 ran.sweep(Time::from_nanos(time), 1, LEVEL.limits()),

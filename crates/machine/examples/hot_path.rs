@@ -90,8 +90,9 @@ fn main() {
             let wait = "XREADGROUP GROUP g c COUNT 1 BLOCK 0 CLAIM 60000 STREAMS jobs >";
             gateway.serve_parked(&format!("XADD jobs * f {JOB}"), wait);
         }
+        Some("leases") => gateway.serve_parked(push, "WB.TAKE jobs taken 60000 BLOCK 0"),
         Some("strings") => gateway.alternate(&format!("SET job {JOB}"), "GET job"),
-        _ => return eprintln!("usage: hot_path pops|parked|consumers|strings"),
+        _ => return eprintln!("usage: hot_path pops|parked|consumers|leases|strings"),
     }
     assert_eq!(gateway.jobs, JOBS);
 }

@@ -20,6 +20,7 @@ mod heal;
 mod history;
 mod last_word;
 mod later_release;
+mod leases;
 mod local;
 mod main_job;
 mod migrating;

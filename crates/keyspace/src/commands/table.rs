@@ -7,7 +7,7 @@ use super::pops::FROM_LISTS;
 use super::ranges::By;
 use super::ranges::Direction::{Down, Up};
 use super::rows::*;
-use super::streams::{Form, GROUPS};
+use super::streams::{Form, GROUPS, leases};
 use super::{algebra, member_pops, ranges, sets, sort, sorted_sets};
 use super::{bitfield, bits, streams};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
@@ -213,6 +213,18 @@ pub static TABLE: &[Command] = &[
         .doc("key item [item ...]", "Adds items at the tail of a list."),
     write(List, "rpushx", -3, |db, args| lists::pushx(db, args, Right)).grows().stores(AllAfterKey)
         .doc("key item [item ...]", "RPUSH, if the list exists."),
+    write(List, "wb.defer", 4, leases::defer).since(GROUPS)
+        .doc("taken token delay-ms",
+             "Makes a leased job due in so many milliseconds: to extend its lease, to back off, or to hand it back."),
+    write(List, "wb.done", 3, leases::done).since(GROUPS)
+        .doc("taken token", "Removes a leased job. A stale token undoes its whole script or transaction."),
+    write(List, "wb.later", 4, leases::later).since(GROUPS).grows().stores(Last)
+        .doc("taken delay-ms item", "Adds a job that is due in so many milliseconds."),
+    write(List, "wb.take", -4, leases::take).since(GROUPS).at(KeySpec::Leases)
+        .blocks(leases::timeout).needing(leases::needs)
+        .doc("key taken lease-ms [COUNT count] [BLOCK timeout-ms] [TRIES tries dead]",
+             "Leases the jobs that are due and then those at a list's head, and may wait for one. Each comes \
+              with a token and the number of its try."),
 
     write(Hash, "hdel", -3, hashes::hdel)
         .doc("key field [field ...]", "Deletes fields."),

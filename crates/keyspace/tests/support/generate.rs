@@ -33,6 +33,8 @@ pub struct Generator {
     /// Whether lifetimes may be short enough to end during a test.
     brief_lives: bool,
     lifetimes: u64,
+    /// Tokens are drawn at or just below this one.
+    pub token: i64,
     streams: stream_arguments::StreamArguments,
 }
 
@@ -44,6 +46,7 @@ impl Generator {
             prefix: prefix.into(),
             brief_lives,
             lifetimes: 0,
+            token: 0,
             streams: stream_arguments::StreamArguments::starting_at(0),
         }
     }
@@ -144,6 +147,11 @@ impl Generator {
             "key" | "key1" | "key2" | "newkey" | "source" | "destination" => {
                 self.key(command.group)
             }
+            "dead" => self.key(Group::List),
+            "taken" => self.key(Group::Stream),
+            "lease-ms" | "delay-ms" => self.pick("1 1 5 30 60000 0 -1 9223372036854775807"),
+            "tries" => self.pick("1 2 3 0"),
+            "token" => self.token.saturating_sub(self.rng.random_range(0..3)).to_string(),
             "channel" | "message" => self.value(),
             "value" | "item" | "pivot" => self.value(),
             "member" if self.rng.random_ratio(1, 10) => self.value(),

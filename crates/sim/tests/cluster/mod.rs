@@ -24,6 +24,7 @@ mod known_bugs;
 pub mod large_write;
 pub mod late_takes;
 pub mod late_write;
+mod leases;
 pub mod lives;
 mod long_requests;
 mod lost_jobs;

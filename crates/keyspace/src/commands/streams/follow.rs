@@ -113,7 +113,7 @@ fn idle(arg: &[u8]) -> Result<u64, Reply> {
     u64::try_from(millis).or(Err(error("ERR min-idle-time must be a positive integer")))
 }
 
-fn millis(arg: &[u8]) -> Result<u64, Reply> {
+pub fn millis(arg: &[u8]) -> Result<u64, Reply> {
     let millis = integer(arg).or(Err(error("ERR timeout is not an integer or out of range")))?;
     u64::try_from(millis).or(Err(error("ERR timeout is negative")))
 }

@@ -9,6 +9,7 @@ mod groups;
 mod idempotence;
 mod ids;
 mod info;
+pub mod leases;
 mod page;
 mod pending;
 mod ranges;

@@ -8,6 +8,7 @@ pub mod broadcast;
 mod cache;
 mod consumers;
 pub mod large;
+pub mod leasers;
 mod loners;
 pub mod members;
 mod routers;

@@ -1,0 +1,189 @@
+//! Leases on the jobs of a list.
+
+use super::consuming::item;
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Each job's token, item and try.
+fn jobs(reply: &Reply) -> Vec<(i64, String, i64)> {
+    let job = |job: &Reply| match [0, 1, 2].map(|at| item(job, at)) {
+        [Reply::Integer(token), Reply::Bulk(item), Reply::Integer(tries)] => {
+            (*token, String::from_utf8_lossy(item).into(), *tries)
+        }
+        _ => panic!("{job:?}"),
+    };
+    match reply {
+        Reply::Array(all) => all.iter().map(job).collect(),
+        Reply::NilArray => Vec::new(),
+        _ => panic!("{reply:?}"),
+    }
+}
+
+/// As `item#try`.
+fn named(reply: &Reply) -> String {
+    Vec::from_iter(jobs(reply).iter().map(|(_, item, tries)| format!("{item}#{tries}"))).join(" ")
+}
+
+impl Rig {
+    fn lease(&mut self, options: &str) -> String {
+        named(&self.run(&format!("WB.TAKE q t {options}")))
+    }
+
+    fn token(&mut self, options: &str) -> i64 {
+        jobs(&self.run(&format!("WB.TAKE q t {options}")))[0].0
+    }
+}
+
+#[test]
+fn a_job_comes_back_when_its_lease_ends_and_only_the_last_token_finishes_it() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q a b c");
+    let first = rig.token("100");
+    rig.wait(1, 98 * MS);
+    assert_eq!(rig.lease("1000"), "b#1");
+    rig.wait(1, 2 * MS);
+    let again = jobs(&rig.run("WB.TAKE q t 100 COUNT 5"));
+    assert_eq!(Vec::from_iter(again.iter().map(|it| (&it.1[..], it.2))), [("a", 2), ("c", 1)]);
+    assert!(first < again[0].0 && again[0].0 < again[1].0);
+    assert_error(rig.run(&format!("WB.DONE t {first}")), "STALE");
+    assert_error(rig.run(&format!("WB.DEFER t {first} 5")), "STALE");
+    // A lease that has ended is good until someone takes the job.
+    rig.wait(1, 200 * MS);
+    assert_eq!(rig.run(&format!("WB.DONE t {}", again[0].0)), Reply::OK);
+    assert_error(rig.run(&format!("WB.DONE t {}", again[0].0)), "STALE");
+    assert_eq!((rig.read("XLEN t"), rig.state.stats().unconfirmed), (Reply::Integer(2), 0));
+}
+
+#[test]
+fn a_token_that_does_not_finish_its_job_undoes_the_booking() {
+    let mut rig = Rig::new();
+    rig.run("MSET text x other y");
+    rig.run("RPUSH q a");
+    let done = format!("WB.DONE t {}", rig.token("100"));
+    let mut book = |done: &str| rig.run_op(multi(["INCR before", done, "INCR after"]));
+    assert!(matches!(book(&done), Reply::Array(_)));
+    assert_error(book(&done), "EXECABORT Transaction discarded because of: STALE");
+    for mistake in ["WB.DONE t undefined", "WB.DONE text 1", "WB.DONE absent 1", "WB.DEFER t 1 -1"]
+    {
+        assert_error(book(mistake), "EXECABORT");
+    }
+    assert_eq!(rig.read("MGET before after"), Reply::Array(vec![Reply::bulk("1"); 2]));
+}
+
+#[test]
+fn a_job_can_be_extended_handed_back_or_delayed() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q a");
+    rig.run("WB.LATER t 500 b");
+    let token = rig.token("100");
+    rig.run(&format!("WB.DEFER t {token} 1000"));
+    rig.wait(1, 499 * MS);
+    assert_eq!(rig.lease("9000"), "");
+    rig.wait(1, MS);
+    assert_eq!(rig.lease("9000 COUNT 2"), "b#1");
+    assert_eq!(rig.run(&format!("WB.DEFER t {token} 0")), Reply::OK);
+    assert_eq!(rig.lease("9000"), "a#2");
+}
+
+#[test]
+fn a_job_that_has_had_its_tries_goes_to_the_dead_list_and_wakes_whoever_watches_that() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q poison");
+    rig.park(2, command("BLMOVE dead seen LEFT RIGHT 0"));
+    for expected in ["poison#1", "poison#2"] {
+        assert_eq!(rig.lease("10 TRIES 2 dead"), expected);
+        rig.wait(1, 10 * MS);
+    }
+    rig.run("RPUSH q good");
+    assert_eq!(rig.lease("10 TRIES 2 dead"), "good#1");
+    assert_eq!(rig.read("LRANGE seen 0 -1"), Reply::Array(vec![Reply::bulk("poison")]));
+    assert_eq!(rig.read("XLEN t"), Reply::Integer(1));
+}
+
+#[test]
+fn workers_are_woken_in_turn_by_a_push_a_lease_that_ends_and_a_delayed_job() {
+    let mut rig = Rig::new();
+    (2..6).for_each(|session| rig.park(session, command("WB.TAKE q t 100 BLOCK 0 TRIES 2 dead")));
+    let got = |rig: &Rig| [2, 3, 4, 5].map(|it| rig.woken(it).map_or("".into(), |it| named(&it)));
+    for key in ["t", "dead"] {
+        let footprint = rig.state.footprint(Database::ZERO, &command(&format!("EXISTS {key}")));
+        assert!(matches!(footprint, Footprint::Everything));
+    }
+    assert_eq!(rig.read("EXISTS t"), Reply::Integer(0));
+    rig.run("RPUSH q a");
+    rig.run("WB.LATER t 250 b");
+    rig.restart();
+    assert_eq!(got(&rig), ["a#1", "", "", ""]);
+    assert!(rig.state.next_chore() <= rig.time + 100 * MS);
+    rig.wait(1, 100 * MS);
+    assert_eq!(got(&rig), ["a#1", "a#2", "", ""]);
+    // The next worker buries the job, and keeps its place.
+    rig.wait(1, 100 * MS);
+    assert_eq!((got(&rig)[2].is_empty(), rig.read("LLEN dead")), (true, Reply::Integer(1)));
+    rig.wait(1, 50 * MS);
+    assert_eq!(got(&rig), ["a#1", "a#2", "b#1", ""]);
+}
+
+#[test]
+fn a_take_that_is_refused_moves_nothing() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q a");
+    rig.run("SET text x");
+    rig.run("XADD high 18446744073709551615-0 f v");
+    for (line, error) in [
+        ("WB.TAKE q text 10", "WRONGTYPE"),
+        ("WB.TAKE q t 10 TRIES 1 text", "WRONGTYPE"),
+        ("WB.TAKE text t 10", "WRONGTYPE"),
+        ("WB.TAKE q high 10", "ERR the stream's last ID"),
+        ("WB.TAKE q q 10", "ERR the waiting"),
+        ("WB.TAKE q t 10 TRIES 1 q", "ERR the waiting"),
+        ("WB.TAKE q t 0", "ERR a lease"),
+        ("WB.TAKE q t 10 COUNT 0", "ERR count"),
+        ("WB.TAKE q t 10 TRIES 3", "ERR syntax"),
+    ] {
+        assert_error(rig.run(line), error);
+    }
+    assert_eq!((rig.read("LLEN q"), rig.read("EXISTS t")), (Reply::Integer(1), Reply::Integer(0)));
+}
+
+#[test]
+fn a_job_whose_entry_is_deleted_is_cancelled_and_no_token_recurs() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q a b");
+    let token = rig.token("10");
+    assert_eq!(rig.run(&format!("XDEL t {token}")), Reply::Integer(1));
+    assert_error(rig.run(&format!("WB.DONE t {token}")), "STALE");
+    rig.wait(1, 10 * MS);
+    assert_eq!(rig.lease("10 COUNT 2"), "b#1");
+    assert_eq!(*item(&rig.read("XPENDING t wb.leases"), 0), Reply::Integer(1));
+    rig.run("DEL t");
+    rig.run("RPUSH q c");
+    assert!(rig.token("10") > token + 1);
+}
+
+#[test]
+fn a_backlog_of_any_size_is_taken_and_taken_again_in_pages() {
+    let mut rig = Rig::new();
+    rig.fill_list("q", 100_000);
+    rig.run("RPUSH q x:16777216 x:16777216");
+    for tries in [1, 2] {
+        let pages = std::iter::repeat_with(|| jobs(&rig.run("WB.TAKE q t 1000 COUNT 1000000")));
+        let all = Vec::from_iter(pages.take_while(|it| !it.is_empty()).flatten());
+        assert!(all.len() == 100_002 && all.iter().all(|it| it.2 == tries));
+        rig.wait(1, SECOND + MS);
+    }
+}
+
+#[test]
+fn workers_drain_a_full_shard() {
+    let mut rig = Rig::new();
+    rig.run(&format!("RPUSH q{}", " x:1000".repeat(2000)));
+    rig.memory_limit = Some(10_000);
+    assert_eq!(rig.send(2, &[command("WB.LATER t 0 job")])[0].0, Outcome::Void);
+    for _ in 0..2000 {
+        let token = rig.token("1000");
+        assert_eq!(rig.run(&format!("WB.DONE t {token}")), Reply::OK);
+    }
+    assert!(rig.state.used_bytes() < 10_000);
+}
