@@ -21,7 +21,6 @@ fn every_load_passes_on_a_correct_server() {
     for (load, class) in [
         ("hot-queue --rate 500", Class::Pop),
         ("hot-queue --closed --pipeline 3 --wait 2", Class::Pop),
-        ("hot-queue --closed --take group", Class::Pop),
         ("dispatch --rate 200 --lists 2 --burst 2", Class::Pickup),
         ("mixed --rate 2000 --keys 1000 --connections 16 --writes 30", Class::Read),
         ("mixed --rate 2000 --keys 1000 --connections 16 --small-keys --hot-queue 200", Class::Pop),
@@ -30,6 +29,17 @@ fn every_load_passes_on_a_correct_server() {
         assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
         assert_eq!(report.main_class(), Some(class));
         assert!(report.latency[&class][ALL].ok > 0, "{report}");
+    }
+}
+
+#[test]
+fn workers_finish_the_jobs_that_they_take_through_a_group_or_a_lease() {
+    let cluster = TestCluster::start(1);
+    for take in ["group", "lease"] {
+        let report = cluster
+            .bench(&format!("--take {take} --rate 200 --workers 16 --warmup 0 --duration 2"));
+        assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
+        assert!(report.latency[&Class::Write][ALL].ok > 0, "{report}");
     }
 }
 
