@@ -38,4 +38,6 @@ such an entry out of the line, once. It stays pending, as `XPENDING` must show.
 In the trial of faults, Docket's worker in ap ran no job for 7 s, which the trial takes for an outage. A tap showed that it was polling all the while. It blocks for 250 ms, and its commit takes 150 of them,
 so it is in line for 100 ms, and the near workers are always ahead. The trial's jobs also come every 500 ms, in step with it. No job was delayed. The example now blocks for 2 s.
 
+The trial then reported three jobs as missing, since it did not look in groups. It now does. In its next run 3,362 jobs were acknowledged, and all but four ran once. Those four were pending, with their entries.
+
 FastStream's first trial of speed never ended. It makes its group at `$`, and so skipped the backlog, as it would on Redis. The example's producer now makes the group.
