@@ -42,6 +42,12 @@ const (
 		queue.ledger 3 2..3 WB.UNCLAIMED {q}hot => [[1 a 0 eu-0 undelivered]]
 		queue.requeue 3 4..5 WB.REQUEUE {q}hot 1 => 1
 		queue.pop 2 6..7 LPOP {q}hot => a`
+	cameBack = `queue.push 1 0..1 RPUSH {q}hot a => 1
+		queue.push 1 2..3 RPUSH {q}hot b => 2
+		queue.rude 2 4..5 LPOP {q}hot => -UNKNOWN
+		queue.pop 3 6..7 LPOP {q}hot => b
+		final.queue 9 9000..9001 LRANGE {q}hot => [a]
+		history 9 9000..9001 history --from {q}hot => [[{q}hot a] [{q}hot b]]`
 	twoAppends = `pipe.short 1 0..100 RPUSH log a => 1
 		pipe.short 1 1..100 RPUSH log b => -UNKNOWN
 		pipe.short 1 2..100 RPUSH log c => -UNKNOWN
@@ -158,6 +164,9 @@ var cases = []testCase{
 	{check: "late-reply", record: lateJob, sound: "[[1 a 0 eu-0 in-doubt]]", planted: "[]", fault: paused},
 	{check: "undelivered", record: lateJob, sound: "in-doubt", planted: "undelivered", fault: paused},
 	{check: "undelivered", record: putBack, sound: "4..5 WB.REQUEUE", planted: "8..9 WB.REQUEUE"},
+	{check: "returned", record: cameBack, sound: "LRANGE {q}hot => [a]", planted: "WB.UNCLAIMED {q}hot => [[1 a 0 eu-0 undelivered]]"},
+	{check: "fifo", record: cameBack, sound: "[[{q}hot a] [{q}hot b]]", planted: "[[{q}hot b]]"},
+	{check: "history", record: cameBack, sound: "=> -UNKNOWN", planted: "=> -TRYAGAIN"},
 	{check: "first-served", sound: "[l 4000]", planted: "[l 6000]", record: `line.wait 1 0..6100 BLPOP l 6 => [l 4000]
 		line.wait 2 3000..5100 BLPOP l 6 => [l 5000]`},
 	{check: "hot-queue", record: twoJobs, sound: "4..5", planted: "4..1500", profile: "hot"},

@@ -63,7 +63,7 @@ var profiles = []Profile{
 	{name: "quorum", workloads: []workload{registers}, shim: true, settings: []string{`tuning.reads = "quorum"`},
 		faults: []fault{freeze("node"), anyJump, together(freeze("region"), anyLink)}},
 	{name: "steps", workloads: []workload{refusedSteps}, faults: []fault{anyProcess, anyLink, down("kill", "all")}},
-	{name: "ledger", seconds: 25, workloads: []workload{abandoners}, settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{down("kill", "node"), cutLink}},
+	{name: "ledger", seconds: 25, workloads: []workload{abandoners}, settings: []string{`limits.max_memory = "16 MiB"`, "clients.return_undelivered = false"}, faults: []fault{down("kill", "node"), cutLink}},
 	{name: "tls", workloads: plus(resetters, strangers, trespassers, intruders), isSecured: true, faults: []fault{down("kill", "node"), down("stop", "node"), pause("region"), anyLink}},
 	{name: "masters", workloads: []workload{scans, clusterScans}, faults: []fault{outageAndAftermath, anyProcess, anyLink, shardOut}},
 	{name: "backups", workloads: []workload{backups, mover}, shim: true,

@@ -1,6 +1,6 @@
 package main
 
-// The hot queue: producers, workers that pop in every way, and a janitor that puts undelivered jobs back.
+// The hot queue: producers, workers that pop in every way, and a janitor that races the cluster to put undelivered jobs back.
 
 import (
 	"cmp"
@@ -95,6 +95,7 @@ type job struct {
 	inLedger    int      // How often, at the end
 	wasListed   bool     // In the ledger at any time, so perhaps put back at the head
 	undelivered []string // The ids of such entries
+	returns     int      // How often it has come back to the hot list, by the history
 }
 
 func (j *job) String() string {
@@ -139,6 +140,16 @@ func readJobs(h *History) (jobs map[string]*job, nils []*Op) {
 			get(popped(op)).pops = append(get(popped(op)).pops, op)
 		}
 	}
+	for _, asked := range h.Of("history") {
+		for e, removals := range removalsIn(asked) {
+			if j := jobs[e.item]; j != nil && e.key == hotList {
+				if j.returns = removals - 1; slices.Contains(j.lists, hotList) {
+					j.returns++
+				}
+				j.wasListed = j.wasListed || j.returns > 0
+			}
+		}
+	}
 	return jobs, nils
 }
 
@@ -175,8 +186,11 @@ func checkQueue(h *History, r *Report) {
 		}
 		for _, id := range j.undelivered {
 			wasPutBack := slices.ContainsFunc(requeues[id], func(op *Op) bool { return !op.Refused() && op.Sent < pop.Got })
-			r.Expect("undelivered", wasPutBack, pop.Got, "entry %s: %v", id, j)
+			r.Expect("undelivered", wasPutBack || j.returns > 0, pop.Got, "entry %s: %v", id, j)
 		}
+	}
+	for _, entry := range h.Final("final.queue", "WB.UNCLAIMED")[hotList] {
+		r.Expect("returned", list(entry)[4] != "undelivered" || h.Profile == "ledger", never, "%v has not gone back", entry)
 	}
 	checkFifo(jobs, nils, r)
 }

@@ -86,7 +86,21 @@ func wordsIn(ops []*Op) map[string]bool {
 	return found
 }
 
+// unansweredPops gives, for each key, how many items the plain pops that got no answer can have taken.
+func unansweredPops(h *History) map[string]int {
+	items := map[string]int{}
+	for _, op := range h.Ops {
+		if !op.Done() && !op.Refused() && len(op.Cmd) > 1 && strings.Contains(op.Cmd[0], "POP") {
+			if items[op.Cmd[1]]++; len(op.Cmd) == 3 && op.Cmd[0][0] != 'B' {
+				items[op.Cmd[1]] += number(op.Cmd[2]) - 1
+			}
+		}
+	}
+	return items
+}
+
 // checkHistory needs an item to have left its key as often as it went in, unless it is still there.
+// Each time that it has gone back by itself takes an unanswered pop.
 func checkHistory(h *History, r *Report) {
 	stays, seen := map[entry]int{}, wordsIn(h.Of("queue.", "member.", "once.", "sched.", "reset.", "final"))
 	for _, command := range words("LRANGE", "SMEMBERS", "ZRANGE") {
@@ -100,7 +114,7 @@ func checkHistory(h *History, r *Report) {
 		if r.Expect("history", asked.Done(), asked.Got, "%s cannot tell: %s", asked.Node, asked.Err); !asked.Done() {
 			continue
 		}
-		records := removalsIn(asked)
+		records, unanswered := removalsIn(asked), unansweredPops(h)
 		for _, op := range h.Ops {
 			for _, e := range added(op) {
 				if !slices.Contains(asked.Cmd, e.key) {
@@ -120,6 +134,11 @@ func checkHistory(h *History, r *Report) {
 					}
 				}
 				count := records[e] + stays[e]
+				if !op.Refused() {
+					returns := min(max(count-most, 0), unanswered[e.key])
+					unanswered[e.key] -= returns
+					most += returns
+				}
 				r.Expect("history", least <= count && count <= most, op.Got, "%s has %d records of %v, which is there %d times after %v", asked.Node, records[e], e, stays[e], entrances)
 				delete(records, e)
 			}

@@ -28,6 +28,9 @@ Real Huey 3.6 (300 jobs) and Sidekiq 6.4 (200) ran on two shards, and their node
 
 Each job of the last row, in the runs that checked it, had reached its queue and was in that queue's ledger: a worker's pop was in doubt. The first two runs went on with `--put-back`, given twice, and no job ran twice.
 
+One job of an early run seemed to be on no record, and that run had not read the queue's ledger. Seven more runs of Huey did, each with 300 jobs and three kills.
+Every job had run, was named as lost (193 to 283), or was in the queue's ledger (1 or 2). None was named that had run, and a mistyped `--into` was refused each time.
+
 ## An outage is no loss
 
 An independent check cut Huey's region off for 9 s while it held 367 jobs, and ran `--put-back`. All 367 were named and put back, though Huey went on to push them.

@@ -245,6 +245,21 @@ fn an_item_that_overtakes() {
 }
 
 #[test]
+fn an_item_that_was_away_with_no_unanswered_pop_of_its_own() {
+    let pushed = "1 9000-9001 RPUSH {a}queue x = 1 \n 1 9002-9003 RPUSH {a}queue y = 2 \n";
+    let passed = "3 9006-9007 LPOP {a}queue = y \n 4 9008-9009 LPOP {a}queue = x";
+    // The pop comes too late, or has lapsed long before.
+    for times in ["<9004-9005|9008-9009>", "<9004-9005|0-1>"] {
+        plant(
+            &[Linearizable],
+            &format!("{pushed} 2 {times} LPOP {{a}}queue = -UNKNOWN \n {passed}"),
+        );
+    }
+    let missed = "3 9006-9007 LPOP {a}queue = nil \n final {a}queue [x y]";
+    plant(&[Linearizable], &format!("{pushed} 2 9004-9005 LPOP {{a}}queue< 2|> = ? \n {missed}"));
+}
+
+#[test]
 fn writes_or_reads_against_real_time() {
     plant(
         &[Linearizable, SerialOrder],

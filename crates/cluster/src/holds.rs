@@ -23,6 +23,8 @@ pub struct Clients {
     pub late_after: Duration,
     /// The same for the libraries whose names begin with each key, whatever is known of them.
     pub library_late_after: BTreeMap<String, humantime_serde::Serde<Duration>>,
+    /// A popped item whose reply was never sent goes back by itself. Otherwise it stays in the ledger.
+    pub return_undelivered: bool,
 }
 
 impl Default for Clients {
@@ -31,6 +33,7 @@ impl Default for Clients {
             hold: Duration::ZERO,
             late_after: crate::LATE_AFTER,
             library_late_after: BTreeMap::new(),
+            return_undelivered: true,
         }
     }
 }

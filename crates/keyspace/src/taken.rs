@@ -7,6 +7,8 @@ use bytes::Bytes;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Origin {
     List,
+    /// The right end of a list, for a pop above level 1. The history calls that a `List` too.
+    ListTail,
     Set,
     SortedSet(Score),
     /// The item is the value of a string. Only a script or transaction takes one.
@@ -15,6 +17,9 @@ pub enum Origin {
     Field(u32),
 }
 
+/// Above the code of any field.
+const LIST_TAIL: u64 = 1 << 33;
+
 impl Origin {
     /// A number for receipts and checkpoints. A list's is zero, which they need not store. No score has
     /// a position as low as any of the others.
@@ -22,6 +27,7 @@ impl Origin {
     pub fn code(self) -> u64 {
         match self {
             Origin::List => 0,
+            Origin::ListTail => LIST_TAIL,
             Origin::Set => 1,
             Origin::SortedSet(score) => score.position(),
             Origin::String => 2,
@@ -33,6 +39,7 @@ impl Origin {
         match (Score::at(code), code) {
             (Some(score), _) => Origin::SortedSet(score),
             (None, 0) => Origin::List,
+            (None, LIST_TAIL) => Origin::ListTail,
             (None, 1) => Origin::Set,
             (None, 2) => Origin::String,
             (None, _) => Origin::Field((code - 3) as u32),
@@ -55,7 +62,9 @@ impl Origin {
     /// string that has been set again meanwhile keeps its newer score or value.
     pub fn put_back(self, key: Bytes, item: Bytes, left: bool) -> Vec<Bytes> {
         match self {
-            Origin::List => vec![if left { "lpush" } else { "rpush" }.into(), key, item],
+            Origin::List | Origin::ListTail => {
+                vec![if left { "lpush" } else { "rpush" }.into(), key, item]
+            }
             Origin::Set => vec!["sadd".into(), key, item],
             Origin::SortedSet(score) => vec!["zadd".into(), key, "nx".into(), score.text(), item],
             Origin::String => vec!["setnx".into(), key, item],

@@ -72,7 +72,7 @@ enum Command {
     Rebalance(rebalance::Args),
     /// Serve, without their keys, the slots that a shard has forgotten
     Adopt(rebalance::adopt::Args),
-    /// List the jobs whose pops may not have reached a worker, across the cluster
+    /// List the jobs whose pops may not have reached a worker, and requeue or drop them
     Unclaimed(unclaimed::Args),
     /// Say when, how and through which node items left their lists, sets and sorted sets
     History(history::Args),

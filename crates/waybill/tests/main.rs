@@ -31,6 +31,7 @@ mod pubsub;
 #[path = "../../keyspace/tests/support/redis.rs"]
 mod redis;
 mod resizing;
+mod returns;
 mod scripts;
 mod seeing;
 mod serve;

@@ -10,8 +10,8 @@ pub enum LedgerCommand<'a> {
     Keys,
     /// `WB.UNCLAIMED key [count [after-id]]`
     List { key: &'a Bytes, count: usize, after: u64 },
-    /// `WB.REQUEUE key id [LEFT|RIGHT]`
-    Requeue { key: &'a Bytes, id: u64, left: bool },
+    /// `WB.REQUEUE key id [LEFT|RIGHT|BACK]`. `left` is absent for the end from which the item was popped.
+    Requeue { key: &'a Bytes, id: u64, left: Option<bool> },
     /// `WB.DROP key id`
     Drop { key: &'a Bytes, id: u64 },
 }
@@ -36,12 +36,14 @@ impl<'a> LedgerCommand<'a> {
             ("wb.unclaimed", [key, count, after]) => {
                 Self::List { key, count: number(count)? as usize, after: number(after)? }
             }
-            ("wb.requeue", [key, id]) => Self::Requeue { key, id: number(id)?, left: true },
+            ("wb.requeue", [key, id]) => Self::Requeue { key, id: number(id)?, left: Some(true) },
             ("wb.requeue", [key, id, end]) => {
-                let left = end.eq_ignore_ascii_case(b"left");
-                if !left && !end.eq_ignore_ascii_case(b"right") {
-                    return Err(Reply::error("ERR syntax error"));
-                }
+                let left = match &end.to_ascii_lowercase()[..] {
+                    b"left" => Some(true),
+                    b"right" => Some(false),
+                    b"back" => None,
+                    _ => return Err(Reply::error("ERR syntax error")),
+                };
                 Self::Requeue { key, id: number(id)?, left }
             }
             ("wb.drop", [key, id]) => Self::Drop { key, id: number(id)? },

@@ -141,6 +141,9 @@ pub struct Errand {
     /// Reads at or above its time must wait for it.
     #[prost(bool, tag = "5")]
     pub stops_reads: bool,
+    /// Otherwise those of these keys must, as in [`crate::Batch::keys`].
+    #[prost(fixed32, repeated, tag = "6")]
+    pub keys: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -38,6 +38,8 @@ pub enum Op {
     MoveStep(Bytes),
     /// `WB.UPGRADE`: brings this level into force.
     Upgrade(level::Level),
+    /// Puts this key's undelivered items back, as far as they are due to return. Only replicas make it.
+    Return(Bytes),
     Fragment(Box<crate::Fragment>),
     /// Stands for the op that has been sent in fragments.
     Uploaded(crate::UploadId),
@@ -98,6 +100,7 @@ const MOVE: u8 = 16;
 const MOVE_STEP: u8 = 17;
 const UPGRADE: u8 = 27;
 const LARGE_TRANSACTION: u8 = 28;
+const RETURN: u8 = 35;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -167,6 +170,10 @@ impl Op {
             Op::Uploaded(reference) => {
                 out.push(version | UPLOADED);
                 put_string(&prost::Message::encode_to_vec(reference), &mut out);
+            }
+            Op::Return(key) => {
+                out.push(version | RETURN);
+                put_string(key, &mut out);
             }
             Op::Stamp(key) => {
                 out.push(version | STAMP);
@@ -292,6 +299,7 @@ impl Op {
             }
             FRAGMENT => Op::Fragment(prost::Message::decode(get_string(input)?)?),
             UPLOADED => Op::Uploaded(prost::Message::decode(get_string(input)?)?),
+            RETURN => Op::Return(get_string(input)?),
             STAMP => Op::Stamp(get_string(input)?),
             CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
             SCRIPT => Op::Script { source: get_string(input)?, is_pinned: false },
@@ -486,6 +494,7 @@ mod tests {
             Op::Move(Box::new(MoveCommand::Cancel(()))),
             Op::MoveStep("step".into()),
             Op::Upgrade(level::Level(300)),
+            Op::Return("key".into()),
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),
             Op::Uploaded(crate::UploadId { client: 1, command: u64::MAX }),
             Op::Stamp("key".into()),

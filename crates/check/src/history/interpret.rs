@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Access, BRIEF_DRIP, History, KeyId, Kind, Oddity, Op, OpId, Outcome};
 use crate::keys::{self, LOG, TWINS};
-use crate::record::{Answer, Ask, Batch, Call, Tie, Via};
+use crate::record::{Answer, Ask, Batch, Call, Micros, Tie, Via};
 
 /// What carries over from one batch to a later one.
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl History {
                     }
                 }
                 Ask::Unclaimed(queue) if call.1.is_success() => {
-                    self.add_ledger(queue, &call.1, line)
+                    self.add_ledger(queue, &call.1, batch.sent, line)
                 }
                 // These change nothing that the judge follows.
                 _ => _ = self.judge_error(call, line),
@@ -78,7 +78,7 @@ impl History {
         })
     }
 
-    fn add_ledger(&mut self, queue: &str, entries: &Answer, line: u32) {
+    fn add_ledger(&mut self, queue: &str, entries: &Answer, sent: Micros, line: u32) {
         let key = self.key_id(queue);
         for entry in entries.items() {
             let [Answer::Number(id), Answer::Text(name), .., Answer::Text(status)] = entry.items()
@@ -88,7 +88,8 @@ impl History {
                     .push((Oddity::Reply, format!("{entry} is no entry, line {line}")));
             };
             let item = self.item_id(name);
-            self.items[item].was_undelivered |= status == "undelivered";
+            let at = &mut self.items[item].undelivered_at;
+            *at = (status == "undelivered").then_some(sent).max(*at);
             if self.ledger_entries.insert((key, *id), item).is_some_and(|other| other != item) {
                 let text = format!("id {id} of {queue} named another item before line {line}");
                 self.oddities.push((Oddity::Ledger, text));

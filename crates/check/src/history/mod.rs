@@ -114,8 +114,8 @@ pub struct Item {
     pub listed: Vec<(KeyId, u32)>,
     /// Its ledger entries at the end, and whether each says "undelivered".
     pub unclaimed: Vec<bool>,
-    /// Whether a listing during the run called it "undelivered".
-    pub was_undelivered: bool,
+    /// When the last listing that called it "undelivered" was sent.
+    pub undelivered_at: Option<Micros>,
 }
 
 /// Things that are wrong on their face, found while reading.

@@ -18,6 +18,7 @@ mod order;
 mod pipelines;
 mod queues;
 mod real_time;
+mod returns;
 mod small_keys;
 mod stories;
 pub mod timing;

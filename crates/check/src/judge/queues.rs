@@ -2,7 +2,8 @@
 //!
 //! With unique items, a queue's history is linearizable unless an item is made up, or returned
 //! twice, or overtakes another, or a pop finds nothing while something is certainly there
-//! (Henzinger, Sezgin and Vafeiadis, 2013).
+//! (Henzinger, Sezgin and Vafeiadis, 2013). An item that has been passed over may also have been
+//! [away](super::returns).
 
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -25,11 +26,11 @@ pub struct Tally {
 }
 
 /// An item's time in its queue.
-struct Stay {
-    item: ItemId,
-    push: OpId,
+pub(super) struct Stay {
+    pub item: ItemId,
+    pub push: OpId,
     /// When the pop that took it was sent; never, if it is still there.
-    earliest_exit: Micros,
+    pub earliest_exit: Micros,
 }
 
 impl Judge<'_> {
@@ -61,14 +62,19 @@ impl Judge<'_> {
                 pops[op.key].push(id);
             }
         }
+        let mut takes: Vec<Vec<(OpId, ItemId)>> = vec![Vec::new(); history.keys.len()];
+        history.takes.iter().for_each(|&take| takes[history.ops[take.0].key].push(take));
         for (key, (items, pops)) in queues.iter().zip(&pops).enumerate() {
             items.iter().for_each(|&item| self.account_for(item, &mut tally));
             self.silent_takes(key, items, pops);
-            let stays = self.stays(items);
+            let mut stays = self.stays(items);
+            let away = self.away(&stays, pops, &takes[key]);
+            stays.retain(|stay| !away.contains(&stay.item));
+            takes[key].retain(|(_, item)| !away.contains(item));
             self.overtaking(&stays);
             self.false_nils(&stays, pops);
+            self.order_of_takes(&takes[key]);
         }
-        self.order_of_takes();
         self.queue_evidence(&tally);
         tally
     }
@@ -111,7 +117,9 @@ impl Judge<'_> {
                 format!("is also listed {} and unclaimed {unclaimed} times", item.listed.len());
             breach(Promise::PoppedOnce, &what);
         }
-        if item.was_undelivered && is_popped && !is_moved {
+        // It may have gone back since, and to another pop.
+        let was_taken_by = |at| taker.is_some_and(|op| history.ops[op].answered < at);
+        if item.undelivered_at.is_some_and(was_taken_by) && !is_moved {
             breach(Promise::Ledger, "was called undelivered");
         }
         let is_read = history.keys[item.key].end.is_some();
@@ -221,12 +229,12 @@ impl Judge<'_> {
     }
 
     /// What one client takes from a queue, even in one command, comes in the order pushed.
-    fn order_of_takes(&mut self) {
+    fn order_of_takes(&mut self, takes: &[(OpId, ItemId)]) {
         let history = self.history;
-        let mut latest: FxHashMap<(u32, KeyId), ItemId> = FxHashMap::default();
-        for &(pop, item) in &history.takes {
+        let mut latest: FxHashMap<u32, ItemId> = FxHashMap::default();
+        for &(pop, item) in takes {
             let pop = &history.ops[pop];
-            if let Some(last) = latest.insert((pop.client, pop.key), item)
+            if let Some(last) = latest.insert(pop.client, item)
                 && let [Some(second), Some(first)] = [item, last].map(|i| history.items[i].added_by)
             {
                 let (early, late) = (&history.ops[second], &history.ops[first]);

@@ -856,10 +856,16 @@ impl Client {
             _ => None,
         };
         let Node { follow_ups, shards, .. } = node;
+        let is_wanted = !self.output.is_muted && !self.output.skips_reply;
         if self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped) {
             self.conduct.report_answer(now, (command, answer, popped), follow_ups, shards);
-        } else if let Some(popped) = popped {
-            shards.get_mut(shard).deliveries().doubt(popped.receipt, true);
+        } else if let Some(Popped { receipt, .. }) = popped {
+            let deliveries = shards.get_mut(shard).deliveries();
+            if is_wanted {
+                deliveries.doubt(receipt, true)
+            } else {
+                deliveries.note_unwanted(receipt)
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! The gateway's own traffic while slots move: the errands of a replica that drives a move, and
+//! The gateway's own traffic: the errands of a replica that drives a move or returns undelivered items, and
 //! reads that find out whether a move has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,9 +83,10 @@ impl Courier {
                 shards.get_mut(job.shard()).note_demand(now);
                 continue;
             }
-            let Errand { ref op, floor, stops_reads, .. } = job.errand;
+            let Errand { ref op, floor, stops_reads, ref keys, .. } = job.errand;
             let databases = Database::all().filter(|_| stops_reads);
-            let keys = &Vec::from_iter(databases.map(|it| wire::fingerprint_in(it, ANY_KEY)));
+            let all = databases.map(|it| wire::fingerprint_in(it, ANY_KEY));
+            let keys = &Vec::from_iter(all.chain(keys.iter().copied()));
             let write = Write { keys, floor, ..Write::keyless(Ticket::Errand(number), op) };
             job.sent = Some(shards.write(now, job.shard(), write));
         }

@@ -42,7 +42,7 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
             reach.is_unconfined |= reach.is_keyless;
         }
         Op::Bind(once) => reach.add_slot(once.home_slot()),
-        Op::Stamp(key) => reach.add_key(database, key),
+        Op::Stamp(key) | Op::Return(key) => reach.add_key(database, key),
         Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) | Op::Upgrade(_) => {}
         Op::Fragment(_) | Op::Uploaded(_) => {}
     }

@@ -3,14 +3,25 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cluster::slot_of_qualified;
+use cluster::{Database, slot_of_qualified};
 use keyspace::history::removal_hash;
 use keyspace::{Context, Origin};
 use resp::Reply;
+use timestamp::Time;
 use wire::Recalled;
 
 use super::ledger::{self, Unclaimed};
-use super::{Mark, State, qualified};
+use super::{Mark, State, StepKind, qualified};
+
+/// What to do with an entry's item.
+#[derive(Clone, Copy)]
+pub enum Settling {
+    Drop,
+    /// Without `left`, a list's item goes to the end from which it was popped.
+    Requeue {
+        left: Option<bool>,
+    },
+}
 
 impl State {
     /// Returns false if some of the items belong in another shard.
@@ -48,12 +59,51 @@ impl State {
         }
     }
 
-    /// Takes an entry off the ledger. With `requeue_left`, its item goes back where it came from.
+    /// The owned keys that have items for an [`wire::Op::Return`].
+    pub fn returning_keys(&self) -> impl Iterator<Item = (Database, Bytes)> {
+        let keys = self.tables.ledger.returning_keys();
+        keys.filter(|key| self.keyspace.owns(slot_of_qualified(key))).map(|key| {
+            let (database, plain) = Database::of_qualified(key);
+            (database, key.slice_ref(plain))
+        })
+    }
+
+    /// Whether every pop up to this time is confirmed or listed, or has been renewed since.
+    pub fn has_settled_through(&self, time: Time) -> bool {
+        self.tables.sessions.values().all(|it| it.receipts.oldest().is_none_or(|it| it > time))
+    }
+
+    /// Requeues the key's returning items, or as many as one op may. The last to have left goes first, so that they are in
+    /// their old order. One that cannot go back, as when the key has another type by now, is left to the operator.
+    pub(super) fn return_items(&mut self, key: &Bytes, context: &mut Context) -> Reply {
+        let (listed, limits) = (qualified(context.database, key), self.limits());
+        let (mut items, mut bytes) = (Vec::new(), 0);
+        while bytes < limits.returned_bytes()
+            && let Some(entry) = self.tables.ledger.last_returning(&listed).cloned()
+        {
+            bytes += entry.bytes();
+            match self.settle_entry(key, entry.id, Settling::Requeue { left: None }, context) {
+                Reply::Integer(1) => items.push(entry.item),
+                Reply::Integer(_) => {}
+                _ if context.meter.is_put_off() => break,
+                _ => self.tables.ledger.restore(Unclaimed { returns: false, ..entry }),
+            }
+            if context.meter.check().is_err() {
+                break;
+            }
+        }
+        let count = items.len() as i64;
+        self.tables.ledger.returned += count as u64;
+        self.trail.record(self.tables.stamp, &[], || StepKind::Returned(key.clone(), items));
+        Reply::Integer(count)
+    }
+
+    /// Takes an entry off the ledger.
     pub(super) fn settle_entry(
         &mut self,
         key: &Bytes,
         id: u64,
-        requeue_left: Option<bool>,
+        settling: Settling,
         context: &mut Context,
     ) -> Reply {
         let listed = &qualified(context.database, key);
@@ -63,9 +113,12 @@ impl State {
         context.meter.charge_request(2 * self.prices().ledger_entry() + key.len());
         // The item may have been listed between the last look of whoever put it back, and their write.
         let is_back = self.tables.ledger.marks.take_put_back(&entry);
-        if let Some(left) = requeue_left.filter(|_| !is_back) {
+        if let Settling::Requeue { left } = settling
+            && !is_back
+        {
             context.meter.resize(entry.bytes(), 0);
             let origin = Origin::from_code(entry.origin);
+            let left = left.unwrap_or(origin != Origin::ListTail);
             let reply =
                 self.run_command(&origin.put_back(key.clone(), entry.item.clone(), left), context);
             if reply.is_error() {

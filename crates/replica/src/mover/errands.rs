@@ -45,7 +45,7 @@ impl Errands {
         let op = Op::MoveStep(step.encode_to_vec().into()).encode(Protocol::Resp2);
         let id = self.ids.end;
         self.ids.end += 1;
-        self.unsent.push_back(Errand { id, shard, op, floor, stops_reads });
+        self.unsent.push_back(Errand { id, shard, op, floor, stops_reads, keys: Vec::new() });
         id
     }
 

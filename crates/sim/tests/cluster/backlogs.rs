@@ -111,7 +111,8 @@ fn pops_are_refused_while_a_majority_of_disks_hang() {
     script.wait(10_000);
     assert_eq!(script.unclaimed(0), 1);
     let client = script.client(0);
-    assert_eq!(script.ask(client, write(format!("LPOP {key}"))), "j1");
+    let popped = [(); 2].map(|()| script.ask(client, write(format!("LPOP {key}"))));
+    assert_eq!(popped, ["j0", "j1"], "the one job that was stranded has gone back");
 }
 
 #[test]
@@ -147,5 +148,6 @@ fn pops_come_back_where_commits_are_slow_and_steady() {
     (0..4).for_each(|node| script.stall_disk(node, millis(2000)));
     assert_eq!(script.ask(client, write(format!("LPOP {key}"))), "UNKNOWN");
     script.wait(10_000);
-    assert_eq!(script.ask(client, write(format!("LPOP {key}"))), "j2");
+    let popped = [(); 2].map(|()| script.ask(client, write(format!("LPOP {key}"))));
+    assert_eq!(popped, ["j1", "j2"]);
 }

@@ -180,7 +180,9 @@ pub fn confirmation_after_a_move_back(plan: Plan) -> Verdict {
     world.pause(7, 0, 18 * SECOND);
     let wakes = world.now() + 18 * SECOND;
     move_from(&mut world, 0, &tag)?;
-    let dying = send(&mut world, 1, pop(&tag, 6));
+    // Under `WB.ONCE` its job is in doubt, and so keeps its entry.
+    let last = format!("LMPOP 2 {tag}q {tag}6 LEFT COUNT 1");
+    let dying = send(&mut world, 1, Ask::Once(format!("{tag}7"), last));
     world.run_for(SECOND / 30)?;
     world.hang_up(dying, true);
     world.run_for(SECOND)?;

@@ -41,6 +41,7 @@ mod pubsub;
 mod read_load;
 mod regressions;
 pub mod resized_feeds;
+mod returns;
 mod scene;
 mod script;
 pub mod script_behind_oom;

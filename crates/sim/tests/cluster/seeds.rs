@@ -69,7 +69,10 @@ fn storms_break_no_promise_in_another_database() {
     if let Err((seed, violation)) = sweep(0..12, crate::threads(), run, |tally| total += tally) {
         panic!("with --database --weather stormy, seed {seed} breaks {violation}");
     }
-    assert!(![total.woken, total.repeats, total.unclaimed].contains(&0), "{total:?}");
+    assert!(
+        ![total.woken, total.repeats, total.unclaimed, total.returned].contains(&0),
+        "{total:?}"
+    );
 }
 
 #[test]

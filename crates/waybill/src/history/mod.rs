@@ -162,7 +162,7 @@ fn doubt(name: &str, found: &Result<Found>) -> Option<String> {
         .then(|| format!("the history of {name} has a gap before {}", date(found.whole_after())))
 }
 
-fn database(text: &str) -> Result<Database> {
+pub fn database(text: &str) -> Result<Database> {
     text.parse::<u8>().ok().and_then(Database::new).context("the databases are 0 to 15")
 }
 

@@ -67,7 +67,8 @@ const LEDGER: [Description; 3] = [
              and for a member its type and any score. \
              With no key, lists the keys that have any but `unseen` ones, with their counts."),
     ledger("wb.requeue", -3, Access::Write)
-        .doc("key id [LEFT | RIGHT]", "Puts an unclaimed item back in its list, set or sorted set."),
+        .doc("key id [LEFT | RIGHT | BACK]", "Puts an unclaimed item back in its list, set or sorted set. \
+             `BACK` is the end from which it was popped, and `LEFT` is the default."),
     ledger("wb.drop", 3, Access::Write)
         .doc("key id", "Forgets an unclaimed item."),
 ];

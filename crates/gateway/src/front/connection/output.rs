@@ -225,8 +225,10 @@ impl Output {
 
     /// The socket is gone. Returns the items that will never be confirmed, each with whether none of its reply was sent.
     pub fn close(&mut self) -> impl Iterator<Item = (Popped, bool)> + use<> {
-        let closed = Output { written: self.written, is_closed: true, ..Output::default() };
-        let Output { deliveries, written, .. } = std::mem::replace(self, closed);
+        let Output { written, is_muted, skips_reply, .. } = *self;
+        let closed =
+            Output { written, is_muted, skips_reply, is_closed: true, ..Output::default() };
+        let Output { deliveries, .. } = std::mem::replace(self, closed);
         deliveries.into_iter().map(move |it| (it.popped, it.start >= written))
     }
 }

@@ -28,7 +28,11 @@ impl Unclaimed {
     pub fn unsettled(name: u64, receipt: &Receipt, receipts: &Receipts, node: &Bytes) -> Unclaimed {
         let is_spared = receipts.spared.binary_search(&receipt.position).is_ok();
         let unseen = is_spared.then_some(Unseen { rank: UnseenRank::Spared as i32, kind: 0 });
-        Unclaimed { unseen, ..Unclaimed::new(name, receipt, receipts.time, node) }
+        Unclaimed {
+            unseen,
+            rank: Receipts::rank_of(receipts.rank, receipt),
+            ..Unclaimed::new(name, receipt, receipts.time, node)
+        }
     }
 }
 

@@ -26,7 +26,7 @@ impl Rig {
 
     /// Sends one settlement, with a doubt of this receipt for each label.
     fn label(&mut self, receipt: ReceiptId, labels: &[Option<Unseen>]) {
-        let doubt = |&unseen| Doubt { receipt, undelivered: false, unseen };
+        let doubt = |&unseen| Doubt { receipt, unseen, ..Doubt::default() };
         let (through, doubts) = (self.received(1), labels.iter().map(doubt).collect());
         let settlement = Some(Settlement { through, doubts, ..Settlement::default() });
         let batch = Batch { settlement, ..self.batch(1, &[]) };

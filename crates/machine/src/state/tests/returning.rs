@@ -1,0 +1,161 @@
+//! Undelivered items go back by themselves, once, and no others do.
+
+use super::*;
+
+impl Rig {
+    /// Runs the pops in one batch, and reports that none of their replies was sent.
+    pub(super) fn pop_in_vain(&mut self, pops: &[Op]) {
+        let first = self.received(2) + 1;
+        self.send(2, pops);
+        self.report_unsent(first);
+    }
+
+    /// Session 2 reports that of all its outcomes from this number on.
+    pub(super) fn report_unsent(&mut self, first: u64) {
+        self.report_unsent_of(2, first);
+    }
+
+    fn report_unsent_of(&mut self, session: u64, first: u64) {
+        let receipts =
+            self.state.tables.sessions[&session].receipts.iter().filter(|it| it.number >= first);
+        let ids = receipts.flat_map(|all| {
+            all.iter().map(|it| ReceiptId { number: all.number, position: it.position })
+        });
+        let doubts =
+            ids.map(|receipt| Doubt { receipt, undelivered: true, returns: true, unseen: None });
+        let (through, doubts) = (self.received(session), doubts.collect());
+        let settlement = Some(Settlement { through, doubts, ..Settlement::default() });
+        let batch = Batch { settlement, ..self.batch(session, &[]) };
+        self.apply(session, vec![batch]);
+    }
+
+    /// Runs the errands that replicas would send, twice each. Returns how many rounds that took.
+    pub(super) fn run_returns(&mut self) -> usize {
+        for round in 0.. {
+            self.restart();
+            let ops = Vec::from_iter(self.state.returning_keys().map(|(_, key)| Op::Return(key)));
+            if ops.is_empty() {
+                return round;
+            }
+            self.send(3, &[&ops[..], &ops].concat());
+        }
+        unreachable!()
+    }
+}
+
+fn items(line: &str) -> Reply {
+    Reply::Array(line.split(' ').map(Reply::bulk).collect())
+}
+
+#[test]
+fn items_return_to_the_ends_that_they_left_in_their_old_order() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b c d e f g h i");
+    let pops = ["lpop q", "brpop q 0", "lmpop 1 q left count 2", "rpop q 2", "blmpop 0 1 q right"];
+    rig.pop_in_vain(&pops.map(command));
+    rig.pop_in_vain(&[command("blpop q 0")]);
+    assert_eq!((rig.read("lrange q 0 -1"), rig.run_returns()), (items("e"), 1));
+    assert_eq!((rig.read("lrange q 0 -1"), rig.labels("q")), (items("a b c d e f g h i"), vec![]));
+}
+
+/// One push serves two nodes' workers, and the later is reported first.
+#[test]
+fn so_do_those_that_one_envelope_gave_to_different_sessions() {
+    let mut rig = Rig::new();
+    [2, 4].into_iter().for_each(|session| _ = rig.send(session, &[command("blpop q 0")]));
+    rig.run("rpush q a b");
+    let pushed = rig.state.tables.stamp;
+    for session in [4, 2] {
+        assert!(!rig.state.has_settled_through(pushed));
+        rig.report_unsent_of(session, 0);
+    }
+    assert!(rig.state.has_settled_through(pushed));
+    rig.run_returns();
+    assert_eq!(rig.read("lrange q 0 -1"), items("a b"));
+}
+
+#[test]
+fn members_return_with_their_scores_but_overwrite_no_newer_one() {
+    let mut rig = Rig::new();
+    rig.run("sadd s a");
+    rig.run("zadd z 1 a 2 b");
+    rig.pop_in_vain(&["spop s", "zpopmin z 2"].map(command));
+    rig.run("zadd z 9 a");
+    rig.run_returns();
+    assert_eq!(
+        [rig.read("sismember s a"), rig.read("zcount z 2 2"), rig.read("zcount z 9 9")],
+        [1; 3].map(Reply::Integer)
+    );
+    assert_eq!(rig.state.stats().unclaimed, 0);
+}
+
+#[test]
+fn a_returned_item_wakes_a_parked_worker() {
+    let mut rig = Rig::new();
+    rig.run("rpush q job");
+    rig.pop_in_vain(&[command("lpop q")]);
+    rig.send(4, &[command("blpop q 0")]);
+    let batch = rig.batch(3, &[Op::Return("q".into())]);
+    assert_eq!(rig.apply(4, vec![batch]), [(Outcome::Took, items("q job"))]);
+}
+
+#[test]
+fn nothing_returns_that_may_have_been_delivered_or_was_popped_before_the_upgrade() {
+    let mut rig = Rig { is_at_level_1: true, ..Rig::new() };
+    rig.run("rpush q doubtful once listed open");
+    rig.pop_in_vain(&[command("rpop q")]);
+    assert_eq!(rig.run("wb.requeue q 1 back"), keyspace::errors::SYNTAX);
+    rig.send(2, &[command("rpop q")]);
+    rig.is_at_level_1 = false;
+    rig.wait(3, Duration::ZERO);
+    rig.report_unsent(0);
+    rig.pop_in_vain(&[once("id", "rpop q")]);
+    rig.run("rpop q");
+    rig.doubt(1, 1);
+    assert_eq!((rig.run_returns(), rig.run_op(Op::Return("q".into()))), (0, Reply::Integer(0)));
+    let labels = ["undelivered", "undelivered", "in-doubt", "in-doubt"];
+    assert_eq!(rig.labels("q"), labels.map(Reply::bulk));
+    // An operator can still put each back at its own end.
+    rig.run("rpush q new");
+    assert_eq!(rig.run("wb.requeue q 4 back"), Reply::Integer(1));
+    assert_eq!(rig.read("lrange q 0 -1"), items("new doubtful"));
+}
+
+#[test]
+fn an_item_whose_key_has_another_type_stays_in_the_ledger_for_the_operator() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b");
+    rig.pop_in_vain(&[command("lpop q 2")]);
+    rig.run("set q text");
+    assert_eq!((rig.run_returns(), rig.read("get q")), (1, Reply::bulk("text")));
+    rig.run("del q");
+    assert_eq!((rig.run_returns(), rig.labels("q")), (0, vec![Reply::bulk("undelivered"); 2]));
+}
+
+#[test]
+fn a_flood_returns_in_parts_even_to_a_full_shard() {
+    let mut rig = Rig::new();
+    let jobs = numbered("job", 10_000);
+    rig.run(&format!("rpush q{jobs} x:3000000"));
+    rig.pop_in_vain(&["lpop q 10000", "lpop q"].map(command));
+    rig.run("set ballast x:2000000");
+    rig.memory_limit = Some(MIB as u64);
+    assert!(rig.run_returns() > 1);
+    assert_eq!(
+        (rig.read("lrange q 0 -2"), rig.read("llen q")),
+        (items(&jobs[1..]), Reply::Integer(10_001))
+    );
+}
+
+#[test]
+fn an_item_returns_after_a_restore_unless_someone_has_settled_it() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b c");
+    rig.pop_in_vain(&[command("lpop q 3")]);
+    rig.run("wb.drop q 1");
+    rig.run("wb.requeue q 3");
+    rig.found_on(rig.back_up());
+    rig.next_seqs.clear();
+    rig.run_returns();
+    assert_eq!(rig.read("lrange q 0 -1"), items("b c"));
+}

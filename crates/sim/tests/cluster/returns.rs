@@ -1,0 +1,113 @@
+//! A worker leaves just as its pop gets a job, and the job goes back by itself.
+
+use bytes::Bytes;
+use replica::StepKind;
+use waybill_sim::system::history::{Answer, Ask, History};
+use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::{Crash, Plan};
+
+use super::script::{Script, millis, read, write};
+
+/// Queues three jobs. A worker at node 0 asks for two, and is gone before they come.
+fn abandon(plan: Plan) -> Script {
+    let mut script = Script::new(plan);
+    let (producer, worker) = (script.client(1), script.client(0));
+    for job in 1..=3 {
+        script.ask(producer, write(format!("RPUSH {{0}}q i{job}")));
+    }
+    script.send(worker, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 1"), write("BLPOP {0}q {0}2 5")]);
+    script.wait(20);
+    script.hang_up(worker, true);
+    script
+}
+
+fn end_with_all_queued(mut script: Script) {
+    script.wait(12_000);
+    let reader = script.client(2);
+    assert_eq!(script.ask(reader, read("LRANGE {0}q 0 -1")), "[i1 i2 i3]");
+    assert_eq!(script.end().returned, 2);
+}
+
+#[test]
+fn they_go_back_whatever_fails_once_they_are_reported() {
+    let faults: [fn(&mut Script); 4] = [
+        |_| {},
+        |script| script.crash(0, Crash::Kill),
+        |script| script.cut_off(0),
+        |script| {
+            (0..3).for_each(|node| script.crash(node, Crash::PowerLoss));
+            (0..3).for_each(|node| script.start(node));
+        },
+    ];
+    for fault in faults {
+        let mut script = abandon(Plan::new(1, 3));
+        assert!(script.run_until(millis(3000), |it| it.unclaimed(1) == 2).unwrap());
+        fault(&mut script);
+        end_with_all_queued(script);
+    }
+}
+
+/// The shard has listed them as in doubt by the time that their node can say more.
+#[test]
+fn they_go_back_after_an_outage() {
+    let mut script = abandon(Plan::new(1, 3));
+    script.wait(40);
+    script.cut_off(0);
+    script.wait(9000);
+    script.heal();
+    end_with_all_queued(script);
+}
+
+#[test]
+fn they_go_back_in_the_shard_to_which_their_key_moves() {
+    for delay in [0, 150, 300, 450, 600] {
+        let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+        let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+        let mut script = abandon(plan);
+        script.wait(delay);
+        let operator = script.client(1);
+        script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
+        end_with_all_queued(script);
+    }
+}
+
+#[test]
+fn reads_in_every_region_keep_their_promises_meanwhile() {
+    let mut script = abandon(Plan::new(1, 4));
+    let readers = [0, 1, 2, 3].map(|node| script.client(node));
+    for turn in 0..1200 {
+        script.send(readers[turn % 4], vec![read("LRANGE {0}q 0 -1")]);
+        script.wait(1);
+    }
+    end_with_all_queued(script);
+}
+
+#[test]
+fn the_judge_names_an_item_that_goes_back_twice_out_of_turn_or_although_it_was_delivered() {
+    fn returned(history: &mut History) -> &mut Vec<Bytes> {
+        let steps = history.trails[0].values_mut().flatten();
+        let mut all = steps.filter_map(|it| match &mut it.kind {
+            StepKind::Returned(_, items) => Some(items),
+            _ => None,
+        });
+        all.find(|it| !it.is_empty()).unwrap()
+    }
+    let mut script = abandon(Plan::new(1, 3));
+    script.wait(3000);
+    script.wind_down().unwrap();
+    let flaws: [fn(&mut History); 4] = [
+        |it| returned(it).reverse(),
+        |it| returned(it).push("i1".into()),
+        |it| returned(it).push("i3".into()),
+        |it| {
+            let pop = it.calls.iter_mut().find(|it| it.ask.timeout().is_some()).unwrap();
+            let job = ["{0}q", "i2"].map(|it| Answer::Text(it.into()));
+            pop.answer = Some((pop.sent, Answer::List(job.into())));
+        },
+    ];
+    for flaw in flaws {
+        let mut history = script.history.clone();
+        flaw(&mut history);
+        assert_eq!(judge_history(&history, script.plan()).unwrap_err().promise, "returns");
+    }
+}

@@ -1,0 +1,151 @@
+//! Reads the ledgers, and shows their entries.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use client::Client;
+use cluster::Database;
+use resp::Reply;
+use serde_json::{Value, json};
+
+/// How many jobs to ask for at once. The node may send fewer.
+const PAGE: &str = "1000";
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct List {
+    pub database: Database,
+    pub key: Bytes,
+}
+
+impl List {
+    pub fn describe(&self) -> String {
+        let List { database, key } = self;
+        let place =
+            if database.is_undivided() { format!("  (--db {database})") } else { "".into() };
+        format!("{}{place}", key.escape_ascii())
+    }
+
+    pub fn json(&self) -> Value {
+        let mut object = json!({ "db": self.database.number() });
+        add_bytes(&mut object, "key", &self.key);
+        object
+    }
+}
+
+pub fn select(client: &mut Client, database: Database) -> Result<()> {
+    client.call_ok(&["SELECT", &database.to_string()]).map(drop)
+}
+
+/// The lists that have entries, with how many, in the one database or in all that the user may see.
+pub fn lists(client: &mut Client, only: Option<Database>) -> Result<Vec<(List, i64)>> {
+    let mut lists = Vec::new();
+    for database in Database::all().filter(|&it| only.is_none_or(|only| it == only)) {
+        let listing =
+            match select(client, database).and_then(|()| client.call_ok(&["WB.UNCLAIMED"])) {
+                Err(error) if only.is_none() && error.to_string().starts_with("NOPERM") => continue,
+                listing => listing?,
+            };
+        for entry in elements(&listing)? {
+            let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
+                bail!("unexpected entry {entry:?}");
+            };
+            lists.push((List { database, key: key.clone() }, *jobs));
+        }
+    }
+    lists.sort();
+    Ok(lists)
+}
+
+pub struct Entry {
+    pub id: i64,
+    pub job: Bytes,
+    pub popped_ms: u64,
+    pub node: Bytes,
+    pub state: Bytes,
+    origin: Vec<Reply>,
+}
+
+/// All that the ledger has for one key of the client's database.
+pub fn entries(client: &mut Client, list: &[u8]) -> Result<Vec<Entry>> {
+    use Reply::{Bulk, Integer};
+    let mut entries = Vec::<Entry>::new();
+    loop {
+        let last_id = entries.last().map_or(0, |it| it.id).to_string();
+        let page = client.call_ok(&[b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()])?;
+        if elements(&page)?.is_empty() {
+            return Ok(entries);
+        }
+        for entry in elements(&page)? {
+            let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state), origin @ ..] =
+                elements(entry)?
+            else {
+                bail!("unexpected entry {entry:?}");
+            };
+            let [job, node, state] = [job, node, state].map(Bytes::clone);
+            let (id, popped_ms, origin) = (*id, popped_ms.unsigned_abs(), origin.to_vec());
+            entries.push(Entry { id, job, popped_ms, node, state, origin });
+        }
+    }
+}
+
+impl Entry {
+    pub fn heading() -> String {
+        row(["id", "state", "popped at", "through"], "job")
+    }
+
+    pub fn popped(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.popped_ms)
+    }
+
+    pub fn describe(&self) -> String {
+        let popped = humantime::format_rfc3339_seconds(self.popped()).to_string();
+        let [state, node, job] =
+            [&self.state, &self.node, &self.job].map(|it| it.escape_ascii().to_string());
+        let place = self.detail().map(|(name, it)| format!("  ({name} {})", it.escape_ascii()));
+        row([&self.id.to_string(), &state, &popped, &node], &(job + &place.unwrap_or_default()))
+    }
+
+    pub fn json(&self, list: &List) -> Value {
+        let mut object = list.json();
+        object["id"] = self.id.into();
+        object["time"] = humantime::format_rfc3339_millis(self.popped()).to_string().into();
+        object["ms"] = self.popped_ms.into();
+        let kind =
+            if let Some(Reply::Bulk(kind)) = self.origin.first() { kind } else { &b"list"[..] };
+        let strings =
+            [("state", &self.state[..]), ("node", &self.node), ("item", &self.job), ("type", kind)];
+        for (name, bytes) in strings.into_iter().chain(self.detail()) {
+            add_bytes(&mut object, name, bytes);
+        }
+        object
+    }
+
+    fn detail(&self) -> Option<(&'static str, &[u8])> {
+        match &self.origin[..] {
+            [Reply::Bulk(kind), Reply::Bulk(name)] if kind == "hash" => Some(("field", name)),
+            [_, Reply::Bulk(score) | Reply::Double(score)] => Some(("score", score)),
+            _ => None,
+        }
+    }
+}
+
+/// Bytes that are no text also get an exact form.
+fn add_bytes(object: &mut Value, name: &str, bytes: &[u8]) {
+    object[name] = String::from_utf8_lossy(bytes).into();
+    if str::from_utf8(bytes).is_err() {
+        object[format!("{name}_base64")] = BASE64_STANDARD.encode(bytes).into();
+    }
+}
+
+fn row([id, state, popped, node]: [&str; 4], job: &str) -> String {
+    format!("{id:>8}  {state:11}  {popped:20}  {node:12}  {job}")
+}
+
+fn elements(reply: &Reply) -> Result<&[Reply]> {
+    match reply {
+        Reply::Array(elements) => Ok(elements),
+        _ => bail!("unexpected reply {reply:?}"),
+    }
+}
