@@ -13,6 +13,7 @@ libfuzzer_sys::fuzz_target!(|messages: Vec<&[u8]>| {
         shards: vec![vec![0, 1, 2]],
         round_trips: vec![None, Some(Duration::from_millis(60))],
         is_founder: true,
+        has_own_core: true,
         life: 1,
     };
     let start = Time::from_nanos(1 << 60);

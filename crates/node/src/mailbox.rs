@@ -1,4 +1,4 @@
-//! Carries messages from one thread to another. None is encoded, lost or reordered.
+//! Carries messages from one part to another. None is encoded, lost or reordered.
 //!
 //! A turn's messages are posted together, for one lock and at most one wake-up. The sender bounds
 //! their number. A gateway, for example, has only so many commands in flight to a shard.
@@ -17,7 +17,7 @@ pub struct Receiver<T> {
     shared: Arc<Mutex<Vec<T>>>,
 }
 
-/// `wake` makes the receiver's thread take a turn.
+/// `wake` asks for a turn of the receiver.
 pub fn mailbox<T>(wake: Wake) -> (Sender<T>, Receiver<T>) {
     let shared = Arc::new(Mutex::new(Vec::new()));
     (Sender { unsent: Vec::new(), shared: shared.clone(), wake }, Receiver { shared })

@@ -1,105 +1,108 @@
-//! Sleeping until a socket is ready or a time has come.
+//! Which of a part's sockets are ready, and whether another part or thread has left work for it.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::thread;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::Wake;
-use crate::alarm::Alarm;
-use crate::clock::Clock;
-use crate::pace::Pace;
 
-/// If the loop runs this much later than it should, the process was paused, and must read its
-/// sockets again before it judges any timeout.
+/// A part that has not looked at its sockets for this long must read them again before it judges any timeout.
 pub const PAUSE: Duration = Duration::from_millis(20);
 /// The most connections that one listener accepts in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 
 pub struct Poller {
-    clock: Clock,
-    pace: Pace,
     poll: Poll,
-    alarm: Alarm,
     events: Events,
 }
 
 impl Poller {
-    /// Also returns the function with which other threads end a wait.
-    pub fn new(clock: Clock, pace: Pace) -> io::Result<(Poller, Wake)> {
-        let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), Source::Wake.token())?;
-        let wake = Arc::new(move || waker.wake().expect("the poll outlives every thread"));
-        let alarm = Alarm::new(poll.registry(), Source::Wake.token())?;
-        let events = Events::with_capacity(1024);
-        Ok((Poller { clock, pace, poll, alarm, events }, wake))
+    pub fn new() -> io::Result<Poller> {
+        Ok(Poller { poll: Poll::new()?, events: Events::with_capacity(1024) })
     }
 
+    pub fn with_bell() -> io::Result<(Poller, Arc<Bell>)> {
+        let poller = Poller::new()?;
+        let waker = Waker::new(poller.registry(), Source::Wake.token())?;
+        let (has_rung, is_heard) = Default::default();
+        Ok((poller, Arc::new(Bell { has_rung, is_heard, waker })))
+    }
+
+    /// It is itself readable while any of its sockets has an event, so a thread can sleep on several pollers.
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }
 
-    /// Whether its thread lets input gather, because the node is short of cores.
-    pub fn rests(&self) -> bool {
-        matches!(self.pace, Pace::Rest(_))
-    }
-
-    /// Sleeps until `due` or any event. `handle` sees every event up to the time that this returns.
-    pub fn wait(
-        &mut self,
-        mut due: Duration,
-        may_spin: bool,
-        mut handle: impl FnMut(Duration, Source, &Event),
-    ) -> Duration {
-        let began = self.clock.mono();
-        let has_work = due.is_zero();
-        let mut spin_until = began;
-        match self.pace {
-            Pace::Spin(time) if may_spin => spin_until += time,
-            Pace::Rest(rest) if !has_work => thread::sleep(rest.ends_at().saturating_sub(began)),
-            Pace::Spin(_) | Pace::Rest(_) | Pace::Sleep => {}
-        }
+    /// Shows `handle` every event that came before this call. It does not wait.
+    pub fn drain(&mut self, mut handle: impl FnMut(Source, &Event)) {
         loop {
-            let before = self.clock.mono();
-            let spins = before < due.min(spin_until);
-            let timeout = if spins || before >= due {
-                Some(Duration::ZERO)
-            } else {
-                self.alarm.set(before, due)
-            };
-            let result = self.poll.poll(&mut self.events, timeout);
-            if spins && self.events.is_empty() {
-                thread::yield_now();
-                continue;
-            }
-            let now = self.clock.mono();
-            let ready = self.events.iter().count();
-            self.events.iter().for_each(|event| handle(now, Source::of(event.token()), event));
-            let has_seen_all = ready < self.events.capacity();
-            let was_paused = now >= due.max(before) + PAUSE;
+            let result = self.poll.poll(&mut self.events, Some(Duration::ZERO));
+            self.events.iter().for_each(|event| handle(Source::of(event.token()), event));
             match result {
-                Ok(()) if has_seen_all && !was_paused => {
-                    if !has_work && let Pace::Rest(rest) = &mut self.pace {
-                        rest.note_turn(now, ready);
-                    }
-                    return now;
-                }
+                Ok(()) if self.events.iter().count() < self.events.capacity() => return,
                 Err(error) if error.kind() != ErrorKind::Interrupted => {
                     panic!("cannot poll: {error}")
                 }
-                _ => due = Duration::ZERO,
+                _ => {}
             }
         }
+    }
+}
+
+/// Asks for a turn of a part. It costs a system call only if that part's thread is asleep, and listens for it.
+pub struct Bell {
+    has_rung: AtomicBool,
+    is_heard: AtomicBool,
+    waker: Waker,
+}
+
+impl Bell {
+    pub fn rope(self: &Arc<Bell>) -> Wake {
+        let bell = self.clone();
+        Arc::new(move || {
+            if !bell.has_rung.swap(true, SeqCst) && bell.is_heard.load(SeqCst) {
+                bell.wake();
+            }
+        })
+    }
+
+    pub fn has_rung(&self) -> bool {
+        self.has_rung.load(SeqCst)
+    }
+
+    /// A turn begins.
+    pub fn reset(&self) {
+        self.has_rung.store(false, SeqCst);
+    }
+
+    /// Makes the next ring end a sleep. Returns false if it has rung already.
+    pub fn listen(&self) -> bool {
+        self.is_heard.store(true, SeqCst);
+        !self.has_rung()
+    }
+
+    pub fn muffle(&self) {
+        self.is_heard.store(false, SeqCst);
+    }
+
+    /// This thread may have muffled it while the part's next thread was listening, so that one is woken to listen again.
+    pub fn hand_over(&self) {
+        self.wake();
+    }
+
+    fn wake(&self) {
+        self.waker.wake().expect("the poll outlives every thread");
     }
 }
 
 /// What a poll token stands for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
-    /// The alarm, or another thread that has left work for this one.
+    /// The [`Bell`].
     Wake,
     Listener,
     /// The peer port's UDP socket.

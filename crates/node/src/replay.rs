@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::clock::Clock;
-use crate::serve::{EventLoop, ReplicaThread, SharedReplicas};
+use crate::serve::{SharedReplicas, Shift};
 use crate::settings;
 
 /// A shorter log is replayed so quickly that it needs no special care.
@@ -49,12 +49,8 @@ pub fn lower_priority(steps: i32) {
     }
 }
 
-/// On a crowded machine, runs the replicas' loop until they have replayed any long logs.
-pub fn replay_long_logs(
-    clock: Clock,
-    event_loop: &mut EventLoop<ReplicaThread>,
-    replicas: &SharedReplicas,
-) -> Result<()> {
+/// On a crowded machine, runs the replicas' shift until they have replayed any long logs.
+pub fn replay_long_logs(clock: Clock, shift: Shift, replicas: &SharedReplicas) -> Result<()> {
     let progress = || {
         let side = replicas.lock();
         let orders = side.hosted().iter().map(|hosted| hosted.replica.order());
@@ -65,7 +61,7 @@ pub fn replay_long_logs(
     let began = clock.mono();
     let mut moved = began;
     yielding(|| {
-        event_loop.run_until(|now| {
+        shift.run_until(|now| {
             let Some(reached) = progress() else { return true };
             if reached != last {
                 last = reached;

@@ -184,7 +184,8 @@ mod tests {
         it.note_order_time(seconds(1), Time::ZERO + seconds(1), &mut gaps);
         it.note_skip(seconds(6), seconds(5), &mut gaps);
         let time = Time::ZERO + seconds(1 + paused);
-        let testimony = Testimony { question: 1, earliest: time, latest: Some(time) };
+        let testimony =
+            Testimony { question: 1, earliest: time, latest: Some(time), is_busy: false };
         it.note_testimony(seconds(6), &testimony, &mut gaps);
         it.note_order_time(seconds(6) + quiet, time + quiet + seconds(frozen), &mut gaps);
         lost(&gaps, seconds(6) + quiet + Duration::from_millis(1))

@@ -230,7 +230,8 @@ fn watch(trial: &Trial, generators: &[u32], time: Duration) -> Result<String> {
         Vec::from_iter(names.iter().map(one)).join(" ")
     };
     let mut parts = Vec::from_iter(busiest.keys().map(String::as_str));
-    let serving = Vec::from_iter(["loop", "gateway"].into_iter().filter(|it| parts.contains(it)));
+    let serving =
+        Vec::from_iter(["loop", "replicas", "gateway"].into_iter().filter(|it| parts.contains(it)));
     parts.retain(|&name| ran[name] >= ran["nodes"] / 50.0);
     parts.sort_by(|&a, &b| ran[b].total_cmp(&ran[a]));
     let resident = nodes.iter().map(|&pid| resident_bytes(pid)).sum::<f64>() / nodes.len() as f64;

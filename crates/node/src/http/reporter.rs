@@ -23,6 +23,7 @@ use super::busyness::Busyness;
 use crate::clock::Clock;
 use crate::net::hello::Identity;
 use crate::reload::Standing;
+use crate::serve::BusyTime;
 
 /// How often `INFO` is refreshed, and the counters are saved as a base for rates.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +38,7 @@ const IDLE_MEASURE: Duration = Duration::from_secs(10);
 const STALL: Duration = Duration::from_secs(1);
 
 pub struct Reporter {
+    busy: [BusyTime; 2],
     /// A report in which only the names and the version are filled in.
     blank: Report,
     client_port: String,
@@ -74,7 +76,9 @@ impl Reporter {
         let (info, info_receiver) = watch::channel(Sections::new());
         let wants_slots = Arc::<AtomicBool>::default();
         let in_force = StartSettings::of(&identity.config);
+        let busy = <[BusyTime; 2]>::default();
         let probe = Probe {
+            busy: busy.clone(),
             alarms: Default::default(),
             standing: Arc::new(Mutex::new(Standing { in_force, ..Standing::default() })),
             max_clients: identity.config.limits.max_clients,
@@ -85,12 +89,25 @@ impl Reporter {
         };
         let client_port = node.client.as_str().rsplit(':').next().unwrap_or_default().into();
         let past = Mutex::default();
-        (Reporter { blank, client_port, clock, is_wanted, wants_slots, samples, info, past }, probe)
+        (
+            Reporter {
+                blank,
+                client_port,
+                clock,
+                is_wanted,
+                wants_slots,
+                samples,
+                info,
+                past,
+                busy,
+            },
+            probe,
+        )
     }
 
     pub async fn run(&self) {
         let (mut last_work, mut next_measure) = (None, Duration::ZERO);
-        let mut busyness = Busyness::default();
+        let mut busyness = Busyness::of(self.busy.clone());
         loop {
             let mut report = self.report().await;
             let applied: u64 = report.replicas.iter().map(|it| it.data.ops_applied).sum();

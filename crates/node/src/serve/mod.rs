@@ -1,22 +1,33 @@
-//! The two threads that serve. Each drives one side of the `host` crate with sockets and a clock.
+//! The three parts that serve, and the threads that run them.
 //!
-//! The gateway and the replicas have a thread each, so that a crowd of clients cannot delay a
-//! heartbeat. The threads share no socket. A read of a local key wakes no other thread, because the
-//! gateway thread takes the replicas' lock for it.
+//! The gateway and the replicas each drive one side of the `host` crate, and the third part does the work on QUIC's
+//! packets. They share no socket, and talk through mailboxes. A node mostly pays for waking threads, so one thread runs all
+//! three until that is too much for it. Then each gets its own. `journal/one-thread-or-three.md` has the measurements.
 //!
 //! ```text
-//! event_loop       the loop that both threads run: read, advance, write
-//! gateway_thread   clients' sockets, and the links that this node's gateway dials
-//! replica_thread   the peer port, the links that lead to this node's replicas, and their disks
-//! shared           the lock on the replicas
+//! part          one turn of a part: read, advance, write
+//! gateway_part  clients' sockets, and the links that this node's gateway dials
+//! replica_part  the peer port, the links that lead to this node's replicas, and their disks
+//! shared        the lock on the replicas, by which the gateway reads a local key
+//! shift         the loop in which one thread gives turns to some parts, and sleeps between them
+//! gathering     how long it lets input gather
+//! crew          the threads, and the one that watches them
+//! staffing      whether the parts share a thread
 //! ```
 
-mod event_loop;
-mod gateway_thread;
-mod replica_thread;
+mod crew;
+mod gateway_part;
+mod gathering;
+mod part;
+mod replica_part;
 mod shared;
+mod shift;
+mod staffing;
 
-pub use event_loop::EventLoop;
-pub use gateway_thread::{Command, GatewayThread};
-pub use replica_thread::{ReplicaThread, Retired};
+pub use crew::Crew;
+pub use gateway_part::{Command, GatewayPart};
+pub use gathering::Gathering;
+pub use part::{BusyTime, Handler, Part};
+pub use replica_part::{ReplicaPart, Retired};
 pub use shared::SharedReplicas;
+pub use shift::{Pace, Shift};

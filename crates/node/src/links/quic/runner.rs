@@ -1,8 +1,7 @@
-//! Which thread does the work on packets.
+//! The part that does the work on packets, and the replicas' handle on it.
 //!
-//! At a shard's peak that work takes a good part of a core, and the replica thread has none to
-//! spare. So it has a thread of its own, which also keeps acknowledging while the replicas are busy.
-//! A node that is short of cores would only pay for the wake-ups, and does it on the replica thread.
+//! At a shard's peak that work takes a good part of a core, and the replicas have none to spare. So it is a part of its
+//! own, which then also keeps acknowledging while the replicas are busy.
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -17,22 +16,18 @@ use crate::Wake;
 use crate::clock::Clock;
 use crate::mailbox::{Receiver, Sender, mailbox};
 use crate::net::Udp;
-use crate::pace::Pace;
 use crate::poller::{PAUSE, Poller, Source};
+use crate::serve::{Handler, Part};
 
-const SLEEP_MAX: Duration = Duration::from_secs(1);
 const LOCK_RETRY: Duration = Duration::from_micros(100);
 
-/// The replica thread's handle on the [`Worker`].
+/// The replicas' handle on the [`Worker`].
 pub struct Runner {
     shared: Arc<Shared>,
-    /// Wakes the worker's thread, if it has one.
-    wake: Option<Wake>,
+    wake: Wake,
     commands: Sender<Command>,
     outputs: Receiver<Output>,
     unread_bytes: Arc<AtomicUsize>,
-    /// When this thread must give the worker a turn.
-    due: Duration,
     last_read: Duration,
 }
 
@@ -44,35 +39,23 @@ struct Shared {
 }
 
 impl Runner {
-    /// `replicas` is the replica thread's poller, and `wake_replicas` ends a wait in it.
-    pub fn start(
+    pub fn new(
         clock: Clock,
         endpoint: Endpoint,
         address: SocketAddr,
-        replicas: &Poller,
         wake_replicas: Wake,
-    ) -> io::Result<Runner> {
-        let own = (!replicas.rests()).then(|| Poller::new(clock, Pace::Sleep)).transpose()?;
-        let (poller, wake) = own.unzip();
-        let registry = poller.as_ref().unwrap_or(replicas).registry();
-        let socket = Udp::bind(address, registry, Source::Udp.token())?;
-        let nobody: Wake = Arc::new(|| {});
-        let (commands, inbox) = mailbox(wake.clone().unwrap_or(nobody.clone()));
-        let (outbox, outputs) = mailbox(if wake.is_some() { wake_replicas } else { nobody });
+    ) -> io::Result<(Runner, Part)> {
+        let (poller, bell) = Poller::with_bell()?;
+        let socket = Udp::bind(address, poller.registry(), Source::Udp.token())?;
+        let (commands, inbox) = mailbox(bell.rope());
+        let (outbox, outputs) = mailbox(wake_replicas);
         let unread_bytes = Arc::<AtomicUsize>::default();
         let worker = Mutex::new(Worker::new(endpoint, socket, inbox, outbox, unread_bytes.clone()));
         let shared = Arc::new(Shared { clock, worker, seen_until: AtomicU64::new(0) });
-        if let Some(poller) = poller {
-            let shared = shared.clone();
-            thread::Builder::new().name("quic".into()).spawn(move || shared.run(poller))?;
-        }
-        let (due, last_read) = (Duration::MAX, Duration::ZERO);
-        Ok(Runner { shared, wake, commands, outputs, unread_bytes, due, last_read })
-    }
-
-    /// The socket is on the replica thread's poller only if the worker has no thread.
-    pub fn handle_ready(&mut self) {
-        self.shared.lock().handle_ready();
+        let packets = Packets { shared: shared.clone(), is_readable: false, due: Duration::ZERO };
+        let (wake, last_read) = (bell.rope(), Duration::ZERO);
+        let part = Part::new("quic", clock, (poller, bell), packets)?.patiently();
+        Ok((Runner { shared, wake, commands, outputs, unread_bytes, last_read }, part))
     }
 
     /// The command waits for the next [`Self::read`] or [`Self::write`].
@@ -81,10 +64,10 @@ impl Runner {
     }
 
     /// Lets the worker see what has come by `polled`. The replicas will judge silences at that time, so
-    /// if either thread has been held up, this one reads the socket itself.
+    /// if either part has been held up, this one reads the socket itself.
     pub fn read(&mut self, polled: Duration) {
         let last_read = std::mem::replace(&mut self.last_read, polled);
-        if self.wake.is_some() && polled > self.shared.seen_until().min(last_read) + PAUSE {
+        if polled > self.shared.seen_until().min(last_read) + PAUSE {
             self.catch_up();
         } else {
             self.write();
@@ -105,28 +88,18 @@ impl Runner {
             }
         };
         worker.handle_ready();
-        let due = shared.turn(worker, called);
-        match &self.wake {
-            // Its timers may have changed.
-            Some(wake) => wake(),
-            None => self.due = due,
-        }
+        shared.turn(worker, called);
+        // Its timers may have changed.
+        (self.wake)();
     }
 
     pub fn write(&mut self) {
         self.commands.flush();
-        if self.wake.is_none() {
-            self.due = self.shared.lock().turn(self.shared.clock.mono());
-        }
     }
 
     pub fn take_outputs(&self, outputs: &mut Vec<Output>) {
         self.unread_bytes.store(0, SeqCst);
         self.outputs.take(outputs);
-    }
-
-    pub fn next_wake(&self) -> Duration {
-        self.due
     }
 }
 
@@ -145,17 +118,28 @@ impl Shared {
         self.seen_until.fetch_max(polled.as_nanos() as u64, SeqCst);
         due
     }
+}
 
-    fn run(&self, mut poller: Poller) {
-        let mut due = Duration::ZERO;
-        loop {
-            let mut is_readable = false;
-            let polled = poller.wait(due, false, |_, from, _| is_readable |= from == Source::Udp);
-            let mut worker = self.lock();
-            if is_readable {
-                worker.handle_ready();
-            }
-            due = self.turn(worker, polled).min(polled + SLEEP_MAX);
+struct Packets {
+    shared: Arc<Shared>,
+    is_readable: bool,
+    due: Duration,
+}
+
+impl Handler for Packets {
+    fn handle_ready(&mut self, source: Source, _: &mio::event::Event) {
+        self.is_readable |= source == Source::Udp;
+    }
+
+    fn read(&mut self, polled: Duration) {
+        let mut worker = self.shared.lock();
+        if std::mem::take(&mut self.is_readable) {
+            worker.handle_ready();
         }
+        self.due = self.shared.turn(worker, polled);
+    }
+
+    fn next_wake(&self) -> Duration {
+        self.due
     }
 }

@@ -1,4 +1,4 @@
-//! Connects the replica side to the peer port, the disks and the gateway thread.
+//! Connects the replica side to the peer port, the disks and the gateway part.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tracing::{error, info, warn};
 use wire::Request;
 
 use super::SharedReplicas;
-use super::event_loop::Handler;
+use super::part::Handler;
 use crate::clock::Clock;
 use crate::hosted::Hosted;
 use crate::http::Sample;
@@ -25,7 +25,7 @@ use crate::settings;
 #[error("this node has retired: another machine or founding has taken its place, as logged above")]
 pub struct Retired;
 
-/// What the gateway thread sends to this one.
+/// What the gateway part sends to this one.
 #[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum Mail {
     Input(ReplicaInput),
@@ -35,7 +35,7 @@ pub enum Mail {
     Reload(Arc<Identity>, Vec<Hosted>),
 }
 
-pub struct ReplicaThread {
+pub struct ReplicaPart {
     clock: Clock,
     identity: Arc<Identity>,
     replicas: Arc<SharedReplicas>,
@@ -44,13 +44,15 @@ pub struct ReplicaThread {
     outbox: Sender<(Link, ToGateway)>,
     /// When the replicas must advance next. It is kept here so that asking needs no lock.
     next_wake: Duration,
+    is_busy: bool,
+    last_active: Duration,
     /// Scratch space, empty between turns.
     mail: Vec<Mail>,
     inputs: Vec<ReplicaInput>,
     clock_inputs: Vec<ReplicaInput>,
 }
 
-impl ReplicaThread {
+impl ReplicaPart {
     pub fn new(
         clock: Clock,
         identity: Arc<Identity>,
@@ -58,8 +60,8 @@ impl ReplicaThread {
         links: Links,
         inbox: Receiver<Mail>,
         outbox: Sender<(Link, ToGateway)>,
-    ) -> ReplicaThread {
-        ReplicaThread {
+    ) -> ReplicaPart {
+        ReplicaPart {
             clock,
             identity,
             replicas,
@@ -67,6 +69,8 @@ impl ReplicaThread {
             inbox,
             outbox,
             next_wake: Duration::ZERO,
+            is_busy: false,
+            last_active: Duration::ZERO,
             mail: Vec::new(),
             inputs: Vec::new(),
             clock_inputs: Vec::new(),
@@ -203,8 +207,12 @@ impl ReplicaThread {
     }
 }
 
-impl Handler for ReplicaThread {
-    fn handle_ready(&mut self, _: Duration, source: Source, event: &mio::event::Event) {
+impl Handler for ReplicaPart {
+    fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy;
+    }
+
+    fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
         self.links.handle_ready(source, event);
     }
 
@@ -218,6 +226,9 @@ impl Handler for ReplicaThread {
         }
         self.exchange_clock_messages(polled);
         self.read_mail();
+        if self.inputs.iter().any(is_for_a_client) {
+            self.last_active = polled;
+        }
         if !self.inputs.is_empty() {
             self.replicas.lock().handle_inputs(&mut self.inputs, || self.clock.now());
         }
@@ -227,6 +238,7 @@ impl Handler for ReplicaThread {
         let replicas = self.replicas.clone();
         let mut side = replicas.lock();
         let now = side.now(now);
+        side.is_busy = self.is_busy;
         for hosted in side.hosted_mut() {
             hosted.collect(now)?;
         }
@@ -238,6 +250,13 @@ impl Handler for ReplicaThread {
             self.carry_out(now.mono, output);
         }
         self.next_wake = side.next_wake();
+        if side
+            .hosted()
+            .iter()
+            .any(|it| it.replica.order().unapplied_bytes() > 0 || !it.replica.is_serving())
+        {
+            self.last_active = now.mono;
+        }
         match side.exit() {
             None => Ok(ControlFlow::Continue(())),
             Some(Exit::Retired) => bail!(Retired),
@@ -261,7 +280,15 @@ impl Handler for ReplicaThread {
         self.links.write(now);
     }
 
+    fn last_active(&self) -> Duration {
+        self.last_active
+    }
+
     fn next_wake(&self) -> Duration {
         self.links.next_wake().min(self.next_wake)
     }
+}
+
+fn is_for_a_client(input: &ReplicaInput) -> bool {
+    matches!(input, ReplicaInput::Link(_, ToReplica::Request(it)) if !matches!(it, Request::Ping(())))
 }

@@ -1,4 +1,4 @@
-//! Connects the gateway side to clients, to other nodes' replicas and to the replica thread.
+//! Connects the gateway side to clients, to other nodes' replicas and to the replica part.
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, RwLock, mpsc};
@@ -10,9 +10,9 @@ use host::{Clients, GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, T
 use tracing::{debug, info, warn};
 use wire::{Request, Response};
 
-use super::SharedReplicas;
-use super::event_loop::Handler;
-use super::replica_thread::Mail;
+use super::part::Handler;
+use super::replica_part::Mail;
+use super::{Gathering, SharedReplicas};
 use crate::clients::Reception;
 use crate::clock::Clock;
 use crate::history::Searches;
@@ -22,7 +22,7 @@ use crate::mailbox::{Receiver, Sender};
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::{Listener, Socket};
 use crate::passwords::Passwords;
-use crate::poller::{ACCEPTS_MAX, Source};
+use crate::poller::{ACCEPTS_MAX, Poller, Source};
 use crate::purger::Purger;
 use crate::reload::Reload;
 use crate::settings;
@@ -33,8 +33,8 @@ pub enum Command {
     Reload(Reload),
 }
 
-/// `start` assembles this, and from then on only its loop touches it.
-pub struct GatewayThread {
+/// `start` assembles this, and from then on only its turns touch it.
+pub struct GatewayPart {
     pub clock: Clock,
     pub identity: Arc<Identity>,
     /// A copy of `identity` for the threads that dial transfers and answer HTTP.
@@ -42,6 +42,9 @@ pub struct GatewayThread {
     pub commands: mpsc::Receiver<Command>,
     pub side: GatewaySide,
     pub listeners: Vec<(Entrance, Listener)>,
+    /// The listeners and the clients have their own, so that their input can gather while the links are heard.
+    pub client_poller: Poller,
+    pub gathering: Gathering,
     pub reception: Reception,
     pub clients: Clients<Socket>,
     pub passwords: Passwords,
@@ -59,24 +62,18 @@ pub struct GatewayThread {
     pub messages: Vec<(Link, ToGateway)>,
 }
 
-impl Handler for GatewayThread {
-    fn handle_ready(&mut self, now: Duration, source: Source, event: &mio::event::Event) {
-        match source {
-            Source::Client(id) => {
-                self.clients
-                    .handle_ready(now, self.side.gateway_mut(), id, |it| it.handle_event(event))
-            }
-            Source::Link(id) => self.links.handle_ready(id, event),
-            // All listeners share one poll token, so each is tried.
-            Source::Listener => self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready()),
-            Source::Udp | Source::Wake => {}
+impl Handler for GatewayPart {
+    fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
+        if let Source::Link(id) = source {
+            self.links.handle_ready(id, event);
         }
     }
 
     fn read(&mut self, polled: Duration) {
         self.read_links(polled);
-        self.accept();
-        self.clients.note_poll(polled, self.listeners.iter().all(|(_, it)| it.is_drained()));
+        if polled >= self.gathering.ends() {
+            self.poll_clients(polled);
+        }
         self.clients.read(self.side.gateway_mut(), &mut self.reception, || self.clock.mono());
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(self.clock.mono(), command);
@@ -127,12 +124,20 @@ impl Handler for GatewayThread {
         if has_work { Duration::ZERO } else { self.side.next_wake() }
     }
 
+    fn gathers_until(&self) -> Duration {
+        self.gathering.ends()
+    }
+
+    fn last_active(&self) -> Duration {
+        self.gathering.last_input()
+    }
+
     fn is_forwarding(&self) -> bool {
         self.has_forwarded
     }
 }
 
-impl GatewayThread {
+impl GatewayPart {
     fn read_links(&mut self, polled: Duration) {
         self.inbox.take(&mut self.messages);
         self.links.read(polled, &mut self.reception.buffer);
@@ -154,12 +159,29 @@ impl GatewayThread {
                     continue;
                 }
                 Event::Lossy(..) | Event::Transfer(..) | Event::Unlisted(_) => {
-                    unreachable!("this thread accepts no links")
+                    unreachable!("this part accepts no links")
                 }
             };
             self.messages.push((Link::Socket(end.id), message));
         }
         self.side.handle_messages(&mut self.messages, || self.clock.mono());
+    }
+
+    fn poll_clients(&mut self, polled: Duration) {
+        let (mut now, mut ready) = (None, 0);
+        self.client_poller.drain(|source, event| {
+            let Source::Client(id) = source else {
+                // All listeners share one poll token, so each is tried.
+                return self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready());
+            };
+            let now = *now.get_or_insert_with(|| self.clock.mono());
+            ready += 1;
+            self.clients
+                .handle_ready(now, self.side.gateway_mut(), id, |it| it.handle_event(event));
+        });
+        self.gathering.note_poll(polled, ready, self.clients.count());
+        self.accept();
+        self.clients.note_poll(polled, self.listeners.iter().all(|(_, it)| it.is_drained()));
     }
 
     fn accept(&mut self) {

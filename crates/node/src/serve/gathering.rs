@@ -1,0 +1,57 @@
+//! How long a gateway lets its clients' input gather.
+//!
+//! Waking for a command costs more than running it, and so does asking a witness. Commands that are read together share
+//! both. A few clients that each wait for their last reply would only be slowed, so they are read at once.
+
+use std::time::Duration;
+
+/// What each connected client may add to the time. A command costs more than this, so clients that wait for their
+/// replies can still fill the thread.
+const PER_CLIENT: Duration = Duration::from_micros(6);
+/// Gathering costs a wake-up of its own, so it follows only a poll that has found so many clients ready.
+const READY_MIN: usize = 2;
+
+#[derive(Default)]
+pub struct Gathering {
+    longest: Duration,
+    last_input: Duration,
+    ends: Duration,
+}
+
+impl Gathering {
+    pub fn up_to(longest: Duration) -> Gathering {
+        Gathering { longest, ..Gathering::default() }
+    }
+
+    pub fn ends(&self) -> Duration {
+        self.ends
+    }
+
+    pub fn last_input(&self) -> Duration {
+        self.last_input
+    }
+
+    pub fn note_poll(&mut self, polled: Duration, ready: usize, connected: usize) {
+        if ready > 0 {
+            self.last_input = polled;
+        }
+        if ready >= READY_MIN {
+            self.ends = polled + self.longest.min(PER_CLIENT * connected as u32);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_input_of_many_busy_clients_gathers() {
+        let micros = |(ready, connected)| {
+            let mut gathering = Gathering::up_to(Duration::from_micros(500));
+            gathering.note_poll(Duration::ZERO, ready, connected);
+            gathering.ends().as_micros()
+        };
+        assert_eq!([(1, 1000), (5, 5), (2, 50), (2, 1000)].map(micros), [0, 30, 300, 500]);
+    }
+}
