@@ -23,9 +23,15 @@ pub struct Ages {
     told: Option<(Duration, Time)>,
     /// The last such time that was less than expected. No request that had come by then came at a later one.
     lagging: Option<(Duration, Time)>,
+    /// See [`crate::Config::started_after`]. Nothing else tells a jump from a pause before the node has heard the time.
+    started_after: Time,
 }
 
 impl Ages {
+    pub fn since_start(started_after: Time) -> Ages {
+        Ages { started_after, ..Ages::default() }
+    }
+
     pub fn expect(&mut self, now: Duration, time: Option<Time>) {
         self.expected = time.map(|time| (now, time));
     }
@@ -67,8 +73,10 @@ impl Ages {
     /// a replica's time or a later floor, and after a long skip no copy leaves until a replica has told the time again.
     pub fn since(&self, (since, after): (Duration, Time), now: Duration, floor: Time) -> Duration {
         let run_on = |(at, time): (Duration, Time)| time + now.saturating_sub(at);
-        let elapsed = now.saturating_sub(since);
-        let Some(expected) = self.expected.or(self.told).map(run_on) else { return elapsed };
+        let (elapsed, after) = (now.saturating_sub(since), after.max(self.started_after));
+        let Some(expected) = self.expected.or(self.told).map(run_on) else {
+            return elapsed.min(floor.since(after));
+        };
         let told = self.told.map_or(floor, run_on).max(floor);
         let present = told.max(expected);
         let least = self.lagging.filter(|it| since < it.0).map(|it| told.since(it.1));

@@ -30,7 +30,7 @@ use word::{DEBT_MIN, TOLERANCE, Word, is_late, span};
 
 /// A peer counts as heard for this long.
 const WORD_LIFE: Duration = Duration::from_millis(500);
-/// A replica that is further behind is away. After a start, the others have this long to show that nothing is owed.
+/// A replica that is further behind is away. Those that are not heard have this long to show that nothing is owed.
 const GRACE: Duration = Duration::from_secs(1);
 /// While the shard has lives, a lane writes at least this often, so that the age may run on.
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -60,6 +60,8 @@ pub struct Stopwatch {
     /// Its own last finding, and whether that is from this turn.
     finding: Finding,
     is_current: bool,
+    /// Since when it has held back a write-off.
+    owed_since: Option<Duration>,
     /// Nothing is owed to the applied lives that began up to this stamp. Something may be to the next.
     square: Time,
     is_in_doubt: bool,
@@ -100,6 +102,7 @@ impl Stopwatch {
             spare_since: Time::MAX,
             finding: Finding::default(),
             is_current: false,
+            owed_since: None,
             square: Time::ZERO,
             is_in_doubt: false,
             presumes_lives: config.presumes_lives,
@@ -116,7 +119,7 @@ impl Stopwatch {
         let tables = &state.tables;
         self.run_on(now, bounds, order.is_started());
         self.own.written_off = tables.written_off();
-        self.own.applied = self.own.applied.max(order.applied_time());
+        self.own.applied = self.own.applied.max(tables.stamp);
         let unsettled = tables.lives.first_unsettled().map_or(Time::MAX, |it| it.time);
         self.own.forget_settled(order.applied_time().min(unsettled.previous()));
         self.note_state(tables);
@@ -237,7 +240,7 @@ impl Stopwatch {
         Words::new(heard.map(|it| &it.1).chain([&self.own]), self.heard.len())
     }
 
-    /// After a cold start, the first to hear each other need not be those that have timed the most.
+    /// After a cold start, the first to hear each other need not be those that had the last writes in time.
     fn awaits_peers(&self) -> bool {
         let now = self.elapsed.clocks().0;
         self.running_since.is_none_or(|it| now < it + GRACE) && !self.words().is_everyone()
@@ -248,10 +251,14 @@ impl Stopwatch {
             return None;
         }
         self.running_since.get_or_insert(now);
-        let words = Some(self.words()).filter(|it| it.is_majority())?;
-        let finding = words.finding(&self.own)?;
+        let heard = Some(self.words()).filter(|it| it.is_majority())?;
+        let words = heard.abreast_of(&self.own);
+        let finding = words.finding(self.own.written_off)?;
+        // A write-off makes every life longer, and those that have yet to speak may show that none is owed.
         let debt = Duration::from_millis(finding.written_off - self.own.written_off);
-        (debt <= TOLERANCE || !state.has_lives() || !self.awaits_peers()).then_some(finding)
+        let is_rash = debt > TOLERANCE && state.has_lives() && !words.is_everyone();
+        self.owed_since = is_rash.then(|| self.owed_since.unwrap_or(now));
+        self.owed_since.is_none_or(|it| it + GRACE <= now).then_some(finding)
     }
 
     /// A replica that has lost time, as in a freeze, sets its stopwatch by a finding that was made since.

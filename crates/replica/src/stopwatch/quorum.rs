@@ -68,15 +68,19 @@ impl<'a> Words<'a> {
         self.iter().map(time).max().unwrap_or_default()
     }
 
-    /// The least that must be written off for a quorum to have no debt, as `own` finds it.
-    pub fn finding(self, own: &Word) -> Option<Finding> {
-        // One that lacks many envelopes may have missed a fall of order time. And `own` must have seen any leap.
+    /// Those that `own` may go by. One that lacks many envelopes may have missed a fall of order time, and `own` must
+    /// have seen any leap itself.
+    pub fn abreast_of(self, own: &Word) -> Words<'a> {
         let horizon = self.highest(|it| it.horizon);
-        let words = self.only(|it| horizon <= it.horizon + GRACE && it.at <= own.at + WORD_LIFE);
-        let owed = nth_lowest(words.iter().map(Word::owed), words.quorum())?;
-        let written_off = owed.max(own.written_off);
-        let at = words.reached(|it| if it.owed() <= written_off { it.at } else { Time::ZERO });
-        let square = words.iter().filter(|it| it.owed() <= written_off);
+        self.only(|it| horizon <= it.horizon + GRACE && it.at <= own.at + WORD_LIFE)
+    }
+
+    /// The least that must be written off for a quorum to have no debt, given that so much is already.
+    pub fn finding(self, written_off: u64) -> Option<Finding> {
+        let owed = nth_lowest(self.iter().map(Word::owed), self.quorum())?;
+        let written_off = owed.max(written_off);
+        let at = self.reached(|it| if it.owed() <= written_off { it.at } else { Time::ZERO });
+        let square = self.iter().filter(|it| it.owed() <= written_off);
         let nanos = nth_lowest(square.map(|it| span(it.at, it.wall)), self.half())?;
         let calendar = Calendar::from_millis(nanos.saturating_add(500_000).div_euclid(1_000_000));
         Some(Finding { at, calendar, written_off })

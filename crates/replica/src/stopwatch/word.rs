@@ -28,7 +28,7 @@ pub struct Word {
     /// The replica holds every envelope up to this time.
     #[prost(message, required, tag = "6")]
     pub horizon: Time,
-    /// It has applied them up to this one, and they were settled up to the next.
+    /// The stamp of the last that it has applied, and the time up to which they were settled.
     #[prost(message, required, tag = "11")]
     pub applied: Time,
     #[prost(message, required, tag = "12")]

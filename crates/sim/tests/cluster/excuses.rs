@@ -231,7 +231,8 @@ fn long_life() -> (Flawed, Duration) {
     script.wait(10_000);
     script.ask(client, write("APPEND {0}a 1,"));
     let mut flawed = ended(script, "expiry");
-    flawed.history.ages[0].retain(|_, it| it.applied < began + millis(11_000));
+    flawed.history.ages[0]
+        .retain(|_, it| it.applied < began + millis(11_000) && it.overstated.is_zero());
     (flawed, began)
 }
 
