@@ -1,6 +1,6 @@
 # The gateway in layers
 
-**The gateway is four layers that call only downward, and a command's life is one enum.** This stands.
+**The gateway is layers that call only downward, and a command's life is one enum.** This stands, and [the layers are now folders](#folders-and-a-view).
 The rule that a write must leave within 700 ms was replaced by [waiting-writes.md](waiting-writes.md).
 
 ## The problem
@@ -53,3 +53,17 @@ A bulk load hit the same limit, because a deadline runs from when a command is p
 
 Rounds ask far shards first and near ones afterwards. We planned to ask all at once. But a reservation holds up its shard's writes
 for as long as it lasts, and the near shards would then be held for a trip to another region.
+
+## Folders and a view
+
+Thirty files had come to lie beside the layers, and `Pipeline` changed `Shards` in over twenty methods. The layers are now `front`, `node`, `pipeline`, `delivery` and `shards`.
+
+**A pipeline gets a read-only view, and returns orders.** It needs the names of its reads and ops at once, to chain them and to give them up. We weighed handing those back after sending, which splits every
+send in two, and chose to let the view foretell them. The shards assert that an op gets its name. A view does not show the room that its own writes take, so each command gets a new one.
+Only the admission of a fragment is a question with an effect, and the front asks it.
+
+**A read waits for its witness in the pipeline alone.** It also used to wait ahead of the pipeline, with a timer of 20 ms, so as to keep the local route. Now the front takes a lone read out again once it is
+vouched for, and parses nothing behind it meanwhile. That wait counts towards the time of the commands behind, so it needs no timer. Waiting only ahead of the pipeline would not do: with a far witness, a connection would get 64 KiB for each round trip.
+
+**There is one `Front`.** It has the connections and their scheduler, and `Node` has all that they share. Several fronts would need the lines for each shard and the rounds to span them, and
+each command still takes `&mut Node`. No node runs a second one, so the simulator draws none.

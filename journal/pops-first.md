@@ -51,3 +51,6 @@ tell overload from a long pipeline or a pause. Nor did we limit the reads in fli
 Once one read had timed out, the next in line had been waiting nearly as long. It was sent with a few milliseconds left, up to 15 others with it, and the replica worked on all of them in vain. No
 reply came to give the rest more time, so this never ended. Now a timeout cuts the connection's window to one, and until the next answer a read that has waited 300 ms is refused unsent.
 With 700 ms, a replica that needs 600 ms for each read took over a minute to work off its backlog.
+
+On real nodes, one connection asked for a 16 MB value 2,000 times a second, from a replica that shared its core with 25 busy loops. In 20 s the earlier gateway gave 5 answers, all at the start, and then 38,395 errors.
+This one gave 14,395 errors in the first 8 s, then none, and 57 answers.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cluster::{Patience, ShardId};
-use keyspace::{Guard, Listing, Meter};
+use keyspace::{Guard, Listing, Merge, Meter};
 use resp::{Args, ProtocolError, Reply};
 use wire::{Found, Op, Question, Watch};
 
@@ -59,6 +59,8 @@ const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
 
 /// A subscriber's input is left unparsed while this many of its changes have not taken effect.
 const PENDING_CHANGES_MAX: usize = 4096;
+
+const MALFORMED: &str = "ERR a replica sent a malformed reply";
 
 /// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
 pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
@@ -820,6 +822,13 @@ impl Client {
             Some(&Finish::List(listing)) => Some(listing),
             _ => None,
         };
+        if let Some(split) = plan.work.grouped().filter(|it| matches!(it.merge, Merge::Concat)) {
+            match split.gather(parts.answers().map(|(_, answer)| &answer.reply[..])) {
+                Some(whole) => _ = self.output.push(&whole, None),
+                None => self.output.push_reply(&Reply::error(MALFORMED), protocol),
+            }
+            return;
+        }
         if let Some(merge) = plan.work.merge() {
             let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
             let salt = node.server.stats.commands;
@@ -988,7 +997,7 @@ impl Client {
 fn decode(reply: &[u8]) -> Reply {
     match Reply::decode(reply) {
         Ok(Some((reply, _))) => reply,
-        _ => Reply::error("ERR a replica sent a malformed reply"),
+        _ => Reply::error(MALFORMED),
     }
 }
 

@@ -46,6 +46,20 @@ impl Pipeline {
         Ok(())
     }
 
+    /// Scatters the next command, unless its keys are probably still where they were. One that goes through the log
+    /// could not be sent again if it proved wrong.
+    #[inline]
+    pub(super) fn review_groups(&mut self, is_logged: bool, shards: &Shards) {
+        let number = self.queue.cursor();
+        if let Some(split) = self.queue.at(number).plan().work.grouped()
+            && (is_logged
+                || !shards.owners().is_steady()
+                || split.grouped_in() != Some(shards.map().epoch()))
+        {
+            self.queue.update(number, Command::scatter);
+        }
+    }
+
     /// Counts the next command, which is being sent to the log, against the brake on its slot.
     #[inline]
     pub(super) fn pay_brake(&mut self, now: Duration, shards: &Shards) {
@@ -55,12 +69,18 @@ impl Pipeline {
         }
     }
 
-    /// Checks one shard's answer to a command for all shards, whose parts must cover each slot once.
+    /// Checks one shard's answer to a command for several shards, whose parts must cover each slot once.
     pub(super) fn review_coverage(
         command: &Command,
         result: ShardResult,
         shards: &Shards,
     ) -> Result<ShardResult, Failure> {
+        if command.plan().work.grouped().is_some()
+            && matches!(&result, ShardResult::Answered(answer) if answer.reply.starts_with(b"-"))
+        {
+            // Some of its keys may have moved.
+            return Ok(ShardResult::Void { time: wire::Time::ZERO });
+        }
         let Work::Everywhere { has_run, version, ref skipped, .. } = command.plan().work else {
             return Ok(result);
         };

@@ -11,10 +11,12 @@ use keyspace::{Command, Group, Listing, Merge, Scope};
 use resp::{Args, Protocol, Reply};
 use script::Sha;
 use sha2::{Digest, Sha256};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in};
 
 use super::splice::Splice;
+pub use super::split::Piece;
+use super::split::Split;
 use crate::shards::Spreading;
 use crate::shards::WitnessQuestion;
 
@@ -23,19 +25,13 @@ const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot;
 
 const MAX_ONCE_ID_BYTES: usize = 256;
 
-/// An encoded op, and the slot whose shard must run it.
-pub struct Piece {
-    pub slot: u16,
-    pub op: Bytes,
-}
-
 /// What the shards must do for a command. Each shard's share of it is a *part*.
 #[derive(Default)]
 pub enum Work {
     #[default]
     Nothing,
     One(Piece),
-    Split(Box<[Piece]>, Merge),
+    Split(Box<Split>),
     /// The same op in every shard but some.
     Everywhere {
         op: Bytes,
@@ -85,7 +81,7 @@ impl Work {
     pub fn pieces(&self) -> &[Piece] {
         match self {
             Work::One(piece) => std::slice::from_ref(piece),
-            Work::Split(pieces, _) => pieces,
+            Work::Split(split) => &split.pieces,
             _ => &[],
         }
     }
@@ -106,7 +102,7 @@ impl Work {
             Work::One(Piece { op, .. }) | Work::At { op, .. } | Work::Everywhere { op, .. } => {
                 Some(op)
             }
-            Work::Split(pieces, _) => Some(&pieces[part].op),
+            Work::Split(split) => Some(&split.pieces[part].op),
         }
     }
 
@@ -123,15 +119,20 @@ impl Work {
     pub fn merge(&self) -> Option<Merge> {
         match self {
             Work::Nothing | Work::One(_) | Work::At { .. } => None,
-            Work::Split(_, merge) | Work::Everywhere { merge, .. } => Some(*merge),
+            Work::Split(split) => Some(split.merge),
+            Work::Everywhere { merge, .. } => Some(*merge),
         }
     }
 
+    /// Present while several keys share a piece.
+    #[inline]
+    pub fn grouped(&self) -> Option<&Split> {
+        if let Work::Split(split) = self { split.grouped_in().and(Some(split)) } else { None }
+    }
+
     fn bytes(&self) -> usize {
-        /// What the gateway keeps for each part of a split command, beside its op.
-        const PART_BYTES: usize = 160;
         match self {
-            Work::Split(pieces, _) => pieces.iter().map(|it| it.op.len() + PART_BYTES).sum(),
+            Work::Split(split) => split.bytes,
             _ => self.op(0).map_or(0, Bytes::len),
         }
     }
@@ -523,12 +524,15 @@ impl Planner<'_> {
             _ if self.database.is_undivided() => self.first_slot(),
             Scope::Cursor => keyspace::cursor_slot(&command.args)?,
             Scope::Keys => self.confine(&command.keys())?.unwrap_or(0),
-            Scope::EachKey(merge) => match self.confine(&command.keys()) {
-                Ok(Some(slot)) => slot,
-                Ok(None) if self.map.listed().len() == 1 => 0,
-                // Even if one shard has them all now, it may not when the read is sent.
-                _ => return Ok(Planned::Other(self.split(&command, merge))),
-            },
+            Scope::EachKey(merge) => {
+                let confined = self.confine(&command.keys());
+                match confined {
+                    Ok(Some(slot)) => slot,
+                    Ok(None) if self.map.listed().len() == 1 => 0,
+                    // Even if one shard has them all now, it may not when the read is sent.
+                    _ => return Ok(Planned::Other(self.split(command, merge))),
+                }
+            }
         };
         if let Some(spec) = command.spec.filter(|spec| spec.blocking) {
             return self.blocking_read(slot, spec, command.args);
@@ -607,7 +611,7 @@ impl Planner<'_> {
     /// `WATCH`: reads the stamp of each key.
     pub fn watch(&self, keys: Vec<Bytes>) -> Plan {
         let pieces = keys.iter().map(|key| self.piece(self.slot(key), Op::Stamp(key.clone())));
-        let work = Work::Split(pieces.collect(), Merge::Ok);
+        let work = Work::Split(Box::new(Split::scattered(pieces.collect(), Merge::Ok)));
         Plan { work, ..Plan::default() }.finishing(Finish::Watch(keys))
     }
 
@@ -661,12 +665,9 @@ impl Planner<'_> {
         command.scope().is_keyed() || self.database.is_undivided() && !command.spans_databases()
     }
 
-    /// Makes one command of each key.
-    fn split(&self, command: &DataCommand, merge: Merge) -> Plan {
-        let pieces = command.keys().into_iter().map(|key| {
-            self.piece(slot_of(key), Op::Command(smallvec![command.args[0].clone(), key.clone()]))
-        });
-        Plan { work: Work::Split(pieces.collect(), merge), ..Plan::default() }
+    fn split(&self, command: DataCommand, merge: Merge) -> Plan {
+        let split = Split::by_shard(command.args, merge, self.map, self.protocol);
+        Plan { work: Work::Split(Box::new(split)), ..Plan::default() }
     }
 
     /// The one slot of these keys, which are to be read or changed atomically. A cluster of one

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::command::Command;
 
 /// A queue that grew beyond this gives its memory back once it is empty.
-const IDLE_CAPACITY: usize = 16;
+const IDLE_CAPACITY: usize = 64;
 
 /// A queue that grew beyond this shrinks once most of it has been answered. It may never empty, since
 /// its last command may be a blocking pop.

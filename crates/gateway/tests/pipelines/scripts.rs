@@ -129,12 +129,14 @@ fn describe(request: &Request) -> Option<String> {
             let (op, stale) = (describe_op(&read.op), stale.unwrap_or_default());
             format!("read {} [{op}] from {}{stale}", read.id, read.floor)
         }
-        Request::Submit(Submit { batch, .. }) if batch.seq == 0 => {
+        Request::Submit(submit) if submit.batch.seq == 0 => {
+            let batch = &submit.batch;
             let cancel = batch.cancels.first().filter(|_| batch.renewal.is_none())?;
             let reason = if cancel.timed_out { "timeout" } else { "withdrawal" };
             format!("{reason} of the pop in batch {}", cancel.op.seq)
         }
-        Request::Submit(Submit { batch, floor, at, .. }) => {
+        Request::Submit(submit) => {
+            let Submit { batch, floor, at, .. } = &**submit;
             let ops: Vec<_> = split_ops(&batch.whole_ops()).map(describe_op).collect();
             let time = at.map_or_else(|| format!("above {floor}"), |time| format!("at {time}"));
             let place =

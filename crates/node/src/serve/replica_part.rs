@@ -26,7 +26,6 @@ use crate::settings;
 pub struct Retired;
 
 /// What the gateway part sends to this one.
-#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum Mail {
     Input(ReplicaInput),
     /// A report to complete with the replicas' counters.
