@@ -42,4 +42,5 @@ A returned item breaks first-in, first-out, so each judge had to learn exactly h
 
 - The simulator's model runs each return. It demands a lone pop that nobody got the answer to, one return for it, each connection's order, and no `undelivered` entry at the end. Tests that count stranded jobs count returned ones too.
 - `waybill check` cannot see a return. It gives each item that was passed over an unanswered pop of its own, which was sent in time and had not lapsed before the push. With no such pop, it is as strict as before.
+  Its search of small keys lets the item of a pop in doubt come back once, at its end. A return can hide a `BLPOP` that ran too late, so only the stories with `BLMOVE` still show that.
 - The audit reads returns from the history, and allows as many as there were unanswered pops.

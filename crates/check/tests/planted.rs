@@ -564,6 +564,18 @@ fn a_small_key_that_no_order_explains() {
 }
 
 #[test]
+fn a_small_keys_item_that_comes_back_at_the_wrong_end_or_twice_or_after_an_answered_pop() {
+    let plant = |pop: &str, end: &str| {
+        let pushed = "story small - \n 1 0-1 RPUSH k x = 1 \n 1 2-3 RPUSH k y = 2";
+        let reads = format!("2 6-7 LLEN k = 1 \n 2 8-9 LRANGE k 0 -1 = {end}");
+        plant(&[Linearizable], &format!("{pushed} \n 1 4-5 {pop} \n {reads}"));
+    };
+    plant("LPOP k = -UNKNOWN", "[<x y|y x>]");
+    plant("RPOP k = -UNKNOWN", "[x y<| y>]");
+    plant("LPOP k = <-UNKNOWN|x>", "[x y]");
+}
+
+#[test]
 fn a_blocking_pop_that_acts_after_it_has_ended() {
     let plant = |rest: &str| plant(&[Pipelines], &format!("story late - \n {rest}"));
     let taken = "1 20-21 LRANGE k 0 -1 = []";
