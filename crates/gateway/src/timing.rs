@@ -1,4 +1,4 @@
-//! What the gateway is told of time in each turn, and the timers that several of its layers share.
+//! What the gateway is told of time in each turn, and the timers that follow from the time allowed for an answer.
 //!
 //! The gateway never looks for a pause or a jump of a clock. Its host does, and passes down a [`Turn`] and any [`Gap`].
 
@@ -6,6 +6,34 @@ use std::time::Duration;
 
 use cluster::ShardId;
 use wire::Time;
+
+/// Stock clients send a command again after two seconds of silence, so an answer is promised within this long.
+const PROMISED: Duration = Duration::from_millis(1500);
+/// What one step leaves for the next.
+const SLACK: Duration = Duration::from_millis(100);
+
+/// How long a command may go unanswered. The rest of the promise is for an error to wait for the end of its pipeline.
+pub const ANSWER_WITHIN: Duration = PROMISED.saturating_sub(SLACK);
+/// A batch is overdue this long after it left, which is just before its clients are told `UNKNOWN`.
+pub const OVERDUE_AFTER: Duration = ANSWER_WITHIN.saturating_sub(SLACK);
+/// How long a read waits for a replica to ask, and for another once one has refused it.
+pub const WAIT_FOR_ANY: Duration = OVERDUE_AFTER.saturating_sub(SLACK);
+pub const WAIT_FOR_ANOTHER: Duration = PROMISED.checked_div(3).unwrap();
+/// How long a copy of a batch stays valid at most. It runs out sooner if a client would otherwise be
+/// told `UNKNOWN` first, so no op can take effect after its client's next write.
+pub const COPY_LIFE: Duration = ANSWER_WITHIN.checked_div(2).unwrap();
+
+/// The widest RTT for which the times of commits are chosen.
+const RTT: Duration = Duration::from_millis(150);
+/// An upload needs all the time that it can get, and its fragments have just shown that commits work.
+pub const LAST_COMMIT_OF_UPLOAD: Duration = RTT.saturating_add(SLACK);
+/// A write is refused if it has less time than this left to commit, because it would probably end as
+/// `UNKNOWN`. This allows for a detour through another region.
+pub const LAST_COMMIT: Duration = LAST_COMMIT_OF_UPLOAD.saturating_add(RTT);
+/// A shard that keeps writes waiting has a queue of its own, so its commits take longer.
+pub const LAST_COMMIT_UNDER_LOAD: Duration = LAST_COMMIT.saturating_add(RTT).saturating_add(SLACK);
+/// After this long without a replica to write through, no commit would be in time. So commands are refused without waiting.
+pub const OUTAGE: Duration = ANSWER_WITHIN.saturating_sub(LAST_COMMIT);
 
 /// How often links and sessions are looked at while no work is outstanding.
 pub const IDLE_TICK: Duration = Duration::from_millis(100);

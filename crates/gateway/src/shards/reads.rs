@@ -8,10 +8,8 @@ use wire::{Read, Request};
 
 use super::link::{Link, Outbox};
 use super::ticket::{Completion, ShardResult, Ticket};
+use crate::timing::{WAIT_FOR_ANOTHER, WAIT_FOR_ANY};
 
-/// How long a read waits for a replica to ask, and for another once one has refused it.
-const WAIT_FOR_ANY: Duration = Duration::from_millis(1200);
-const WAIT_FOR_ANOTHER: Duration = Duration::from_millis(500);
 /// How long a detour counts as crowded after it has said so.
 const CROWDED_FOR: Duration = Duration::from_secs(1);
 

@@ -10,10 +10,6 @@ use std::time::Duration;
 
 use wire::Time;
 
-/// How long a copy of a batch stays valid at most. It runs out sooner if a client would otherwise be
-/// told `UNKNOWN` first, so no op can take effect after its client's next write.
-pub const COPY_LIFE: Duration = Duration::from_millis(700);
-
 #[derive(Default)]
 pub struct TimeLimits {
     /// When each runs out, soonest first, and the order time that it allows.

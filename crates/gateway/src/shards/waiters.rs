@@ -10,7 +10,8 @@ use std::time::Duration;
 use wire::{Batch, Cancel, OpId, Time, WAITER_LEASE};
 
 use super::ticket::Ticket;
-use super::time_limits::{COPY_LIFE, TimeLimits};
+use super::time_limits::TimeLimits;
+use crate::timing::COPY_LIFE;
 
 const RENEW_EVERY: Duration = WAITER_LEASE.checked_div(4).unwrap();
 

@@ -23,6 +23,9 @@ use crate::clock::{Clock, read};
 /// Scripts need as deep a stack as the first thread has.
 const STACK_BYTES: usize = 8 << 20;
 
+/// Reading a thread's CPU time is a system call, which a short round should not pay for.
+const COUNT_EVERY: Duration = Duration::from_millis(1);
+
 pub struct Crew {
     clock: Clock,
     pace: Pace,
@@ -64,13 +67,13 @@ impl Crew {
     /// Runs these parts whenever they are `apart`, or whenever they are not, until the node stops.
     fn work(&self, parts: &[Part], apart: bool) {
         while let Some(shift) = self.await_shift(apart) {
-            let mut used = read(ClockId::ThreadCPUTime);
+            let (mut counted, mut used) = (self.clock.mono(), read(ClockId::ThreadCPUTime));
             let count_round = |began| {
-                let before = std::mem::replace(&mut used, read(ClockId::ThreadCPUTime));
-                let worked = used - before;
-                self.worked.fetch_add(worked.as_nanos() as u64, Relaxed);
-                if is_long(worked, || self.clock.mono() - began, self.pace.interval) {
-                    self.worked_long.fetch_add(worked.as_nanos() as u64, Relaxed);
+                let now = self.clock.mono();
+                if now >= counted + COUNT_EVERY {
+                    let before = std::mem::replace(&mut used, read(ClockId::ThreadCPUTime));
+                    counted = now;
+                    self.count(used - before, now - began);
                 }
                 false
             };
@@ -79,6 +82,14 @@ impl Crew {
                 Ok(ControlFlow::Continue(())) => {}
                 result => self.end(result.map(drop)),
             }
+        }
+    }
+
+    /// A thread has `worked` so much since it was last counted, and its last round `took` so long.
+    fn count(&self, worked: Duration, took: Duration) {
+        self.worked.fetch_add(worked.as_nanos() as u64, Relaxed);
+        if is_long(worked.min(took), took, self.pace.interval) {
+            self.worked_long.fetch_add(worked.min(took).as_nanos() as u64, Relaxed);
         }
     }
 

@@ -22,8 +22,8 @@ const STUCK_FACTOR: u32 = 20;
 const CALM: Duration = Duration::from_secs(5);
 
 /// Whether a round was long by its own work. One that shared its core, or followed a rest, may only have had a backlog.
-pub fn is_long(worked: Duration, took: impl FnOnce() -> Duration, rest: Duration) -> bool {
-    worked >= LONG_ROUND + rest && took() < worked + worked / 4
+pub fn is_long(worked: Duration, took: Duration, rest: Duration) -> bool {
+    worked >= LONG_ROUND + rest && took < worked + worked / 4
 }
 
 /// What the serving threads have done since the last sample.
@@ -115,8 +115,7 @@ mod tests {
         let starved = Sample { in_turn: Duration::from_millis(15), ..load(0.5) };
         let millis = Duration::from_millis;
         assert!(
-            is_long(millis(8), || millis(9), millis(0))
-                && !is_long(millis(8), || millis(30), millis(0))
+            is_long(millis(8), millis(9), millis(0)) && !is_long(millis(8), millis(30), millis(0))
         );
         assert_eq!(time_until(&mut Staffing::new(Duration::ZERO), starved, true), None);
     }

@@ -14,9 +14,9 @@ use resp::Protocol;
 use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, Time, TopicCount};
 
 use crate::shards::{Handle, Shard, ShardResult, Shards, Ticket, Write};
+use crate::timing::ANSWER_WITHIN;
 
 const RENEW_EVERY: Duration = CENSUS_LIFE.checked_div(3).unwrap();
-const GIVE_UP_AFTER: Duration = Duration::from_millis(1400);
 
 /// A report ends at this size. No more than [`IN_FLIGHT_BYTES`] of them wait for one shard.
 const REPORT_BYTES: usize = 64 << 10;
@@ -142,7 +142,7 @@ impl Census {
         }
         for shard in shards.map().shards() {
             let mut told = self.shards.remove(&shard).unwrap_or_default();
-            if told.sent.front().is_some_and(|oldest| now >= oldest.at + GIVE_UP_AFTER) {
+            if told.sent.front().is_some_and(|oldest| now >= oldest.at + ANSWER_WITHIN) {
                 told.start_over(shard, shards);
             }
             while self.is_due(now, &told)
