@@ -1,5 +1,7 @@
 # One shape of event loop, and one rule for pacing
 
+> **Replaced** by [one thread, or three](one-thread-or-three.md). The spin is now off by default.
+
 **Decision.** A node always has two serving threads, one for the gateway and one for the replicas. Both run the same loop: read,
 advance, write. What joins them is the pure crate `host`, which the cluster simulator runs too. What a thread does between turns is
 chosen once, from the node's share of the cores (`node/src/pace.rs`):

@@ -33,6 +33,11 @@ What is left of that rule is for a node that has not yet been told the time.
 
 Every scene of freezes and suspensions passes. One check that a rule is needed no longer holds for five freezes of 250 ms, since order time now shows their sum too.
 
+## What went wrong
+
+A turn reads the clocks twice. The second reading saw no gap, and so excused the one that the first had found, before the clock had acted on it. A sweep found that at once: a region that jumped by 0.7 s kept its time.
+The clock now acts on a long gap as soon as it is told of it.
+
 ## What stays
 
 `replica/stall.rs`, `transport/link/lateness.rs`, `order/liveness/patience.rs` and `host/clients/delivery.rs` each still limit what one step adds to a timeout. None of them starts any work.
