@@ -27,3 +27,26 @@ A job's entry id is its token, its date of delivery is when it is due, and its c
 
 The simulator's judge of leases goes only by what clients saw, and shares nothing with the model of the other commands. That model follows the replicas' trail, in which a worker
 that is woken only to bury a job leaves no step. The price is that a take whose answer was lost excuses a gap in a job's tries. It excuses no second booking and no loss.
+
+Of 150 seeds with only this feature, 139 took some job again, 3,835 times in all, and none broke a promise of leases. Two broke the judge of expiry, and one of those does so without leases too.
+
+## What it costs
+
+Instructions inside `State::apply` for each job that wakes one of 5,000 parked workers, by `examples/hot_path.rs` under callgrind. They leave out the command that finishes the job.
+
+| `BLPOP` | `WB.TAKE … BLOCK` | `XREADGROUP … BLOCK … CLAIM` |
+|---|---|---|
+| 29,156 | 58,348 | 86,450 |
+
+The largest part of the difference is `Waiters::first_from`, at 9,800 and 18,500 instructions. Each look at a line searches one map of all waiters, and compares keys as it goes.
+A small map of lines, each with its own waiters, would spare most of that. It has not been tried.
+
+`waybill measure local closed --bench '--duration 5 --take …'` has 5,000 workers that do not block. These are single runs on a machine that other work had filled, so only the CPU is a fair comparison.
+
+| `--take` | Jobs a second | p99 in the worst region, ms | Cores, all nodes |
+|---|---|---|---|
+| `pop` | 21,550 and 23,193 | 361 and 343 | 1.68 and 1.39 |
+| `lease` | 23,436 | 321 | 1.88 |
+| `booking` | 11,876 | 1,286 | not noted |
+
+With `booking`, each take is pipelined behind the script that books the last job, and the median doubles. The cause has not been traced. The demo books in this way, but its workers pause between jobs.

@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
-use lab::bench::{self, Class, Plan, Report, TimedFault};
+use lab::bench::{self, Class, Plan, Report, Taking, TimedFault};
 use lab::local::{Cluster, Fault, Options, REGIONS, Wan, free_ports};
 use lab::system::{Interrupt, cores, raise_file_limit};
 
 const WORKERS_MAX: u64 = 5000;
 /// What one core carries with ease, while it also runs its share of the nodes and the network.
 const WORKERS_PER_CORE: u64 = 500;
-const POPS_PER_WORKER: u64 = 5;
+const JOBS_PER_WORKER: u64 = 2;
 const VICTIM: &str = "us-east";
 
 #[derive(Args)]
@@ -51,11 +51,12 @@ impl Command {
         explain_access(cluster)?;
         let plan = self.plan(cluster);
         println!(
-            "{} workers, a quarter in each region, pop one list {} times a second.",
+            "{} workers, a quarter in each region, lease {} jobs a second.",
             plan.workers,
             plan.rate()
         );
-        println!("A pop is answered once three regions have it on disk.");
+        println!("Each books its job as it finishes it. A lease lasts 3 s.");
+        println!("A take is answered once three regions have it on disk.");
         println!("After {} s, {VICTIM} is killed with SIGKILL.\n", plan.faults[0].second);
         let report = Report::new(&bench::run(&plan, interrupt)?.context("nothing was measured")?);
         summarise(&report)?;
@@ -86,9 +87,10 @@ impl Command {
         Plan {
             nodes: cluster.nodes_path(),
             workers: workers as u32,
-            rate: Some(workers * POPS_PER_WORKER),
+            rate: Some(workers * JOBS_PER_WORKER),
             duration: self.duration,
             warmup: 2,
+            take: Taking::Booking,
             faults: vec![TimedFault { second: self.duration / 2, fault }],
             ..Plan::parse_from(["hot-queue"])
         }
@@ -107,7 +109,7 @@ fn explain_access(cluster: &Cluster) -> Result<()> {
 fn summarise(report: &Report) -> Result<()> {
     let [before, after] = &report.phases[..] else { anyhow::bail!("the kill came too late") };
     let ms = |ms: Option<f64>| ms.map_or("-".into(), |ms| format!("{ms:.0}"));
-    println!("\nPop latency, ms    all four regions       through and after the kill");
+    println!("\nTake latency, ms   all four regions       through and after the kill");
     println!("                 p50    p99    max        p50    p99    max   longest gap");
     for region in REGIONS {
         let [before, after] = [before, after].map(|phase| &phase.latency[&Class::Pop][region]);
@@ -128,13 +130,13 @@ fn summarise(report: &Report) -> Result<()> {
         row("unacknowledged", jobs.unacknowledged, "saved, but the push's reply never came");
         row("in all", jobs.pushed + jobs.unacknowledged, "");
         println!("Where they are");
-        row("popped", jobs.popped, "");
+        row("booked", jobs.popped, "");
         row("still queued", jobs.still_listed, "");
-        let note = format!("reply lost with {VICTIM}; see WB.UNCLAIMED");
-        row("unclaimed", jobs.in_doubt, &note);
+        row("still leased", jobs.in_doubt, "");
         row("lost", jobs.lost, "");
         row("in all", total, "");
-        println!("Handed out twice: {}", jobs.duplicated);
+        println!("Came back by themselves when their leases ended: {}", jobs.retaken);
+        println!("Booked twice: {}", jobs.duplicated);
     }
     for trouble in report.wrong_examples.iter().chain(&report.warnings) {
         println!("{}", textwrap::fill(&format!("Warning: {trouble}"), 80));

@@ -30,18 +30,17 @@ fn the_demo_accounts_for_every_job_and_cleans_up() {
     let (stdout, stderr) =
         (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{stdout}{stderr}");
-    assert!(stdout.contains("Handed out twice: 0") && stdout.contains("redis-cli -p"), "{stdout}");
+    assert!(stdout.contains("Booked twice: 0") && stdout.contains("redis-cli -p"), "{stdout}");
     let mut lines = stdout.lines().chain(stderr.lines());
     assert_eq!(lines.find(|line| line.chars().count() > 80), None);
     let count = |line: &str| line.split(' ').find_map(|word| word.parse::<u64>().ok());
     let rows = stdout.lines().skip_while(|line| *line != "Jobs that went in");
     let counts = Vec::from_iter(rows.filter_map(count));
-    let [acknowledged, unacknowledged, went_in, popped, queued, unclaimed, 0, found, ..] =
-        counts[..]
+    let [acknowledged, unacknowledged, went_in, booked, queued, leased, 0, found, ..] = counts[..]
     else {
         panic!("{stdout}")
     };
-    assert_eq!([acknowledged + unacknowledged, popped + queued + unclaimed, found], [went_in; 3]);
+    assert_eq!([acknowledged + unacknowledged, booked + queued + leased, found], [went_in; 3]);
     assert_nothing_is_left(&temp, port);
 }
 

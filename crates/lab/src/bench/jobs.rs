@@ -73,6 +73,8 @@ pub(super) struct Account {
     pub taken_again: JobSet,
     /// Pops with an unknown outcome.
     pub perhaps_taken: u64,
+    /// Takes of jobs whose leases had ended.
+    pub retaken: u64,
 }
 
 /// What the servers held after the run.
@@ -82,6 +84,9 @@ pub(super) struct Remains {
     pub listed_again: JobSet,
     /// The jobs that are in a worker's list of jobs in progress.
     pub in_progress: JobSet,
+    /// Present if the workers book their jobs.
+    pub booked: Option<JobSet>,
+    pub booked_again: JobSet,
     /// `None` for a server that keeps no unclaimed ledger.
     pub unclaimed: Option<JobSet>,
     /// Items that are no job of this run.
@@ -99,6 +104,8 @@ pub struct Verdict {
     pub unclaimed: u64,
     /// The jobs taken by a pop whose reply no worker got.
     pub in_doubt: u64,
+    /// Takes of jobs whose leases had ended.
+    pub retaken: u64,
     /// The jobs that were popped twice, or popped and still listed.
     pub duplicated: u64,
     /// The jobs that were acknowledged, and are nowhere to be found.
@@ -120,10 +127,15 @@ impl Account {
         self.pushed.0 |= &other.pushed.0;
         self.perhaps_pushed.0 |= &other.perhaps_pushed.0;
         self.perhaps_taken += other.perhaps_taken;
+        self.retaken += other.retaken;
     }
 
     pub fn judge(&self, remains: &Remains) -> Verdict {
-        let (taken, listed) = (&self.taken.0, &remains.listed.0);
+        // The servers' bookings count, since a worker may not have heard of its own.
+        let (taken, listed) =
+            (&remains.booked.as_ref().unwrap_or(&self.taken).0, &remains.listed.0);
+        let booked_and_leased = remains.booked.as_ref().map(|it| &it.0 & &remains.in_progress.0);
+        let again = &self.taken_again.0 | &remains.listed_again.0 | &remains.booked_again.0;
         let unclaimed = remains.unclaimed.clone().unwrap_or_default().0;
         let removed = taken | &unclaimed | &remains.in_progress.0;
         let found = &removed | listed;
@@ -137,8 +149,9 @@ impl Account {
             still_listed: listed.len(),
             unclaimed: unclaimed.len(),
             in_doubt: removed.difference_len(taken) + excused,
-            duplicated: (&removed & listed | &self.taken_again.0 | &remains.listed_again.0).len(),
-            lost: missing - excused,
+            duplicated: (&removed & listed | again | booked_and_leased.unwrap_or_default()).len(),
+            retaken: self.retaken,
+            lost: missing - excused + (&self.taken.0 - taken).intersection_len(&found),
             invented: (found - &self.pushed.0 - &self.perhaps_pushed.0).len() + remains.garbled,
         }
     }
@@ -205,6 +218,20 @@ mod tests {
         };
         assert_eq!(judge(None), (2, 1));
         assert_eq!(judge(Some(set([1]))), (1, 2));
+    }
+
+    #[test]
+    fn each_job_is_booked_once_and_an_acknowledged_booking_stays() {
+        let account = Account { pushed: set([1, 2]), taken: set([1]), ..Account::default() };
+        let judge = |booked, booked_again, in_progress| {
+            let remains =
+                Remains { booked: Some(booked), booked_again, in_progress, ..Remains::default() };
+            let verdict = account.judge(&remains);
+            (verdict.popped, verdict.duplicated, verdict.lost)
+        };
+        assert_eq!(judge(set([1, 2]), set([]), set([])), (2, 0, 0));
+        assert_eq!(judge(set([1, 2]), set([1]), set([2])), (2, 2, 0));
+        assert_eq!(judge(set([2]), set([]), set([1])), (1, 0, 1));
     }
 
     #[test]

@@ -31,4 +31,5 @@ pub use record::{FaultMark, Record};
 pub use report::{ALL, GeneratorHealth, Phase, Report, Row, Table};
 pub use route::SlotMap;
 pub use run::run;
+pub use taking::Taking;
 pub use tally::{Class, Misses};

@@ -195,6 +195,7 @@ impl Plan {
                 Taking::Pop => "",
                 Taking::Group => " in one group",
                 Taking::Lease => " with leases",
+                Taking::Booking => " that book leased jobs",
             };
             format!("hot-queue: {workers} workers{taking}, {pace}{batch}")
         });

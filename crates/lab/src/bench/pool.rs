@@ -323,14 +323,20 @@ impl<Op> Pool<Op> {
     where
         Op: Debug,
     {
+        self.judge_take(class, answer, job_bytes).inspect(|job| self.account.take(job.id))
+    }
+
+    /// As [`Self::judge_pop`], for a job that may rightly be taken again.
+    pub fn judge_take(&mut self, class: Class, answer: &Answer<Op>, job_bytes: usize) -> Option<Job>
+    where
+        Op: Debug,
+    {
         if matches!(answer.1, Ok(Reply::Nil | Reply::NilArray)) {
             self.tally(class, &answer.0, answer.0.due).misses.nil += 1;
             return None;
         }
         self.account.perhaps_taken += u64::from(matches!(answer.1, Err(Failure::Unknown)));
-        let job = self.judge(class, answer, |reply| job_in(reply, job_bytes))?;
-        self.account.take(job.id);
-        Some(job)
+        self.judge(class, answer, |reply| job_in(reply, job_bytes))
     }
 }
 

@@ -9,7 +9,7 @@ use resp::Reply;
 use super::jobs::{Account, Job, JobSet, Remains};
 use super::loads::Setting;
 use super::route::Pipeline;
-use super::taking::{Taking, leases_of, token_and_item};
+use super::taking::{Taking, bookings_of, leases_of, token_and_item};
 use crate::Node;
 use crate::system::Interrupt;
 
@@ -67,7 +67,7 @@ fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) ->
                 read_list(client, &list, bytes)?,
                 read_list(client, &Setting::in_progress(&list), bytes)?,
             ),
-            Taking::Lease => (
+            Taking::Lease | Taking::Booking => (
                 read_list(client, &list, bytes)?,
                 read_stream(client, &leases_of(&list), ["-", "+"], bytes)?,
             ),
@@ -82,6 +82,16 @@ fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) ->
                 Some(id) if remains.listed.0.insert(id) => {}
                 Some(id) => _ = remains.listed_again.0.insert(id),
                 None => remains.garbled += 1,
+            }
+        }
+        if setting.taking_of(&list) == Taking::Booking {
+            let JobSet(booked) = remains.booked.get_or_insert_default();
+            for item in read_list(client, &bookings_of(&list), bytes)? {
+                match item {
+                    Some(id) if booked.insert(id) => {}
+                    Some(id) => _ = remains.booked_again.0.insert(id),
+                    None => remains.garbled += 1,
+                }
             }
         }
         remains.in_progress.0.extend(taken.into_iter().flatten());
@@ -171,7 +181,9 @@ fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
 /// Deletes the run's lists through the first node that will. They are only litter if none does.
 pub(super) fn delete_lists(setting: &Setting, nodes: &[Node]) {
     let mut lists = all_lists(setting);
-    lists.extend((setting.plan.take == Taking::Lease).then(|| leases_of(&setting.hot_list())));
+    if matches!(setting.plan.take, Taking::Lease | Taking::Booking) {
+        lists.extend([leases_of, bookings_of].map(|name| name(&setting.hot_list())));
+    }
     let delete = |node: &Node| -> Result<bool> {
         let mut client = setting.pipeline(node)?;
         client.set_timeout(Duration::from_secs(3))?;

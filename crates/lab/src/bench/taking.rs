@@ -1,4 +1,4 @@
-//! The three ways in which the hot queue's workers can take jobs, and the commands and replies of each.
+//! The ways in which the hot queue's workers can take jobs, and the commands and replies of each.
 
 use bytes::Bytes;
 use clap::ValueEnum;
@@ -8,6 +8,12 @@ const GROUP: &[u8] = b"workers";
 
 /// No run lasts this many milliseconds, so a job that is taken twice is always a fault.
 const LEASE: &[u8] = b"86400000";
+
+/// Long enough for a worker whose node is well, and short enough to see the jobs of a dead one come back.
+const SHORT_LEASE: &[u8] = b"3000";
+
+const BOOK: &[u8] =
+    b"redis.call('RPUSH', KEYS[2], ARGV[2]) return redis.call('WB.DONE', KEYS[1], ARGV[1])";
 
 const FILL_STREAM: &[u8] = b"redis.pcall('XGROUP', 'CREATE', KEYS[1], 'workers', 0, 'MKSTREAM') \
     for _, job in ipairs(ARGV) do redis.call('XADD', KEYS[1], '*', 'job', job) end return #ARGV";
@@ -20,11 +26,17 @@ pub enum Taking {
     Group,
     /// RPUSH and WB.TAKE, and then WB.DONE
     Lease,
+    /// The same with short leases, and WB.DONE in a script that books the job
+    Booking,
 }
 
 /// Where a leased list's jobs wait until they are done.
 pub(super) fn leases_of(list: &str) -> String {
     if list.contains('{') { format!("{list}:taken") } else { format!("{{{list}}}:taken") }
+}
+
+pub(super) fn bookings_of(list: &str) -> String {
+    leases_of(list) + ":booked"
 }
 
 impl Taking {
@@ -45,7 +57,7 @@ impl Taking {
 
     pub(super) fn take<'a>(
         self,
-        [queue, leases]: [&'a [u8]; 2],
+        [queue, leases, _]: [&'a [u8]; 3],
         worker: &'a [u8],
     ) -> Vec<&'a [u8]> {
         match self {
@@ -62,17 +74,20 @@ impl Taking {
                 b">",
             ],
             Taking::Lease => vec![b"WB.TAKE", queue, leases, LEASE],
+            Taking::Booking => vec![b"WB.TAKE", queue, leases, SHORT_LEASE],
         }
     }
 
     /// The command that says that a job is done.
     pub(super) fn finish<'a>(
         self,
-        [queue, leases]: [&'a [u8]; 2],
+        [queue, leases, bookings]: [&'a [u8]; 3],
         token: &'a [u8],
+        job: &'a [u8],
     ) -> Vec<&'a [u8]> {
         match self {
             Taking::Group => vec![b"XACKDEL", queue, GROUP, b"IDS", b"1", token],
+            Taking::Booking => vec![b"EVAL", BOOK, b"2", leases, bookings, token, job],
             _ => vec![b"WB.DONE", leases, token],
         }
     }
@@ -80,6 +95,12 @@ impl Taking {
     pub(super) fn is_finished(reply: &Reply) -> bool {
         *reply == Reply::OK || *reply == Reply::Array(vec![Reply::Integer(1)])
     }
+}
+
+/// Whether `WB.TAKE` has returned a job that had been taken before.
+pub(super) fn is_retaken(reply: &Reply) -> bool {
+    let Reply::Array(jobs) = reply else { return false };
+    matches!(&jobs[..], [Reply::Array(job)] if matches!(job[..], [_, _, Reply::Integer(2..)]))
 }
 
 /// The token and the item in the reply to `XREADGROUP` or `WB.TAKE`, or in an entry of `XRANGE`.

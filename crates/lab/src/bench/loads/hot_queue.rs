@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use super::{Arrivals, Resting, Setting, Share, length};
-use crate::bench::connection::{Answer, Endpoint, Kind, Request};
+use crate::bench::connection::{Answer, Endpoint, Failure, Kind, Request};
 use crate::bench::generator::Load;
 use crate::bench::jobs::{Job, JobIds};
 use crate::bench::plan::Route;
 use crate::bench::pool::Pool;
-use crate::bench::taking::{Taking, leases_of, token_and_item};
+use crate::bench::taking::{Taking, bookings_of, is_retaken, leases_of, token_and_item};
 use crate::bench::tally::{Class, Micros};
 
 #[derive(Debug)]
 pub enum Op {
     Pop { ends_batch: bool },
     Push(u64),
-    Finish,
+    Finish(u64),
 }
 
 enum Pace {
@@ -33,6 +33,7 @@ enum Pace {
 pub struct HotQueue {
     list: String,
     leases: String,
+    bookings: String,
     taking: Taking,
     /// The number of this thread's first worker.
     first_worker: u64,
@@ -76,6 +77,7 @@ impl HotQueue {
         let (leases, taking) = (leases_of(&list), plan.take);
         (
             HotQueue {
+                bookings: bookings_of(&list),
                 list,
                 leases,
                 taking,
@@ -103,8 +105,20 @@ impl HotQueue {
         }
     }
 
-    fn keys(&self) -> [&[u8]; 2] {
-        [self.list.as_bytes(), self.leases.as_bytes()]
+    fn keys(&self) -> [&[u8]; 3] {
+        [&self.list, &self.leases, &self.bookings].map(String::as_bytes)
+    }
+
+    /// With bookings, a job is its worker's only once it is booked. Another may have got it meanwhile.
+    fn judge_finish(&self, id: u64, answer: &Answer<Op>, pool: &mut Pool<Op>) {
+        let books = self.taking == Taking::Booking;
+        if books && matches!(&answer.1, Err(Failure::Unexpected(it)) if it.starts_with("STALE")) {
+            return pool.count_failure(Class::Write, &answer.0, &Failure::Refused);
+        }
+        let finished = pool.judge(Class::Write, answer, |it| Taking::is_finished(it).then_some(()));
+        if books && finished.is_some() {
+            pool.account.take(id);
+        }
     }
 
     fn push(&mut self, (due, connection): (Micros, usize), pool: &mut Pool<Op>) {
@@ -141,18 +155,25 @@ impl Load for HotQueue {
     fn handle(&mut self, answer: Answer<Op>, pool: &mut Pool<Op>) {
         let ends_batch = match answer.0.op {
             Op::Push(id) => return pool.judge_push(Class::Push, &answer, id),
-            Op::Finish => {
-                pool.judge(Class::Write, &answer, |it| Taking::is_finished(it).then_some(()));
-                return;
-            }
+            Op::Finish(id) => return self.judge_finish(id, &answer, pool),
             Op::Pop { ends_batch } => ends_batch,
         };
-        let job = pool.judge_pop(Class::Pop, &answer, self.job_bytes);
+        let job = match self.taking {
+            Taking::Booking => pool.judge_take(Class::Pop, &answer, self.job_bytes),
+            _ => pool.judge_pop(Class::Pop, &answer, self.job_bytes),
+        };
         let (worker, now) = (answer.0.connection, pool.now);
-        if let Some((token, _)) = answer.1.as_ref().ok().and_then(token_and_item) {
+        if let (Some(job), Ok(reply)) = (job, &answer.1)
+            && let Some((token, item)) = token_and_item(reply)
+        {
+            pool.account.retaken += u64::from(is_retaken(reply));
             let request =
-                Request { connection: worker, due: now, kind: Kind::Write, op: Op::Finish };
-            pool.send(request, &self.taking.finish(self.keys(), &token));
+                Request { connection: worker, due: now, kind: Kind::Write, op: Op::Finish(job.id) };
+            pool.send_for(
+                self.list.as_bytes(),
+                request,
+                &self.taking.finish(self.keys(), &token, item),
+            );
         }
         let Pace::Closed { resting, producers_by_region } = &mut self.pace else { return };
         let near = &producers_by_region[pool.endpoint(worker).region];
