@@ -16,7 +16,18 @@ But most deaths are of a process, on a machine that knows for certain. The targe
 | A last word | 142 to 158 |
 | A last word, with [pairs](nearest-commit.md) | 123 to 152 |
 
-With a last word, the slowest write is an ordinary one of a shard that has three replicas left. The figures are from `waybill-sim latency "last word"`.
+With a last word, the slowest write is an ordinary one of a shard that has three replicas left. The figures are from `waybill-sim latency "last word"`, before envelopes had a tick, which adds 1 or 2 ms.
+
+On real processes, with 25,000 pops a second on a quiet 32-core machine, three runs each and in turn with `da9cfe78`:
+
+| Slowest pop elsewhere, ms | `da9cfe78` | With a last word |
+|---|---|---|
+| us-west is killed | 310 to 315 | 177 to 178 |
+| The same under `"nearest"` | | 160 to 161 |
+| eu is killed | not run | 164 to 167 |
+
+**175 ms is missed by 3 for us-west.** The last word is not to blame: with us-west gone, the p99 of all pops is 176, because every write then needs all three survivors.
+The build that was timed also asked its witnesses ahead, which takes up to 50 ms off every write with one node in a region. These nodes held little data.
 
 ## Parent or child
 

@@ -16,6 +16,23 @@ Both faults came from one cause: a starter could not tell who else might hold wh
 | The default network | 118 / 118 / 142 / 152 | 93 / 88 / 93 / 102 |
 | All round trips 60, or 150 | 68, 158 | the same |
 
+On real processes, with 5,000 workers in a closed loop on a quiet 32-core machine, the worst of three runs of 5 s, in turn:
+
+| | Pops a second | p99, ms |
+|---|---|---|
+| `da9cfe78`, one node in each region | 28,800 | 176 / 177 / 188 / 186 |
+| Majority, one node; three | 36,700; 36,600 | 128 / 128 / 152 / 161; 127 / 126 / 155 / 165 |
+| Nearest, one node; three | 50,300; 50,200 | 106 / 100 / 104 / 115; 104 / 99 / 104 / 117 |
+| Valkey 9.1, `WAITAOF 1 2` | 30,300 | 147 / 205 / 219 / 292 |
+| Valkey 9.1, `WAITAOF 1 1` | 34,300 | 143 / 191 / 219 / 274 |
+
+The step from the first row to the second is the witnesses', and that to the third is the pairs' alone. **The target of 100 / 95 / 100 / 110 is missed by 4 to 7 ms.** The trial had
+101 / 96 / 101 / 109 in its quietest run. Two of the difference in ap are the tick that envelopes and fsyncs have since been given, and the rest is not traced.
+Valkey did 20 to 30 ms better in the trial, with another load generator.
+
+A promise needs no fsync, so the head start could leave most of its margin off the promise's trip. By calculation that gains 5 ms in three regions. We did not try it,
+since under jitter every read would then wait sooner.
+
 Writes in us-east and us-west do not reach the floor, because the head start still covers the longest one-way trip, so that no read waits.
 In a stall, reads begin to wait 25 to 30 ms sooner.
 
@@ -53,6 +70,10 @@ The judge demands three disks of every envelope but those whose predecessor name
 | `tied-by-own-lane` | 1036 |
 | `tied-by-peers-lane` | 1001 |
 | `cut-keeps-partners` | 1 |
+
+45,000 default seeds of four replicas passed, and so did 10,000 with pairs forced on, of which 5,000 had former holders, 1,500 an operator and 1,500 narrow links. The million is still to run.
+The audit's `crashes`, `links` and `double` ran under both rules with the same seeds, on a crowded machine, and `disks` under pairs. No job was lost or repeated.
+Under pairs the only breach was of `healed`, in `crashes` (5 calls), `links` and `double`. The default had it in the last two.
 
 Both simulators allow the waits of the table, and no others: a dead replica is lent back only while a start is tied to it. They learn of that from the replica itself, so
 `crates/sim/tests/pairs.rs` bounds when a start may be tied at all. `crates/waybill/tests/nearest.rs` plays the rows on real processes, but for the two lost disks.

@@ -105,7 +105,8 @@ fn a_write_waits_only_for_the_nearest_region() {
     let config = Config { pairs: true, ..Config::new(0, 4, 1) };
     let length = Duration::from_secs(4);
     let outcome = Experiment { length, ..Experiment::new(config, Trouble::None) }.run().unwrap();
-    for (replies, limit) in outcome.replies.iter().zip([95, 90, 95, 104]) {
+    // The farthest region waits for its RTT to the nearest, two ticks and an fsync.
+    for (replies, limit) in outcome.replies.iter().zip([95, 90, 95, 105]) {
         let p99 = percentile(replies, 99.0).unwrap();
         assert!(p99 <= Duration::from_millis(limit), "{p99:?}");
     }
