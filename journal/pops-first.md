@@ -46,6 +46,22 @@ A turn read writers for 100 µs, which is about ten sockets, and then 500 reads.
 The first row had deeper pipelines, and arrivals are random. Reads are shed by staying in their sockets. We refuse none at the door: a refusal costs nearly half of what an answer does, and a socket's age does not
 tell overload from a long pipeline or a pause. Nor did we limit the reads in flight to a replica, which already takes four times as many requests in a turn as it runs reads.
 
+## Five times the fleet's load
+
+Eight real nodes, pinned to a few cores of a machine with a load of 50 or more, were offered 336,000 `mixed` operations a second on small keys, which is 42,000 each. Each row is one run of 6 s.
+*Before* also lacks the tick, the shared thread and the calmer detectors, so it does not show what this entry gains alone.
+
+| Cores for all eight; pops a second | Route | Pops failed | Pop p99, ms | Other writes failed | Reads refused |
+|---|---|---|---|---|---|
+| 4; 8,000, before | Direct | 378 | 2,081 | 2,179 | 27% |
+| | Gateways | 225 | 1,882 | 24,019 | 34% |
+| 4; 8,000 | Direct | 0 | 594 | 0 | 23% |
+| | Gateways | 0 | 627 | 0 | 26% |
+| 16; 25,000 | Direct | 0 | 750 | 0 | 9% |
+| | Gateways | 0 | 323 | 0 | 0 |
+
+In the last two rows a thread of the generator was full, and lagged by up to 130 and 50 ms. Nothing was run with four cores for each node, or on separate machines.
+
 ## A stream of large reads all failed
 
 Once one read had timed out, the next in line had been waiting nearly as long. It was sent with a few milliseconds left, up to 15 others with it, and the replica worked on all of them in vain. No
