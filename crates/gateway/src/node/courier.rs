@@ -88,7 +88,7 @@ impl Courier {
             let all = databases.map(|it| wire::fingerprint_in(it, ANY_KEY));
             let keys = &Vec::from_iter(all.chain(keys.iter().copied()));
             let write = Write { keys, floor, ..Write::keyless(Ticket::Errand(number), op) };
-            job.sent = Some(shards.write(now, job.shard(), write));
+            job.sent = Some(shards.write_paced(now, job.shard(), write));
         }
     }
 

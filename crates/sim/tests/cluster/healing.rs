@@ -139,6 +139,24 @@ fn a_region_that_heals_is_hardly_felt_where_links_have_little_room() {
     }
 }
 
+/// Cluster seed 39800170. `KEYS` has no old versions, so its repeats must be for a time that no replica has passed.
+#[test]
+fn a_read_of_all_busy_shards_is_soon_answered_though_one_is_on_a_detour() {
+    let mut scene = Scene::new(Plan::finite(3, 4));
+    (0..3).for_each(|shard| scene.add(Traffic::new(1, shard, Command::Set(10), 100.0)));
+    scene.crash(8 + AP, Crash::Kill);
+    scene.run(1000);
+    let keys = Traffic::new(AP, 0, Command::Other("KEYS *marker".into()), 2.0);
+    scene.add(Traffic { depth: 1, ..keys });
+    let span = scene.run(4000);
+    scene.finish_load();
+    let calls = scene.load.measure(&span, |it| it.node == AP);
+    assert!(
+        calls.done() > 0 && calls.failed() == 0 && calls.percentile(100) < millis(450),
+        "{calls}"
+    );
+}
+
 /// Cluster seed 18100060. The first node has a sound majority of both shards again, but its region's replica of one is cut off.
 #[test]
 fn a_held_write_goes_on_through_another_region_once_that_takes_writes() {

@@ -150,6 +150,28 @@ pub fn writer_outruns_the_copy(plan: Plan) -> Verdict {
     Ok(())
 }
 
+/// Cluster seed 39800021. A parcel filled its courier's first window, and clients' writes waited for its commit.
+#[test]
+fn a_parcel_takes_no_room_from_the_writes_of_the_gateway_that_carries_it() -> Verdict {
+    let (mut world, tag) = found(plan())?;
+    let filler = world.connect_raw(0);
+    let letters = (0..400_000).map(|it: usize| char::from(b'a' + (it * it % 23) as u8));
+    world.send_raw(filler, &[format!("SET {tag}large {}", String::from_iter(letters))]);
+    world.run_for(SECOND)?;
+    let taker = world.plan().tags(1).next().unwrap();
+    let mut writers = Vec::from_iter((0..world.plan().nodes()).map(|node| {
+        let command = format!("INCR {taker}count");
+        Writer::new(&mut world, node, 20, move |_| command.clone())
+    }));
+    start(&mut world, &tag);
+    write_during_the_move(&mut world, 5 * SECOND, &mut writers)?;
+    for writer in &writers {
+        let slowest = writer.slowest(&mut world);
+        assert!(slowest < SECOND / 5, "{slowest:?}");
+    }
+    check_hand_overs(&world).map(drop)
+}
+
 /// One such value alone makes a pass long, so the brake falls to zero.
 #[test]
 #[should_panic(expected = "bug 57")]
