@@ -24,6 +24,20 @@ A replica whose link is broken, and whose other links are full, must fetch the e
 Parity ended as soon as a queue showed, and the padding followed the load. On real packets and a starved machine, the links then served 1,800 to 2,000 of those pops a second where they had served 700 to 1,400.
 But the gap was about as frequent, in 3 of 12 trials: when a link overflows, what was already sent is late on every connection at once. It also cost a write up to 40 ms, and put one more feedback loop into the order's failure detector, so we dropped it.
 
+A second attempt kept only the fewer heartbeats, and no state: while a majority's echoes are late, a tick lasts 10 ms. Each cell is the calls done a second, of 4,000, and those that ended as `UNKNOWN`, in one simulated run.
+
+| Links of | 500 kB/s | 400 | 300 |
+|---|---|---|---|
+| Before | 1,268; 1,641 | 271; 3,364 | 122; 4,051 |
+| **Longer ticks** | none `UNKNOWN` | 1,847; 646 | 1,789; 845 |
+| No fetch of what is only queued | 2,221; 944 | 332; 3,307 | 72; 4,111 |
+| No parity behind a queue of 50 ms | 2,007; 76 | 553; 2,233 | 56; 4,142 |
+| All three | 2,720; 781 | 2,316; 361 | 194; 3,700 |
+
+The last two rules are [kept as a patch](../trials/spare-a-full-link.patch). Real packets at 600 kB/s could not tell any of these apart: eight runs of 25 s on a very busy machine served 1,360 to 1,900 pops a second of 2,000,
+with up to 1,743 `UNKNOWN` and no pop for up to 1.1 s. One run of 60 s on a build without longer ticks had no pop for 14 s, which was not traced.
+Holding pops back sooner, by four times what the oldest batch is late, left more `UNKNOWN` and not fewer.
+
 A link of 2 MB/s that suddenly narrowed to 1.5 also lost its QUIC connection. The full queue dropped a packet and then its repair, so nothing was confirmed for two round trips, before the losses counted as congestion.
 TCP then sent the whole backlog into the same queue. Now a connection whose packets are acknowledged, and whose RTT shows a queue, has a second for that. `a_sudden_bottleneck_is_no_reason_to_fall_back` tests it.
 

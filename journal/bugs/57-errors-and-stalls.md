@@ -25,6 +25,9 @@ An independent check ran six of those drills on a later build, with both changes
 ## Fixed later
 
 - **A held write waited 30 s for a replica that was cut off** (seed 18100060). It now waits 2 s. Only a run across shards waits longer, and only while that replica says that it hears its majority.
+- **A write took two commits during a move** (seed 39800021 at `73f40035`). A parcel had filled the first window of the gateway that carried it. Parcels have a window of their own, and now take no room in that one.
+- **`KEYS` was refused while a shard was on a detour** (39800170). Each repeat was for a time just after the node's last answer, which the far replica had long passed. It is now for a time after the clock's `latest`. A scene of that takes 369 ms where it took 496.
+  Neither seed deals the same run on a later build. Seed 39800168, a hand-over of 12 s while every node is starved and a gateway is stalled, was not traced.
 - **A sudden bottleneck sent a link to TCP.** [Bug 46](46-lossy-udp-and-narrow-links.md) has the cause.
 - **A dial to a machine that was off took 3 s to fail**, but only in the simulator. A node gives up after 1 s, and the simulator now takes both limits from the same constants.
 

@@ -6,6 +6,8 @@
 //!
 //! Where RTTs are shorter than the heartbeat interval, a wait for the next tick would be most of a commit.
 //! There only envelopes keep to it.
+//!
+//! No window holds heartbeats back. So while they queue on most links, a tick lasts as long as their interval.
 
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ const NEAR_GAP: Duration = Duration::from_micros(250);
 #[derive(Default)]
 pub(crate) struct Tick {
     is_wide: bool,
+    are_links_full: bool,
     /// Until when the last of each has used its turn.
     appended_until: Duration,
     synced_until: Duration,
@@ -30,6 +33,10 @@ pub(crate) struct Tick {
 impl Tick {
     pub fn set_wide(&mut self, is_wide: bool) {
         self.is_wide = is_wide;
+    }
+
+    pub fn set_links_full(&mut self, are_full: bool) {
+        self.are_links_full = are_full;
     }
 
     pub fn note_append(&mut self, core: &Core) {
@@ -82,8 +89,10 @@ impl Tick {
 
     /// When the present tick ends.
     fn end(&self, core: &Core) -> Duration {
-        let (now, length) =
-            (core.now().mono.as_nanos() as u64, self.length(core).as_nanos() as u64);
+        let least =
+            if self.are_links_full { core.config().active_heartbeat } else { Duration::ZERO };
+        let length = self.length(core).max(least).as_nanos() as u64;
+        let now = core.now().mono.as_nanos() as u64;
         Duration::from_nanos((now / length + 1) * length)
     }
 }

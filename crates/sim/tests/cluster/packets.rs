@@ -67,18 +67,32 @@ fn unscaled() -> Plan {
     Plan { features: [Feature::Packets].into(), capacity, ..Plan::finite(1, 4) }
 }
 
-/// The jobs fill a third of each link. Heartbeats and parity overfill it, so that a write fails on every
-/// connection at once. Those have pipelined by then, and so go on being refused.
-#[test]
-#[should_panic(expected = "bug 46")]
-fn known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown() {
-    let link = Bandwidth { bytes_per_second: 500_000, ..Bandwidth::UNLIMITED };
+/// What becomes of 2,000 pushes and pops a second, if each link carries so many kilobytes. The jobs alone would fit.
+fn hot_queue_on_links_of(kilobytes: u32) -> Measure {
+    let link = Bandwidth { bytes_per_second: kilobytes * 1000, ..Bandwidth::UNLIMITED };
     let mut scene = Scene::new(Plan { bandwidths: vec![Some(link); 4], ..unscaled() });
     scene.add_queue(0, 500.0);
     let span = scene.run(4000);
     scene.finish_load();
-    let calls = scene.load.measure(&span, |_| true);
-    assert!(calls.unknown == 0, "bug 46: {calls}");
+    scene.load.measure(&span, |_| true)
+}
+
+/// Heartbeats and their parity once took the whole link, however little the gateways sent.
+#[test]
+fn heartbeats_leave_room_for_writes_on_narrow_links() {
+    let calls = hot_queue_on_links_of(400);
+    println!("{calls}");
+    assert!(calls.goodput > 1000.0, "{calls}");
+}
+
+/// What was sent before a queue showed is late on every connection at once.
+#[test]
+#[should_panic(expected = "bug 46")]
+fn known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown() {
+    for kilobytes in [500, 400, 300] {
+        let calls = hot_queue_on_links_of(kilobytes);
+        assert!(calls.unknown == 0, "bug 46 at {kilobytes} kB/s: {calls}");
+    }
 }
 
 /// Bursts once stayed on TCP, because its losses kept any from being prompt enough to earn room in a heartbeat.
