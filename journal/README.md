@@ -10,6 +10,9 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [commit-rules.md](commit-rules.md): how many disks a write waits for
 - [former-holders.md](former-holders.md): a replaced machine may only be cut off
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
+- [last-word.md](last-word.md): a dead process leaves a last word
+- [nearest-commit.md](nearest-commit.md): committing at the nearest region
+- [company.md](company.md): why load feeds no failure detector
 - [slow-lanes.md](slow-lanes.md): keeping one bad link or slow node from setting everyone's tail
 - [large-messages.md](large-messages.md): large envelopes in pieces, and deadlines that follow progress
 - [transport.md](transport.md): parity on a QUIC stream, and why repeats beat relaying through bursts
@@ -20,6 +23,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [core-and-heuristics.md](core-and-heuristics.md): the safety rules as a type that knows no heuristic, their golden scripts, and the model
 - [beat-intervals.md](beat-intervals.md): how often to beat, for latency and for idle cost
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
+- [one-owner-of-time.md](one-owner-of-time.md): who decides that a process was paused
 - [lives-by-stopwatch.md](lives-by-stopwatch.md): lives by stopwatch
 - [one-clocks-word.md](one-clocks-word.md): why no life ends on one clock's word, and how a suspended machine tells that a reply is late
 - [order-time-and-calendar.md](order-time-and-calendar.md): why order time only counts, and dates are an offset from it
@@ -42,6 +46,11 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [hot-reads.md](hot-reads.md): reads that made each other stale for ever, and sharing a hot key's answers
 - [small-print.md](small-print.md): waiters that keep their place, and strict pipelines
 - [leases.md](leases.md): why the gateway, and not the shard, says how long a parked pop lives
+- [leases-on-lists.md](leases-on-lists.md): jobs that come back by themselves
+- [consumer-groups.md](consumer-groups.md): groups by date, as further elements of a stream, and in pages
+- [returning-undelivered-items.md](returning-undelivered-items.md): why an item that nobody got goes back
+- [one-entry-for-a-removal.md](one-entry-for-a-removal.md): listing each removal once, by its name
+- [places-to-extend.md](places-to-extend.md): changed keys, chores, parking, rows and types
 - [pubsub.md](pubsub.md): messages from a tail that is not replicated, and counts from a census that is
 - [subscribers.md](subscribers.md): inboxes that keep a subscriber's costs to itself, and a feed that follows the shards
 - [lua.md](lua.md): scripts that every replica runs
@@ -77,6 +86,11 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [baseline.md](baseline.md): the first working version, and its numbers
 - [peak-throughput.md](peak-throughput.md): half a million pops a second from one list
+- [one-tick.md](one-tick.md): one tick for envelopes, syncs and heartbeats
+- [one-thread-or-three.md](one-thread-or-three.md): when the parts of a node share a thread
+- [waiting-for-witnesses.md](waiting-for-witnesses.md): asking ahead, busy witnesses, and more pings
+- [gateway-cost.md](gateway-cost.md): what a gateway spends on a command
+- [pops-first.md](pops-first.md): what a full node serves first
 - [admission.md](admission.md): how much a gateway lets into a shard, who goes first, and when a pop is refused
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [detours.md](detours.md): why losing one node was worse than losing a region

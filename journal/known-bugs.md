@@ -100,14 +100,13 @@ What only costs time is on [the page on performance](results-of-0.1.md#other-thi
 - [A bulk load](results-of-0.1.md#sixteen-vms-with-ordinary-packets) across shards gets refusals on full machines, when a lane is sealed.
 - A rebuild failed 3 to 6% of the pops elsewhere on full four-core VMs. [Three causes of such failures are fixed](giving-way.md#when-giving-way-gave-up), but those VMs have not been tried again.
 - A node that is slow only under load gets its gateways back whenever its lane opens again, and can then [fail its region's writes](one-slow-replica.md#what-remains) (`waybill-sim overload --replay 4`).
-- Commands fail [while every wall clock keeps stepping](bugs/20-stale-reads-after-a-suspension.md#what-is-open), less than a round trip apart.
 - A new shard [may never start](bugs/45-two-foundings.md) if `form` or `restore` is run again on a disk just as its replicas first meet, and links fail then too. With `form`, that takes five replicas, or one that stays down.
 - A cluster client gets `TRYAGAIN` for half a second [behind a `MOVED`](cutting-one-pipeline.md#a-polite-restart) if it then sends that node what cannot be redirected, or if the home stops just then.
   To serve that command could change its pipeline's order. If it is a write, and the connection is never silent for half a second, its slot is then [refused there for up to 41 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
 - A move is [refused](bugs/17-lives-ended-early.md) if one of its keys is due at every attempt. A removed node that is alone in its region [refuses reads](bugs/57-errors-and-stalls.md#what-is-open) once the others have reloaded.
-- A held write can [wait 30 s](bugs/57-errors-and-stalls.md#what-is-open) for its own region's replica. Writes can be refused for over 3 s after most of a shard's clocks have jumped. A `log_size` of a few KiB keeps closing lanes.
+- Writes can be refused for over 3 s after most of a shard's clocks have jumped. A `log_size` of a few KiB keeps closing lanes.
 - A hand-over can take [over its 500 ms](bugs/57-errors-and-stalls.md#what-is-open) if a replica fails in each shard, though both can commit. The simulator has shown 0.6 s, and accepts 1.5 s after a fault.
 - A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots just afterwards with no warning heard, and its answer is slower than the news of that.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.

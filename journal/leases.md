@@ -1,52 +1,62 @@
-# Leases on lists
+# A parked pop's lease
 
-## The problem
+> **The rule stands, with shorter times.** To answer a write within 1.5 s, a lease now lasts 1.3 s and a copy 0.7 s.
 
-When a worker died, its job waited for a person: in the worker's own list after `BLMOVE`, or nowhere after a plain pop. Consumer groups bring a job back, but producers must
-give up lists, and any consumer can acknowledge an entry that another has claimed. So nothing let a load be booked exactly once.
+A write that got `UNKNOWN` must never take effect after a later write of its connection. For most writes
+each copy's deadline sees to that. Seed 93007534 of the cluster simulator (at `763b8af`) showed that a
+blocking pop escaped: it had parked unheard, its cancel was stuck on a stalled link, and a push served it
+half a second after its client's next write.
+
+It was the second patch in this place. The first (seed 31013473) made such a pop stop its pipeline in every
+slot, and left the judge an excuse for wrong clocks. Both treated a symptom. The cause was that the shard
+alone decided how long a waiter lived, two seconds from *any* batch of its session, so the gateway could name
+no time by which it was over.
 
 ## Options
 
-| Option | Verdict |
+These were reasoned about, and only the last was built.
+
+| Option | Why not |
 |---|---|
-| `LPOP … LEASE` | Two pops could return one item, which breaks the main promise |
-| Leases inside the list's value | A list is deleted when it empties, which is when most of its jobs are leased |
-| A table in the shard, like the ledger | Moves, backups, restores and rollbacks would each need code for it |
-| A new type | The same with less code, but Redis could not load an export, and it needs its own commands to look at it |
-| **A stream with one reserved group** | Chosen. It took no change to any format |
+| Hold the connection's next write until the lease has run out | The gateway cannot tell when that is. Its other clients' batches renew the lease, and may arrive when the cancel does not. And a wait orders nothing if the clocks are wrong. |
+| A deadline for each waiter, until its gateway has heard that it is parked | Cures the seed, but not a pop that was known to be parked and whose cancel is lost. |
+| Every batch repeats all outstanding cancels | Sound with the deadline above, but quadratic: 1,000 idle workers with timeouts of a second keep about 120 cancels in flight, and each causes a batch. |
+| **The gateway grants the lease** | Chosen. |
 
-A job's entry id is its token, its date of delivery is when it is due, and its count of deliveries is its tries.
+## The rule
 
-- **A lease that ends changes nothing.** Only a take does, and that names its keys. So safety rests on no clock, and a slow worker may still finish if nobody has come for its job.
-- **Each take makes a new entry.** Keeping the id and using the count of tries as the token would save a copy, but a token would need two numbers.
-- **A token is the order time in microseconds**, or the last plus one. A counter would begin again if the stream were deleted or restored. It stays below 2^53, so JavaScript and Lua hold it.
-- **Due times are dates**, as those of groups are. Ages would be immune to a step of the calendar, but a move or a restore would have to shift every pending entry.
-- **Every failure of `WB.DONE` undoes its transaction**, not only `STALE`. With Redis's rule for errors, a token of `undefined` would have booked the load and left the job to run again.
+A waiter takes effect only up to a time that its gateway has named. At first that is the deadline of the copy
+that parked it. Later it is that of a **renewal**, which covers only the pops that the gateway has heard of,
+and repeats all its cancels. So no renewal covers a pop that has been given up. `UNKNOWN` comes 2.35 s after
+the cancel of a parked pop, and a lease lasts 2 s, so by then every grant has run out. Their times become the floor
+of the connection's writes. With right clocks that floor is in the past and costs nothing.
 
-## How it is checked
+A push that finds a waiter without a lease withdraws it, and its gateway sends it again, to its old place.
 
-The simulator's judge of leases goes only by what clients saw, and shares nothing with the model of the other commands. That model follows the replicas' trail, in which a worker
-that is woken only to bury a job leaves no step. The price is that a take whose answer was lost excuses a gap in a job's tries. It excuses no second booking and no loss.
+Working this out showed two more ways to the same fault.
 
-Of 150 seeds with only this feature, 139 took some job again, 3,835 times in all, and none broke a promise of leases. Two broke the judge of expiry, and one of those does so without leases too.
+- **A timeout's nil is an effect too**, and its cancel's deadline was in no floor. It now needs the lease.
+- **A gateway that gives up batches after a leap of the clocks** answered `UNKNOWN` with no floor at all.
 
-## What it costs
+The three scripts in `sim/tests/cluster/in_doubt.rs` fail on the old code. The judge has lost its excuse, and the
+first patch is gone.
 
-Instructions inside `State::apply` for each job that wakes one of 5,000 parked workers, by `examples/hot_path.rs` under callgrind. They leave out the command that finishes the job.
+## The price
 
-| `BLPOP` | `WB.TAKE … BLOCK` | `XREADGROUP … BLOCK … CLAIM` |
-|---|---|---|
-| 29,156 | 58,348 | 86,450 |
+A gateway with waiters in a shard renews them twice a second even if it is sending other batches. A pop that has just
+parked is renewed after 225 ms, since it has only 900. While commits take over 675 ms, a push can therefore pass it over.
+The log's format and the protocol between nodes are now 3. Older logs replay as they ran, without leases.
 
-The largest part of the difference is `Waiters::first_from`, at 9,800 and 18,500 instructions. Each look at a line searches one map of all waiters, and compares keys as it goes.
-A small map of lines, each with its own waiters, would spare most of that. It has not been tried.
+One mistake on the way: the replica's trail listed a lapse after the push that found it, so the judge's model
+woke the waiter. Two of the tests that run seeds caught it.
 
-`waybill measure local closed --bench '--duration 5 --take …'` has 5,000 workers that do not block. These are single runs on a machine that other work had filled, so only the CPU is a fair comparison.
+## A pop that was forgotten
 
-| `--take` | Jobs a second | p99 in the worst region, ms | Cores, all nodes |
-|---|---|---|---|
-| `pop` | 21,550 and 23,193 | 361 and 343 | 1.68 and 1.39 |
-| `lease` | 23,436 | 321 | 1.88 |
-| `booking` | 11,876 | 1,286 | not noted |
+After 45 minutes without a word to a shard, a gateway answers its parked pops `UNKNOWN` and forgets them. It used to forget
+their cancels too, and rely on the shard to dismiss them with its first envelope. Reading showed that this fails if most of
+the shard's clocks were set back meanwhile, so that its order time has not moved by 2 s: the renewal for the next pop to
+park would cover the old one, which could then take a job.
 
-With `booking`, each take is pipelined behind the script that books the last job, and the median doubles. The cause has not been traced. The demo books in this way, but its workers pause between jobs.
+Keeping them as ordinary cancels would not do. If the shard has forgotten the session, their outcomes never come, and the
+gateway would renew for ever. So they cause no batch, but ride on every one until a later batch has had an outcome. The test, in
+`gateway/tests/pipelines/long_gaps.rs`, is of the gateway alone; no simulated run is that long.
