@@ -48,7 +48,7 @@ struct Repeating {
 
 pub struct ReadOrder {
     window: usize,
-    /// A read has timed out, and none has been answered since.
+    /// A read has timed out, and since then none has been answered and the pipeline has not emptied.
     has_timed_out: bool,
     /// One past the number of the last read that was sent.
     end: u64,
@@ -158,6 +158,10 @@ impl ReadOrder {
     /// Its replica may still be working on it, and on all the others that were in flight.
     pub fn note_timeout(&mut self) {
         (self.window, self.has_timed_out) = (1, true);
+    }
+
+    pub fn forget_timeout(&mut self) {
+        self.has_timed_out = false;
     }
 
     pub fn has_timed_out(&self) -> bool {

@@ -174,3 +174,20 @@ fn a_stream_of_slow_reads_is_answered_again_after_one_has_timed_out() {
     }
     assert!(answered > 20, "{answered}");
 }
+
+#[test]
+fn a_read_that_waits_for_a_slow_write_is_not_refused_for_an_earlier_timeout() {
+    for pause in [1300, 3000] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, &format!("GET {FIRST}\r\n"));
+        let mut replies = rig.wait(client, pause);
+        rig.send(client, &format!("INCR {FIRST}\r\nGET {FIRST}\r\n"));
+        replies.extend(rig.wait(client, 600));
+        rig.send(client, "PING\r\n");
+        replies.extend(rig.wait(client, 1));
+        rig.count(NEAR[0], 1);
+        replies.extend(rig.wait(client, 100));
+        assert_eq!(replies, ["-TRYAGAIN", ":1"]);
+    }
+}
