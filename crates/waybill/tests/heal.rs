@@ -48,7 +48,14 @@ fn held_writes_apply_once_and_in_order_after_a_short_cut() {
         seconds.iter().any(|second| second[class][region]["per_second"].as_f64() > Some(0.0))
     };
     assert!(went_on(during, "pop", "eu") && went_on(after, "pop", "eu"), "pops went on elsewhere");
-    assert!(!went_on(during, "read", CUT_OFF), "a region that was cut off answered a default read");
+    // A reply can wait for 1.5 s behind an earlier read's error. So one from before the cut may come in the first of
+    // these seconds, and a read that is sent in the last may be answered after the heal.
+    let was_sent = |second: &Value| second["read"][CUT_OFF]["ok"].as_u64() > Some(0);
+    assert!(was_sent(&timeline[cut - 1]), "reads were answered before the cut");
+    assert!(
+        !during[..during.len() - 1].iter().any(was_sent) && !went_on(&during[1..], "read", CUT_OFF),
+        "a region that was cut off answered a default read"
+    );
     assert!(went_on(after, "read", CUT_OFF), "reads came back in the region");
 }
 
