@@ -35,7 +35,10 @@ Latencies are in ms, and include the generator's lag. The first rule above kept 
 | Three threads, no spin, gathering for 0.3 ms | 15.9 | 0.83 / 2.6 | | |
 | The same for 0.5 ms | 15.0 | 1.01 / 3.0 | 16.5 | 0.97 / 2.4 |
 
-**240 idle processes** took 5.3 cores before, and 3.2 now, with 210 and 102 wake-ups a second each. The target is 2. The profile is flat: a third is the kernel, and no function has 2%.
+With the final rule, and with one tick for envelopes, syncs and heartbeats, 16 nodes took 11.3 cores for the same load by the direct route, at a read p50 of 0.91 and a p99 of 2.7 ms. That is one quiet run, and the targets are 7 cores, 0.6 and 2.
+Two more, while the host withheld 7 to 9 cores, took 12.4 and 12.6. Runs with other lengths of `gather` were spoilt in the same way, so 0.5 ms is not shown to be the best. Nor have we a run that shows what one thread gains by itself.
+
+**240 idle processes** took 5.3 cores before, and 3.2 with this change, with 210 and 102 wake-ups a second each. A later build took 4.0 on another machine. The target is 2. The profile is flat: a third is the kernel, and no function has 2%.
 What is left is about 85 heartbeats and 100 clock messages and keep-alives a second, sent or received, and 0.23 cores for the watching threads. Idle shards would have to beat less often.
 
 **The price** is in the sleep, which now watches four descriptors. On a busy machine, two runs each of `redis-benchmark -t get` against `waybill serve` gave these µs of CPU for a read.

@@ -27,6 +27,9 @@ A witness answers in its replicas' turn, so their scripts delay its neighbour's 
 | Rank witnesses by their recent delays | One more feedback loop. Not built. |
 | **A node that needs all its threads says so in each answer** | Built. In the simulator, with stalls of 3 ms at the witness, the mean read is within 0.25 ms of a calm one. It also takes the questions off a hot shard. |
 
+At first that held for witnesses in other regions too. All replicas of a hot shard are busy, so a gateway went round them, and each change left a gap between answers. One run of `closed` with one node in a region then had a p99 of
+171 / 180 / 181 / 175 ms. A scene shows the gap, and such witnesses are no longer passed over.
+
 It does not help if all neighbours are busy, or against scripts of under 2 ms.
 
 ## The clock error
