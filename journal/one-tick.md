@@ -35,3 +35,28 @@ These are pops in us-east, whose trips take 110 ms, at 2,000 pushes and pops a s
 
 We had expected 164 in the last row. There the head start must outlast a heartbeat interval of two ticks. That row is what 240 processes on 32 cores get, and by
 arithmetic their hot shard is 21 ms slower than with the hurried interval, for an eighth of the envelopes.
+
+## On a machine
+
+A fresh 32-core virtual machine ran two builds in turn, for 3 to 7 s after the warm-up. Both had the node that runs on one thread. The second also had the tick, the
+[runs of pushes and pops](peak-throughput.md#runs-of-pushes-and-pops) and other changes of that hour, so the tick's own part is not separated. *Stolen* is how many cores the host withheld.
+
+| | Without | With |
+|---|---|---|
+| `closed`, three nodes in each region: p99, ms | 126/126/151/160; 126/126/152/160; 126/126/152/161 | 126/125/150/160; 125/126/152/163; 128/126/154/164 (0.3 stolen) |
+| Cores in nodes | 6.7, 7.1, 7.6 | 5.2, 5.4, 5.5 |
+| `mixed-direct`: cores in nodes | 16.3, 16.4 | 12.4, 11.3, 12.6 |
+| Read p50 and p99, ms | 1.3 and 4.9; 1.3 and 4.6 | 2.6 and 12; 0.9 and 2.7; 3.9 and 24 |
+| Stolen | 2.0, 2.0 | 7.3, 0.2, 8.9 |
+
+So the tick costs the hot queue about nothing, and the aim of 125/125/152/160 is still missed by 1 to 4 ms. One run with one node in each region had a p50 of 125/127/148/157
+and a p99 of 171/180/181/175, which we have not traced.
+
+With shared times 11.1% and 16.5% of the reads waited for a write. In the runs that followed those, with that alone switched off, 17.3% and 20.0% did. The first pair took 11.3 and 12.1 cores,
+but the host withheld more in its second run.
+
+## Not built
+
+- **A gateway that sends one batch in each tick.** It gained under 3% in the trial, and cannot know a replica's phase.
+- **Repeating the last two ticks' bytes in each packet, in place of parity.** At the fleet's load a heartbeat has about 900 bytes, so three do not fit in a packet.
+- **Slower heartbeats in a shard that has long been idle.** 240 idle processes take 4.0 cores, and the aim is 2. The first read after a lull would wait for a round trip between regions, or the first write for a longer head start.

@@ -56,3 +56,19 @@ A popped item goes straight from its block into the reply and the history. A tri
 since workers and producers share a gateway's batch. They are metered without the look-up, so they belong to level 2.
 
 At 500,000 pops a second the four replicas' loops took 3.04 cores before and 1.82 after, in one run each on a busy machine. With [one tick](one-tick.md) too they took 1.18.
+
+On a quiet machine the worst region's p99 at that rate fell from 485 and 746 ms to 177 and 187, with no pop failed. About 50 ms of that came from asking a far witness ahead.
+
+## A million
+
+`waybill measure local million` has three gateways in each region. These runs lasted 9 s, not the 60 that the aim names, and **none met its p99 of 250 ms**.
+
+| Disk | Cores stolen | Pops a second | Failed | Worst region's p99, ms |
+|---|---|---|---|---|
+| RAM | 0.9 | 1,009,872 | none | 471. By second: 385, 477, 454, 356, 241, 234, 190, 199, 236 |
+| RAM | 9.5 | 885,648 | 388,348 refused, 785,260 nil | 1,575 |
+| One for all four replicas | 2.9 | 841,924 | 388,877 refused, 987,411 nil | 1,300 |
+
+In the first run four lanes were sealed, and the slow seconds were the first, probably while the backlog of the start was worked off. The busiest replica's thread was 88% busy.
+In a profile at half the rate, over half of that thread's time went to copying memory, and about a tenth to the runs themselves. By reading, an item is copied as its batch is framed, logged,
+sent and expanded, and again into the list, the reply, the outcomes, the history and the gateway's link. Fewer copies are the next step.
