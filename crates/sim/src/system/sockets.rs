@@ -26,8 +26,11 @@ pub enum Up {
     Bytes(Vec<u8>, u64),
     Fin,
     Reset,
-    /// A reset that strikes in the middle of the next write, when its bytes have left.
-    ResetInWrite,
+    /// A reset that strikes in the middle of the next write, when its bytes have left. Unless it `is_whole`, that write
+    /// may be a partial one like any other.
+    ResetInWrite {
+        is_whole: bool,
+    },
     /// This much of all output has arrived. The client may never read it.
     Acknowledged(u64),
 }
@@ -50,6 +53,7 @@ struct Socket {
     incoming: Incoming,
     is_full: bool,
     fails_in_write: bool,
+    writes_whole: bool,
     written: u64,
     acknowledged: u64,
     dice: Dice,
@@ -129,7 +133,7 @@ impl ClientSocket for Socket {
         if self.is_full || bytes.is_empty() {
             return Ok(());
         }
-        let is_partial = self.dice.chance(0.1);
+        let is_partial = !self.writes_whole && self.dice.chance(0.1);
         let length = if is_partial { 1 + self.dice.below(bytes.len()) } else { bytes.len() };
         self.send(Down::Bytes(bytes[..length].to_vec()));
         self.count_call(length);
@@ -185,7 +189,9 @@ impl Sockets {
         match up {
             // The poll does not report an acknowledgement.
             Up::Acknowledged(total) => return socket.acknowledged = socket.acknowledged.max(total),
-            Up::ResetInWrite => return socket.fails_in_write = true,
+            Up::ResetInWrite { is_whole } => {
+                return (socket.fails_in_write, socket.writes_whole) = (true, is_whole);
+            }
             Up::Reset => socket.incoming = Incoming::Reset,
             _ if socket.is_hung_up() => return,
             Up::Fin => socket.incoming = Incoming::Finished,
@@ -215,6 +221,7 @@ impl Sockets {
             incoming: Incoming::Open,
             is_full: false,
             fails_in_write: false,
+            writes_whole: false,
             written: 0,
             acknowledged: 0,
             dice,

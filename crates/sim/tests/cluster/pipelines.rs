@@ -313,7 +313,7 @@ fn a_job_whose_reply_left_in_a_write_that_failed_is_not_called_undelivered() {
     let mut script = Script::new(Plan::new(1, 3));
     let (worker, tag) = (script.client(0), script.tag(0));
     script.ask(worker, write(format!("RPUSH {tag}q i1")));
-    script.reset_in_next_write(worker);
+    script.reset_in_next_write(worker, true);
     assert_eq!(script.ask(worker, write(format!("LPOP {tag}q"))), "i1");
     script.wait(1000);
     let operator = script.client(1);

@@ -274,7 +274,7 @@ impl Workload {
                 let is_owed =
                     world.is_open(line.connection) && world.unanswered(line.connection) > 0;
                 if resets && is_owed && line.connection % 2 == 0 {
-                    world.reset_in_next_write(line.connection);
+                    world.reset_in_next_write(line.connection, false);
                 } else {
                     world.hang_up(line.connection, resets);
                 }
