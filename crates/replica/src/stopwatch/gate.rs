@@ -61,6 +61,8 @@ impl Stopwatch {
         let timed = words.only(|it| tables.stamp <= it.horizon + GRACE).reached(timed_by);
         let first_end = if self.presumes_lives { Time::ZERO } else { state.first_end() };
         let mut limit = timed.max(first_end.previous());
+        // Arrivals are in order time, so they include a debt. `timed` has left that out already.
+        let written_off = written_off.max(self.finding.written_off);
         for begun in tables.lives.unsettled_after(self.square) {
             if begun.has_brief_lives() && Rule::BriefLivesAreAwaited.is_kept() {
                 let owed = words.verdict(begun.lane, begun.time, written_off);
