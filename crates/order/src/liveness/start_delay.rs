@@ -27,7 +27,7 @@ impl StartDelay {
     /// above the time `latest`.
     pub fn ends_at(&mut self, core: &Core, latest: Time) -> Duration {
         let now = core.now();
-        // This is the furthest that a ceiling can be ahead, which is after a slow fsync or a pause
+        // No release has put a ceiling further ahead, even after a slow fsync or a pause
         // that looked like one. Behind a fence, no time is so far ahead as not to be worth waiting for.
         let longest = match core.config().fence {
             Some(_) => Duration::MAX,

@@ -114,7 +114,8 @@ impl Core {
     /// since it can then share their fsync.
     pub(crate) fn renew_ceiling(&mut self) {
         let lead = self.config.ceiling_lead;
-        let target = self.clock(self.now) + lead + 3 * self.disk.sync_time(self.now.mono);
+        // It waits for the write in flight, and then for its own. More would only prolong a restart.
+        let target = self.clock(self.now) + lead + 2 * self.disk.sync_time(self.now.mono);
         let step = if self.disk.has_records() { lead / 8 } else { lead * 2 / 5 };
         if target > self.clock.ceiling + step {
             self.clock.ceiling = target;
