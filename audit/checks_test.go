@@ -148,6 +148,22 @@ const (
 	refusedFirst = `pipe.short 1@eu-0:go-redis 0..100 RPUSH log1 a => -TRYAGAIN` + "\t" + `not applied
 		pipe.short 1@eu-0:go-redis 1..100 RPUSH log2 b => 1
 		final.log 9 9000..9001 LRANGE log2 => [b]`
+	leasedTwice = `lease.add 1 0..10 WB.LATER {q}taken 50 a => OK
+		lease.take 2 20..60 WB.TAKE BLOCK 1000 => [[11 a 1]]
+		lease.take 3 1000..1600 WB.TAKE BLOCK 1000 => [[12 a 2]]
+		lease.book 2 1700..1800 EVAL s a:11 => -STALE
+		lease.book 3 1700..1900 EVAL s a:12 => -UNKNOWN
+		lease.book 3 2000..2100 EVAL s a:12 => -STALE
+		final.lease 9 9000..9001 LRANGE {q}booked => [a:12]`
+	claimed = `group.add 1 0..10 XADD {o}stream IDMP 1 a * job a => 1-0
+		group.add 1 11..15 XADD {o}stream IDMP 1 a * job a => 1-0
+		group.read 2 20..30 XREADGROUP GROUP claiming 2 BLOCK 1000 => [[s [[1-0 [job a] 0 0]]]]
+		group.read 3 1000..1600 XREADGROUP GROUP claiming 3 BLOCK 1000 => [[s [[1-0 [job a] 1500 1]]]]
+		group.ack 3 1700..1800 XACK {o}stream claiming 1-0 => 1
+		group.ack 2 1900..2000 XACK {o}stream claiming 1-0 => 0
+		group.read 4 2000..2100 XREADGROUP GROUP unclaiming 4 BLOCK 1000 => [[s [[1-0 [job a]]]]]
+		final.group 9 9000..9001 XRANGE {o}stream => [[1-0 [job a]]]
+		final.group 9 9000..9001 XPENDING {o}stream unclaiming => [[1-0 4]]`
 	labelled = `final.sched 9 9000..9001 WB.UNCLAIMED k => [[1 a 0 eu-0 in-doubt] [2 b 0 eu-0 undelivered]]
 		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 2]]`
 )
@@ -344,6 +360,33 @@ var cases = []testCase{
 	{check: "peer-link", record: "intruder 1 0..10 (handshake) 0 => -BROKEN", sound: "-BROKEN", planted: "nil"},
 	{check: "ledger-keys", record: labelled, sound: "[[k 2]]", planted: "[]"},
 	{check: "ledger-keys", record: labelled, sound: "[[k 2]]", planted: "[[k 3]]"},
+
+	{check: "all-booked", record: leasedTwice, sound: "[a:12]", planted: "[]"},
+	{check: "booked-once", record: leasedTwice, sound: "[a:12]", planted: "[a:12 a:12]"},
+	{check: "booked-once", record: leasedTwice, sound: "[a:12]", planted: "[a:12]\nfinal.lease 9 9000..9001 LRANGE {q}dead => [a]"},
+	{check: "booked-once", record: leasedTwice, sound: "a:11 => -STALE", planted: "a:11 => OK"},
+	{check: "stale", record: strings.Replace(leasedTwice, "a:11 => -STALE", "a:11 => -UNKNOWN", 1), sound: "[a:12]", planted: "[a:11]"},
+	{check: "stale", record: leasedTwice, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
+	{check: "stale", record: leasedTwice, sound: "2000..2100", planted: "1610..1690"},
+	{check: "one-lease", record: leasedTwice, sound: "1000..1600", planted: "1000..1500"},
+	{check: "one-lease", record: leasedTwice, sound: "20..60", planted: "20..40"},
+	{check: "one-lease", record: leasedTwice, sound: "[12 a 2]", planted: "[12 a 1]"},
+	{check: "one-lease", record: leasedTwice + "\nlease.defer 2 70..80 WB.DEFER {q}taken 11 3000 => -UNKNOWN", sound: "3000 => -UNKNOWN", planted: "3000 => OK"},
+	{check: "one-lease", sound: "1000 => -UNKNOWN", planted: "1000 => -TRYAGAIN",
+		record: strings.Replace(leasedTwice, "[12 a 2]", "[12 a 3]", 1) + "\nlease.take 4 20..1600 WB.TAKE COUNT 1 BLOCK 1000 => -UNKNOWN"},
+	{check: "one-lease", record: leasedTwice, sound: "{q}booked => [a:12]", planted: "{q}dead => [a]"}, // It has had two tries of four.
+	{check: "refusals", record: leasedTwice, sound: "a => OK", planted: "a => -TRYAGAIN"},
+	{check: "entry-once", record: claimed, sound: "{o}stream => [[1-0 [job a]]]", planted: "{o}stream => []"},
+	{check: "entry-once", record: claimed, sound: "{o}stream => [[1-0 [job a]]]", planted: "{o}stream => [[1-0 [job a]] [2-0 [job a]]]"},
+	{check: "entry-once", record: claimed, sound: "=> 1-0", planted: "=> 2-0"},
+	{check: "entry-kept", record: claimed, sound: "[[1-0 4]]", planted: "[]"},
+	{check: "entry-kept", record: claimed, sound: "1-0 => 1", planted: "1-0 => -TRYAGAIN"},
+	{check: "one-consumer", record: claimed, sound: "1500 1]", planted: "0 0]"},
+	{check: "one-consumer", record: claimed, sound: "1000..1600", planted: "1000..1500"},
+	{check: "one-consumer", record: claimed, sound: "1-0 => 0", planted: "1-0 => 1"},
+	{check: "one-consumer", record: claimed, sound: "1700..1800", planted: "700..800"},
+	{check: "one-consumer", record: claimed, sound: "[[1-0 4]]", planted: "[[1-0 4]]\ngroup.read 5 5000..5100 XREADGROUP GROUP unclaiming 5 BLOCK 1000 => [[s [[1-0 [job a]]]]]"},
+	{check: "fifo", record: claimed, sound: "[[1-0 4]]", planted: "[[1-0 4]]\ngroup.read 5 20..1100 XREADGROUP GROUP unclaiming 5 BLOCK 1000 => nil"},
 }
 
 // These are judged while the cluster runs, and reach the report as they are.

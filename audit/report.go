@@ -47,7 +47,7 @@ func Check(h *History) *Report {
 	for _, sight := range h.Sights {
 		if sight.Check == "settled" { // Without the final contents, everything would look lost.
 			checks = append(checks, checkQueue, checkLogs, checkPipelines, checkTransactions, checkOncePops, checkMembers, checkScheduler, checkAgreement,
-				checkSteps, checkResets, checkLedgerKeys, checkLedgerFacts, checkHungWorkers, checkHistory)
+				checkSteps, checkResets, checkLedgerKeys, checkLedgerFacts, checkHungWorkers, checkHistory, checkLeases, checkGroups)
 		} else {
 			r.Expect(sight.Check, sight.OK, sight.At, "%s", sight.Text)
 		}

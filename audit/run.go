@@ -8,6 +8,7 @@ import (
 	"math/rand"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ type Run struct {
 	isOver  atomic.Bool
 	clients sync.WaitGroup
 	atEnd   sync.Map
+	finally []func()
 }
 
 func (r *Run) NextId() int { return int(r.ids.Add(1)) }
@@ -68,6 +70,22 @@ func (r *Run) Probe(interval Time, step func(c *Client)) {
 // AtEnd has a command run in two regions after the last restart. LRANGE and WB.UNCLAIMED need only their key.
 func (r *Run) AtEnd(role string, cmd ...string) { r.atEnd.Store(strings.Join(cmd, " "), role) }
 
+// Finally has a workload finish its work after the last restart, before anything is read.
+func (r *Run) Finally(finish func()) { r.finally = append(r.finally, finish) }
+
+// drain has sound clients at every node repeat a step until it finds no work left, for a minute at most.
+func (r *Run) drain(isDry func(c *Client) bool) {
+	for _, node := range slices.Repeat(r.Nodes(), 4) {
+		r.clients.Add(1)
+		go func(c *Client) {
+			defer r.clients.Done()
+			defer c.Close()
+			await(60*sec, func() bool { return isDry(c) })
+		}(r.NewClient(node))
+	}
+	r.clients.Wait()
+}
+
 // Record makes one run, and returns the path of its record.
 func Record(profile Profile, dir string, port int, seed int64) string {
 	r, length := &Run{Cluster: StartCluster(dir, port, profile), Profile: profile, seed: seed}, Time(profile.seconds)*sec
@@ -96,6 +114,7 @@ func Record(profile Profile, dir string, port int, seed int64) string {
 		isWhole = r.recover()
 	}
 	time.Sleep(7 * sec) // Items in doubt reach the ledger "within about 5 s".
+	each(r.finally, func(finish func()) { finish() })
 	readers := n.someRegions()
 	if r.readAll(readers[0]+"-0", "") && r.readAll(readers[1]+"-1", "again.") {
 		r.lookAtLedgerKeys(readers[0] + "-0")

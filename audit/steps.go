@@ -96,7 +96,7 @@ func refusedSteps(r *Run) {
 
 // WasProvoked says that the op got a refusal that it asked for.
 func (op *Op) WasProvoked() bool {
-	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT", "TOOCOSTLY") || op.Role == "runaway" && op.Failed("TOOCOSTLY")
+	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT", "TOOCOSTLY") || op.Role == "runaway" && op.Failed("TOOCOSTLY") || op.WasStale()
 }
 
 func checkSteps(h *History, r *Report) {
