@@ -21,9 +21,11 @@ The write then seemed young, and left in time to run again after its id was forg
 `holds::a_once_is_as_old_as_the_floor_that_it_would_be_sent_with`.
 A third found that another connection could bring such a floor into the same batch. The age now goes by the latest time that any replica has placed a write at: `holds::and_as_any_floor_that_another_connection_may_bring`.
 
-**Still open.** A node that has just started has no order time from before a jump, so it must take the jump for a pause, and refuses the write (default seed 17600761). Nothing is applied.
-Only its wall clock could tell the two apart, and a real pause shows the same if that clock is wrong. The write could then run twice, so the refusal stays.
-`holds::known_bug_a_held_once_outlasts_a_jump_before_its_node_has_heard_the_time` is expected to fail.
+A node that has just started has no order time from before a jump, so it took the jump for a pause, and refused the write (default seeds 17600761 and 39800085, and about 1 in 70 stormy seeds with clock faults).
+But its disks have an order time from before it started, and no request is older than that. The age is now bounded by it too: `holds::a_held_once_outlasts_a_jump_before_its_node_has_heard_the_time`.
+
+**What cannot be fixed.** If the node has no such disk, or was down for five minutes, a jump just after its start looks like a pause after an earlier start. Only its wall clock could tell the two apart, and a real pause
+shows the same if that clock is wrong. The write could then run twice, so it is refused, and nothing is applied: `holds::limit_it_does_not_if_its_disks_are_as_old_as_the_skip`.
 
 A fourth found a held `WB.ONCE` that still ran twice. A pause ended its round before its own shard had been asked, and a round's clients are served before shards are steered. So it joined a batch while the pause
 still counted as a jump, and that batch left unchecked once the time had been told again. A shard whose link takes no writes is now not ready: `suspensions::nor_does_one_whose_round_is_ended_by_a_pause` in the simulator.
