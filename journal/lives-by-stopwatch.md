@@ -1,5 +1,7 @@
 # Lives by stopwatch
 
+Its repayments and marks have since been replaced by [settling in one step](settling-in-one-step.md), which also ends several of the costs at the foot of this page.
+
 ## The problem
 
 After [bug 17](bugs/17-lives-ended-early.md), the log had to prove that a life was over. That took a commit, so a key was *due* meanwhile, and whatever met it waited or was sent again.

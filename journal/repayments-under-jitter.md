@@ -1,5 +1,7 @@
 # Repayments under jitter
 
+[Settling in one step](settling-in-one-step.md) has since replaced the mechanism that this page mends.
+
 ## The problem
 
 An independent check of [lives by stopwatch](lives-by-stopwatch.md) gave every link of four regions 300 ms of jitter and 5% loss for 6 s. The load was 400 `SET`s a second, with lives of 5 to 60 s.

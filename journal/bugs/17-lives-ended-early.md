@@ -198,4 +198,4 @@ See `nor_does_a_cold_start_with_one_regions_wall_clock_ahead`, in `crates/sim/te
 Grants are new in the log, the heartbeats and the checkpoints. An idle shard with lives syncs five envelopes a second in each lane. An outage that no sound clocks can vouch for does not count.
 
 **Test.** `crates/sim/tests/cluster/lives.rs`, the tests in `crates/machine/src/state/ageing.rs`, and `a_life_ends_early_or_late_without_the_rule_that_it_needs`. The simulator's `judge/lives.rs` holds every write of every run
-against the true time, both ways. The open cases are the `known_bug_17_` tests in `crates/sim/tests/cluster/lives.rs`.
+against the true time, both ways. [Stopwatches](../lives-by-stopwatch.md) later replaced all this, and [findings](../settling-in-one-step.md) closed its last open case.
