@@ -28,6 +28,7 @@ A life that is not settled yet does not end, so neither the gate nor a gap is ne
 | A wall clock that was set back across a restart made a debt to ages that the log had already reached | Stormy seeds 24 and 38 stalled for 10 and 22 s, since the write-off lay behind the gate | No replica's stopwatch is behind a finding that it has seen |
 | Write-offs lost their second of grace, which seemed needless | A node woke from a freeze and heard one peer before the others. Every life was 60 s longer | The grace is back, unless all are heard |
 | The gate trusted a peer's applied time, which in an idle shard follows the horizon ungated | Found by reading, after a test had seemed to show a life of 50 ms ending 44 ms early. That test was wrong: it read between two writes | It trusts the last applied stamp |
+| Three replicas of four whose clocks both gained in steps of 100 ms were borne out by their regions, which had followed their time | Lives ended 52 s early, though those were 3 nodes of 12. The test had passed by chance, and now failed with the old design too | A replica takes back what its wall clock has gained on most of the cluster's, and says nothing until it has checked 4 s or more of long turns. The first try lacked the silence, so a finding came first. The second silenced sound replicas too, by counting short turns |
 | A stopwatch saved up credit while its cluster clock was pulled back | Three fast nodes then hid a leap of 7 s | Credit is at most 25 ms |
 
 ## Measured
@@ -61,7 +62,5 @@ The seeds from 39600000 were not replayed, since they need their old commit.
 
 - A brief life that came late holds its shard, pops included, for up to its length. That is under 250 ms.
 - With 300 ms of jitter, 6 of 7,288 reads found a life of 300 to 1,000 ms up to 42 ms after its length had passed since its reply. Slow settling is the likely cause. The test has lives of 700 ms or more, and finds none.
-- Three replicas of four whose clocks both gain in steps of 100 ms end lives early, though they are 3 nodes of 12. Their region follows their time, and then bears it out. The test passed at first, and then failed with the
-  old design too. Comparing the wall clock with the cluster's as the bounds narrow did not cure it. Findings would probably have to wait for that check.
 - With local reads over short links, no witness stops a freeze of under 25 ms. A tolerance of zero would, at the price of putting off many lives by a millisecond.
 - A process that restarts on a machine that did not could count the stop by `CLOCK_BOOTTIME`. That is not built.

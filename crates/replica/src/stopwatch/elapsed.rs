@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use clock::Bounds;
 use machine::Rule;
-use order::Time;
+use order::{Calendar, Time};
+
+use super::word::span;
 
 /// A longer turn may be a jump, and counts only as far as the wall clock shows it too.
 const TURN_MAX: Duration = Duration::from_millis(50);
@@ -15,6 +17,8 @@ const TURN_MAX: Duration = Duration::from_millis(50);
 const TRIM_ONE_IN: u32 = 5000;
 /// Wider bounds do not show that a clock is in step with its region's.
 const BOUNDS_WIDTH_MAX: Duration = Duration::from_secs(2);
+/// Two comparisons with the wall clocks can differ by this much for the width of the bounds alone.
+const WALLS_DOUBT_MAX: Duration = BOUNDS_WIDTH_MAX.saturating_mul(2);
 
 /// The time that a turn has added, and the time that earlier turns turn out to have made up.
 pub struct Lap {
@@ -33,7 +37,13 @@ pub struct Elapsed {
     stopped: Time,
     /// The time that the region has yet to bear out.
     unchecked: Duration,
+    /// The part of that by which turns were too long.
+    skipped: Duration,
     is_ahead_of_region: Option<bool>,
+    /// The calendar that most of the cluster's wall clocks have reached.
+    walls: Option<Calendar>,
+    /// The nanoseconds by which its wall clock was ahead of those when its time was last borne out.
+    lead_on_walls: Option<i64>,
 }
 
 impl Elapsed {
@@ -49,6 +59,10 @@ impl Elapsed {
         self.is_ahead_of_region = is_ahead;
     }
 
+    pub fn set_walls(&mut self, reached: Option<Calendar>) {
+        self.walls = reached;
+    }
+
     /// The monotonic and wall clocks, as of the last turn.
     pub fn clocks(&self) -> (Duration, Time) {
         (self.mono, self.wall)
@@ -56,6 +70,11 @@ impl Elapsed {
 
     pub fn unchecked(&self) -> Duration {
         self.unchecked
+    }
+
+    /// Whether so much has passed unchecked in long turns that the wall clocks may yet take it back.
+    pub fn is_in_doubt(&self) -> bool {
+        self.unchecked.min(self.skipped) > WALLS_DOUBT_MAX
     }
 
     /// Until the replica has started, this goes by the wall clock alone.
@@ -79,16 +98,29 @@ impl Elapsed {
     fn check_by_region(&mut self, turn: Duration, bounds: Bounds) -> Duration {
         let is_narrow =
             bounds.latest.is_some_and(|it| it.since(bounds.earliest) <= BOUNDS_WIDTH_MAX);
+        self.skipped = self.skipped.min(self.unchecked) + turn.saturating_sub(TURN_MAX);
         self.unchecked += turn;
         match self.is_ahead_of_region {
             _ if !Rule::RegionsCheckTheirLanes.is_kept() => self.unchecked = Duration::ZERO,
             Some(true) => return std::mem::take(&mut self.unchecked),
-            _ if is_narrow => self.unchecked = Duration::ZERO,
+            _ if is_narrow => {
+                return std::mem::take(&mut self.unchecked).min(self.gain_on_walls(bounds));
+            }
             // That says nothing of earlier turns, since either clock may have been set to the other.
             Some(false) => self.unchecked -= turn.min(TURN_MAX),
             None => {}
         }
         Duration::ZERO
+    }
+
+    /// A region that has followed a fast node's time bears nothing out, but its wall clocks have not followed. Returns
+    /// what this one has gained on most of them since the last call, if that is beyond doubt.
+    fn gain_on_walls(&mut self, bounds: Bounds) -> Duration {
+        let Some(walls) = self.walls else { return Duration::ZERO };
+        let lead = span(walls.date(bounds.earliest), self.wall);
+        let gain = lead.saturating_sub(self.lead_on_walls.replace(lead).unwrap_or(lead));
+        let gain = Duration::from_nanos(gain.max(0) as u64);
+        if gain > WALLS_DOUBT_MAX { gain + BOUNDS_WIDTH_MAX } else { Duration::ZERO }
     }
 }
 

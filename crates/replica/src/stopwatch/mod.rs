@@ -156,9 +156,9 @@ impl Stopwatch {
         }
     }
 
-    /// Nobody can outvote a shard's only replica, so that waits for its region's check.
+    /// Nobody can outvote a shard's only replica, so that waits for its region's check. Others wait only if much is at stake.
     fn awaits_region(&self) -> bool {
-        self.heard.len() == 1 && !self.elapsed.unchecked().is_zero()
+        self.heard.len() == 1 && !self.elapsed.unchecked().is_zero() || self.elapsed.is_in_doubt()
     }
 
     /// A peer's checkpoint has just been installed, with these tables.
@@ -307,7 +307,7 @@ impl Stopwatch {
             order.set_memo(self.own.encode_to_vec().into());
             self.saved = self.own.clone();
         }
-        if self.knows_time && order.is_started() && self.heard.len() > 1 {
+        if self.knows_time && order.is_started() && self.heard.len() > 1 && !self.awaits_region() {
             order.set_note(self.own.encode_to_vec());
         }
     }
