@@ -29,6 +29,7 @@ A life that is not settled yet does not end, so neither the gate nor a gap is ne
 | Write-offs lost their second of grace, which seemed needless | A node woke from a freeze and heard one peer before the others. Every life was 60 s longer | The grace is back, unless all are heard |
 | The gate trusted a peer's applied time, which in an idle shard follows the horizon ungated | Found by reading, after a test had seemed to show a life of 50 ms ending 44 ms early. That test was wrong: it read between two writes | It trusts the last applied stamp |
 | Three replicas of four whose clocks both gained in steps of 100 ms were borne out by their regions, which had followed their time | Lives ended 52 s early, though those were 3 nodes of 12. The test had passed by chance, and now failed with the old design too | A replica takes back what its wall clock has gained on most of the cluster's, and says nothing until it has checked 4 s or more of long turns. The first try lacked the silence, so a finding came first. The second silenced sound replicas too, by counting short turns |
+| Time that a stopwatch took back was also taken from envelopes that had come since | In stormy seed 44 a brief life seemed to have come 20 s in the future, and held its shard until then | No arrival is later than the present |
 | A stopwatch saved up credit while its cluster clock was pulled back | Three fast nodes then hid a leap of 7 s | Credit is at most 25 ms |
 
 ## Measured

@@ -74,9 +74,13 @@ impl Word {
         last.map_or(self.settled, |it| it.through)
     }
 
-    /// Order time has run so many nanoseconds further than the stopwatch.
+    /// Order time has run so many nanoseconds further than the stopwatch. That may have taken back more time than an
+    /// envelope has been held, but none has come in the future.
     pub fn shift(&mut self, nanos: i64) {
-        self.arrivals.iter_mut().for_each(|it| *it = shifted(*it, nanos));
+        for arrival in &mut self.arrivals {
+            *arrival = shifted(*arrival, nanos);
+            arrival.last = arrival.last.min(span(arrival.through, self.at));
+        }
     }
 
     /// Takes the next envelopes of a lane. Punctual ones need not be told apart, if the time `is_known`.
@@ -144,6 +148,15 @@ mod tests {
 
     fn millis(count: u64) -> Time {
         Time::ZERO + Duration::from_millis(count)
+    }
+
+    /// Otherwise a brief life holds its shard for all that time.
+    #[test]
+    fn time_that_is_taken_back_puts_no_arrival_in_the_future() {
+        let mut word = Word { at: millis(1500), timed: millis(1500), ..Word::default() };
+        word.add(Arrival { lane: 0, through: millis(1200), late: 0, last: 0 }, true);
+        word.shift(span(Time::ZERO, millis(20_000)));
+        assert_eq!(word.arrival(0, millis(1200), 0).unwrap().end(), millis(1500));
     }
 
     /// Every other envelope is late, and the last hundred come only after an outage.
