@@ -49,7 +49,8 @@ impl<'a> QueueOp<'a> {
 }
 
 impl State {
-    /// `first` has just succeeded. Takes from `rest` the ops that can run with it, and adds their outcomes.
+    /// `first` has just succeeded, and has woken nobody, so the context is still its own.
+    /// Takes from `rest` the ops that can run with it, and adds their outcomes.
     #[inline]
     pub(super) fn run_queue<'a>(
         &mut self,
@@ -85,14 +86,11 @@ impl State {
                         prices.push() + prices.copy(item.len())
                     }
                     None if queue.length() > 1 => {
+                        let origin =
+                            if op.end == End::Right { Origin::ListTail } else { Origin::List };
                         let bytes = queue.pop(op.end, |item| {
                             resp::encode_bulk(item, &mut out.replies);
-                            out.add_receipt_for_reply(
-                                &qualified,
-                                item.len(),
-                                Origin::List.code(),
-                                &[],
-                            );
+                            out.add_receipt_for_reply(&qualified, item.len(), origin.code(), &[]);
                             item.len()
                         });
                         prices.copy(bytes.unwrap_or(0)) + 2 * prices.copy(first.key.len())

@@ -58,6 +58,15 @@ fn items_return_to_the_ends_that_they_left_in_their_old_order() {
     assert_eq!((rig.read("lrange q 0 -1"), rig.labels("q")), (items("a b c d e f g h i"), vec![]));
 }
 
+#[test]
+fn so_do_those_that_a_run_of_pops_took() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b c d e f");
+    rig.pop_in_vain(&["lpop q", "rpop q", "rpop q", "lpop q"].map(command));
+    rig.run_returns();
+    assert_eq!(rig.read("lrange q 0 -1"), items("a b c d e f"));
+}
+
 /// One push serves two nodes' workers, and the later is reported first.
 #[test]
 fn so_do_those_that_one_envelope_gave_to_different_sessions() {
