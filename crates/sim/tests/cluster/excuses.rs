@@ -251,6 +251,27 @@ fn a_life_that_is_put_off_by_more_than_faults_have_lasted_is_named() {
 }
 
 #[test]
+fn a_life_is_put_off_with_no_fault_only_where_writes_can_queue_and_within_its_commit() {
+    let mut script = calm_script();
+    let (client, began) = (script.client(0), script.now());
+    // The first write parts the life from the start, and the wind-down has faults of its own.
+    for command in ["APPEND {0}a 1,", "SET {0}e1 x PX 60000", "APPEND {0}a 2,"] {
+        script.ask(client, write(command));
+        script.wait(1000);
+    }
+    let mut flawed = ended(script, "expiry");
+    flawed.history.ages[0].retain(|_, it| it.applied < began + millis(3000));
+    let through = *flawed.history.ages[0].iter().find(|it| !it.1.begun.is_empty()).unwrap().0;
+    let mut is_excused = |batch_interval, by| {
+        let delay = Delay { after: through.previous(), through, lives: Vec::new(), millis: by };
+        flawed.history.ages[0].values_mut().last().unwrap().delays = vec![delay];
+        flawed.plan.batch_interval = millis(batch_interval);
+        flawed.is_excused_by(&[], began)
+    };
+    assert_eq!([(1, 30), (24, 30), (24, 500)].map(|(a, b)| is_excused(a, b)), [false, true, false]);
+}
+
+#[test]
 fn a_life_is_put_off_for_as_long_as_a_fault_has_kept_its_shards_lane_closed() {
     let (mut flawed, began) = long_life();
     let ages = &mut flawed.history.ages[0];
