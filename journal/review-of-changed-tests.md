@@ -87,3 +87,48 @@ Two new machines that waited for each other were each told to bring the other ba
 **The upgrade.** Eleven folders of `waybill local` and `waybill serve` ran the released program under short TTLs, locks, scripts, blocked pops and `WB.ONCE`, with entries in the ledger. Nine were killed and two stopped.
 Some had a region cut off or far behind, and two moved to other ports. The new program was killed three times as it started, and then ran. No job was lost or popped twice, no lock ended early or more than a millisecond late,
 every `WB.ONCE` repeated its reply, and the scripts and the ledger were whole.
+
+# A second check, after returns, pairs and the settling of lives
+
+Another independent check read every change to an existing test, judge, seed or limit since `3cf0a347`. It went by the diff and by the names of the tests that had gone, and not by the authors' lists.
+It also read four changes for ways to lose a job. It ran only the tests and seeds that bear on what it tightened, so the other verdicts rest on reading.
+
+## What it found
+
+| Where | What was wrong | Now |
+|---|---|---|
+| Runs of pops | They gave every receipt the left end, so the undelivered item of an `RPOP` went back behind the whole queue. Runs and returns were written side by side, and the simulator's clients pop only on the left | `returning::so_do_those_that_a_run_of_pops_took` showed it, and passes |
+| The same | A run could follow a push that had woken a waiter, and the history would name that waiter's node for its pops. That needs a waiter which leaves the list in place, such as `BLMOVE q q` | No run follows a waking. It has no test |
+| `lives::nor_do_three_fast_nodes_of_twelve` | It had begun to fail, and was marked as a known bug. Three nodes of twelve are a minority, which the promises cover | The stopwatch is mended, and the scene passes unchanged |
+| The judge of lives | It accepted a put-off with no fault on every plan, and of any length if the write was not in its model | Only with limited machines or links, large values or a long batch interval. With unlimited machines, an unknown write's is bounded too. A planted test shows the first |
+| The ordering judge | It took an envelope's own word that two disks may save it, so pairs that came on by mistake under a majority's rule would have passed | Such an envelope is a breach there. The cluster simulator has no such check |
+| `short_life_follows_a_freeze` | Its two lone writes had become one transaction, since `EXISTS` could not tell a missing life from a missing mark | It runs both forms, and reads with `MGET` |
+
+## What is looser, and was accepted
+
+| Change | Why it holds, and what it costs |
+|---|---|
+| The 1.5 s of a long script count from its last deferral, for up to 10 s | **This is a changed promise.** Each deferral is a commit, so a script whose shard stops is still answered in 1.5 s. The judge goes by the node and not the call, which is exact enough while one client sends such scripts |
+| A life may count from its settling, if too few replicas are left that had its write | It is the stated limit, and under pairs one absent replica is enough. A replica that is 500 ms behind counts as absent. It excuses only a late end |
+| Dates may move forward by 51 ms and the spread of the wall clocks, near a fault | The price of ending no life 25 ms early. The bound is for each envelope, and only the 3 s on late ends bounds their sum |
+| A put-off may include what order time has gained, once most clocks have overstated | It holds for the rest of that run, and excuses only a late end |
+| A presumed life is not held against an early end until its put-off | Such a life no longer ends by the age. Real lives are judged as before, so that rule now rests on them and on its scenes |
+| `Scene::end` waits 500 ms | It was raised twice after failures. But the test was wrong: it closed hundreds of connections, and timed a call in that instant as calm. Recovery from load is timed in each scene's own spans. A stall of under 500 ms just after the load is no longer seen |
+| A start that is tied to a dead or stray peer may wait | The judges take the replica's word for the tie, and one tie excuses every waiting machine of that step. `sim/tests/pairs.rs` bounds ties from outside, but only in its scenes |
+| 105 ms for ap under pairs, where it was 104 | No fault test. The tick costs 2 ms there under either rule, and the target is 110 |
+| The judges of returned items | The simulator's is exact. `waybill check` and the audit allow one return for each unanswered pop, which is all that a client can know. Those of a pop with no reply never lapse |
+| A pending entry accounts for a job, in the trial of libraries | It must still be in its stream. The trial does not wait for it to be claimed. Docket passes only with a longer block than its default, which its page says |
+| Twice the load no longer refuses pops | The new sign of overload is as good, but other scenes must now cover those refusals |
+
+These are as strict as before, or stricter: the simulator's dial, which now has the node's own timeouts; the scenes of a failing write; the tests of suspensions, rationing, recalls and repayments;
+`writer_outruns_the_copy`; and the listing of a recalled item after a restart, which only adds a test. The tests of gossip and of the proposer went with their mechanisms.
+The dates of `disks::upgrade` keep their bounds on a machine whose date is after the archives'. On an earlier one, a life could be ten minutes short unnoticed.
+
+## The other three changes
+
+Reading found no way to lose a job or to pop one twice in these.
+
+- **Returns.** An entry returns only if its gateway never began to send the reply, and one op removes it and pushes its item. A taker ignores a late entry that it has had, so a repeated step brings no second return.
+- **The last word** is renewed before its envelope can be polled, the filler that names partners included. Taking it closes the page in one step.
+- **Witnesses and one thread.** The trip that is added to a far witness's time assumes what the clocks do already: each direction takes half of the least RTT. A wrong trip matters only beside an unnoticed jump.
+  A gateway notes a poll of its clients only when it makes one, so input that gathers is not taken for silence. The simulator does not run that loop, and its handover between threads was not read.
