@@ -314,7 +314,10 @@ impl World {
         hosted.filter(|it| !it.replica.order().is_started()).any(|it| {
             let hosts = process.file.hosts(it.shard);
             let peers = hosts.iter().filter(|&&peer| peer != node);
-            peers.clone().filter(is_in_reach).count() < hosts.len().div_ceil(2).min(peers.count())
+            // A new machine needs a majority without itself, which of four replicas is all three peers.
+            let is_new = self.nodes[node].generation > 0 && it.replica.order().has_new_disk();
+            let needed = if is_new { hosts.len() / 2 + 1 } else { hosts.len().div_ceil(2) };
+            peers.clone().filter(is_in_reach).count() < needed.min(peers.count())
                 || it.replica.order().tied_peers().any(|lane| !is_in_reach(&&hosts[lane]))
         })
     }
