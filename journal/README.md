@@ -149,6 +149,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [drawing-features.md](drawing-features.md): every seed draws its features, and the judge keeps its rules while slots move
 - [tracing-a-sweep.md](tracing-a-sweep.md): the failing seeds of a large sweep, and whether the system or the judge was wrong
+- [stalls-after-the-tick.md](stalls-after-the-tick.md): a debt counted twice, a ceiling too far ahead, and fetches that piled up on narrow links
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
 - [one-checker.md](one-checker.md): moving the audit's checks into `waybill check`, and the measuring scripts into the lab
