@@ -24,6 +24,9 @@ CPU says little here, because a busier thread makes larger batches. The parts no
 
 **A long round means much work.** On a starved machine every round has a backlog, so every node took three threads, and cost more. A round now counts as long only if it had its core throughout.
 
+**More threads spare a starved node its seal.** On a busy machine, a bulk load got a healthy lane sealed in 2 runs of 30, once behind a turn of 56 ms. So we tried parting the threads after any turn of 10 ms, whatever its cause
+([the patch](trials/part-on-any-slow-turn.patch)). With eight copies at once 11 runs of 40 had a seal, and with three none of 15. The loads differed, so that shows no gain, and we left it out. Nor do we know whether one thread makes such seals more likely.
+
 ## Figures
 
 These are from a quiet 32-core virtual machine, with 12 nodes and 100,000 `mixed` operations a second for 4 s. Each is one run. Five more, in which the host withheld 9 to 13 cores, had read p50s of 3 to 12 ms with either build, and are left out.

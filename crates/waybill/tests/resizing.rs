@@ -40,10 +40,16 @@ fn slot_count(client: &mut Client, shard: usize) -> usize {
     owned.intersection(&cluster::Database::ZERO.slots().into()).len()
 }
 
+/// Only a strict pipeline across shards outlasts a node that the machine keeps waiting. In the order of their slots, the keys
+/// seldom change shard.
 fn fill(client: &mut Client, keys: usize, bytes: usize) {
     let value = "x".repeat(bytes);
-    (0..keys).for_each(|key| client.queue(&["SET", &format!("key{key}"), &value]));
-    (0..keys).for_each(|key| assert_eq!(client.receive().unwrap(), Reply::OK, "key{key}"));
+    let mut keys = Vec::from_iter((0..keys).map(|key| format!("key{key}")));
+    keys.sort_by_key(|key| cluster::slot_of(key.as_bytes()));
+    assert_eq!(call(client, "WB.WRITES STRICT"), Reply::OK);
+    keys.iter().for_each(|key| client.queue(&["SET", key, &value]));
+    keys.iter().for_each(|key| assert_eq!(client.receive().unwrap(), Reply::OK, "{key}"));
+    assert_eq!(call(client, "WB.WRITES OVERLAPPED"), Reply::OK);
 }
 
 /// Increments counters in many slots while `work` runs. Every reply must be the next number.
