@@ -41,6 +41,19 @@ That tolerance is now twice the delay that the judge itself, or two of its peers
 A shard has too few replicas to learn this by itself: one of them stalls, and the other three have seen nothing. On a host that withheld 8 to 20 of its 32 cores, 240 processes suspected a lane 33 to 165 times in a run.
 So gateways pass their company's delay on, in packets that they send anyway. A replica uses it as a judge, and does not plead it for itself. A region that is late alone thus still has its lanes sealed by the others.
 
+## On real processes
+
+`waybill measure local load-240 --bench '--keys 1000000 --duration 6'` on a quiet 32-core machine, at `c7fc1496`. That build also has the tick, one thread for a light node, and no gossip, so the gain is not this entry's alone.
+
+| | Pops a second, of 25,000 | Pops failed | Worst pop p99, ms | Reads a second, of 135,000 | Seals |
+|---|---|---|---|---|---|
+| Run 1 | 26,332 | 2,067 | 1,380 | 135,650 | 0 |
+| Run 2 | 23,204 | 15,842 | 1,898 | 136,100 | 0 |
+| Run 3 | 1,609 | 140,983 | 1,411 | 133,423 | 0 |
+
+No lane is sealed any more, and the reads hold. But **the target of 250 ms with none failed is missed**, and twice that load was not tried. The nodes take 25.8 cores, so the machine is full. Our guess is that the hot shard's
+replicas then get less than they need, and that pops are refused once its commits near 1.3 s. Nothing yet makes other nodes shed reads for its sake.
+
 ## What did not help
 
 A node that is slow only under load gets its gateways back whenever its lane opens again. We had them wait until little was in flight, and begin with a first window ([the patch](trials/return-with-a-first-window.patch)).
