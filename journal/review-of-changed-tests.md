@@ -90,7 +90,7 @@ every `WB.ONCE` repeated its reply, and the scripts and the ledger were whole.
 
 # A second check, after returns, pairs and the settling of lives
 
-Another independent check read every change to an existing test, judge, seed or limit since `3cf0a347`. It went by the diff and by the names of the tests that had gone, and not by the authors' lists.
+Another independent check read every change to an existing test, judge, seed or limit from `3cf0a347` to `52405c3a`, but for the frozen replies and most unit tests beside the code. It went by the diff and by the names of the tests that had gone, and not by the authors' lists.
 It also read four changes for ways to lose a job. It ran only the tests and seeds that bear on what it tightened, so the other verdicts rest on reading.
 
 ## What it found
@@ -118,9 +118,12 @@ It also read four changes for ways to lose a job. It ran only the tests and seed
 | 105 ms for ap under pairs, where it was 104 | No fault test. The tick costs 2 ms there under either rule, and the target is 110 |
 | The judges of returned items | The simulator's is exact. `waybill check` and the audit allow one return for each unanswered pop, which is all that a client can know. Those of a pop with no reply never lapse |
 | A pending entry accounts for a job, in the trial of libraries | It must still be in its stream. The trial does not wait for it to be claimed. Docket passes only with a longer block than its default, which its page says |
+| A new machine counts as away while it lacks one of its three peers | The manual already said that it waits for them. It holds only for a raised generation on a disk that has never started |
+| The resizing tests fill their keys through a strict pipeline | That is their set-up, and their faults and checks are unchanged. The overlapped pipeline got `TRYAGAIN` in 2 runs of 30 on a busy machine, as a sealed lane allows. **Whether one thread makes such seals likelier is not known** |
+| The comparisons with Redis 7.0 leave out what level 2 adds | They are made with 8.8, but only where that is installed. Elsewhere those tests pass with a notice |
 | Twice the load no longer refuses pops | The new sign of overload is as good, but other scenes must now cover those refusals |
 
-These are as strict as before, or stricter: the simulator's dial, which now has the node's own timeouts; the scenes of a failing write; the tests of suspensions, rationing, recalls and repayments;
+These are as strict as before, or stricter: the simulator's dial, which now has the node's own timeouts; the scenes of a failing write; the reads of a cut-off region in `heal.rs`, which now go by their sending too; the tests of suspensions, rationing, recalls and repayments;
 `writer_outruns_the_copy`; and the listing of a recalled item after a restart, which only adds a test. The tests of gossip and of the proposer went with their mechanisms.
 The dates of `disks::upgrade` keep their bounds on a machine whose date is after the archives'. On an earlier one, a life could be ten minutes short unnoticed.
 
@@ -131,4 +134,4 @@ Reading found no way to lose a job or to pop one twice in these.
 - **Returns.** An entry returns only if its gateway never began to send the reply, and one op removes it and pushes its item. A taker ignores a late entry that it has had, so a repeated step brings no second return.
 - **The last word** is renewed before its envelope can be polled, the filler that names partners included. Taking it closes the page in one step.
 - **Witnesses and one thread.** The trip that is added to a far witness's time assumes what the clocks do already: each direction takes half of the least RTT. A wrong trip matters only beside an unnoticed jump.
-  A gateway notes a poll of its clients only when it makes one, so input that gathers is not taken for silence. The simulator does not run that loop, and its handover between threads was not read.
+  A gateway notes a poll of its clients only when it makes one, so input that gathers is not taken for silence. A part changes threads only under its own lock. The simulator does not run that loop.
