@@ -66,3 +66,20 @@ renewed whenever less than a full fragment is. A unit test of the window keeps t
 - On slow links only uploads of a few seconds were measured. A longer one will probe the link's limit now and then.
 - The window takes any jitter for a queue. On 32 cores at a load of about 110, a `SET` of 16 MiB took 1.24 s, and a push
   of 63 MiB was refused.
+
+## Growing only as far as commits have shown
+
+On links of 4 MB/s a hurried window reached 15 fragments where 5 fill the link. Each prompt commit added two, though that fragment had been sent while few were in flight. The queue got the lane sealed,
+and the copies that followed used up the retry. Two tests of large writes had passed narrowly, and failed once the tick and the quicker doubt of a link shifted their timing. Which of those did it was not traced.
+
+Growth is now measured from the fragments that were ahead of the one that committed. In the scene of two clients with 5 MB each, these many of 12 tries succeeded, with no crash and with either of two:
+
+| After a prompt commit, at most | Otherwise aims at a queue of | Succeeded |
+|---|---|---|
+| no bound | no bound | 1, 1, 1 |
+| no bound | 200 ms | 1, 1, 0 |
+| three times those ahead | 100 ms | 1, 1, 3 |
+| **twice** | **100 ms** | 3, 2, 3 |
+| twice | 50 ms | 3, 1, 3 |
+
+These are single scenes, and were used to choose. The first window of eight still gets the lane sealed on such links, and a retry still wastes about one window.

@@ -11,6 +11,7 @@
 //!
 //! It does not count what is in flight. It is told, from the session's open batches, so nothing can leak.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::upload_turns::{Applicant, UploadTurns};
@@ -19,6 +20,7 @@ use crate::config::FRAGMENT_BYTES;
 /// The delay that fragments may add to a commit. The window grows while they add less than half.
 const QUEUEING: Duration = Duration::from_millis(20);
 /// The same for a hurried op. It covers TCP's repair of a loss, and is what ordinary writes may add.
+/// A standing queue of that length gets a lane sealed, so this window too grows only toward half of it.
 const HURRIED_QUEUEING: Duration = Duration::from_millis(200);
 
 /// An op is *hurried* while its pace would use more than an eighth of the time that it has left.
@@ -60,6 +62,8 @@ pub struct UploadWindow {
     is_narrow: bool,
     /// What was in flight when the last fragment had left. The end of an op drains the window.
     filled: f64,
+    /// When each fragment committed, since the last one to commit was sent.
+    commits: VecDeque<Duration>,
     next_send: Duration,
     /// Fragments sent before the last shrinking say nothing about its effect.
     shrunk: Option<Duration>,
@@ -77,6 +81,7 @@ impl Default for UploadWindow {
             hurried_until: Duration::ZERO,
             is_narrow: false,
             filled: 0.0,
+            commits: VecDeque::new(),
             next_send: Duration::ZERO,
             shrunk: None,
         }
@@ -158,6 +163,13 @@ impl UploadWindow {
         let allowed = self.quickest + if self.is_hurried { HURRIED_QUEUEING } else { QUEUEING };
         // By Little's law, this many times as much in flight would have taken `allowed`.
         let fit = allowed.div_duration_f64(took);
+        // Only those that were ahead of it have delayed it. The queue of the later ones has yet to show.
+        self.commits.drain(..self.commits.partition_point(|&at| at <= sent));
+        self.commits.push_back(now);
+        let aim = (self.quickest + HURRIED_QUEUEING / 2).div_duration_f64(took);
+        let room = |factor: f64| {
+            (self.commits.len() as f64 * factor - self.limit).clamp(0.0, HURRIED_GROWTH)
+        };
         if took > allowed {
             if Some(sent) >= self.shrunk {
                 self.limit = (self.limit.min(in_flight.max(self.filled)) * fit).max(1.0);
@@ -165,8 +177,10 @@ impl UploadWindow {
             }
         } else if self.limit <= in_flight * 3.0 {
             self.limit += match (self.is_hurried, took <= self.quickest + QUEUEING / 2) {
-                (true, true) => HURRIED_GROWTH,
-                (true, false) => (fit - 1.0).min(HURRIED_GROWTH),
+                // The very first commit has had none ahead of it, and so has shown nothing.
+                (true, true) if self.limit <= HURRIED_FIRST => HURRIED_GROWTH,
+                (true, true) => room(2.0),
+                (true, false) => room(aim).min(fit - 1.0),
                 (false, true) => GROWTH,
                 (false, false) => 0.0,
             };
