@@ -14,6 +14,20 @@ All times are simulated.
 Wrong guesses: that 1123 and 780220043 had one cause, and that the brake had stopped the light writer. It never fell below 113 kB/s.
 A ceiling that ignores a single slow fsync would gain more, but a disk that hangs again and again would then stop its promises each time. That was not tried.
 
+## A cure that was not needed
+
+A write of 16 MB no longer crossed links of 4 MB/s in five tries. Its own queue got its lane sealed, and each retry then sent a whole window behind a gap.
+[The trial](trials/cautious-resumed-uploads.patch) has a retry wait for its first fragment's outcome, and its reference for all of them. It ran on 48 cases: 6 to 16 MB, links of 3 to 10 MB/s, and two regions.
+
+| | Not through in 12 tries | `UNKNOWN` | Most tries otherwise |
+|---|---|---|---|
+| At `f9fe4169` | 3 | 15 | 12 |
+| With the trial | 0 | 7 | 7 |
+| At `bda17041`, where the window no longer builds that queue | 0 | 1 | 6 |
+| With both | 0 | 0 | 6 |
+
+With the cause gone, the trial costs more tries in five cases and saves one in one, so it was left out.
+
 ## The scene or the judge was wrong
 
 - **Two scenes of a write that fails.** A simulated socket cuts one write in ten short, and both scenes had come to draw that. They now ask for a whole write. In one, the reset struck
