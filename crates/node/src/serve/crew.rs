@@ -21,7 +21,7 @@ use super::staffing::{Sample, Staffing, is_long};
 use crate::clock::{Clock, read};
 
 /// Scripts need as deep a stack as the first thread has.
-const STACK_BYTES: usize = 8 << 20;
+pub const STACK_BYTES: usize = 8 << 20;
 
 /// Reading a thread's CPU time is a system call, which a short round should not pay for.
 const COUNT_EVERY: Duration = Duration::from_millis(1);

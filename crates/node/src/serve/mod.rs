@@ -25,6 +25,7 @@ mod shift;
 mod staffing;
 
 pub use crew::Crew;
+pub(crate) use crew::STACK_BYTES;
 pub use gateway_part::{Command, GatewayPart};
 pub use gathering::Gathering;
 pub use part::{BusyTime, Handler, Part};
