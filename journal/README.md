@@ -25,6 +25,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [proved-clock.md](proved-clock.md): bounds on the cluster's clock, from majorities of votes
 - [one-owner-of-time.md](one-owner-of-time.md): who decides that a process was paused
 - [lives-by-stopwatch.md](lives-by-stopwatch.md): lives by stopwatch
+- [settling-in-one-step.md](settling-in-one-step.md): repaying and settling lives in one step
 - [one-clocks-word.md](one-clocks-word.md): why no life ends on one clock's word, and how a suspended machine tells that a reply is late
 - [order-time-and-calendar.md](order-time-and-calendar.md): why order time only counts, and dates are an offset from it
 

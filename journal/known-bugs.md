@@ -3,7 +3,23 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## After the tick, groups and leases
+
+These were seen in partial sweeps on busy machines. None lost a job or popped one twice.
+
+| Seed | Commit | What happened |
+|---|---|---|
+| 43104, `--only --moves --scripts --weather stormy`, with four regions forced | `e2bf87dd` | Ten seconds of long lags moved all clocks 0.5 s ahead, and dates with them |
+| 42100005 | `e2bf87dd` | Writes were refused 10 s after repeated jumps of one region's clocks |
+| 42100035, 42100045 | about `e2bf87dd` | An expiry seemed put off by three days. The judge probably counted the leap that ends a run, and was mended. They were not replayed on the same course |
+| 39800437 | about `65395cdf` | Lives were put off by 26 ms. Not traced |
+| 6 to 9 of 56 with `--only --weather calm --streamed-reads` | `3cf0a347` and after the tick | Not traced |
+| 41 | all | It does not finish in 200 s |
+
 ## After the redesigns of expiry, pipelines and the ledger
+
+Most of these have since been fixed or explained: [the double entries](one-entry-for-a-removal.md), [the hole](fences.md), [the long requests](long-requests.md),
+[the lives](settling-in-one-step.md), [the held `WB.ONCE`](bugs/new-jump-ends-a-hold.md), and [021 and 170](bugs/57-errors-and-stalls.md). The slow hand-over of 39800168 has not.
 
 At `c9ae6485`, 904 default seeds from 39600000 finished, and 15 failed. None lost or repeated a job, or ended a life early. About 20 more were still running when the sweep was stopped.
 [Two fixes to repayments](repayments-under-jitter.md) came later. The causes below are inferred from traces, and no cure has been tried.
@@ -112,7 +128,7 @@ What only costs time is on [the page on performance](results-of-0.1.md#other-thi
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
   A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
 - A write that its links cannot carry in the time of one try is [refused once or more](bugs/51-large-writes-refused.md), and each retry goes on from the last.
-- On links that are narrower than the load, clients that pipeline can [see no pop for 5 to 11 s](bugs/46-lossy-udp-and-narrow-links.md). Links that lose a tenth of all packets still fail some writes. A sudden bottleneck can also send a link to TCP, which is no wider.
+- On links that are narrower than the load, clients that pipeline can [see no pop for 5 to 11 s](bugs/46-lossy-udp-and-narrow-links.md). Links that lose a tenth of all packets still fail some writes.
 - A path that drops packets of 1,280 bytes without saying so [acts like a cut](quic-in-the-node.md#a-path-that-shrinks) that comes and goes.
 - On links of about 250 kB/s or less, the first pipelines of large pushes and pops can [strand jobs](bugs/54-late-pops-on-narrow-links.md): pops time out and are listed, where they should be refused.
 - Overload [still strands jobs](admission.md#what-is-left) at six times a shard's load, when a link suddenly narrows, or when a gateway's own thread is seconds behind. Loaders across shards are refused when a lane is sealed, or their gateway stalls for 180 ms in a round.
