@@ -63,6 +63,7 @@ var profiles = []Profile{
 	{name: "stalls", workloads: everything, shim: true, faults: []fault{stallAndKill, stall("gateway"), hungDisks, stall("quic"), stall("replica")}},
 	{name: "clocks", workloads: everything, shim: true,
 		faults: []fault{jump("both", "node"), stepWall("node"), anyJump, stepWall("all"), anyJump, stepWall("region"), coldStart}},
+	{name: "nudges", seconds: 50, workloads: []workload{counters, registers}, shim: true, faults: []fault{rested(jumpBy("both", "region", 15*ms)), rested(jumpBy("both", "node", 15*ms))}},
 	{name: "frozen", workloads: everything, shim: true, faults: []fault{freeze("node"), freeze("region"), freeze("shard"), freeze("all"), startBesideThawed}},
 	{name: "quorum", workloads: []workload{registers}, shim: true, settings: []string{`tuning.reads = "quorum"`},
 		faults: []fault{freeze("node"), anyJump, together(freeze("region"), anyLink)}},
