@@ -47,6 +47,7 @@ var profiles = []Profile{
 	{name: "crashes", workloads: everything,
 		faults: []fault{down("kill", "node"), down("kill", "region"), down("kill", "all"), down("stop", "node"), pause("node"), pause("region"), pause("all")}},
 	{name: "links", workloads: everything, faults: []fault{cutRegion, slow, mute, twoAgainstTwo, cutLink, slow, deafen}},
+	{name: "halves", seconds: 70, workloads: []workload{queue(240), counters, registers, pipelines}, faults: []fault{twoAgainstTwo}},
 	{name: "disks", workloads: plus(ballast), settings: smallDisks, faults: []fault{wipe, oldDisk, corrupt, together(anyDisk, anyLink)}},
 	{name: "double", workloads: everything,
 		faults: []fault{together(anyProcess, anyLink), together(down("kill", "node"), down("kill", "region")), together(anyLink, down("kill", "all")), shardOut}},

@@ -76,3 +76,66 @@ Seed 8207 followed. `metadata`, `hoarders` and `churn` did not run, for lack of 
 | `ledger-facts`, 259 | Those in `tls` that were read are GLIDE's, at just under 200 ms. 218 in `frozen` and 22 in `moves` are not traced. |
 
 `moves` scatters the slots, and a cluster client's `SCAN` then takes a page for each run of them. Rounds took minutes, though each was whole.
+
+## Seed 9301, at `65395cdf`
+
+This followed one ledger entry for a removal, returned items, the redesign of expiry, rehearsed scripts, one thread for a light node, the last word, `commit = "nearest"`, consumer groups and leases.
+Every profile ran once, with 11.2 million requests and 215 faults. Three ran at a time beside other work, on 32 cores. No check was loosened, and no run was repeated.
+
+Four profiles are new. `workers` and `workers-moved` check P47 to P50. `nudges` and `halves` each repeat a fault that had shown a breach once.
+
+| Profiles | Load average | Verdict |
+|---|---|---|
+| crashes, disks, double, moves, polite, metadata, hoarders, churn | 40 to 75, and up to 190 in `moves` | Held |
+| workers, workers-moved, hot, heal, full, database, masters, backups, quorum, subscribers, line | 15 to 205 | Held |
+| halves, steps, ledger, lives, ageing, drips, strict, costly, holds, twins, aside | 15 to 55 | Held |
+| links, shared, stalls, tls, nudges | 40 to 90 | See below |
+| cache, resize, clocks, frozen, redirects | 85 to 210 | See below |
+
+Of the last audit's breaches, `popped-once`, `broken-connection`, `pubsub`, `polite-stop`, `progress`, `recovers`, `owners` and `deadline` did not recur.
+
+| Breach | Evidence | Cause |
+|---|---|---|
+| `linearizable` 31, `serial` 9, `registers` 4 and `session` 2 in `clocks`; 438, 60, 12 and 29 in `nudges` | Both clocks of a region jumped by 15 ms, so a node and its witness erred alike. For 0.2 s the region showed writes up to 10 ms early, and other regions then read older values. Three of three such jumps did it, and none of three of one node. The build from before these changes does the same. With `reads = "quorum"` none did. | Waybill. The assumptions named only a freeze |
+| The same checks, 1,218 in all, and `late-reply` 390, in `frozen` | Each case that was read came with a freeze of both clocks of a region, or of all nodes. | Waybill, as its assumptions say |
+| `history` 19,474 and `lost` 2, in `resize` | The hot list spent 10 s on the shard that was then removed. Each of two nodes lacked 9,737 removals, and `waybill history` still exited with 0. | Waybill. The loss is documented, but the silence is not |
+| `fifo` 1,605, in `resize` | 58 jobs were passed over, all within those 10 s, in which 582 pops were abandoned. The check learns of a return only from the history. | Probably the lost history, but that cannot be proved |
+| `fence` 107, in `clocks` | An error left 233 ms after its write, as that region's monotonic clocks jumped by 3 s. The last audit saw it too. | Waybill |
+| `cache-ended` 2 in `shared` and 1 in `stalls` | The reads were 9 to 113 ms late. Each key was written 0.5 to 0.9 s after a replica had been started again. Our guess is that the verdict on its envelope counts that replica's late arrival. | Waybill |
+| `cache-ended` 48 in `clocks` and 1,152 in `frozen` | Up to 1.2 s late, around jumps and freezes. In these runs and `shared`, no key was found after another read had missed it. | Waybill. A fault can lengthen a life |
+| `ledger-facts` 266 in `frozen` and 13 in `tls` | Those in `tls` are GLIDE's, whose replies took 150 to 200 ms where 220 are allowed. | Waybill, and not traced |
+| `calm-write` and `healed`, the same 19, in `cache`; `healed` 3 in `clocks` | In `cache`, syncs took up to 170 ms, and one node was taken for silent. The three in `clocks` came before its first fault. | Load |
+| `redirect` 120, in `redirects` | No `MOVED` was sent. Pipelines got `TRYAGAIN` when a slow node was taken for silent, at a load average of about 200. | Load |
+| `healed` 3, in `links` | Each was behind a failed write to the same key, which P13 demands. Those were sent just after a delay of 1.5 s had been lifted, while delayed packets were still in flight. | The check takes such a fault to end at once. It is unchanged |
+
+`moves` took 14 minutes. With its slots scattered, a cluster client's `SCAN` of 200 keys took 25,000 pages and ten minutes, though each round was whole.
+
+### Leases and groups
+
+Four runs, two under each commit rule, broke no promise. Workers died, overslept, extended their leases and handed jobs back, and producers sent each `XADD` to several nodes.
+
+A separate run used redis-py 8.2.1 with its default settings. It killed 68 worker processes, beside 8 kills, cuts and pauses of a node, a region or all.
+Each of 9,164 jobs was booked once, after 1,359 further takes and 624 `STALE`s. Each of 9,164 entries was added once and acknowledged, after 1,009 claims.
+
+### The two commit rules
+
+| Profile | `"majority"` | `"nearest"` |
+|---|---|---|
+| `crashes` | Held | `cache-ended` 1, by 8 ms, after a restart |
+| `links` | `healed` 3 | `cache-ended` 1, by 7 ms, after a cut |
+| `disks` | Held | `healed` 1, when a sound node was taken for silent |
+| `double` | Held | `minority` 1, and `cache-ended` 2, by 4 s |
+| `halves`, with 12 cuts | Held | `minority` 37, in 3 of the cuts |
+| `workers`, `workers-moved` | Held | Held |
+
+The first three rows are too few cases to tell the rules apart. The next two come from the rule. Two disks save a write, and the other side's last heartbeats can already reach past its stamp.
+So half of the regions acknowledged writes that were sent up to 6 ms after the last of the four links was cut. No check of order or of saved writes failed.
+A key that only such a pair had saved was still found after the heal, 4 s past its end.
+
+### The first recorder
+
+The recorder as it was before the redesigns ran `crashes`, `links`, `disks` and `moves`, with 2.8 million requests and `clients.return_undelivered = false`. It objected only to [what has been retired](#following-the-redesigns-of-expiry-pipelines-and-the-ledger).
+
+- `scheduler` and `dead-socket`, 962. Each job's push had failed at another node than the one that gave it, so only `waybill lost` names it now.
+- `long-pipeline`, 25, on ordinary connections.
+- `errors` 27 and `polite-stop` 1. Those that were read are an endless script's `TOOCOSTLY`, a code that it does not know.
