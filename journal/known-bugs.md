@@ -13,7 +13,7 @@ These were seen in partial sweeps on busy machines. None lost a job or popped on
 | 42100005 | `e2bf87dd` | Writes were refused 10 s after repeated jumps of one region's clocks |
 | 42100035, 42100045 | about `e2bf87dd` | An expiry seemed put off by three days. The judge probably counted the leap that ends a run, and was mended. They were not replayed on the same course |
 | 39800437 | about `65395cdf` | Lives were put off by 26 ms. Not traced |
-| 6 to 9 of 56 with `--only --weather calm --streamed-reads` | `3cf0a347` and after the tick | Not traced |
+| 6 to 9 of 56 with `--only --weather calm --streamed-reads` | `3cf0a347` and after the tick | Not traced. The first 40 passed at `bda17041` |
 | 41 | all | It does not finish in 200 s |
 
 ## After the redesigns of expiry, pipelines and the ledger
