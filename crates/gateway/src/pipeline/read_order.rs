@@ -127,15 +127,18 @@ impl ReadOrder {
     }
 
     /// The oldest read is outdated, because it must hold at `needed`. Returns a floor in the future for the
-    /// repeats. `rtt` is that of its slowest shard.
+    /// repeats. `newest` is the node's floor, `latest` its bound, and `rtt` that of the slowest shard.
     pub fn repeat_ahead(
         &mut self,
         queue: Positions,
         needed: Time,
         newest: Time,
+        latest: Option<Time>,
         rtt: Duration,
     ) -> Time {
-        let has_missed = queue.head < self.repeated_below;
+        // The floor is as old as the last answer. Without a bound, the lead must make up for that too.
+        let has_missed = latest.is_none() && queue.head < self.repeated_below;
+        let newest = newest.max(latest.unwrap_or_default());
         let repeating = self.repeating.get_or_insert_with(|| {
             Box::new(Repeating {
                 lead: rtt.clamp(MIN_LEAD, MAX_LEAD),
