@@ -43,3 +43,15 @@ Votes last as long as before, so nodes need not agree. In the clock's simulator,
 - **Overlapping the question with the read.** A local read takes microseconds, and a lone read of another node asks no question. Pipelined reads of another node still ask first, and so take two trips.
 - **The second wait.** A read of a key that was written within the last RTT still waits for the witness's next answer.
 - None of this has run on separate machines.
+
+## Timed afterwards
+
+`ad2108c4` against `3cf0a347`, in turn on a quiet 32-core machine, three runs each. These are the worst p99s of each region, in milliseconds.
+
+| | `3cf0a347` | `ad2108c4` |
+|---|---|---|
+| `closed`, one node in each region | 178 / 178 / 189 / 187 | 129 / 130 / 156 / 164 |
+| `peak` | 805 / 976 / 1,053 / 1,296, with 200,107 refused in that run | 133 / 135 / 164 / 172 |
+
+With us-west killed, the slowest pop took 179, 181 and 278 ms. Before the rule for busy witnesses, the worst of three was 178. The slow run has not been traced.
+The figures for killing and cutting off eu, and for a kill under `"nearest"`, are still those of the build before that rule. `million`, `mixed` and `load-240` were not timed again.
