@@ -35,6 +35,12 @@ By arithmetic that left two holes. After a checkpoint of 5 GB it allowed 100 s o
 commands counted for nothing, though half of the default log holds 25 million short ones, so each now counts for 0.6 µs.
 What is applied while a checkpoint is being written comes on top. Only slowing the writers could bound that, and we chose not to.
 
+## A crowded log
+The unapplied envelopes that two checkpoints restate count against the log's limit, but the schedule ignored them. With a `log_size` of 16 KiB,
+a checkpoint began with about 3 KB of room in place of 6; slow ones filled it, more was left unapplied, and the next began with none, so a lane fell silent.
+Now a quarter of the limit forces a checkpoint if those envelopes exceed a quarter too. With its start shifted by a few ms, the scene of bug 57 failed
+in 4 of 6 runs before, so it had passed by luck, and in none of 13 after.
+
 ## Flat over 30 minutes, with a peer away for good
 `scripts/measure churn`: three of four replicas, 8,000 operations a second (30% writes) on 150 MB of
 keys, a hot queue at 2,000 pops a second, and a stream of new connections, `WB.ONCE` ids and

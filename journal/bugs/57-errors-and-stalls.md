@@ -57,5 +57,5 @@ Each has a test whose name begins with `known_bug_57_`, and which is expected to
 | A late `FLUSHALL` gets a needless `UNKNOWN` | No time was left. The gateway would have to learn when a shard's slots changed | The gateway's `runs.rs` |
 | A link that suddenly narrows strands jobs | Even a pop that is sent 8 ms later times out, since its acknowledgements queue behind the peers' writes, and [the order cannot refuse it](54-late-pops-on-narrow-links.md). They would have to overtake envelopes, and no time was left for that | `known_bugs.rs` |
 | A write is refused over 3 s after most of a shard's clocks have jumped, though those are few of the nodes (18100482) | No time was left. The bounds stayed 0.6 s wide for 4 s, since votes overlap and then come down slowly. Each commit still takes that much longer. Its scene passes now that nothing waits for a key's end, but seed 39100185 had a refusal with such bounds | `regressions.rs` |
-| With a `log_size` of 16 KiB, lanes keep closing (18100573) | So small a log fills during one slow checkpoint. Each of that seed's 27 late seals fell in a checkpoint of 0.3 s, and with quick ones it had none, and passed. The default is 1 GiB. Its scene has passed since the new expiry. That was not traced, and a heavier load may still show it | `regressions.rs` |
+| With a `log_size` of 16 KiB, lanes keep closing (18100573) | So small a log fills during one slow checkpoint. Each of that seed's 27 late seals fell in a checkpoint of 0.3 s, and with quick ones it had none, and passed. The default is 1 GiB. [An earlier checkpoint](../checkpoints.md#a-crowded-log) cures its scene. A heavier load can still fill so small a log | `regressions.rs` |
 | A removed node that is alone in its region refuses reads once the others have reloaded (18020689) | Its only witnesses were the removed shard's replicas. No time was left | `known_bugs.rs` |

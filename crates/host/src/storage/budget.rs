@@ -121,6 +121,11 @@ impl Budget {
         self.saved.data_bytes.saturating_sub(data_bytes)
     }
 
+    /// The size of the unapplied envelopes that the last checkpoint stores.
+    pub fn restated_bytes(&self) -> u64 {
+        self.saved.restated_bytes
+    }
+
     /// Whether two checkpoints that each restated this much would take more than the limit allows for.
     pub fn is_too_much_to_restate(&self, unapplied_bytes: u64) -> bool {
         unapplied_bytes > self.limit / 4

@@ -3,7 +3,8 @@
 //! A short log makes a quick restart, but each checkpoint may rewrite all the data. So we wait
 //! until the log is eight times what the last checkpoint wrote, which keeps small shards' logs
 //! short and large shards' checkpoints rare. Half the log's limit forces one regardless:
-//! the other half is room for what arrives while it is being written.
+//! the other half is room for what arrives while it is being written. The envelopes that it and the last one
+//! restate come out of that room. If they would take most of it, a quarter of the limit forces one.
 //!
 //! A short log can still take long to replay, since a restart runs its scripts and its many short ops again.
 //! So a checkpoint is also due once that would take longer than writing one, or too long by any measure.
@@ -33,6 +34,8 @@ pub(super) struct Usage {
     /// Data that is in the last checkpoint, and has since been deleted.
     pub shrinkage: u64,
     pub unapplied_bytes: u64,
+    /// The unapplied envelopes that the last checkpoint has copied.
+    pub restated_bytes: u64,
     /// Nothing more can be logged, and so perhaps nothing more applied, until there is a
     /// checkpoint.
     pub is_log_full: bool,
@@ -58,7 +61,8 @@ impl Schedule {
     }
 
     pub fn is_due(&self, now: Duration, usage: Usage) -> bool {
-        let Usage { log_bytes, work, shrinkage, unapplied_bytes, is_log_full } = usage;
+        let Usage { log_bytes, work, shrinkage, unapplied_bytes, restated_bytes, is_log_full } =
+            usage;
         if unapplied_bytes > UNAPPLIED_BYTES_MAX.max(log_bytes / 32) && !is_log_full {
             return false;
         }
@@ -66,7 +70,10 @@ impl Schedule {
         let writing = Duration::from_nanos(REPLAY_NANOS_PER_BYTE * self.last_written_bytes);
         let worthwhile = log_bytes >= self.config.least_log_bytes.max(8 * self.last_written_bytes)
             || work >= REPLAY_WORK_MAX.min(REPLAY_WORK_MIN + writing);
-        let forced = log_bytes + shrinkage >= self.config.log_limit / 2;
+        let limit = self.config.log_limit;
+        let is_crowded = restated_bytes + unapplied_bytes > limit / 4;
+        let forced =
+            log_bytes + shrinkage >= if is_crowded { limit.div_ceil(4) } else { limit / 2 };
         (rested && (worthwhile || forced)) || (forced && !self.failed)
     }
 
@@ -134,6 +141,16 @@ mod tests {
         };
         assert_eq!([is_due(70, 1), is_due(70, 4)], [false, true]);
         assert_eq!([is_due(5000, 7), is_due(5000, 8)], [false, true]);
+    }
+
+    #[test]
+    fn a_checkpoint_begins_sooner_if_restated_envelopes_take_most_of_its_room() {
+        let schedule = Schedule::new(config(), 5000 * MIB);
+        let is_due = |logged, restated| {
+            let (unapplied_bytes, restated_bytes) = (60 * MIB, restated * MIB);
+            schedule.is_due(LEAST_GAP, Usage { unapplied_bytes, restated_bytes, ..log(logged) })
+        };
+        assert_eq!([is_due(511, 196), is_due(255, 197), is_due(256, 197)], [false, false, true]);
     }
 
     #[test]
