@@ -135,3 +135,13 @@ Reading found no way to lose a job or to pop one twice in these.
 - **The last word** is renewed before its envelope can be polled, the filler that names partners included. Taking it closes the page in one step.
 - **Witnesses and one thread.** The trip that is added to a far witness's time assumes what the clocks do already: each direction takes half of the least RTT. A wrong trip matters only beside an unnoticed jump.
   A gateway notes a poll of its clients only when it makes one, so input that gathers is not taken for silence. A part changes threads only under its own lock. The simulator does not run that loop.
+
+## What that check left out
+
+These were read afterwards, and not independently.
+
+- The frozen logs of level 1 are unchanged. Those of level 2, which is unreleased, were recorded again where their scenes or rules changed. Their replies were only sampled.
+- The three tests of recalls that left `listing.rs` are in `recalling.rs`, with more cases.
+- `state_machine.rs` now runs at this build's level in place of level 1. It no longer asserts that a move which has moved an item is not blocked, since that field is gone.
+- In the unit tests of lives, one expected life went from 8,028 to 7,998 ms with the new settling.
+- `may_lack_second_witness` counts no replica as gone where it finds more than there are regions. That overflowed before, and none gone is its strictest case.

@@ -36,3 +36,9 @@ what the error alone would give. On a calm host the p99 is about the generator's
   now has two serving threads, clock pings and a wake-up for each commit wait.
 - At the peak, about 4 s after a region fails, the pop p99 rises from about 160 to 190 ms. The old version's stayed under 170.
 - With a `commit_margin` of 15 ms, ap's median pop was 10 ms slower than the margin explains, and its read p99 was about 30 ms.
+
+## The lead of a first repeat ahead
+
+A repeat's lead came to count from the node's bound, but was still doubled after a repeat in the past. In default seed 13, an `MGET` of hot keys then took 115 ms, where 91 were allowed.
+Never doubling it failed `an_mget_of_hot_keys_finds_one_time_for_them`: a node without a bound counts from its floor, which is as old as its last answer.
+So it is doubled only there. The seed passes, though any change reshuffles a seed's run. The gain has not been timed on real processes.
