@@ -1,7 +1,8 @@
 # Any list of masters finds every key
 
 **Decision.** Each shard has three *keepers* in a region: its home, and the two nearest homes with lower numbers (higher ones, for the first two shards). Only they stand in for it.
-On the cluster address, `SCAN` and `KEYS` cover every slot that a shard which the node keeps has ever owned. `DBSIZE` and `FLUSHALL` cover the shards that are advertised there now.
+On the cluster address, `SCAN` and `KEYS` cover every slot that a shard which the node keeps has ever owned. `DBSIZE` and `FLUSHALL` cover the shards whose home it is, and
+a list that lacks a home names a [marker](#the-marker), which refuses them.
 
 ## The problem
 
@@ -38,7 +39,7 @@ connection has brought it keys of a home that has been away (`gateway/src/old_li
 
 A client that repeats the command without reloading can still skip a shard. So can one that has sent no such key, if the node that gave its list has since restarted or given its host a newer one.
 
-### Why the rest stays open
+### Why signs cannot close it
 
 [No rule is exact](bugs/15-short-scans-and-early-nil.md) while a list can lack a master: a client with a short list and one with a whole list send the same bytes
 until the second asks the last master. We looked again for a way round that, and took none.
@@ -59,6 +60,27 @@ Redis 7.0.15, with three masters, 300 keys and a stock ioredis 6.2, gave no erro
 | A fourth has been added, with 2,000 slots | 262 | 262 | 38 |
 
 A list from an outage is our own case. Redis goes on listing a dead master, whose slots are then out of reach. We prefer to serve them.
+
+### The marker
+
+The argument holds only while both clients ask the same addresses. So a list that lacks a home now gives one slot to another address of a live node, where the three commands always fail.
+That needs no memory, so it outlasts restarts, and hosts that share an address. A node that would give such a list now refuses them too, so that an outage leaves no half-done flush.
+Counts go by the cluster file, since two nodes that disagreed on a home's health could count its shard twice.
+
+| Other exact rule | Why not |
+|---|---|
+| Always refuse | Cluster clients of a healthy cluster could no longer flush. |
+| The dead home keeps one slot | That slot's queues stand, node-redis 4 cannot connect, and redis-py cannot load a script. A firewall that blocks the marker has just this effect. |
+| All of the stand-ins' slots go to the other address | Such a firewall would then cut off a whole shard. |
+| The marker is the plain address | `DBSIZE` would count twice, and `CLUSTER SLOTS` fails there. |
+
+The price is a port, and that the three commands fail for cluster clients during an outage, as they did in `da9cfe78` and do in Redis. The port is the cluster port plus 10000, because the next ones belong to the
+host's next node. On loopback it is another address instead, since local clusters are often 10000 ports apart. The signs stay for the two cases that Redis Cluster has too.
+
+## Scattered slots
+
+A shard's page of `SCAN` ends with its run of slots, so scattered slots took 25,000 pages for 200 keys. A page that begins in a short run now asks for up to 128 runs at once (`gateway/src/pipeline/scan.rs`).
+With each slot a run of its own, 200 keys take 128 pages in place of 16,384. Letting each shard skip the others' slots would take fewer still, but every page would then ask every shard, and logged scans would change their meaning.
 
 ## Limits
 

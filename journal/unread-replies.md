@@ -46,8 +46,9 @@ That price is real. One redis-py pipeline of 600,000 pushes got through, but one
 | `tcp-ut 5s` | 5 | is reset |
 | `net.ipv4.tcp_retries2=4` | 5 | gets it all |
 
-The last is better, but HAProxy's file cannot set it. So a systemd drop-in sets it, with a variable that takes `tcp-ut` out of the file, and the guide installs that.
-The file alone keeps `tcp-ut`, since it would otherwise find a dead worker only after 15 minutes. `scripts/check-proxy` tries both.
+The last is better, but HAProxy's file cannot set it. So a systemd drop-in sets it, and the guide installs that.
+At first the file alone kept `tcp-ut`, which made the default the one that can push jobs twice. It now has none. Without the drop-in, the probes still drop an idle dead worker in 5 s. A job that is sent to it
+within those is listed when the kernel gives up, which its documents put at 15 minutes (not run). That costs time and no answer, and the job is in the history from the start. `scripts/check-proxy` tries both set-ups.
 
 Three ways to need no drop-in were considered, and none was built. Linux counts a closed window against `tcp-ut` even while the client's own data arrives, so no timeout tells the two apart.
 A node that held back replies while input is waiting would make every pop on a busy shared connection late. One that read a whole pipeline ahead would only move the limit, at the price of its size in memory.

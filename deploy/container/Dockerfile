@@ -14,7 +14,7 @@ USER 10001:10001
 WORKDIR /var/lib/waybill
 VOLUME /var/lib/waybill
 # Clients, other nodes, HTTP and cluster clients.
-EXPOSE 6379 6380 6380/udp 6381 6382
+EXPOSE 6379 6380 6380/udp 6381 6382 16382
 ENTRYPOINT ["waybill"]
 # One node for development. It needs WAYBILL_PASSWORD.
 CMD ["serve", "--bind", "0.0.0.0", "--dir", "/var/lib/waybill"]

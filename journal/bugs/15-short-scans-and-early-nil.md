@@ -1,6 +1,6 @@
 # 15. A cluster client's `SCAN` came short, and a stopping node answered nil too soon
 
-**Fixed** for `SCAN`, `KEYS` and the early nil: [any list of masters finds every key](../keepers.md). `DBSIZE` and `FLUSHALL` need a current list, as in Redis Cluster.
+**Fixed** for `SCAN`, `KEYS` and the early nil: [any list of masters finds every key](../keepers.md). `DBSIZE` and `FLUSHALL` fail with a list from an outage, at its [marker](../keepers.md#the-marker).
 The tests are `shares.rs` among the gateway's, and `cluster_address.rs`.
 
 ## The first fix, whose refusals of sums are gone

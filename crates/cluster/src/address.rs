@@ -29,10 +29,21 @@ impl Address {
         self.0.parse().ok()
     }
 
+    /// The same host, at another port.
+    pub(crate) fn with_port(&self, port: u16) -> Address {
+        Address(format!("{}:{port}", self.0.rsplit_once(':').expect("it was validated").0))
+    }
+
     /// Looks the host up, preferring IPv4. This blocks, unless the address is [`Self::literal`].
     pub fn resolve(&self) -> io::Result<SocketAddr> {
         let best = self.0.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
         best.ok_or_else(|| io::Error::other(format!("{self} resolves to no address")))
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Address {
+        Address(address.to_string())
     }
 }
 

@@ -1,6 +1,11 @@
 //! The nodes to which one node may send Redis Cluster clients: those of its own region.
 
-use crate::{Address, Config, Lane, NodeId, REPLICAS_MAX, ShardId};
+use std::net::SocketAddr;
+
+use crate::{Address, Config, Lane, Node, NodeId, REPLICAS_MAX, ShardId};
+
+/// A Redis Cluster node has its second port this far above its first too.
+const MARKER_PORT_OFFSET: u16 = 10_000;
 
 /// A node that has a cluster address.
 #[derive(Clone, Debug, PartialEq)]
@@ -8,6 +13,8 @@ pub struct Listing {
     pub name: String,
     /// Where clients reach it.
     pub address: Address,
+    /// Where they reach its [marker](Node::marker).
+    pub marker: Address,
 }
 
 /// The replica to which a region's cluster clients go for one shard while all is well.
@@ -30,6 +37,28 @@ pub struct Directory {
     pub hosted: Vec<ShardId>,
 }
 
+impl Node {
+    /// Where it listens as a *marker*: a second master, which only those lists of masters name that lack a node.
+    pub fn marker(&self) -> Option<Address> {
+        let cluster = self.cluster.as_ref()?;
+        Some(match cluster.literal() {
+            // Loopback has addresses to spare, and many nodes share its ports.
+            Some(SocketAddr::V4(it))
+                if it.ip().is_loopback() && self.cluster_announce.is_none() =>
+            {
+                let [a, b, c, d] = it.ip().octets();
+                SocketAddr::from(([a, b ^ 128, c, d], it.port())).into()
+            }
+            _ => at_marker_port(cluster),
+        })
+    }
+}
+
+fn at_marker_port(cluster: &Address) -> Address {
+    let above = cluster.port().checked_add(MARKER_PORT_OFFSET);
+    cluster.with_port(above.unwrap_or_else(|| cluster.port() - MARKER_PORT_OFFSET))
+}
+
 impl Config {
     /// Absent if the node has no cluster address.
     pub fn directory(&self, me: NodeId) -> Option<Directory> {
@@ -49,7 +78,8 @@ impl Config {
         let listing = |&node: &NodeId| {
             let node = &self.nodes[node];
             let address = node.cluster_announce.as_ref().or(node.cluster.as_ref())?.clone();
-            Some(Listing { name: node.name.clone(), address })
+            let marker = node.cluster_announce.as_ref().map(at_marker_port).or(node.marker())?;
+            Some(Listing { name: node.name.clone(), address, marker })
         };
         Some(Directory {
             me: position(me)?,

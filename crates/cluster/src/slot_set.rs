@@ -61,8 +61,9 @@ impl SlotSet {
 
     /// The first range of its slots at or above `slot`.
     pub fn range_from(&self, slot: u16) -> Option<Range<u16>> {
-        let range = self.ranges().find(|range| range.end > slot)?;
-        Some(range.start.max(slot)..range.end)
+        let passed = self.bounds.partition_point(|&bound| bound <= slot.into());
+        let &[start, end] = self.bounds.as_chunks().0.get(passed / 2)?;
+        Some(slot.max(start as u16)..end as u16)
     }
 
     pub fn union(&self, other: &SlotSet) -> SlotSet {

@@ -5,18 +5,20 @@ use cluster::{Lane, Permissions, ShardId};
 
 pub type ClientId = u64;
 
-/// Which of a node's two client addresses a connection came to.
+/// Which of a node's client addresses a connection came to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entrance {
     /// The node acts as one Redis that has every key.
     Plain,
     /// The node acts as a master of a Redis Cluster.
     Cluster,
+    /// It acts as one more master, by which a list of masters shows that it lacks a node.
+    Marker,
 }
 
 impl Entrance {
     pub fn is_cluster(self) -> bool {
-        self == Entrance::Cluster
+        self != Entrance::Plain
     }
 
     /// As `HELLO` and `INFO` show it.

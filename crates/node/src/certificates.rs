@@ -44,6 +44,7 @@ pub fn issue(config: &Config, node: NodeId, days: u16) -> Result<()> {
     anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
     let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
     all.extend(node.cluster_announce.iter().chain(&node.cluster).map(|it| it.host().into()));
+    all.extend(node.marker().map(|it| it.host().into()));
     all.dedup();
     all.extend_from_slice(&config.security.client_names);
     let uses = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

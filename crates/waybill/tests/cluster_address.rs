@@ -142,7 +142,7 @@ fn a_tagged_pattern_is_answered_by_the_node_that_has_its_slot_and_by_its_stand_i
 fn neighbours_share_the_slots_of_a_paused_node_and_give_them_back() {
     let (cluster, mut client, homes) = start();
     cluster.pause("eu-1").unwrap();
-    await_slots(&mut client, &[homes[0], (8193, homes[2].1)]);
+    await_slots(&mut client, &[homes[0], (8193, homes[2].1), (16383, homes[0].1)]);
     let increment = format!("INCR {}", KEYS[1]);
     assert_eq!(call(&mut client, "WB.HOLD 60000"), Reply::OK);
     assert_eq!(call(&mut client, &increment), Reply::Integer(1));
@@ -193,17 +193,26 @@ fn the_masters_counts_add_up_and_each_flushes_only_its_own_keys() {
 }
 
 #[test]
-fn a_list_of_masters_from_an_outage_finds_every_key_then_and_later() {
+fn a_list_of_masters_from_an_outage_finds_every_key_and_cannot_count_or_flush_then_or_later() {
     let (cluster, mut client, homes) = start();
     let (all, masters) = (fill(&cluster), ["eu-0", "eu-2"]);
     cluster.pause("eu-1").unwrap();
     for name in masters {
-        await_slots(&mut connect(&cluster, name), &[homes[0], (8193, homes[2].1)]);
+        await_slots(
+            &mut connect(&cluster, name),
+            &[homes[0], (8193, homes[2].1), (16383, homes[0].1)],
+        );
     }
-    assert_eq!((&keys_at(&cluster, &masters), count_at(&cluster, &masters)), (&all, 100));
+    let mut marker = Client::connect(([127, 128, 0, 1], homes[0].1).into()).unwrap();
+    let mut check = || {
+        assert_eq!(keys_at(&cluster, &masters), all);
+        assert!(["DBSIZE", "FLUSHALL"].iter().all(|it| call(&mut marker, it).is_error()));
+        assert_eq!(call(&mut marker, "GET key:1"), Reply::bulk("1"));
+    };
+    check();
     cluster.resume("eu-1").unwrap();
     await_slots(&mut client, &homes);
-    assert_eq!(keys_at(&cluster, &masters), all);
+    check();
 }
 
 #[test]

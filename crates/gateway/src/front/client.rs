@@ -21,10 +21,10 @@ use crate::node::Node;
 use crate::node::latency::Kind;
 use crate::node::pubsub::{Delivery, Loss, PubSub};
 use crate::node::server::{Server, Usage};
-use crate::pipeline::plan::{Finish, Piece, Plan, Planned, WriteKind};
+use crate::pipeline::plan::{Finish, Piece, Plan, Planned, Work, WriteKind};
 use crate::pipeline::{
     Arrival, Command, Failure, Interruption, Parts, Pipeline, Policy, Stage, Traffic, Wait,
-    are_committing,
+    are_committing, scan,
 };
 use crate::shards::{Shards, WitnessQuestion, Write};
 
@@ -831,6 +831,11 @@ impl Client {
         }
         if let Some(merge) = plan.work.merge() {
             let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
+            if let Work::Split(split) = &plan.work
+                && !split.run_ends.is_empty()
+            {
+                return self.write_decoded(scan::join(&split.run_ends, replies), listing);
+            }
             let salt = node.server.stats.commands;
             return self.write_decoded(merge.merge(replies.collect(), salt), listing);
         }

@@ -2,7 +2,8 @@
 //!
 //! A cluster client sends such a command to every master in its list, which may be old. `SCAN` and `KEYS` may
 //! repeat a key, so they cover every slot for which any list may rely on this node. `DBSIZE` must count no key twice,
-//! and `FLUSHALL` must spare the other masters, so they and the rest cover the shards that are advertised here now.
+//! and `FLUSHALL` must spare the other masters, so they cover the shards whose home this is. The rest cover those that are
+//! advertised here now.
 
 use std::collections::BTreeSet;
 
@@ -10,14 +11,16 @@ use bytes::Bytes;
 use cluster::{ShardId, SlotSet, slot_of};
 use keyspace::Scope;
 use resp::Reply;
-use wire::Op;
 
 use crate::node::topology::Topology;
 use crate::pipeline::plan::{DataCommand, Planned, Planner, Share, Work};
+use crate::pipeline::scan;
 use crate::words::is;
 
-/// A cursor has its slot above this many bits of position.
-const SLOT_SHIFT: u32 = 32;
+/// Whether the command is wrong over a list of masters that lacks one.
+pub fn needs_whole_list(command: &DataCommand) -> bool {
+    ["dbsize", "flushall", "flushdb"].iter().any(|it| is(&command.args()[0], it))
+}
 
 /// An `Err` is the whole reply, and need not be an error.
 pub fn plan(
@@ -29,15 +32,21 @@ pub fn plan(
     let listed = || {
         let covered = topology.covered_slots(bypassed);
         match slot_of_pattern(command.args()) {
+            // A marker may have had any slot. Only a client that looks for one tag relies on it alone.
+            slot if topology.is_marker(topology.me) => {
+                slot.into_iter().map(|slot| slot..slot + 1).collect()
+            }
             Some(slot) => covered.intersection(&SlotSet::from(slot..slot + 1)),
             None => covered,
         }
     };
     match command.scope() {
-        Scope::Cursor => scan(&listed(), command),
+        Scope::Cursor => scan::plan(planner, &listed(), command.into_args()),
         Scope::AllShards(merge) => {
             let share = if is(&command.args()[0], "keys") {
                 Share::OwnersOf(listed())
+            } else if needs_whole_list(&command) {
+                Share::Shards(topology.home_shards().collect())
             } else {
                 // A shard that is divided among stand-ins counts where its first slot is.
                 let (own, map) = (topology.own_slots(), planner.map);
@@ -54,19 +63,6 @@ pub fn plan(
         }
         _ => planner.command(command),
     }
-}
-
-/// Moves the cursor on to the next of these slots.
-fn scan(slots: &SlotSet, command: DataCommand) -> Result<Planned, Reply> {
-    let mut args = command.into_args();
-    let reached = keyspace::cursor_slot(&args)?;
-    let Some(slot) = slots.range_from(reached).map(|range| range.start) else {
-        return Err(Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())]));
-    };
-    if slot != reached {
-        args[1] = (u64::from(slot) << SLOT_SHIFT).to_string().into();
-    }
-    Ok(Planned::Read { slot, op: Op::Command(args) })
 }
 
 /// The slot of every key that a `KEYS` or `SCAN` can find, if its pattern spells out a `{tag}`.

@@ -6,11 +6,15 @@
 //!
 //! The home and its stand-ins are the shard's *keepers*. They follow from the cluster file alone, and every list of
 //! masters names a keeper of each shard. So any list, however old, has a node that scans each slot.
+//!
+//! A list that lacks a home also gives one slot to a *marker*, which is another address of some node. A client that
+//! sends `DBSIZE` or `FLUSHALL` to each master of such a list is refused there, however long it has kept the list.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use cluster::{Directory, SLOTS, ShardId, SlotMap, SlotSet};
+use cluster::{Address, Directory, SLOTS, ShardId, SlotMap, SlotSet};
 
 use crate::config::Config;
 use crate::event::Entrance;
@@ -19,7 +23,7 @@ use crate::shards::{Health, Shards};
 /// A home and two stand-ins. A client that scans every master gets each key this many times.
 const KEEPERS: usize = 3;
 
-/// Slots, and the position in the directory of the node that is advertised for them.
+/// Slots, and the master that is advertised for them. The directory's nodes are numbered first, and then their markers.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub slots: Range<u16>,
@@ -31,6 +35,8 @@ pub struct Topology<'a> {
     /// The assignments, in the order of their slots.
     assignments: Vec<Assignment>,
     shards: &'a Shards,
+    /// The master to which the client has connected.
+    pub me: usize,
 }
 
 impl<'a> Topology<'a> {
@@ -38,7 +44,38 @@ impl<'a> Topology<'a> {
     pub fn at(entrance: Entrance, config: &'a Config, shards: &'a Shards) -> Option<Topology<'a>> {
         let directory = config.directory.as_ref().filter(|_| entrance.is_cluster())?;
         let health = Vec::from_iter(shards.iter().map(|shard| shard.home().health()));
-        Some(Topology { directory, assignments: assign(directory, &health, shards.map()), shards })
+        let mut assignments = assign(directory, &health, shards.map());
+        mark_if_short(&mut assignments, directory, &health, shards.map());
+        let me = directory.me + directory.nodes.len() * usize::from(entrance == Entrance::Marker);
+        Some(Topology { directory, assignments, shards, me })
+    }
+
+    /// The masters that have slots. Clients would connect to any other that was listed, and it may be down.
+    pub fn masters(&self) -> BTreeSet<usize> {
+        self.assignments.iter().map(|it| it.node).collect()
+    }
+
+    pub fn is_marker(&self, master: usize) -> bool {
+        master >= self.directory.nodes.len()
+    }
+
+    /// A master's name, and where clients reach it.
+    pub fn listing(&self, master: usize) -> (String, &Address) {
+        let node = &self.directory.nodes[master % self.directory.nodes.len()];
+        match self.is_marker(master) {
+            true => (format!("{} marker", node.name), &node.marker),
+            false => (node.name.clone(), &node.address),
+        }
+    }
+
+    /// Whether the client's list lacks a home, or would if it were given now.
+    pub fn is_short(&self) -> bool {
+        self.is_marker(self.me) || self.assignments.iter().any(|it| self.is_marker(it.node))
+    }
+
+    /// The shards that this node counts and flushes. Nodes agree on this, whatever they think of each other's health.
+    pub fn home_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.map().shards().filter(|&it| home_of(self.directory, it) == self.me)
     }
 
     pub fn assignments(&self) -> &[Assignment] {
@@ -50,16 +87,15 @@ impl<'a> Topology<'a> {
         self.assignments.iter().filter(move |it| it.node == node).map(|it| it.slots.clone())
     }
 
-    /// The shards whose homes are among the masters now.
-    pub fn listed_homes(&self) -> impl Iterator<Item = ShardId> {
-        let masters = BTreeSet::from_iter(self.assignments.iter().map(|it| it.node));
-        let homes = &self.directory.homes;
-        self.shards.ids().filter(move |&it| homes[it].is_some_and(|it| masters.contains(&it.node)))
+    /// The shards that have slots now.
+    pub fn listed_shards(&self) -> impl Iterator<Item = ShardId> {
+        let map = self.shards.map();
+        map.shards().filter(|&it| !map.slots(it).is_disjoint(&hash_slots()))
     }
 
     /// The slots that this node advertises at itself now.
     pub fn own_slots(&self) -> SlotSet {
-        self.slots_at(self.directory.me).collect()
+        self.slots_at(self.me).collect()
     }
 
     /// The slots for which a list of masters, from any node and any time, may rely on this node.
@@ -92,6 +128,40 @@ struct Keeper {
 fn homes_near(directory: &Directory, shard: ShardId) -> impl Iterator<Item = Keeper> {
     let order = (0..=shard.0).rev().chain(shard.0 + 1..directory.homes.len()).map(ShardId);
     order.filter_map(|shard| Some(Keeper { node: directory.homes[shard]?.node, shard }))
+}
+
+/// A shard with no home in the region goes by its first keeper.
+fn home_of(directory: &Directory, shard: ShardId) -> usize {
+    homes_near(directory, shard).next().map_or(directory.me, |it| it.node)
+}
+
+/// Gives a marker one slot, if the list lacks some shard's home. Nodes that see the same health choose the same marker.
+fn mark_if_short(
+    assignments: &mut Vec<Assignment>,
+    directory: &Directory,
+    health: &[Health],
+    map: &SlotMap,
+) {
+    let masters = BTreeSet::from_iter(assignments.iter().map(|it| it.node));
+    let is_missing = |shard| {
+        !masters.contains(&home_of(directory, shard))
+            && !map.slots(shard).is_disjoint(&hash_slots())
+    };
+    if !ShardId::all(health.len()).any(is_missing) {
+        return;
+    }
+    let fittest = homes_near(directory, ShardId(0)).min_by_key(|it| Reverse(health[it.shard]));
+    let node = directory.nodes.len() + fittest.map_or(directory.me, |it| it.node);
+    // No master may lose its only slot.
+    let can_spare = |it: &Assignment| {
+        it.slots.len() > 1 || assignments.iter().any(|other| other.node == it.node && other != it)
+    };
+    let index = assignments.iter().rposition(can_spare).expect("there are more slots than nodes");
+    let giver = &mut assignments[index].slots;
+    giver.end -= 1;
+    let slots = giver.end..giver.end + 1;
+    assignments.insert(index + 1, Assignment { slots, node });
+    assignments.retain(|it| !it.slots.is_empty());
 }
 
 fn keepers(directory: &Directory, shard: ShardId) -> Vec<Keeper> {

@@ -31,12 +31,14 @@ pub struct Split {
     epoch: u32,
     /// The memory that it holds once it is scattered.
     pub bytes: usize,
+    /// If the pieces are pages of a `SCAN`, the slot at which each should end.
+    pub run_ends: Vec<u16>,
 }
 
 impl Split {
     pub fn scattered(pieces: Vec<Piece>, merge: Merge) -> Split {
         let bytes = pieces.iter().map(|it| it.op.len() + PART_BYTES).sum();
-        Split { pieces, merge, piece_of_key: Vec::new(), epoch: 0, bytes }
+        Split { pieces, merge, piece_of_key: Vec::new(), epoch: 0, bytes, run_ends: Vec::new() }
     }
 
     /// `args` are a name and keys of database 0.
@@ -60,7 +62,7 @@ impl Split {
         };
         let piece_of_key = keys.map(place).collect();
         let pieces = groups.into_iter().map(|(slot, args)| piece(slot, args, protocol)).collect();
-        Split { pieces, merge, piece_of_key, epoch: map.epoch(), bytes }
+        Split { pieces, merge, piece_of_key, epoch: map.epoch(), bytes, run_ends: Vec::new() }
     }
 
     /// The epoch of the map on which it rests, unless it is scattered.

@@ -60,18 +60,21 @@ fn is_refused(rig: &mut Rig, client: ClientId, command: &str) -> bool {
 }
 
 #[test]
-fn a_host_that_got_its_list_in_an_outage_is_told_once_to_reload_it() {
-    for (command, reloads) in [("FLUSHALL", false), ("DBSIZE", false), ("FLUSHALL", true)] {
+fn a_list_from_an_outage_names_a_master_that_always_refuses_to_count_or_flush() {
+    for command in ["FLUSHALL", "FLUSHDB", "DBSIZE"] {
         let mut rig = start();
         let [asker, client] = [(); 2].map(|()| rig.client_at(Entrance::Cluster));
+        let names_marker = |rig: &mut Rig| {
+            rig.advance();
+            rig.send(asker, "CLUSTER NODES\r\n");
+            rig.listen(asker, 1).contains(" n0:16380@")
+        };
         rig.gateway.handle_link_down(rig.now, replica(3));
-        rig.advance();
-        assert!(!is_refused(&mut rig, asker, "CLUSTER SLOTS"));
+        assert!(names_marker(&mut rig) && is_refused(&mut rig, client, command));
         rig.open(replica(3), Default::default());
-        rig.advance();
-        assert!(!reloads || !is_refused(&mut rig, asker, "CLUSTER SLOTS"));
-        assert_eq!(is_refused(&mut rig, client, command), !reloads);
-        assert!(!is_refused(&mut rig, client, command));
+        assert!(!names_marker(&mut rig) && !is_refused(&mut rig, client, command));
+        let marker = rig.client_at(Entrance::Marker);
+        assert!((0..3).all(|_| is_refused(&mut rig, marker, command)));
     }
 }
 
@@ -93,7 +96,7 @@ fn bypass() -> (Rig, ClientId) {
 }
 
 #[test]
-fn so_is_a_connection_that_still_brings_the_keys_of_a_home_that_is_back() {
+fn a_connection_that_still_brings_the_keys_of_a_home_that_is_back_is_told_to_reload() {
     let (mut rig, stale) = bypass();
     let current = rig.client_at(Entrance::Cluster);
     assert!(is_refused(&mut rig, stale, "FLUSHALL"));

@@ -118,7 +118,14 @@ impl SlotMap {
                 bail!("a slot range's server is {master:?}")
             };
             ensure!(0 <= *first && first <= last && *last < SLOTS as i64, "{range:?} is no range");
-            let server = self.server_named(&format!("{}:{port}", String::from_utf8_lossy(host)))?;
+            let server = self.server_named(&format!("{}:{port}", String::from_utf8_lossy(host)));
+            // While a node is away, a marker has the last slot of some range. Any node serves it.
+            let server = match server {
+                Err(_) if 0 < *first && first == last => {
+                    self.owners[*first as usize - 1].load(Relaxed)
+                }
+                server => server?,
+            };
             for owner in &self.owners[*first as usize..=*last as usize] {
                 owner.store(server, Relaxed);
             }

@@ -125,7 +125,8 @@ fn a_home_that_has_lost_power_is_stood_in_for_and_then_advertised_again() {
     script.wait(3000);
     assert_eq!(script.ask(client, write("APPEND {0}a 1,")), "2");
     let map = script.ask(client, Ask::Setting("CLUSTER SLOTS".into()));
-    assert!(map.starts_with("[[0 16383 [n0 "), "{map}");
+    assert!(map.starts_with("[[0 16382 [n0 6380 "), "{map}");
+    assert!(map.contains("[16383 16383 [n0 16380 "), "{map}");
     script.end();
 }
 

@@ -5,7 +5,7 @@
 use std::fmt::Write;
 
 use bytes::Bytes;
-use cluster::{Listing, SLOTS, slot_of};
+use cluster::{SLOTS, slot_of};
 use resp::Reply;
 use sha2::{Digest, Sha256};
 
@@ -29,17 +29,16 @@ pub fn cluster(call: &mut Call, args: &[Bytes]) -> Handled {
         }
         call.server.lists.note(call.profile.peer.ip(), &mut call.profile.bypassed_homes, topology);
     }
-    let directory = topology.directory;
     let reply = match &args[1..] {
         [verb] if is(verb, "slots") => {
             Reply::Array(topology.assignments().iter().map(|it| slot_range(topology, it)).collect())
         }
         [verb] if is(verb, "shards") => {
-            Reply::Array(masters(topology).map(|node| shard(topology, node)).collect())
+            Reply::Array(topology.masters().into_iter().map(|node| shard(topology, node)).collect())
         }
         [verb] if is(verb, "nodes") => Reply::Verbatim(nodes(topology).into()),
-        [verb] if is(verb, "info") => Reply::Verbatim(info(masters(topology).count()).into()),
-        [verb] if is(verb, "myid") => Reply::bulk(id(&directory.nodes[directory.me])),
+        [verb] if is(verb, "info") => Reply::Verbatim(info(topology.masters().len()).into()),
+        [verb] if is(verb, "myid") => Reply::bulk(id(&topology.listing(topology.me).0)),
         [verb, key] if is(verb, "keyslot") => Reply::Integer(slot_of(key).into()),
         [verb] if is(verb, "help") => help("CLUSTER", VERBS),
         _ => return Err(misused(args, VERBS)),
@@ -56,29 +55,24 @@ pub fn asking(call: &mut Call, _: &[Bytes]) -> Handled {
     }
 }
 
-/// The nodes that have slots. Clients would connect to any other that was listed, and it may be down.
-fn masters(topology: &Topology) -> impl Iterator<Item = usize> {
-    (0..topology.directory.nodes.len()).filter(|&node| topology.slots_at(node).next().is_some())
-}
-
-fn id(node: &Listing) -> String {
-    Sha256::digest(&node.name)[..20].iter().map(|byte| format!("{byte:02x}")).collect()
+fn id(name: &str) -> String {
+    Sha256::digest(name)[..20].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn slot_range(topology: &Topology, Assignment { slots, node }: &Assignment) -> Reply {
-    let node = &topology.directory.nodes[*node];
-    let port = Reply::Integer(node.address.port().into());
-    let master = vec![Reply::bulk(node.address.host()), port, Reply::bulk(id(node))];
+    let (name, address) = topology.listing(*node);
+    let port = Reply::Integer(address.port().into());
+    let master = vec![Reply::bulk(address.host()), port, Reply::bulk(id(&name))];
     let [first, last] = [slots.start, slots.end - 1].map(|slot| Reply::Integer(slot.into()));
     Reply::Array(vec![first, last, Reply::Array(master)])
 }
 
 fn shard(topology: &Topology, position: usize) -> Reply {
-    let node = &topology.directory.nodes[position];
-    let host = || Reply::bulk(node.address.host());
+    let (name, address) = topology.listing(position);
+    let host = || Reply::bulk(address.host());
     let master = map([
-        ("id", Reply::bulk(id(node))),
-        ("port", Reply::Integer(node.address.port().into())),
+        ("id", Reply::bulk(id(&name))),
+        ("port", Reply::Integer(address.port().into())),
         ("ip", host()),
         ("endpoint", host()),
         ("role", Reply::bulk("master")),
@@ -95,11 +89,11 @@ fn map<const N: usize>(fields: [(&'static str, Reply); N]) -> Reply {
 }
 
 fn nodes(topology: &Topology) -> String {
-    let me = topology.directory.me;
+    let me = topology.me;
     let mut text = String::new();
-    for position in masters(topology).filter(|&node| node != me).chain([me]) {
-        let node = &topology.directory.nodes[position];
-        let (id, host, port) = (id(node), node.address.host(), node.address.port());
+    for position in topology.masters().into_iter().filter(|&node| node != me).chain([me]) {
+        let (name, address) = topology.listing(position);
+        let (id, host, port) = (id(&name), address.host(), address.port());
         let flags = if position == me { "myself,master" } else { "master" };
         _ = write!(text, "{id} {host}:{port}@0 {flags} - 0 0 {} connected", position + 1);
         for slots in topology.slots_at(position) {

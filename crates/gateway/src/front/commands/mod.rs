@@ -21,11 +21,13 @@ mod table;
 mod transaction;
 
 use bytes::Bytes;
+use keyspace::Scope;
 use resp::{Args, Reply};
 
 use crate::front::connection::Transaction;
 use crate::node::topology::Topology;
 use crate::pipeline::plan::{DataCommand, Recognised};
+use crate::pipeline::scan;
 use crate::words::{is, unknown, wrong_arity};
 pub use call::{Action, Call};
 pub use catalog::Description;
@@ -78,7 +80,7 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
     let topology = || Topology::at(call.profile.entrance, &call.server.config, call.shards);
     let planned = match is_added_up.then(topology).flatten() {
         Some(topology) => {
-            if ["dbsize", "flushall", "flushdb"].iter().any(|it| is(&command.args()[0], it))
+            if crate::front::share::needs_whole_list(&command)
                 && let Err(refusal) = call.server.lists.check(
                     call.profile.peer.ip(),
                     &mut call.profile.bypassed_homes,
@@ -93,6 +95,11 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
                 &call.profile.bypassed_homes,
                 command,
             )
+        }
+        None if matches!(command.scope(), Scope::Cursor)
+            && !call.profile.database.is_undivided() =>
+        {
+            scan::plan(&call.planner(), &call.profile.database.slots().into(), command.into_args())
         }
         None => call.planner().command(command),
     };
