@@ -141,6 +141,9 @@ pub struct Plan {
     /// Pick keys uniformly, not by Zipf 1.0
     #[arg(long, help_heading = "Mixed")]
     pub uniform: bool,
+    /// Also read the most popular key this many times a second
+    #[arg(long, value_name = "RATE", default_value_t = 0, help_heading = "Mixed")]
+    pub hottest: u64,
     /// The percentage of operations that write
     #[arg(long, value_name = "PERCENT", default_value_t = 10, help_heading = "Mixed", value_parser = value_parser!(u32).range(0..=100))]
     pub writes: u32,
@@ -216,7 +219,9 @@ impl Plan {
             Route::Partitioned => Some("partitioned"),
         };
         let wait = self.wait().map(|wait| wait.to_string());
-        [other, hot, wait, route.map(String::from)]
+        let hottest =
+            (self.hottest > 0).then(|| format!("{} more reads/s of one key", self.hottest));
+        [other, hottest, hot, wait, route.map(String::from)]
             .into_iter()
             .flatten()
             .collect::<Vec<_>>()

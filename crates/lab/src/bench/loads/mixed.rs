@@ -52,6 +52,8 @@ pub struct Mixed {
     keys: Keys,
     lists: Vec<String>,
     write_percent: u32,
+    /// The share of all arrivals that are the added reads of the most popular key.
+    hottest_share: f64,
     /// When each client sends. Client `c` reads on connection `2c` and writes on `2c + 1`.
     arrivals: Arrivals,
     memory: Vec<[(Count, i64); MEMORY]>,
@@ -76,12 +78,14 @@ impl Mixed {
         let plan = setting.plan;
         let total = plan.connections / 2;
         let clients = share.part.of(total.into());
-        let rate = plan.rate() as f64 * length(&clients) as f64 / f64::from(total);
+        let whole_rate = (plan.rate() + plan.hottest) as f64;
+        let rate = whole_rate * length(&clients) as f64 / f64::from(total);
         let load = Mixed {
             run: setting.run,
             keys: Keys::new(plan),
             lists: setting.lists(),
             write_percent: plan.writes,
+            hottest_share: plan.hottest as f64 / whole_rate.max(1.0),
             arrivals: Arrivals::new(rate, 0..length(&clients)),
             memory: vec![[(Count::Counter(0), 0); MEMORY]; length(&clients)],
             job_bytes: setting.item_bytes(),
@@ -117,9 +121,13 @@ impl Mixed {
         let is_counter = self.random.random_ratio(1, 10);
         let count =
             if is_counter { Count::Counter(key / KEYS_PER_COUNTER) } else { Count::Version(key) };
+        self.read_count(client, count, due, pool);
+    }
+
+    fn read_count(&mut self, client: usize, count: Count, due: Micros, pool: &mut Pool<Op>) {
         let op = Op::Read { count, seen: self.prepare(client, count) };
         let request = Request { connection: 2 * client, due, kind: Kind::Read, op };
-        if is_counter || self.keys.small {
+        if matches!(count, Count::Counter(_)) || self.keys.small {
             pool.send(request, &[b"GET", &self.name]);
         } else {
             pool.send(request, &[b"HMGET", &self.name, b"body", b"version"]);
@@ -195,7 +203,9 @@ impl Load for Mixed {
 
     fn issue(&mut self, pool: &mut Pool<Op>) {
         let (due, client) = self.arrivals.take();
-        if self.random.random_ratio(self.write_percent, 100) {
+        if self.random.random_bool(self.hottest_share) {
+            self.read_count(client, Count::Version(0), due, pool);
+        } else if self.random.random_ratio(self.write_percent, 100) {
             self.write(client, due, pool);
         } else {
             self.read(client, due, pool);

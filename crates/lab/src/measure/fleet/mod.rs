@@ -52,6 +52,9 @@ struct Options {
     /// Keys for each machine. The default makes a shard 5 GB
     #[arg(long, default_value_t = 166_667)]
     keys: usize,
+    /// Make every key a 100-byte string
+    #[arg(long)]
+    small_keys: bool,
 }
 
 #[derive(clap::Subcommand)]

@@ -37,6 +37,8 @@ pub(super) struct Costs {
     pub busy: f64,
     pub stolen: f64,
     pub server: f64,
+    /// Sent by the whole machine in a second.
+    pub packets: f64,
     /// The node's [`METRICS`] in each second.
     pub metrics: Vec<Metrics>,
 }
@@ -88,7 +90,11 @@ fn describe(folder: &Path, name: &str) -> Result<()> {
             [rows[ALL].p50_ms, rows[ALL].p99_ms, rows[ALL].max_ms].map(figure);
         let tail =
             if class == Class::Pop { by_region(&report, |it| rows[it].p99_ms) } else { tail };
-        parts.push(format!("{} p50 {median} p99 {tail} max {max}", class.name()));
+        let mut part = format!("{} p50 {median} p99 {tail} max {max}", class.name());
+        if failures(&rows[ALL]) > 0 {
+            part += &format!(" failed {:.3}%", failed_percent(&[&rows[ALL]]));
+        }
+        parts.push(part);
     }
     let totals = Vec::from_iter(report.latency.values().map(|rows| &rows[ALL]));
     let rate: f64 = totals.iter().map(|row| row.per_second).sum();
@@ -100,6 +106,8 @@ fn describe(folder: &Path, name: &str) -> Result<()> {
     let (server, busy, stolen) =
         (cores(|it| it.server), cores(|it| it.busy), cores(|it| it.stolen));
     parts.push(format!("cores (median/most) server {server} machine {busy} stolen {stolen}"));
+    let [_, packets, most] = spread(machines.values().map(|it| it.packets));
+    parts.push(format!("packets/s {packets:.0}/{most:.0}"));
 
     // For each machine, the values that a metric took.
     let series = |metric: &'static str| {
@@ -148,6 +156,9 @@ pub(super) fn phases(folder: &Path, name: &str, phases: &[String]) -> Result<()>
             parts.push(format!(
                 "{name} slowest {slowest:.0}, usual p99 {tail:.0}, {failed:.3}% failed"
             ));
+        }
+        if let Some(row) = report.latency.get(&Class::Pop).and_then(|rows| rows.get(faulty)) {
+            parts.push(format!("the run's longest gap in {faulty}'s pops {}", row.longest_gap_ms));
         }
         println!("{phase}: {}", parts.join("; "));
     }

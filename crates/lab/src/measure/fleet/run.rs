@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use super::machine::{Machine, collect};
 use super::results::{self, Costs};
 use crate::local::key_in_shard;
-use crate::measure::cost::{cpu_seconds, machine_seconds};
+use crate::measure::cost::{cpu_seconds, machine_seconds, numbers_after};
 use crate::measure::rig::{Job, instant_of, output_of, unix_time, words};
 
 /// One node's share of the fleet's connections, and of its operations a second.
@@ -55,6 +55,9 @@ pub(super) struct Run {
     /// The shard that has the hot list
     #[arg(long, default_value_t = 0)]
     hot_shard: usize,
+    /// For each machine, half of them for reads. With 2, all its clients share them
+    #[arg(long, default_value_t = CONNECTIONS)]
+    connections: usize,
     /// More for `waybill bench`
     #[arg(long, value_name = "WORDS", default_value = "--hot-queue", allow_hyphen_values = true)]
     bench: String,
@@ -62,7 +65,8 @@ pub(super) struct Run {
 
 fn bench(machine: &Machine, server: Server, options: &str) -> Result<Command> {
     let keys = machine.options.keys * machine.nodes.len();
-    machine.client(&words(&format!("bench mixed --quiet --keys {keys} {options}"))?, server)
+    let size = if machine.options.small_keys { "--small-keys" } else { "" };
+    machine.client(&words(&format!("bench mixed --quiet --keys {keys} {size} {options}"))?, server)
 }
 
 /// Waybill copies a key to every region, and Redis has to be given it in each.
@@ -157,7 +161,7 @@ impl Run {
         anyhow::ensure!(self.hot_shard < shards, "there are only {shards} shards");
         let (tag, index) = (key_in_shard("", self.hot_shard, shards), machine.index);
         let (connections, rate, Run { duration, bench, .. }) =
-            (CONNECTIONS * count, rate * count, self);
+            (self.connections * count, rate * count, self);
         let options = format!(
             "--route {route} --only {clients_at} --part {index}/{count} --preload no \
              --connections {connections} --rate {rate} --hot-tag {tag} --start-at {start} \
@@ -171,7 +175,7 @@ impl Run {
         let program = if let Server::Redis = server { "redis" } else { "node" };
         let sample = || {
             let [busy, stolen] = machine_seconds();
-            [busy, stolen, cpu_seconds(machine.pid(program).as_slice())]
+            [busy, stolen, cpu_seconds(machine.pid(program).as_slice()), packets_sent()]
         };
         let sleep_until =
             |second| thread::sleep(start + Duration::from_secs(second) - Instant::now());
@@ -184,8 +188,14 @@ impl Run {
             sleep_until(second);
         }
         let after = sample();
-        let [busy, stolen, server] =
-            [0, 1, 2].map(|it| (after[it] - before[it]) / self.duration as f64);
-        Costs { label: label.to_owned(), busy, stolen, server, metrics }
+        let [busy, stolen, server, packets] =
+            [0, 1, 2, 3].map(|it| (after[it] - before[it]) / self.duration as f64);
+        Costs { label: label.to_owned(), busy, stolen, server, packets, metrics }
     }
+}
+
+/// The TCP segments and UDP datagrams that this machine has sent.
+fn packets_sent() -> f64 {
+    let counter = |(label, column)| numbers_after("/proc/net/snmp", label).into_iter().nth(column);
+    [("Tcp:", 10), ("Udp:", 3)].into_iter().filter_map(counter).sum()
 }
