@@ -88,3 +88,4 @@ Most open bugs have a test named `known_bug_NN_…`. It asserts what should hold
 | New | [`status` said HEALTHY while every push got `OOM`](new-healthy-while-full.md) | Fixed |
 | New | [An import trusted `INFO`](new-import-trusted-info.md) | Fixed |
 | New | [A script's `HSET` stayed when its `HPEXPIRE` was unknown](new-newer-commands-half-apply.md) | Fixed |
+| New | [A short jump of a whole region's clocks showed writes early, and a long one let an error leave early](new-region-jumps.md) | Fixed |

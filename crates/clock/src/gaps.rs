@@ -12,12 +12,12 @@
 use std::time::Duration;
 
 use crate::view::BORNE_OUT_WITHIN;
-use crate::{MILLISECOND, Nanos, Rule, SECOND, nanos};
+use crate::{Nanos, Rule, SECOND, nanos};
 
 /// Some thread of a node must read its clocks this often, or they will seem to have jumped.
 pub const TURN_WITHIN: Duration = Duration::from_millis(30);
 /// A node that is not stalled takes a turn more often than this.
-const GAP_BEYOND: Nanos = 50 * MILLISECOND;
+pub const GAP_BEYOND: Duration = Duration::from_millis(50);
 /// A longer gap is a skip, after which the clock needs witnesses anyway. This leaves room for two short ones.
 pub const UNWITNESSED_MAX: Nanos = SECOND;
 
@@ -44,7 +44,7 @@ impl Watch {
     pub fn read(&mut self, mono: Duration) -> Duration {
         let step = mono.saturating_sub(self.last.unwrap_or(mono));
         self.last = self.last.max(Some(mono));
-        if nanos(step) > GAP_BEYOND {
+        if step > GAP_BEYOND {
             self.unseen += step;
         }
         self.unseen
@@ -76,7 +76,7 @@ impl Gaps {
         let Some(last) = &mut self.last_turn else { return 0 };
         let gap = now - *last;
         *last = now.max(*last);
-        if gap <= GAP_BEYOND || !Rule::GapsVouchForNoWalls.is_kept() {
+        if gap <= nanos(GAP_BEYOND) || !Rule::GapsVouchForNoWalls.is_kept() {
             return 0;
         }
         self.unverified = Some((now, gap.max(self.doubt())));

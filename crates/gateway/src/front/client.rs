@@ -228,8 +228,11 @@ impl Client {
         if self.input.end_turn(now, self.pipeline.awaited_input()) {
             node.events.push_back(Event::Resume(id));
         }
-        let mut timeout =
-            self.pipeline.next_timeout(now).min(self.login_deadline()).min(notices_due);
+        let mut timeout = self
+            .pipeline
+            .next_timeout(now, &node.shards)
+            .min(self.login_deadline())
+            .min(notices_due);
         if std::mem::take(&mut self.awaits_homes) {
             timeout = timeout.min(now + PONG_TAKES);
         }

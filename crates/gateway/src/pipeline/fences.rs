@@ -6,6 +6,7 @@
 //!
 //! The node itself can be why a pipeline has not arrived: once a socket is full, the rest waits in the client. So while an
 //! error waits, the socket is read on, and the wait counts from when the node was last behind with it.
+//! Nor does a jump of the monotonic clock count towards the wait.
 //!
 //! A refusal raises no fence of its own, so a connection is served again once the error has left, however busy it is.
 //! A strict connection says where its pipelines end, and until then all its writes are refused.
@@ -15,8 +16,10 @@ use std::time::Duration;
 
 use super::failure::Failure;
 use super::plan::Change;
+use crate::shards::Skips;
 
-/// The least time from a write's arrival to its error. It is more than TCP needs to send a lost segment again.
+/// The least time from a write's arrival to its error. It is more than TCP needs to send a lost segment again, even
+/// after a jump of the clock that is too short to be noticed.
 const ERROR_WAITS: Duration = Duration::from_millis(250);
 /// Where the node has held the rest of a pipeline up, an error may wait this much past its deadline.
 const OVERTIME: Duration = Duration::from_millis(50);
@@ -94,13 +97,20 @@ impl Fences {
     }
 
     /// When the error of this write may leave, if it must wait for the rest of its pipeline.
-    pub fn error_due(&self, number: u64, began: Duration, deadline: Duration) -> Option<Duration> {
+    pub fn error_due(
+        &self,
+        number: u64,
+        began: Duration,
+        deadline: Duration,
+        skips: &Skips,
+    ) -> Option<Duration> {
         if !self.await_input() || !self.queued.contains_key(&number) {
             return None;
         }
         let overtime = deadline.max(self.queued_since).saturating_add(OVERTIME);
-        let caught_up = self.behind_at.map(|at| overtime.min(at + ERROR_WAITS));
-        Some(deadline.min(began + ERROR_WAITS).max(caught_up.unwrap_or_default()))
+        let caught_up = self.behind_at.map(|at| overtime.min(at + ERROR_WAITS) + skips.since(at));
+        let waited = deadline.min(began + ERROR_WAITS) + skips.since(began);
+        Some(waited.max(caught_up.unwrap_or_default()))
     }
 
     /// Why this write must be refused, if it must.

@@ -1,5 +1,7 @@
 //! What follows a failed write.
 
+use std::time::Duration;
+
 use waybill_gateway::{ClientId, Entrance};
 use wire::{OpId, Outcome, Outcomes, Response};
 
@@ -29,6 +31,36 @@ fn a_write_is_refused_if_and_only_if_it_comes_before_the_error_leaves() {
         rig.wait(client, 300);
         assert_eq!((has_error, has_written(&rig)), (late_by > 250, late_by > 250), "{late_by} ms");
     }
+}
+
+/// The longer jumps also make the write time out.
+#[test]
+fn a_jump_of_the_monotonic_clock_lets_no_error_leave_early() {
+    let timed_out = || {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.increment(client, FIRST);
+        rig.wait(client, 1);
+        (rig, client)
+    };
+    let refused = [150, 400, 3000].map(|jump| (failed_write(), jump));
+    for ((mut rig, client), jump) in refused.into_iter().chain([(timed_out(), 3000)]) {
+        rig.now += Duration::from_millis(jump);
+        assert!(rig.wait(client, 240).is_empty(), "{jump} ms");
+        rig.increment(client, FIRST);
+        let replies = rig.wait(client, 20);
+        assert!(replies.len() == 2 && replies.iter().all(|it| it.starts_with('-')), "{replies:?}");
+    }
+}
+
+#[test]
+fn an_error_leaves_though_every_turn_follows_a_skip() {
+    let (mut rig, client) = failed_write();
+    let turns = (1..100).find(|_| {
+        rig.now += Duration::from_millis(99);
+        !rig.wait(client, 1).is_empty()
+    });
+    assert_eq!(turns, Some(4));
 }
 
 #[test]
