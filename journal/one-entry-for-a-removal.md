@@ -27,7 +27,10 @@ The marks took over two older mechanisms. The table of put-backs did not move wi
 
 A mark's slot was at first part of its identity. Outside database 0 a `WB.ONCE` has another slot than its key, so those marks were never found, and seed 3001272 listed a job twice. Our tests had all used database 0.
 
-Marks are bounded by count. A shard remembers the time of the latest that it has forgotten, and refuses older recalls, so the bound can miss an entry but never double one.
+Marks are bounded by count. At first a shard refused any recall that was older than the marks which it had forgotten. So 65,536 settlements hid the job of every worker that had hung before them. It now lists such a recall.
+That can put a job in doubt a second time, but only one that was also listed, repeated or put back before. An entry in doubt never returns by itself.
+
+To be exact, a shard would keep each mark until the pop's gateway said that it has no copy. We did not build that: a node that is cut off or a worker that hangs would pin marks without bound, so it needs a bound too.
 
 An item that the gateway cannot copy now keeps its receipt open until the connection's next command. That errs towards doubt: the death of its node, or a move that outlasts a minute, lists a job that is still running.
 
@@ -41,4 +44,7 @@ In each case the cluster sees the same bytes whether the worker has its job or n
 
 A worker that says when it is done closes all three, as with `LMOVE` and `LREM`.
 
-One more could be closed, and is not: a `WB.ONCE` pop that was confirmed but unread, and whose repeat is lost as well. The repeat has no receipt. The history has the job.
+## A repeat of a confirmed pop
+
+A repeated `WB.ONCE` pop used to take over the first answer's receipts. If those had been confirmed there were none, and its mark still stopped the recall. So a job whose repeat was lost too was in no ledger.
+The pop's record now has its receipts, as places in the reply. That adds the key and about 8 bytes, and each repeat makes them anew.

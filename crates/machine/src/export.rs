@@ -93,8 +93,7 @@ impl Exporter {
         let Departure { given_at, last_ledger_id, .. } = *departure;
         let take = (departure.phase() == Phase::Given).then(|| {
             let kept_places = state.tables.kept_places.lines_in(&departure.slots).collect();
-            let (resumed, marks_forgotten) = (state.tables.resumed, state.ledger().marks.forgotten);
-            Take { given_at, last_ledger_id, kept_places, resumed, marks_forgotten }
+            Take { given_at, last_ledger_id, kept_places, resumed: state.tables.resumed }
         });
         let snapshot = self.slots.iter().map(|slot| (slot, state.keyspace.clone_slot(slot)));
         let snapshot = Vec::from_iter(snapshot);

@@ -67,8 +67,6 @@ impl Mark {
 #[derive(Clone, Default)]
 pub struct Marks {
     slots: OrdMap<Removal, u32>,
-    /// A removal up to this time may have had a mark that is gone.
-    pub forgotten: Option<Time>,
 }
 
 impl Marks {
@@ -81,7 +79,6 @@ impl Marks {
         for _ in count..self.slots.len().min(count + 2) {
             let &(earliest, _) = self.slots.get_min().expect("there are too many");
             self.slots.remove(&earliest);
-            self.forgotten = self.forgotten.max(Some(earliest.time));
         }
     }
 
@@ -124,14 +121,13 @@ impl Marks {
     /// Takes over what `other` knows of these slots.
     pub fn absorb(&mut self, other: &Marks, slots: &SlotSet) {
         other.added_since(&Marks::default(), slots).for_each(|mark| self.insert(mark));
-        self.forgotten = self.forgotten.max(other.forgotten);
     }
 
     pub fn save(&self) -> Vec<Mark> {
         self.slots.iter().map(|(&removal, &slot)| Mark { removal, slot }).collect()
     }
 
-    pub fn load(saved: Vec<Mark>, forgotten: Option<Time>) -> Marks {
-        Marks { slots: saved.into_iter().map(|it| (it.removal, it.slot)).collect(), forgotten }
+    pub fn load(saved: Vec<Mark>) -> Marks {
+        Marks { slots: saved.into_iter().map(|it| (it.removal, it.slot)).collect() }
     }
 }

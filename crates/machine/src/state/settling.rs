@@ -27,6 +27,7 @@ impl State {
     /// Returns false if some of the items belong in another shard.
     ///
     /// A restore may have undone a pop, but a shard cannot tell that from a restart, so its item is in doubt all the same.
+    /// So is one whose mark may have been forgotten: a needless entry costs a look at its job, and a missing one the job.
     pub(super) fn list_recalled(&mut self, session: u64, items: &[Recalled]) -> bool {
         let (mut has_all, mut listed) = (true, BTreeSet::new());
         let (prices, tables) = (self.prices(), &mut self.tables);
@@ -38,7 +39,7 @@ impl State {
                 has_all = false;
             } else if tables.ledger.knows(&entry) {
                 listed.extend(tables.ledger.id_of(&entry));
-            } else if Some(*popped_at) > tables.ledger.marks.forgotten {
+            } else {
                 tables.moves.forget_unsettled(&entry);
                 tables.ledger.add(entry);
             }
@@ -50,7 +51,7 @@ impl State {
     }
 
     /// A receipt is closed by the time that its items are recalled, unless a giver has it. So while no giver is
-    /// draining, only a recall can follow a mark, and that is refused if it may have had one.
+    /// draining, only a recall can follow a mark, and that never makes an entry which returns by itself.
     pub(super) fn mark(&mut self, mark: Mark) {
         let (count, tables) = (self.limits().settled_removals(), &mut self.tables);
         tables.ledger.marks.insert(mark);

@@ -148,13 +148,13 @@ fn a_recalled_item_is_not_listed_beside_the_repeat_that_has_got_it() {
 }
 
 #[test]
-fn a_removal_whose_mark_may_be_forgotten_is_not_listed_again() {
+fn a_removal_that_is_older_than_every_mark_is_listed_all_the_same() {
     let mut rig = Rig::new();
     rig.run("rpush q old");
     let old = rig.pop_unread(1, command("lpop q"));
-    rig.doubt(1, 1);
+    rig.recall(&[]);
     let (marks, part) = (rig.state.limits().settled_removals(), 4096);
-    for _ in 0..marks / part {
+    for _ in 0..=marks / part {
         rig.run(&format!("rpush q{}", " job".repeat(part)));
         rig.run(&format!("lpop q {part}"));
         rig.doubt(1, 1);
@@ -165,7 +165,28 @@ fn a_removal_whose_mark_may_be_forgotten_is_not_listed_again() {
     rig.run("rpush q new");
     let new = rig.pop_unread(1, command("lpop q"));
     rig.recall(&[old, new].concat());
-    assert_eq!(Vec::from_iter(rig.state.ledger().iter().map(|it| &it.item)), ["new"]);
+    assert_eq!(Vec::from_iter(rig.state.ledger().iter().map(|it| &it.item)), ["old", "new"]);
+    assert_eq!(rig.labels("q"), in_doubt(2));
+}
+
+#[test]
+fn a_repeat_whose_reply_is_lost_lists_the_items_that_were_confirmed_but_never_read() {
+    for (fill, pop, length) in [
+        ("rpush q twin twin x:5000", "rpop q 3", "llen q"),
+        ("zadd q 1 a 2 b 3 c", "zpopmin q 3", "zcount q 1 3"),
+    ] {
+        let mut rig = Rig::new();
+        rig.run(fill);
+        let items = rig.pop_unread(1, once("id", pop));
+        rig.recall(&[]);
+        let repeated = rig.pop_unread(2, once("id", pop));
+        assert!(items.iter().map(|it| &it.receipt).eq(repeated.iter().map(|it| &it.receipt)));
+        rig.doubt(2, 1);
+        rig.recall(&items);
+        assert_eq!(rig.labels("q"), in_doubt(3));
+        rig.settle_all("wb.requeue", "q");
+        assert_eq!(rig.read(length), Reply::Integer(3));
+    }
 }
 
 /// Seed 3001272. There a `WB.ONCE` goes by its database's first slot, and an entry by its key's.
