@@ -139,3 +139,13 @@ The recorder as it was before the redesigns ran `crashes`, `links`, `disks` and 
 - `scheduler` and `dead-socket`, 962. Each job's push had failed at another node than the one that gave it, so only `waybill lost` names it now.
 - `long-pipeline`, 25, on ordinary connections.
 - `errors` 27 and `polite-stop` 1. Those that were read are an endless script's `TOOCOSTLY`, a code that it does not know.
+
+### What was traced afterwards
+
+The records were gone, so `resize`, `tls` and `frozen` ran again with seed 9301, at a load average of about 85. That build printed each judgement of a late reply, and it [keeps a removed shard's history](history-of-removals.md#when-its-shard-is-removed).
+
+- **`fifo`, `history` and `lost` all held in `resize`**, with 48,060 and 96,598 cases of the first two. Nothing about pops or returns had changed, so the 1,605 breaches came from the lost history.
+- **`ledger-facts` had 9 breaches in `tls`**, all GLIDE's among those read, at 175 to 198 ms. The node had counted over 220 ms, in two ways. Input that came during a turn of 20 to 140 ms counts from that turn's beginning.
+  And a reply whose TCP acknowledgement was still missing at a look counts until then. The node knows no better in either case, so it lists the job. The check is unchanged, and will object again on a busy machine.
+- **It had none in `frozen`**, so the earlier 266 are not proved. The trace shows a likely cause. After a freeze the shards step their calendars, 1.5 to 3 s later in this run, and a node cannot tell such a step from a freeze of its own.
+  Each step listed the pops that were in flight, up to 200 at one node. The check excuses 3 s after a freeze, and the first of the 266 came 3.03 s after one.

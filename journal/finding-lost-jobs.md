@@ -45,7 +45,7 @@ A node that refuses connections has no push waiting, so its jobs are named. The 
 
 ## Cannot tell
 
-A missing record would make a finished job look lost, and putting that back runs it twice. So a take is not judged if any later part of the history is missing. A flush, a restore and a removed shard count as such parts.
+A missing record would make a finished job look lost, and putting that back runs it twice. So a take is not judged if any later part of the history is missing. A flush and a restore count as such parts.
 
 Our first version let any shard's gap count. One list with 25,000 pops a second then left an operator nine minutes to name a job, anywhere in the cluster. Two changes followed.
 A shard's gaps do not count if it has owned none of the route's slots since. And the alarm, which reads each record while it is fresh, passes its verdicts on to the command.
@@ -69,7 +69,10 @@ A mistyped `--into`, or no `--id` for a scheduler that changes its jobs, made ev
 | **Look for the lost jobs in every key and its history** | Chosen. It names the key to add. A log of copies looks like a queue, so the operator has to say which it is. |
 | **Also compare their random-looking words** | Chosen, since a wrong `--id` hides a job from the first search. Words that several jobs share are ignored. |
 
-A job with only a numeric id, which is changed on its way while others are not, still passes. So does one that went to a stream, a hash or another database.
+That still passed a job that went to a stream, a hash or another database, and one with only a numeric id that was changed on its way. The search now covers every type and database, and keys' names.
+A job without random words is known by each of its numbers with the word before it, as in `id 17`. Two jobs can share that, which only makes the command refuse. A stream has no history, so one that has dropped entries since is an objection too.
+
+What is left leaves no trace: a scheduler that runs the job itself, or keeps it in a string or hash that is gone, sends the cluster nothing that a dead one's cache would not.
 
 ## What stays open
 

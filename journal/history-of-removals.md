@@ -38,6 +38,22 @@ At 500,000 pops a second that comes to 3% of a core in the loop, and 10% of one 
 In `waybill measure local open`, at 25,000 pops a second, the four writers together took 0.05 cores. The p99 of us-east was 318, 430 and 853 ms with the recorder off, and 562, 309 and 615 ms with it on.
 The machine had a load of 80 to 90 on 32 cores, so **those runs say nothing about the p99**, and `peak` could not reach its rate either way.
 
+## When its shard is removed
+
+At first a removed shard took its history along. An audit then lacked 9,737 removals, and `waybill history` still exited with 0.
+
+| Option | Outcome |
+|---|---|
+| Only exit with 3 | Kept for a history that is gone all the same. Alone, it would make every later search doubtful. |
+| Records move with their slots | Not built. Segments are by time, so each move would read and rewrite the whole history. |
+| `remove-shards` saves it in the operator's folder | Not built. `lost` and its alarm ask the cluster. |
+| **Another shard copies the files** | Chosen. Its *legacy* begins as one gap, so the loop that fills gaps copies it, and mends it later. |
+
+We looked for a function from a removed shard to its heir. None that we found both stays the same when shards are added, and spreads 60 shards that are replaced by 60 others.
+So each shard searches its legacies with its own records, and says which it has. The asker drops a record that it gets twice.
+
+The legacies of a shard share one more `history_size`. A cluster that shrinks to a tenth so keeps only the latest ninth of each full history, and says from when.
+
 ## Searching
 
 The HTTP port has no TLS and no users, and the peer port needs a node's certificate. So a query comes as `WB.HISTORY` on the client port, and the gateway adds its user's permissions.

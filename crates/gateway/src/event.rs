@@ -59,6 +59,7 @@ pub struct Search {
     pub query: Bytes,
     /// Absent if the user may see everything.
     pub permissions: Option<Permissions>,
+    pub is_admin: bool,
 }
 
 /// What a connection has lately been sending. A node that is short of time serves the first kind most.

@@ -18,13 +18,14 @@ pub struct Reach {
     pub shard: ShardId,
     #[serde(flatten)]
     pub history: History,
-    /// Some shards have been removed, and their histories with them.
+    /// Some shards have been removed whose histories no other keeps.
     pub lacks_removed_shards: bool,
 }
 
 impl Reach {
     pub(crate) fn new(config: &Config, shards: &[Shard]) -> Option<Reach> {
-        let lacks_removed_shards = config.removed_shard_count() > 0;
+        let kept = shards.iter().filter_map(|it| it.replicas().map(|it| it.history.legacies).max());
+        let lacks_removed_shards = config.removed_shard_count() > kept.sum();
         let seconds = |it: &Reach| it.history.reach_s.unwrap_or(f64::INFINITY);
         let by_reach = |a: &Reach, b: &Reach| seconds(a).total_cmp(&seconds(b));
         let best = |shard: &Shard| {

@@ -151,7 +151,7 @@ fn name_of(series: &str, span: Span, bytes: u64) -> String {
 
 pub struct Segments {
     disk: Arc<dyn Disk>,
-    series: &'static str,
+    series: String,
     /// By the beginnings of their spans.
     segments: Vec<Segment>,
     /// The file of the last segment, while it is being written.
@@ -161,7 +161,7 @@ pub struct Segments {
 
 impl Segments {
     /// Finds the series' files, and gives up their claims beyond the time `through`.
-    pub fn open(disk: Arc<dyn Disk>, series: &'static str, through: u64) -> io::Result<Segments> {
+    pub fn open(disk: Arc<dyn Disk>, series: &str, through: u64) -> io::Result<Segments> {
         let mut found = Segments::list(disk, series)?;
         found.segments.iter_mut().for_each(|it| it.span.through = it.span.through.min(through));
         for void in found.segments.extract_if(.., |it| it.span.is_empty()) {
@@ -172,7 +172,7 @@ impl Segments {
     }
 
     /// Finds all that the files hold, synced or not, and changes nothing.
-    pub fn inspect(disk: Arc<dyn Disk>, series: &'static str) -> io::Result<Segments> {
+    pub fn inspect(disk: Arc<dyn Disk>, series: &str) -> io::Result<Segments> {
         let mut found = Segments::list(disk, series)?;
         for segment in &mut found.segments {
             if found.disk.open(&segment.name)?.size()? > segment.bytes {
@@ -186,11 +186,11 @@ impl Segments {
         Ok(found)
     }
 
-    fn list(disk: Arc<dyn Disk>, series: &'static str) -> io::Result<Segments> {
+    fn list(disk: Arc<dyn Disk>, series: &str) -> io::Result<Segments> {
         let names = disk.list()?.into_iter();
         let mut segments = Vec::from_iter(names.filter_map(|name| Segment::parse(series, name)));
         segments.sort_by_key(|it| it.span.after);
-        Ok(Segments { disk, series, segments, writing: None, limit: u64::MAX })
+        Ok(Segments { disk, series: series.into(), segments, writing: None, limit: u64::MAX })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -256,7 +256,7 @@ impl Segments {
                 self.disk.open(&segment.name)?.sync()?;
                 segment.synced_bytes = segment.bytes;
             }
-            let name = name_of(self.series, segment.span, segment.bytes);
+            let name = name_of(&self.series, segment.span, segment.bytes);
             if name != segment.name {
                 self.disk.rename(&segment.name, &name)?;
                 segment.name = name;
@@ -305,7 +305,7 @@ impl Segments {
     }
 
     fn create(&mut self, at: usize, span: Span, blocks: &[u8]) -> io::Result<Box<dyn File>> {
-        let name = name_of(self.series, Span { through: span.after, ..span }, 0);
+        let name = name_of(&self.series, Span { through: span.after, ..span }, 0);
         let mut file = self.disk.create(&name)?;
         if let Err(error) = file.write_at(0, blocks) {
             return self.disk.remove(&name).and(Err(error));

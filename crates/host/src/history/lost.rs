@@ -42,6 +42,8 @@ pub struct Verdicts {
     pub has_any_arrived: bool,
     /// The date after which they have missed no take. Absent if they have missed none at all.
     pub whole_since: Option<Time>,
+    /// Takes within the time asked about may have gone with a shard that has been removed.
+    pub lacks_removed_shard: bool,
 }
 
 /// Follows one route. It remembers the takes that are not delivered, so each look reads only what is new, and a
@@ -59,6 +61,7 @@ pub struct Watch {
     taken: usize,
     has_any_arrived: bool,
     whole_since: Option<Time>,
+    /// How many shards had been removed when it last found that the history of one was gone.
     removed_shards: usize,
     /// Departures up to this time may have been in their histories.
     forgotten: Time,
@@ -135,7 +138,8 @@ impl Watch {
             let has_stayed =
                 takes.iter().zip(&traces).all(|(first, then)| first.owned == then.owned);
             if traces.is_empty() || has_stayed && owned == SlotSet::all() {
-                shards.iter().zip(&takes).for_each(|(&shard, found)| self.add_takes(shard, found));
+                let ids = &mut HashSet::new();
+                shards.iter().zip(&takes).for_each(|(&shard, it)| self.add_takes(shard, it, ids));
                 self.add_known_losses(&takes);
                 self.add_traces(&traces);
                 self.note_removed_shards(config, &takes);
@@ -178,16 +182,19 @@ impl Watch {
         })
     }
 
-    fn add_takes(&mut self, shard: ShardId, found: &Found) {
+    /// `ids` has those that other shards have told of, since two may keep the same legacy.
+    fn add_takes(&mut self, shard: ShardId, found: &Found, ids: &mut HashSet<u64>) {
         let mut through = found.now;
         for &trail in &found.departures {
-            self.jobs.entry(trail.job).or_default().takes.push(Take::new(trail));
+            if ids.insert(trail.id) {
+                self.jobs.entry(trail.job).or_default().takes.push(Take::new(trail));
+                self.taken += 1;
+            }
             // A stamp can be a little later than its envelope's time.
             through = through.max(trail.time);
         }
         let read_through = self.read_through.entry(shard).or_default();
         *read_through = through.max(*read_through);
-        self.taken += found.departures.len();
         let missed = found.whole_after().max(found.rest_through.unwrap_or_default());
         if missed > Time::ZERO {
             self.whole_since = self.whole_since.max(Some(found.calendar.date(missed)));
@@ -240,14 +247,15 @@ impl Watch {
         self.batches = batches;
     }
 
-    /// A removed shard has taken its history along, but has had no key since slots last moved.
     fn note_removed_shards(&mut self, config: &Config, answers: &[Found]) {
         let removed = config.removed_shard_count();
-        if std::mem::replace(&mut self.removed_shards, removed) < removed {
-            for Found { owned_since, calendar, .. } in answers {
-                self.forgotten = self.forgotten.max(*owned_since);
-                self.whole_since = self.whole_since.max(Some(calendar.date(*owned_since)));
-            }
+        if self.removed_shards < removed
+            && let Some(end) = Found::lack_removed_shard(answers.iter(), config)
+            && answers.iter().any(|it| self.within.is_none_or(|within| it.now - within < end))
+        {
+            (self.removed_shards, self.forgotten) = (removed, self.forgotten.max(end));
+            let dates = answers.iter().map(|it| it.calendar.date(end));
+            self.whole_since = self.whole_since.max(dates.max());
         }
     }
 
@@ -258,6 +266,7 @@ impl Watch {
         let forgotten = traces.iter().filter_map(Found::beginning).fold(forgotten, Time::max);
         let Watch { taken, has_any_arrived, whole_since, .. } = *self;
         let mut verdicts = Verdicts { taken, has_any_arrived, whole_since, ..Verdicts::default() };
+        verdicts.lacks_removed_shard = self.forgotten > Time::ZERO;
         self.jobs.retain(|_, job| {
             let mut is_kept = false;
             for take in &mut job.takes {

@@ -10,9 +10,12 @@
 //!   forgets what lies beyond the checkpoint, and makes those records again as it replays the log.
 //! - **It never holds the shard up.** Records for which the disk is too slow or too full are dropped. That leaves a
 //!   gap, as taking a peer's checkpoint does, and [`History::fill_from`] copies what is missing from the peers.
+//! - **It outlives its shard.** Before a shard is removed, another [adopts](History::adopt) its records, and searches them
+//!   with its own from then on.
 //!
 //! `search` answers a [`Query`] about one shard, and a [`Watch`] joins all shards' answers to find lost jobs.
 
+mod files;
 mod identity;
 mod lost;
 mod query;
@@ -21,6 +24,7 @@ mod sightings;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -28,11 +32,11 @@ use keyspace::history::{Batch, Series};
 use order::Time;
 use replica::Replica;
 use store::Disk;
-use store::history::Segments;
 pub use store::history::{Part, Span};
 
+use self::files::{Files, Source};
 pub use self::lost::{Ask, DEFAULT_GRACE, Losses, Verdicts, Watch};
-pub use self::query::{Find, Found, Query, Question, Removal, Want};
+pub use self::query::{Find, Found, Legacy, Query, Question, Removal, Want};
 pub use self::search::View;
 pub use self::sightings::{Sighted, sightings};
 use crate::storage::Restarted;
@@ -41,8 +45,6 @@ use crate::storage::Restarted;
 const WAITING_BYTES_MAX: usize = 64 << 20;
 /// A block ends with the batch that makes it this large.
 const BLOCK_BYTES: usize = 256 << 10;
-/// Each series gets one in so many of the history's bytes.
-const SHARES: [u64; 3] = [2, 4, 4];
 /// On a disk too small for all that the log and the checkpoints may take, the history gets one in so many free bytes.
 const SHARE_OF_SMALL_DISK: u64 = 32;
 
@@ -59,6 +61,8 @@ pub struct Status {
     pub whole_after: [Time; 3],
     /// How many bytes of records the disk has been too slow or too full for.
     pub dropped_bytes: u64,
+    /// How many removed shards' records it keeps.
+    pub legacies: usize,
 }
 
 /// What the event loop shares with the other threads. Nobody holds its lock while waiting for the disk.
@@ -69,12 +73,6 @@ struct Inbox {
     applied: Time,
     data_bytes: u64,
     status: Status,
-}
-
-struct Files {
-    series: Vec<Segments>,
-    /// Each record up to this time is in the files or in a gap.
-    through: Time,
 }
 
 pub struct History {
@@ -93,9 +91,7 @@ impl History {
     }
 
     fn open_at(disk: Arc<dyn Disk>, config: Config, through: Time) -> io::Result<History> {
-        let open = |it: &Series| Segments::open(disk.clone(), it.name(), through.nanos());
-        let series = Series::ALL.iter().map(open).collect::<io::Result<_>>()?;
-        let files = Mutex::new(Files { series, through });
+        let files = Mutex::new(Files::open(&disk, through)?);
         let history = History { disk, config: Some(config), inbox: Mutex::default(), files };
         history.write()?;
         Ok(history)
@@ -103,12 +99,7 @@ impl History {
 
     /// Opens a folder to search it, whether or not a node is using it.
     pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<History> {
-        let open = |it: &Series| Segments::inspect(disk.clone(), it.name());
-        let mut series: Vec<_> = Series::ALL.iter().map(open).collect::<io::Result<_>>()?;
-        let through = series.iter().filter_map(Segments::end).max();
-        let through = through.ok_or_else(|| io::Error::other("it has no file of one"))?;
-        series.iter_mut().for_each(|it| it.assume_whole_through(through));
-        let files = Mutex::new(Files { series, through: Time::from_nanos(through) });
+        let files = Mutex::new(Files::inspect(&disk)?);
         Ok(History { disk, config: None, inbox: Mutex::default(), files })
     }
 
@@ -150,11 +141,11 @@ impl History {
         let files = &mut *self.files();
         let (batches, data_bytes) = {
             let inbox = &mut *self.inbox();
-            (inbox.bytes, files.through) = (0, files.through.max(inbox.applied));
+            (inbox.bytes, files.own().through) = (0, files.own().through.max(inbox.applied));
             (std::mem::take(&mut inbox.batches), inbox.data_bytes)
         };
         let (mut outcome, mut dropped_bytes) = (self.limit(files, data_bytes), 0);
-        for (index, segments) in files.series.iter_mut().enumerate() {
+        for (index, segments) in files.own().series.iter_mut().enumerate() {
             for (span, records) in blocks(&batches, index) {
                 if let Err(error) = segments.append(span, &records) {
                     dropped_bytes += records.len() as u64;
@@ -163,13 +154,15 @@ impl History {
             }
         }
         let whole_after = Series::ALL.map(|series| {
-            let gaps = files.series[series as usize].gaps(files.through.nanos());
-            Time::from_nanos(gaps.first().map_or(0, |gap| gap.through))
+            let gaps = files
+                .iter()
+                .flat_map(|(_, it)| it.series[series as usize].gaps(it.through.nanos()));
+            Time::from_nanos(gaps.map(|gap| gap.through).max().unwrap_or(0))
         });
-        let bytes = files.series.iter().map(Segments::bytes).sum();
+        let (bytes, legacies) = (files.bytes(), files.legacies().count());
         let status = &mut self.inbox().status;
-        *status =
-            Status { bytes, whole_after, dropped_bytes: status.dropped_bytes + dropped_bytes };
+        dropped_bytes += status.dropped_bytes;
+        *status = Status { bytes, whole_after, dropped_bytes, legacies };
         outcome
     }
 
@@ -177,19 +170,27 @@ impl History {
     /// an error, which costs no more than a gap.
     pub fn sync(&self) -> io::Result<()> {
         let written = self.write();
-        self.files().series.iter_mut().try_for_each(Segments::sync).and(written)
+        self.files().sync().and(written)
+    }
+
+    /// Begins to keep a closed shard's records. They are one gap, until [`History::fill_from`] has copied them.
+    pub fn adopt(&self, legacy: Legacy) -> io::Result<()> {
+        self.files().adopt(&self.disk, legacy)?;
+        self.write()
     }
 
     /// The gaps that are worth filling, newest first within each series.
     pub fn wants(&self) -> Vec<Want> {
-        let files = self.files();
-        let of_series = |(series, segments): (u32, &Segments)| {
-            let mut gaps = segments.gaps(files.through.nanos());
-            // What is older than all that a full series has would only be pushed out again.
-            gaps.retain(|gap| gap.after > 0 || segments.has_room());
-            gaps.into_iter().map(move |span| Want { series, span })
-        };
-        (0..).zip(&files.series).flat_map(of_series).collect()
+        let mut wants = Vec::new();
+        for (legacy, records) in self.files().iter() {
+            for (series, segments) in (0..).zip(&records.series) {
+                let mut gaps = segments.gaps(records.through.nanos());
+                // What is older than all that a full series has would only be pushed out again.
+                gaps.retain(|gap| gap.after > 0 || segments.has_room());
+                wants.extend(gaps.into_iter().map(|span| Want { legacy, series, span }));
+            }
+        }
+        wants
     }
 
     /// Copies all that one peer has of the gaps. `ask` calls that peer's [`History::lend`].
@@ -197,15 +198,18 @@ impl History {
         &self,
         mut ask: impl FnMut(Want) -> io::Result<Option<Part>>,
     ) -> io::Result<()> {
-        let mut asked_above = [u64::MAX; 3];
-        let is_new =
-            |want: &Want, above: [u64; 3]| want.span.through <= above[want.series as usize];
-        while let Some(want) = self.wants().into_iter().find(|it| is_new(it, asked_above)) {
+        // Wants come by source and series, and then newest first.
+        let place = |want: &Want, time| Some((want.legacy, want.series, Reverse(time)));
+        let mut next = None;
+        while let Some(want) =
+            self.wants().into_iter().find(|it| place(it, it.span.through) >= next)
+        {
             let part = ask(want)?;
-            let span = part.as_ref().map_or(want.span, |part| part.span);
-            asked_above[want.series as usize] = span.after;
-            if let Some(part) = part {
-                let segments = &mut self.files().series[want.series as usize];
+            next = place(&want, part.as_ref().map_or(want.span, |part| part.span).after);
+            if let Some(part) = part
+                && let Some(records) = self.files().of(want.legacy)
+            {
+                let segments = &mut records.series[want.series as usize];
                 segments.fill(part).and_then(|()| segments.sync())?;
             }
         }
@@ -216,20 +220,20 @@ impl History {
     pub fn lend(&self, want: Want) -> Option<Part> {
         // What cannot be written is a gap here too, and so is not lent.
         let _ = self.write();
-        self.read_last_of(*Series::ALL.get(want.series as usize)?, want.span)
+        self.read_last_of((want.legacy, *Series::ALL.get(want.series as usize)?), want.span)
     }
 
     /// The latest part of a span that can be read.
-    fn read_last_of(&self, series: Series, mut span: Span) -> Option<Part> {
+    fn read_last_of(&self, (source, series): (Source, Series), mut span: Span) -> Option<Part> {
         use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         loop {
-            let opened = self.files().series[series as usize].open_last_of(span)?;
+            let opened = self.files().of(source)?.series[series as usize].open_last_of(span)?;
             let tried = opened.span;
             match opened.read().map_err(|error| error.kind()) {
                 Ok(part) => return Some(part),
                 // As a gap it is copied again, even if its file cannot be deleted.
                 Err(InvalidData | NotFound | UnexpectedEof) if self.config.is_some() => {
-                    let _ = self.files().series[series as usize].discard(tried.through);
+                    let _ = self.files().of(source)?.series[series as usize].discard(tried.through);
                 }
                 Err(_) => {}
             }
@@ -240,11 +244,9 @@ impl History {
     /// Shrinks the history as far as it would take room that the log or the next checkpoint may need.
     fn limit(&self, files: &mut Files, data_bytes: u64) -> io::Result<()> {
         let Some(Config { size, log_size }) = self.config else { return Ok(()) };
-        let used: u64 = files.series.iter().map(Segments::bytes).sum();
-        let room = self.disk.free_bytes()?.saturating_add(used);
+        let room = self.disk.free_bytes()?.saturating_add(files.bytes());
         let spare = room.saturating_sub(log_size.saturating_add(data_bytes));
-        let size = size.min(spare.max(room / SHARE_OF_SMALL_DISK));
-        files.series.iter_mut().zip(SHARES).try_for_each(|(it, share)| it.set_limit(size / share))
+        files.set_limit(size, spare.max(room / SHARE_OF_SMALL_DISK))
     }
 
     fn inbox(&self) -> MutexGuard<'_, Inbox> {

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use cluster::{Database, JobRoute, Permissions, SlotSet};
+use cluster::{Config, Database, JobRoute, Permissions, ShardId, SlotSet};
 use keyspace::history::settlement_names;
 use keyspace::{Guard, Meter, Origin};
 use order::{Calendar, Time};
@@ -16,14 +16,27 @@ use super::Span;
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Want {
     #[prost(uint32, tag = "1")]
-    pub(super) series: u32,
+    pub series: u32,
     #[prost(message, required, tag = "2")]
-    pub(super) span: Span,
+    pub span: Span,
+    /// The gap is in the legacy of the shard with this number.
+    #[prost(uint32, optional, tag = "3")]
+    pub legacy: Option<u32>,
+}
+
+/// The records of a shard that has been closed, which another keeps.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Legacy {
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// When it gave its last slot away.
+    #[prost(message, required, tag = "2")]
+    pub end: Time,
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Query {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 9")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 9, 10")]
     pub question: Option<Question>,
     /// The numbers of the databases to search. Empty for all.
     #[prost(bytes = "vec", tag = "4")]
@@ -52,6 +65,9 @@ pub enum Question {
     /// Which keys, in the route or not, have had items with these identities or likenesses?
     #[prost(message, tag = "9")]
     Sightings(Trace),
+    /// Has each replica copy the history of the closed shard with this number, and that one's legacies.
+    #[prost(uint32, tag = "10")]
+    Inherit(u32),
 }
 
 /// Asks for the removals that meet every condition that is not empty.
@@ -90,8 +106,9 @@ pub struct Found {
     pub is_behind: bool,
     #[prost(message, required, tag = "4")]
     pub(super) owned: SlotSet,
+    /// When the shard last gained or lost a slot.
     #[prost(message, required, tag = "5")]
-    pub(super) owned_since: Time,
+    pub owned_since: Time,
     /// The spans of which it cannot tell. One that begins at zero is older than all that a series has.
     #[prost(message, repeated, tag = "6")]
     pub gaps: Vec<Span>,
@@ -119,9 +136,24 @@ pub struct Found {
     pub(super) known_lost: Vec<Trail>,
     #[prost(message, repeated, tag = "15")]
     pub(super) sightings: Vec<Sighting>,
+    /// The legacies that were searched too. Another shard may keep the same, so a record can be in two answers.
+    #[prost(message, repeated, tag = "16")]
+    pub legacies: Vec<Legacy>,
+    /// The numbers of all shards that it knows to be closed.
+    #[prost(uint32, repeated, tag = "17")]
+    pub closed: Vec<u32>,
+    /// The streams that have changed and have dropped entries, of which there is no record.
+    #[prost(bytes = "bytes", repeated, tag = "18")]
+    pub(super) trimmed_streams: Vec<Bytes>,
 }
 
 impl Query {
+    /// Its answer has no records, and tells only of the shard.
+    pub fn for_nothing() -> Query {
+        let question = Some(Question::Find(Find::default()));
+        Query { question, after: Time::MAX, ..Query::default() }
+    }
+
     /// Asks for earlier and earlier pages, until it has as many removals as its [`Find`] wants.
     pub fn find_all<E>(&self, ask: impl Fn(&Query) -> Result<Found, E>) -> Result<Found, E> {
         let limit = if let Some(Question::Find(find)) = &self.question { find.limit } else { 0 };
@@ -162,6 +194,20 @@ impl Query {
 }
 
 impl Found {
+    /// Present if a shard has been removed, and none of these answers has its legacy. Slots last moved at that time,
+    /// so none of its records is later.
+    pub fn lack_removed_shard<'a>(
+        answers: impl Iterator<Item = &'a Found> + Clone,
+        config: &Config,
+    ) -> Option<Time> {
+        let kept = answers.clone().flat_map(|it| &it.legacies).map(|it| it.shard);
+        let kept = HashSet::<u32>::from_iter(kept);
+        let is_gone =
+            |shard: &u32| !kept.contains(shard) && !config.has_shard(ShardId(*shard as _));
+        let lacks = answers.clone().flat_map(|it| &it.closed).any(is_gone);
+        answers.map(|it| it.owned_since).max().filter(|_| lacks)
+    }
+
     /// What was removed up to this time may be too old for the history. Absent if nothing is.
     pub fn beginning(&self) -> Option<Time> {
         let leading = self.gaps.iter().filter(|gap| gap.after == 0);
@@ -208,8 +254,9 @@ pub(super) struct Trail {
 pub(super) struct Sighting {
     #[prost(message, required, tag = "1")]
     pub trail: Trail,
-    #[prost(fixed64, optional, tag = "2")]
-    pub likeness: Option<u64>,
+    /// The identity or likeness that was asked for.
+    #[prost(fixed64, tag = "2")]
+    pub name: u64,
     #[prost(bytes = "bytes", tag = "3")]
     pub key: Bytes,
 }

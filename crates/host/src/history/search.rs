@@ -11,10 +11,12 @@ use memchr::memmem::Finder;
 use order::Time;
 use replica::Snapshot;
 use rustc_hash::{FxHashMap, FxHashSet};
+use wire::ShardState;
 
+use super::files::Source;
 use super::identity::Identity;
 use super::query::{Find, Found, Query, Question, Removal, Sighting, Trace, Trail};
-use super::sightings::likeness;
+use super::sightings::{job_in_any_database, likenesses};
 use super::{History, Span};
 
 /// A search of one series ends with the block in which it has found this much.
@@ -48,13 +50,16 @@ impl History {
     pub fn search(&self, query: &Query, view: Option<&View>) -> Result<Found, String> {
         // What cannot be written shows as a gap.
         let _ = self.write();
-        let mut found = Found { now: self.files().through, ..Found::default() };
+        let legacies = self.files().legacies().collect();
+        let mut found = Found { now: self.files().own().through, legacies, ..Found::default() };
         let mut through = found.now;
         if let Some(&View { snapshot: Snapshot { ref tables, .. }, now, is_behind }) = view {
             (through, found.now, found.is_behind) = (tables.stamp, now, is_behind);
             found.calendar = tables.calendar();
             found.owned = tables.moves.owned().clone();
             found.owned_since = tables.moves.owned_since();
+            let closed = tables.moves.owners().map().shards_in(ShardState::Closed);
+            found.closed = closed.map(|shard| shard.0 as u32).collect();
         }
         let oldest = query.within_ms.map_or(Time::ZERO, |it| found.now - Duration::from_millis(it));
         let through = query.through.map_or(through, |it| it.min(through));
@@ -82,6 +87,7 @@ impl History {
                 self.scan(span, &keys, &sightings, &mut found);
                 view.inspect(|it| sightings.add_waiting(&it.snapshot.keyspace, &keys, &mut found));
             }
+            Question::Inherit(_) => {}
         }
         found.awaits_peers = !found.gaps.is_empty() && !self.wants().is_empty();
         Ok(found)
@@ -89,10 +95,15 @@ impl History {
 
     /// Once one series has yielded enough, the answer ends at that time in all of them.
     fn scan(&self, mut span: Span, keys: &Keys, collector: &impl Collector, found: &mut Found) {
-        for series in Series::ALL {
-            if let Some(rest) = self.scan_series(series, span, keys, collector, found) {
-                span.after = rest;
-                found.rest_through = Some(Time::from_nanos(rest));
+        let legacies = found.legacies.clone().into_iter().map(|it| (Some(it.shard), it.end));
+        for (source, end) in [(None, Time::MAX)].into_iter().chain(legacies) {
+            for series in Series::ALL {
+                let part = Span { through: span.through.min(end.nanos()), ..span };
+                if let Some(rest) = self.scan_series((source, series), part, keys, collector, found)
+                {
+                    span.after = rest;
+                    found.rest_through = Some(Time::from_nanos(rest));
+                }
             }
         }
         found.removals.retain(|it| span.contains(it.time.nanos()));
@@ -103,7 +114,7 @@ impl History {
     /// Goes from the newest block to the oldest. Returns the time up to which it has not looked, if it ends early.
     fn scan_series(
         &self,
-        series: Series,
+        (source, series): (Source, Series),
         mut span: Span,
         keys: &Keys,
         collector: &impl Collector,
@@ -117,7 +128,7 @@ impl History {
         };
         let mut used = 0.0;
         while !span.is_empty() {
-            let part = self.read_last_of(series, span).unwrap_or_default();
+            let part = self.read_last_of((source, series), span).unwrap_or_default();
             note_gap(Span { after: part.span.through, ..span }, found);
             for block in Vec::from_iter(part.blocks()).iter().rev() {
                 let within = block.span.intersection(part.span);
@@ -283,7 +294,8 @@ impl Traces {
         let slots = keys.slots().intersection(keyspace.owned());
         // A hot queue may have pushed out this shard's records, but none of these keys since it last had any.
         if slots.is_empty() {
-            let with_keys = Span { after: 0, through: found.owned_since.nanos() };
+            let last = found.legacies.iter().map(|it| it.end).fold(found.owned_since, Time::max);
+            let with_keys = Span { after: 0, through: last.nanos() };
             found.gaps.iter_mut().for_each(|gap| *gap = gap.intersection(with_keys));
             found.gaps.retain(|gap| !gap.is_empty());
         }
@@ -327,7 +339,10 @@ impl Sightings {
                 holders.filter(|it| keys.query.has_database(database) && keys.has(it.key()))
             {
                 let (place, when) = ((database, holder.key()), (holder.changed(), u32::MAX));
-                holder.items().for_each(|item| self.note(place, item, when, found));
+                holder.for_each_text(|text| self.note(place, text, when, found));
+                if holder.has_dropped_entries() {
+                    found.trimmed_streams.push(Bytes::copy_from_slice(holder.key()));
+                }
             }
         }
     }
@@ -339,14 +354,14 @@ impl Sightings {
         when: (Time, u32),
         found: &mut Found,
     ) {
-        let trail = Trail { time: when.0, index: when.1, ..self.identity.trail(database, item) };
-        let (likeness, mut left) = (likeness(database, item), self.left.borrow_mut());
-        let is_wanted = |name| {
-            left.get_mut(&name)
-                .is_some_and(|left| std::mem::replace(left, left.saturating_sub(1)) > 0)
-        };
-        if [trail.job].into_iter().chain(likeness).any(is_wanted) {
-            found.sightings.push(Sighting { trail, likeness, key: Bytes::copy_from_slice(key) });
+        let (job, mut left) = (job_in_any_database(&self.identity, item), self.left.borrow_mut());
+        let (time, index, database) = (when.0, when.1, database.number().into());
+        let trail = Trail { job, time, index, database, ..Trail::default() };
+        for name in likenesses(item).chain([job]) {
+            if let Some(left @ 1..) = left.get_mut(&name) {
+                *left -= 1;
+                found.sightings.push(Sighting { trail, name, key: Bytes::copy_from_slice(key) });
+            }
         }
     }
 }

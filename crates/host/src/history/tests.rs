@@ -54,3 +54,17 @@ fn what_a_stalled_disk_cannot_take_is_a_gap_until_a_peer_fills_it() {
     history.fill_from(|want| Ok(peer.lend(want))).unwrap();
     assert_eq!(history.wants(), []);
 }
+
+#[test]
+fn a_legacy_is_copied_as_a_gap_is_and_outlasts_a_restart() {
+    let disk = SimulatedDisk::default();
+    let (heir, closed) = (history_on(&disk), history_on(&SimulatedDisk::default()));
+    (1..=9).for_each(|stamp| apply(&closed, stamp, vec![7; 100], 0));
+    heir.adopt(Legacy { shard: 3, end: Time::from_nanos(8) }).unwrap();
+    let whole = heir.wants()[0];
+    assert_eq!((whole.legacy, whole.span), (Some(3), Span { after: 0, through: 8 }));
+    heir.fill_from(|want| Ok(closed.lend(Want { legacy: None, ..want }))).unwrap();
+    let heir = history_on(&disk);
+    assert_eq!((heir.wants(), heir.status().legacies), (Vec::new(), 1));
+    assert_eq!(heir.lend(whole).unwrap(), closed.lend(Want { legacy: None, ..whole }).unwrap());
+}

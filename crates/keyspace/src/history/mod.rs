@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use format::records;
 pub use recorder::{Batch, Mark, Recorder};
 
+use crate::listing::Contents;
 use crate::value::{Entry, Type};
 use crate::{Keyspace, Kind, Origin};
 
@@ -125,6 +126,34 @@ impl<'a> Holder<'a> {
 
     pub fn items(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         self.0.value().items_from(0).map(|(_, item)| item)
+    }
+
+    /// Whatever could be a job or its id, in a key of any type: its name and its strings. The fields of a stream's entry
+    /// or of a small hash also come joined, since a job may be spread over them.
+    pub fn for_each_text(&self, mut visit: impl FnMut(&[u8])) {
+        const SMALL_HASH: usize = 128;
+        visit(self.key());
+        self.items().for_each(&mut visit);
+        let mut visit_fields = |strings: &[&[u8]]| {
+            strings.iter().for_each(|it| visit(it));
+            visit(&strings.join(&b' '));
+        };
+        match self.0.value().export() {
+            Contents::String(value) => visit(value),
+            Contents::Hash((..=SMALL_HASH, fields), ..) => {
+                visit_fields(&Vec::from_iter(fields.flat_map(|it| [it.0, it.1])));
+            }
+            Contents::Hash((_, fields), ..) => fields.for_each(|it| visit_fields(&[it.0, it.1])),
+            Contents::Stream((_, entries), ..) => {
+                entries.for_each(|entry| visit_fields(&Vec::from_iter(entry.strings())));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether it is a stream that no longer has all its entries.
+    pub fn has_dropped_entries(&self) -> bool {
+        matches!(self.0.value().export(), Contents::Stream((count, _), marks, _) if marks.added > count as u64)
     }
 }
 

@@ -1,20 +1,18 @@
 //! The two threads that keep one replica's history whole: one writes it, and one fills its gaps.
 
-use std::io::{self, BufReader};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use cluster::Lane;
-use host::history::{History, Part, Want};
+use host::history::History;
 use monitor::report;
 use order::Time;
-use prost::Message;
 use replica::Replica;
-use tracing::{debug, info, warn};
+use tracing::warn;
 
+use super::legacies::copy_from_peers;
 use crate::storage::Host;
-use crate::transfer::message::{self, Ask};
 
 /// Records gather for this long, since larger blocks take fewer writes and compress better.
 const WRITE_INTERVAL: Duration = Duration::from_millis(50);
@@ -54,6 +52,7 @@ impl Keeper {
             reach_s: age(commands.max(scripts).max(schedules)),
             schedules_reach_s: age(schedules),
             dropped_bytes: status.dropped_bytes,
+            legacies: status.legacies,
         }
     }
 }
@@ -75,27 +74,16 @@ fn fill_gaps(host: &Host, stop: mpsc::Receiver<()>) {
     let (mut unfilled, mut last_try, mut pause) = (Vec::new(), Instant::now(), Duration::ZERO);
     while stop.recv_timeout(GAP_CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         let wants = host.history.wants();
-        if wants.is_empty() || wants == unfilled && last_try.elapsed() < pause {
+        let is_whole = wants.is_empty() && !host.legacies.may_lack_any();
+        if is_whole || wants == unfilled && last_try.elapsed() < pause {
             continue;
         }
-        for peer in Lane::all(host.names.len()).filter(|&peer| peer != host.lane) {
-            let (from, mut bytes) = (&host.names[peer], 0);
-            let ask = |want| borrow(host, peer, want, &mut bytes).map_err(io::Error::other);
-            match host.history.fill_from(ask) {
-                Ok(()) if bytes == 0 => {}
-                Ok(()) => info!(from, bytes, "filled a gap in the history"),
-                Err(error) => debug!(from, "cannot fill a gap in the history: {error}"),
-            }
-        }
-        pause = if wants == unfilled { GAP_RETRY_MAX.min(2 * pause) } else { GAP_CHECK_INTERVAL };
+        copy_from_peers(host);
+        pause = if wants == unfilled {
+            (2 * pause).clamp(GAP_CHECK_INTERVAL, GAP_RETRY_MAX)
+        } else {
+            GAP_CHECK_INTERVAL
+        };
         (unfilled, last_try) = (host.history.wants(), Instant::now());
     }
-}
-
-fn borrow(host: &Host, peer: Lane, want: Want, bytes: &mut usize) -> anyhow::Result<Option<Part>> {
-    let mut link = (host.dial)(host.shard, peer)?;
-    message::ask(&mut link, Ask::HistoryPart(want))?;
-    let encoded = message::read_slices(&mut BufReader::new(link))?;
-    *bytes += encoded.len();
-    Ok((!encoded.is_empty()).then(|| Part::decode(encoded)).transpose()?)
 }

@@ -1,6 +1,7 @@
 //! Puts queries to the shards' histories, away from the gateway's loop.
 
-use std::io::{self, BufReader};
+use std::cmp::Reverse;
+use std::io::{self, BufReader, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use cluster::{NodeId, ShardId};
 use gateway::{ClientId, Search};
-use host::history::{Found, Query};
+use host::history::{Found, Query, Question};
 use prost::Message;
 use resp::Reply;
 
@@ -63,13 +64,34 @@ impl Searches {
 
 fn run(
     identity: &Arc<Identity>,
-    Search { shard, query, permissions, .. }: Search,
+    Search { shard, query, permissions, is_admin, .. }: Search,
 ) -> Result<Found> {
     let query = Query::decode(query).ok().filter(|it| it.question.is_some());
     let query = query.context("that is no query; use `waybill history` or `waybill lost`")?;
     let query = Query { permissions, ..query };
     query.check().map_err(anyhow::Error::msg)?;
+    if let Some(Question::Inherit(_)) = query.question {
+        ensure!(is_admin, "NOPERM only an admin may have a history copied");
+        return ask_majority(identity, shard, &query);
+    }
     ask_shard(identity, shard, &query)
+}
+
+/// Asks all the shard's replicas at once, and fails unless most of them answer.
+fn ask_majority(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Result<Found> {
+    let hosts = identity.config.hosts(shard);
+    let ask = |node: NodeId| ask_replica(dial_transfer(identity, node, shard)?, query);
+    let (answers, problems): (Vec<_>, Vec<_>) = thread::scope(|scope| {
+        let threads = Vec::from_iter(hosts.iter().map(|&node| scope.spawn(move || ask(node))));
+        threads
+            .into_iter()
+            .map(|it| it.join().expect("asking does not panic"))
+            .partition(Result::is_ok)
+    });
+    let most = if answers.len() > problems.len() { answers } else { problems };
+    most.into_iter()
+        .next()
+        .with_context(|| format!("the node's cluster file has no shard {shard}"))?
 }
 
 /// Asks the shard's replicas, nearest first, until one is current and lacks nothing that its peers may have.
@@ -85,7 +107,9 @@ pub(super) fn ask_shard(identity: &Arc<Identity>, shard: ShardId, query: &Query)
             Err(why) => problems.push(format!("{}: {why:#}", config.nodes[node].name)),
         }
     }
-    let best = answers.into_iter().min_by_key(|it| (it.is_behind, it.whole_after()));
+    let best = answers
+        .into_iter()
+        .min_by_key(|it| (it.is_behind, Reverse(it.legacies.len()), it.whole_after()));
     best.with_context(|| problems.join("; "))
 }
 
@@ -111,7 +135,7 @@ fn links(
     })
 }
 
-fn ask_replica(mut link: Stream, query: &Query) -> Result<Found> {
+pub(super) fn ask_replica(mut link: impl Read + Write, query: &Query) -> Result<Found> {
     message::ask(&mut link, Ask::History(Box::new(query.clone())))?;
     Ok(Found::decode(message::read_slices(&mut BufReader::new(link))?)?)
 }

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Error, Result, ensure};
-use host::history::{Found, Query, View};
+use cluster::ShardId;
+use host::history::{Found, Query, Question, View};
 
+use super::legacies::inherit;
 use crate::storage::{Host, Turn};
 
 /// So that searches leave cores for the loops, and transfer links for peers that catch up.
@@ -23,8 +25,12 @@ impl Searcher {
     pub fn search(&self, host: &Host, query: &Query) -> Result<Found> {
         let running = self.running.clone();
         ensure!(Arc::strong_count(&running) <= 1 + SEARCHES_MAX, "it is busy with other searches");
+        if let Some(Question::Inherit(shard)) = query.question {
+            inherit(host, ShardId(shard as usize))?;
+        }
         let mut found =
             host.history.search(query, Some(&current_view(host)?)).map_err(Error::msg)?;
+        found.awaits_peers |= host.legacies.may_lack_any();
         host.alarms.tell(query, &mut found);
         Ok(found)
     }

@@ -30,7 +30,7 @@ use monitor::report;
 use order::{Now, Order};
 use replica::{Replica, Tables};
 
-use crate::history::{Alarms, Keeper};
+use crate::history::{Alarms, Keeper, Legacies};
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use checkpoint_thread::{CheckpointThread, Job};
@@ -53,6 +53,7 @@ pub struct Hooks {
     pub wake: crate::Wake,
     pub dial: Dial,
     pub alarms: Alarms,
+    pub legacies: Legacies,
 }
 
 /// The replica that a [`Storage`] serves, as its threads know it.
@@ -67,6 +68,7 @@ pub(crate) struct Host {
     pub remote: Remote,
     pub history: Arc<History>,
     pub alarms: Alarms,
+    pub legacies: Legacies,
 }
 
 pub struct Storage {
@@ -112,6 +114,7 @@ impl Storage {
             settings: cluster.storage.clone(),
             dial: hooks.dial,
             alarms: hooks.alarms,
+            legacies: hooks.legacies.of_another_replica(),
             remote,
             history: Arc::new(history),
         };

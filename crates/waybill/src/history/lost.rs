@@ -164,7 +164,7 @@ impl Args {
         let ask: Ask = &mut |all, query| ask_each(shards, all, query);
         let sighted = sightings((route, &self.ignore), &outcome.lost, &shards.config, ask);
         let mut objections = Vec::new();
-        for (key, Sighted { same, changed }) in sighted.map_err(Error::msg)? {
+        for (key, Sighted { same, changed, is_trimmed }) in sighted.map_err(Error::msg)? {
             let key = key.escape_ascii();
             objections.extend(same.first().map(|id| {
                 format!(
@@ -174,8 +174,13 @@ impl Args {
             }));
             objections.extend(changed.first().map(|id| {
                 format!(
-                    "{key} has since had {} in another form, such as {id:016x}. Give an --id that stays the same.",
+                    "{key} has since had {} in another form, such as {id:016x}. Give an --id that stays the same, or name the key with --ignore if those are other jobs.",
                     jobs(changed.len())
+                )
+            }));
+            objections.extend(is_trimmed.then(|| {
+                format!(
+                    "The stream {key} has changed since, and has dropped entries. Name it with --ignore if the scheduler adds none to it."
                 )
             }));
         }
@@ -198,7 +203,9 @@ impl Args {
                  Ask about a shorter time with --since, or raise storage.history_size.",
                 jobs(beyond_reach)
             ));
-        } else if whole_since.is_some() && (self.scope.since.is_some() || verdicts.taken == 0) {
+        } else if whole_since.is_some()
+            && (self.scope.since.is_some() || verdicts.taken == 0 || verdicts.lacks_removed_shard)
+        {
             doubts.push("The history cannot tell of jobs that were taken before that.".into());
         }
         if without_id > 0 {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
-use cluster::Database;
+use cluster::{Config, Database};
 use host::history::{Find, Found, History, Query, Question};
 
 use self::settle::Settlement;
@@ -100,17 +100,20 @@ impl Args {
             within_ms: since.map(|it| it.as_millis() as u64),
             ..Query::default()
         };
+        let mut doubts = Vec::new();
         let answers = match &self.folders[..] {
             [] => {
                 let shards = Shards::connect(&self.scope)?;
-                if shards.config.removed_shard_count() > 0 {
-                    eprintln!("The shards that have been removed took their histories along.");
-                }
-                shards.find(&query)
+                let answers = shards.find(&query);
+                doubts.extend(doubt_of_removed_shards(&answers, &shards.config, since));
+                answers
             }
             folders => folders.iter().map(|it| read_folder(it, &query)).collect::<Result<_>>()?,
         };
-        Ok(show(&answers, find.limit as usize, is_json))
+        show(&answers, find.limit as usize, is_json);
+        doubts.extend(answers.iter().filter_map(|(name, found)| doubt(name, found)));
+        doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
+        Ok(if doubts.is_empty() { ExitCode::SUCCESS } else { CANNOT_TELL.into() })
     }
 }
 
@@ -123,11 +126,12 @@ fn read_folder(folder: &Path, query: &Query) -> Result<(String, Result<Found>)> 
 }
 
 /// Each answer comes with the name of its shard or folder.
-fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) -> ExitCode {
+fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) {
     let all = || answers.iter().filter_map(|(_, found)| found.as_ref().ok());
     let settled = HashSet::from_iter(all().flat_map(|it| &it.settled).copied());
     let mut removals = Vec::from_iter(all().flat_map(|it| &it.removals));
-    removals.sort_by_key(|it| (it.time, it.index));
+    removals.sort_by_key(|it| (it.time, it.index, it.id));
+    removals.dedup_by_key(|it| it.id);
     let shown = &removals[removals.len().saturating_sub(limit)..];
     match is_json {
         true => print::json_lines(shown, &settled),
@@ -141,9 +145,23 @@ fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) -> Exi
     if let Some(date) = beginnings.max().filter(|_| !is_json || shown.is_empty()) {
         eprintln!("What was removed before {} may be missing.", print::date(date));
     }
-    let doubts = Vec::from_iter(answers.iter().filter_map(|(name, found)| doubt(name, found)));
-    doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
-    if doubts.is_empty() { ExitCode::SUCCESS } else { CANNOT_TELL.into() }
+}
+
+fn doubt_of_removed_shards(
+    answers: &[(String, Result<Found>)],
+    config: &Config,
+    since: Option<Duration>,
+) -> Option<String> {
+    let mut all = answers.iter().filter_map(|(_, found)| found.as_ref().ok());
+    let end = Found::lack_removed_shard(all.clone(), config)?;
+    // After a restore, every shard's history begins later than that.
+    let reaches_back =
+        |it: &&Found| it.beginning().max(since.map(|since| it.now - since)) < Some(end);
+    let asked = all.find(reaches_back)?;
+    Some(format!(
+        "no shard has the history of one that has been removed, which may reach up to {}",
+        print::date(asked.calendar.date(end))
+    ))
 }
 
 /// Why an answer may lack items, other than that they are too old.

@@ -60,7 +60,8 @@ pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Remova
         settled.extend(found.settled);
         unknown = found.settled_after.max(unknown);
     }
-    removals.sort_by_key(|it| (it.time, it.index));
+    removals.sort_by_key(|it| (it.time, it.index, it.id));
+    removals.dedup_by_key(|it| it.id);
     if let Some(Removal { id, .. }) = removals.first().filter(|it| it.time <= unknown) {
         bail!("the history no longer tells whether {id:016x} has been put back");
     }

@@ -6,11 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use client::Client;
 use cluster::{Config, NodeId, ShardId};
-use host::history::{Find, Found, Query, Question};
+use host::history::{Found, Query};
 use node::redis_client::{self, Credentials};
 use prost::Message;
 use resp::Reply;
-use timestamp::Time;
 
 use super::Scope;
 use crate::login::nodes_to_try;
@@ -31,11 +30,6 @@ impl Shards {
     /// Picks the first node that gets a current answer from every shard, or else the one that gets most.
     pub fn connect(scope: &Scope) -> Result<Shards> {
         let config = Config::load(&scope.cluster.path())?;
-        let nothing = Query {
-            question: Some(Question::Find(Find::default())),
-            after: Time::MAX,
-            ..Query::default()
-        };
         let (mut candidates, mut problems) = (Vec::new(), Vec::new());
         for node in nodes_to_try(&config, scope.node.as_deref())? {
             let credentials = scope.login.credentials();
@@ -49,7 +43,7 @@ impl Shards {
             }
             let is_current =
                 |(_, found): &(_, Result<Found>)| found.as_ref().is_ok_and(|it| !it.is_behind);
-            match shards.find(&nothing).iter().filter(|it| !is_current(it)).count() {
+            match shards.find(&Query::for_nothing()).iter().filter(|it| !is_current(it)).count() {
                 0 => return Ok(shards),
                 missing => candidates.push((missing, shards)),
             }
@@ -67,7 +61,7 @@ impl Shards {
         redis_client::connect(&self.config, node, &self.credentials)
     }
 
-    /// Each shard's name, and its whole answer to a [`Find`].
+    /// Each shard's name, and its whole answer to a [`host::history::Find`].
     pub fn find(&self, query: &Query) -> Vec<(String, Result<Found>)> {
         each_of(&Vec::from_iter(self.config.shard_ids()), |shard| {
             (format!("shard {shard}"), query.find_all(|query| self.ask(shard, query)))

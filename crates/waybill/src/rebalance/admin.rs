@@ -1,4 +1,4 @@
-//! `WB.MOVE` and `WB.UPGRADE`, through whichever node answers.
+//! `WB.MOVE` and the other commands of an admin, through whichever node answers.
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail};
 use balance::Move;
 use client::Client;
 use cluster::{Config, NodeId, ShardId, SlotSet};
+use host::history::{Query, Question};
 use node::redis_client::{self, Credentials};
+use prost::Message;
 use resp::Reply;
 
 /// How long one command is tried, through any outage.
@@ -76,6 +78,13 @@ impl<'a> Admin<'a> {
         self.call(&format!("WB.MOVE CLOSE {shard}")).map(drop)
     }
 
+    /// Returns once most replicas of `heir` have the closed shard's history on their disks.
+    pub fn inherit(&mut self, heir: ShardId, closed: ShardId) -> Result<()> {
+        let question = Some(Question::Inherit(closed.0 as u32));
+        let query = Query { question, ..Query::default() }.encode_to_vec();
+        self.send(&[b"WB.HISTORY", heir.to_string().as_bytes(), &query], PATIENCE).map(drop)
+    }
+
     pub fn adopt(&mut self, shard: ShardId, slots: &SlotSet) -> Result<()> {
         self.call(&format!("WB.MOVE ADOPT {shard} {slots}")).map(drop)
     }
@@ -105,18 +114,22 @@ impl<'a> Admin<'a> {
         self.call_within(words, PATIENCE)
     }
 
-    /// Each of these commands may be sent twice.
     fn call_within(&mut self, words: &str, patience: Duration) -> Result<Reply> {
-        let command = Vec::from_iter(words.split(' '));
+        self.send(&Vec::from_iter(words.split(' ').map(str::as_bytes)), patience)
+    }
+
+    /// Each of these commands may be sent twice.
+    fn send(&mut self, command: &[&[u8]], patience: Duration) -> Result<Reply> {
         let deadline = Instant::now() + patience;
         loop {
-            let problem = match self.connect().and_then(|client| client.call_ok(&command)) {
+            let problem = match self.connect().and_then(|client| client.call_ok(command)) {
                 Ok(reply) => return Ok(reply),
                 Err(problem) => problem,
             };
             if is_final(problem.as_ref()) || Instant::now() > deadline {
-                let (verb, node) = (command[..2].join(" "), &self.config.nodes[self.nodes[0]].name);
-                return Err(problem.context(format!("{verb} failed on {node}")));
+                let (verb, node) =
+                    (command[..2].join(&b' '), &self.config.nodes[self.nodes[0]].name);
+                return Err(problem.context(format!("{} failed on {node}", verb.escape_ascii())));
             }
             self.client = None;
             self.nodes.rotate_left(1);

@@ -1,5 +1,6 @@
-//! Closes shards, and waits until the nodes would take up a cluster file that removes them.
+//! Closes shards, has others copy their histories, and waits until the nodes would take up a cluster file that removes them.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -41,7 +42,7 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
         }
     }
     let mut admin = Admin::new(config, credentials, serving_nodes(config, &answers)?);
-    for shard in running {
+    for &shard in &running {
         admin.close(shard).with_context(|| format!("cannot close shard {shard}"))?;
     }
     let deadline = Instant::now() + PATIENCE;
@@ -50,7 +51,7 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
         let mut unknown = shards.to_vec();
         unknown.retain(|&shard| !is_known_spare(config, &answers, shard));
         if unknown.is_empty() {
-            return Ok(());
+            break;
         }
         let unknown = words::shards(&unknown);
         ensure!(
@@ -59,6 +60,22 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
         );
         thread::sleep(Duration::from_millis(100));
     }
+    let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
+    for (shard, heir) in running.into_iter().zip(heirs(&answers).into_iter().cycle()) {
+        let copied = admin.inherit(heir, shard);
+        copied
+            .with_context(|| format!("cannot copy the history of shard {shard} to shard {heir}"))?;
+    }
+    Ok(())
+}
+
+/// The active shards, beginning with those that keep the fewest legacies.
+fn heirs(answers: &[Answer]) -> Vec<ShardId> {
+    let active = serving(answers).filter(|it| it.ownership.needed.contains(&it.shard));
+    let legacies = BTreeMap::from_iter(active.map(|it| (it.shard, it.history.legacies)));
+    let mut heirs = Vec::from_iter(legacies.keys().copied());
+    heirs.sort_by_key(|shard| legacies[shard]);
+    heirs
 }
 
 /// The replicas that serve, and are up to date.

@@ -1,5 +1,7 @@
 //! `waybill lost` names exactly the jobs that a scheduler has taken and not pushed, whatever kept it from that.
 
+use std::process::Command;
+
 use lab::local::key_in_shard;
 use resp::Reply;
 use serde_json::Value;
@@ -8,7 +10,7 @@ use super::{
     LOST, Printed, enqueued, flood, history, job, jobs, lost_by, patient_client, take, waybill,
 };
 use crate::common::watching::{await_status, get, metric, status};
-use crate::common::{TestCluster, call, eventually, text};
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 
 #[test]
 fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_back_once() {
@@ -50,7 +52,7 @@ fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_b
     cluster.kill("all").unwrap();
     cluster.start("all").unwrap();
     assert_eq!(lost_by(&cluster, LOST), jobs(5..9));
-    for settlement in ["--db 2 --dismiss", "--put-back --ignore log"] {
+    for settlement in ["--db 2 --dismiss", "--put-back --ignore log --ignore queue:a"] {
         eventually(settlement, || {
             (waybill(&cluster, &format!("{LOST} {settlement}")).code == 0).then_some(())
         });
@@ -233,16 +235,69 @@ fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
 }
 
 #[test]
-fn a_job_that_finished_in_a_shard_that_has_since_been_removed_is_not_called_lost() {
-    let cluster = TestCluster::start(2);
+fn the_history_of_a_removed_shard_is_kept_and_no_answer_passes_for_whole_without_it() {
+    let cluster = TestCluster::start(3);
     let mut client = patient_client(&cluster, "eu");
-    let [due, ready] = [0, 1].map(|shard| key_in_shard("jobs", shard, 2));
-    for command in ["rpush DUE job", "lpop DUE", "rpush READY job", "lpop READY"] {
+    let [due, ready] = [1, 2].map(|shard| key_in_shard("jobs", shard, 3));
+    for command in ["rpush DUE job dropped", "lpop DUE 2", "rpush READY job", "lpop READY"] {
         call(&mut client, &command.replace("DUE", &due).replace("READY", &ready));
     }
     assert_eq!(waybill(&cluster, "local resize --shards 1").code, 0);
-    let printed = waybill(&cluster, &format!("lost --from {due} --into {ready} --grace 0s"));
-    assert!(printed.code == 3 && printed.output.contains("cannot tell what became of 1 job"));
+    let lost = format!("lost --from {due} --into {ready} --grace 0s");
+    let erase = |regions: &[&str]| {
+        cluster.kill("all").unwrap();
+        for region in regions {
+            let folder = cluster.data_dir(&format!("{region}-0")).join("history-0");
+            std::fs::remove_dir_all(folder).unwrap();
+        }
+        cluster.start("all").unwrap();
+    };
+    assert_eq!(history(&cluster, "--db 0").len(), 3);
+    erase(&["eu"]);
+    let copy = cluster.data_dir("eu-0").join("history-0");
+    eventually("eu to copy it again", || {
+        let read = Command::new(WAYBILL).arg("history").arg(&copy).output().unwrap();
+        (str::from_utf8(&read.stdout).unwrap().lines().count() == 3).then_some(())
+    });
+    assert_eq!(lost_by(&cluster, &format!("{lost} --node eu-0")), ["dropped"]);
+
+    erase(&["us-east", "us-west", "eu", "ap"]);
+    for (command, doubt) in [("history", "has been removed"), (&lost, "history cannot tell")] {
+        eventually(doubt, || {
+            let Printed { code, output, errors } = waybill(&cluster, command);
+            assert_ne!(code, 0);
+            (code == 3 && (output + &errors).contains(doubt)).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_job_that_went_to_another_type_or_database_or_was_changed_is_not_put_back() {
+    let cluster = TestCluster::start(2);
+    let mut scheduler = patient_client(&cluster, "eu");
+    let job = |id: usize| format!(r#"{{"at":5,"id":{id}}}"#);
+    take(&mut scheduler, &Vec::from_iter((10..17).map(job)));
+    for command in [
+        &format!("rpush queue {}", job(10)),
+        &format!("xadd stream * body {}", job(11)),
+        "hset spread id 12 state new",
+        r#"rpush queue {"id":13,"enqueued":6}"#,
+        &format!("xadd trimmed maxlen 0 * body {}", job(14)),
+        &format!("set string {}", job(15)),
+        "select 3",
+        &format!("rpush far {}", job(16)),
+    ] {
+        assert!(!call(&mut scheduler, command).is_error());
+    }
+    let Printed { code, output, .. } = eventually("a verdict", || {
+        let command = "lost --from schedule --into queue --into far --grace 0s --put-back";
+        Some(waybill(&cluster, command)).filter(|it| it.errors.is_empty())
+    });
+    assert!(code == 3 && output.contains("Nothing was put back"));
+    assert!(output.contains("The stream trimmed has changed"));
+    for key in ["stream", "spread", "queue", "string", "far"] {
+        assert!(output.contains(&format!("{key} has since had 1 job")), "{key}");
+    }
 }
 
 #[test]

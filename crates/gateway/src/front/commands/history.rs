@@ -4,7 +4,7 @@
 //! and runs a second time once the answer is in.
 
 use bytes::Bytes;
-use cluster::ShardId;
+use cluster::{Role, ShardId};
 use resp::Reply;
 
 use super::call::{Action, Call, Handled};
@@ -21,6 +21,7 @@ pub fn search(call: &mut Call, args: &[Bytes]) -> Handled {
         shard: ShardId(shard.ok_or(Reply::error("ERR WB.HISTORY takes a shard's number"))?),
         query: args[2].clone(),
         permissions: call.profile.permissions.as_deref().cloned(),
+        is_admin: call.profile.role() == Some(Role::Admin),
     });
     call.profile.search = SearchState::Pending;
     Ok(Action::Defer(args.into()))
