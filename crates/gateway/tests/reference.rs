@@ -16,6 +16,8 @@ const GROUPS: &[(&str, &str)] = &[
     ("string", "Strings and counters"),
     ("stream", "Streams"),
     ("bitmap", "Bits"),
+    ("hyperloglog", "HyperLogLog"),
+    ("geo", "Geo"),
     ("generic", "Keys and expiry"),
     ("pubsub", "Publish and subscribe"),
     ("transactions", "Transactions"),

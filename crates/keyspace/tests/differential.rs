@@ -14,7 +14,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use timestamp::Time;
 use waybill_keyspace as keyspace;
 
-struct Ours {
+pub struct Ours {
     keyspace: Keyspace,
     protocol: Protocol,
     time: u64,
@@ -23,6 +23,10 @@ struct Ours {
 }
 
 impl Ours {
+    pub fn of_this_build() -> Ours {
+        Ours { level: Level::OF_THIS_BUILD, ..Ours::new(Protocol::Resp3) }
+    }
+
     fn new(protocol: Protocol) -> Ours {
         Ours {
             keyspace: Keyspace::new(SlotSet::all()),
@@ -126,15 +130,16 @@ fn unword(reply: &mut Reply, has_scores: bool) {
     }
 }
 
-/// Commands of every level, but for those of streams, which `groups` compares.
+/// Commands of every level, but for those that `groups`, `places` and `sketches` compare.
 #[test]
 fn agrees_with_redis_8() {
     let Some(redis) = Redis::start_8() else { return };
     let mut theirs = Unworded(Unblocked(redis.connect(Protocol::Resp3)));
-    let mut ours = Unworded(Ours { level: Level::OF_THIS_BUILD, ..Ours::new(Protocol::Resp3) });
+    let mut ours = Unworded(Ours::of_this_build());
     let mut generator = generate::Generator::new(setting("SEED", 0), "", false);
     let is_compared = |command: &Command| {
-        !matches!(command.group, Group::Stream | Group::Scripting)
+        !matches!(command.group, Group::Stream | Group::Scripting | Group::Geo | Group::HyperLogLog)
+            && command.name != "delifeq"
             && !command.name.starts_with("wb.")
             && !command.name.starts_with("flush")
     };
@@ -163,6 +168,11 @@ fn has_changed_since_7(command: &Command, args: &[Bytes]) -> bool {
     match command.name {
         // It cuts the index to 32 bits.
         "lset" => number(2).is_some_and(|it| i32::try_from(it).is_err()),
+        // It gives two replies to a `GET` with a malformed digest.
+        "set" => {
+            args.contains(&"GET".into())
+                && args.windows(2).any(|it| it[0].starts_with(b"IFD") && it[1].len() != 16)
+        }
         "lrem" => number(2) == Some(i64::MIN),
         // It checks the range before it looks at the key.
         "bitcount" => args.len() > 2 && (args.len() != 4 || (2..4).any(|at| number(at).is_none())),

@@ -1,12 +1,15 @@
 //! This crate's tests are one program, so that they are linked once and run side by side.
 
 mod differential;
+mod dumps;
 #[path = "support/generate.rs"]
 mod generate;
 mod groups;
 mod levels;
+mod places;
 #[path = "support/redis.rs"]
 mod redis;
+mod sketches;
 mod state_machine;
 
 // `generate` looks for it here.

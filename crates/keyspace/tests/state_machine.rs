@@ -474,13 +474,14 @@ fn sort_goes_by_number_and_then_by_text() {
 fn small_requests_cannot_cost_much() {
     let mut keyspace = whole();
     run(&mut keyspace, "setrange big 16777215 x", START);
+    run(&mut keyspace, "setrange longest 67108863 x", START);
     run(&mut keyspace, "hset h f v", START);
     run(&mut keyspace, &format!("set {} 1", "a".repeat(100_000)), START);
     let item = "i".repeat(1 << 20);
     (0..130).for_each(|_| _ = run(&mut keyspace, &format!("rpush q {item}"), START));
     let before = keyspace.used_bytes();
     for line in [
-        "append big x",
+        "append longest x",
         "setrange other 9223372036854775807 x",
         "hrandfield h -9223372036854775807",
         "lcs big big",

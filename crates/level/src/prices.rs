@@ -32,6 +32,8 @@ table! {
     /// A string is priced as if it were no longer than this. An operator may allow longer values, and
     /// a request for just one of them must still pass.
     counted_bytes: usize = 16 << 20;
+    /// Working out how far apart two places are, or writing that down.
+    distance: usize = 0, from 2 = 120;
     /// Looking for a topic among one node's, which are usually few.
     topic: usize = 50;
     /// Searching one node's patterns for those with a prefix.

@@ -236,14 +236,15 @@ fn tools_learn_what_they_need_about_the_server() {
     }
     // Redis gives these no flags of their own: those depend on the subcommand, or the script.
     let has_flags = |name| {
-        !["memory", "xgroup", "xinfo", "script", "eval", "evalsha"].contains(&name)
+        !["memory", "object", "xgroup", "xinfo", "script", "eval", "evalsha", "function", "fcall"]
+            .contains(&name)
             && !name.contains("pub")
     };
-    let is_of_redis_7 = |name| {
-        !["xackdel", "xcfgset", "xdelex", "xnack"].contains(&name) && !name.starts_with("wb.")
+    let Reply::Array(known) = theirs.say(&["command", "list"]) else { panic!() };
+    let is_of_redis_7 = |it: &keyspace::Command| {
+        known.contains(&Reply::bulk(it.name)) && it.arity == it.arity_at(keyspace::Level::FIRST)
     };
-    for command in
-        keyspace::commands().iter().filter(|it| has_flags(it.name) && is_of_redis_7(it.name))
+    for command in keyspace::commands().iter().filter(|it| has_flags(it.name) && is_of_redis_7(it))
     {
         let [theirs, ours] = [
             theirs.say(&["command", "info", command.name]),

@@ -1,7 +1,7 @@
 //! Unions, intersections and differences. Sets and sorted sets share the code: a set counts as a
 //! sorted set whose scores are all one.
 
-use super::args::{self, at_least, integer, is};
+use super::args::{self, at_least, integer, is, is_later};
 use super::sorted_sets::{assemble, listing};
 use super::{count, name_reply, store};
 use crate::access::{Reader, Writer};
@@ -72,13 +72,19 @@ enum Aggregate {
     Sum,
     Min,
     Max,
+    /// Adds up the weights of the operands that have the member.
+    Count,
 }
 
 impl Aggregate {
+    fn weigh(self, weight: f64, score: Score) -> f64 {
+        if let Aggregate::Count = self { weight } else { weight * score.get() }
+    }
+
     /// `next` is a weighted score, and so may be NaN.
     fn combine(self, total: Score, next: f64) -> Score {
         match self {
-            Aggregate::Sum => or_zero(total.get() + next),
+            Aggregate::Sum | Aggregate::Count => or_zero(total.get() + next),
             Aggregate::Min if next < total.get() => or_zero(next),
             Aggregate::Max if next > total.get() => or_zero(next),
             _ => total,
@@ -170,6 +176,7 @@ impl<'a> Expression<'a> {
                     name if is(name, "sum") => Aggregate::Sum,
                     name if is(name, "min") => Aggregate::Min,
                     name if is(name, "max") => Aggregate::Max,
+                    name if is_later(name, "count", self.meter) => Aggregate::Count,
                     _ => return Err(SYNTAX),
                 };
             } else if is(word, "withscores") && purpose == Purpose::Reply {
@@ -206,9 +213,9 @@ impl<'a> Expression<'a> {
             let members = members.take_while(|(_, (name, _))| {
                 self.meter.charge(sorting_cost(name, self.meter.prices()))
             });
-            all.extend(
-                members.map(|(at, (name, score))| (at, name, or_zero(weight * score.get()))),
-            );
+            all.extend(members.map(|(at, (name, score))| {
+                (at, name, or_zero(self.aggregate.weigh(*weight, score)))
+            }));
         }
         if self.meter.check().is_err() {
             return Vec::new();
@@ -225,11 +232,11 @@ impl<'a> Expression<'a> {
     fn intersection(&self) -> Vec<(&'a Member, Score)> {
         let (first, others) = self.operands.split_first().expect("the arity demands a key");
         let members = first.source.members(self.meter).filter_map(|(_, (name, score))| {
-            let total =
-                others.iter().try_fold(or_zero(first.weight * score.get()), |total, other| {
-                    let score = other.source.score(name, self.meter)?;
-                    Some(self.aggregate.combine(total, other.weight * score.get()))
-                });
+            let start = or_zero(self.aggregate.weigh(first.weight, score));
+            let total = others.iter().try_fold(start, |total, other| {
+                let score = other.source.score(name, self.meter)?;
+                Some(self.aggregate.combine(total, self.aggregate.weigh(other.weight, score)))
+            });
             Some((name, total?))
         });
         members.take(if self.limit == 0 { usize::MAX } else { self.limit }).collect()

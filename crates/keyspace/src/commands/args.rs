@@ -2,12 +2,19 @@
 
 use crate::collections::End;
 use crate::errors::{NOT_INTEGER, SYNTAX, error};
+use crate::meter::Meter;
 use bytes::Bytes;
+use level::Level;
 use resp::Reply;
 
 /// Whether `arg` is the keyword `word`, in any case.
 pub fn is(arg: &[u8], word: &str) -> bool {
     arg.eq_ignore_ascii_case(word.as_bytes())
+}
+
+/// As [`is`], for a keyword that the first level did not know.
+pub fn is_later(arg: &[u8], word: &str, meter: &Meter) -> bool {
+    is(arg, word) && meter.level().reaches(Level::SECOND)
 }
 
 /// What C takes for the whole text.

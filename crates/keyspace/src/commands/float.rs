@@ -12,8 +12,16 @@ use std::fmt::Write;
 
 const TEXT_BYTES_MAX: usize = 5 * 1024 - 1;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub struct Float(Extended);
+
+impl std::ops::Neg for Float {
+    type Output = Float;
+
+    fn neg(self) -> Float {
+        Float(-self.0)
+    }
+}
 
 impl Float {
     pub const ZERO: Float = Float(Extended::ZERO);
@@ -55,9 +63,17 @@ impl Float {
         100 * text.len() + if has_exponent { 100_000 } else { 0 }
     }
 
+    pub fn largest() -> Float {
+        Float(Extended::largest())
+    }
+
+    pub fn plus(self, other: Float) -> Float {
+        Float((self.0 + other.0).value)
+    }
+
     /// The sum as text, unless it is not finite.
     pub fn add(self, other: Float) -> Option<String> {
-        let sum = (self.0 + other.0).value;
+        let Float(sum) = self.plus(other);
         sum.is_finite().then(|| format(sum))
     }
 

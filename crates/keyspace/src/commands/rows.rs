@@ -42,6 +42,7 @@ pub(super) const fn row(
     Command {
         name,
         arity,
+        first_arity: arity,
         access,
         grows: false,
         pops: false,
@@ -85,6 +86,11 @@ impl Command {
 
     pub(super) const fn later(self, later_options: &'static [(&'static str, Level)]) -> Self {
         Command { later_options, ..self }
+    }
+
+    /// Its later options come after arguments whose number was fixed.
+    pub(super) const fn widened(self) -> Self {
+        Command { arity: -self.arity, ..self }
     }
 
     pub(super) const fn at(self, key_spec: KeySpec) -> Self {

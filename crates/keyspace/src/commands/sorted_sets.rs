@@ -45,7 +45,7 @@ pub fn assemble<'a>(
 
 /// The options of `ZADD`.
 #[derive(Clone, Copy, Default)]
-struct Conditions {
+pub struct Conditions {
     only_new: bool,
     only_old: bool,
     only_greater: bool,
@@ -64,6 +64,10 @@ struct Tally {
 }
 
 impl Conditions {
+    pub fn new(only_new: bool, only_old: bool, counts_changes: bool) -> Conditions {
+        Conditions { only_new, only_old, counts_changes, ..Conditions::default() }
+    }
+
     /// Takes the options off the front of `args`.
     fn parse(args: &mut &[Bytes], mut conditions: Conditions) -> Result<Conditions, Reply> {
         while let [word, rest @ ..] = args {
@@ -146,14 +150,23 @@ fn add(db: &mut Writer, args: &[Bytes], implied: Conditions) -> Outcome {
             Ok((&name[..], Score::parse(score, db.meter()).ok_or(NOT_FLOAT)?))
         });
     let members: SmallVec<[_; 4]> = members.collect::<Result<_, Reply>>()?;
-    let place = db.place(&args[1])?;
+    add_members(db, &args[1], conditions, &members)
+}
+
+pub fn add_members(
+    db: &mut Writer,
+    key: &[u8],
+    conditions: Conditions,
+    members: &[(&[u8], Score)],
+) -> Outcome {
+    let place = db.place(key)?;
     charge_members(
         db.meter(),
         members.iter().map(|(name, _)| SortedSet::scattered_change_cost(name, db.meter())),
     );
     // The new score is not known yet, so an increment pays for the text of the costliest.
     db.charge_request(if conditions.increments { Score::TEXT_COST_MAX } else { 0 });
-    let change = |set: &mut SortedSet| conditions.outcome(conditions.apply(set, &members)?);
+    let change = |set: &mut SortedSet| conditions.outcome(conditions.apply(set, members)?);
     if let Some(reply) = db.edit(place, |entry| change(entry.sorted_set_mut()?))? {
         return Ok(reply);
     }
@@ -209,9 +222,17 @@ pub fn zmscore(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn zrank(db: &mut Reader, args: &[Bytes], is_reversed: bool) -> Outcome {
-    let set = read(db, &args[1])?.ok_or(Reply::Nil)?;
-    let rank = set.rank(&args[2], db.meter).ok_or(Reply::Nil)?;
-    Ok(count(if is_reversed { set.len() - 1 - rank } else { rank }))
+    let (with_score, absent) = match &args[3..] {
+        [] => (false, Reply::Nil),
+        [word] if is(word, "withscore") => (true, Reply::NilArray),
+        [_] => return Err(SYNTAX),
+        _ => return Err(crate::errors::arity(if is_reversed { "zrevrank" } else { "zrank" })),
+    };
+    let set = read(db, &args[1])?.ok_or(absent.clone())?;
+    let rank = set.rank(&args[2], db.meter).ok_or(absent)?;
+    let rank = count(if is_reversed { set.len() - 1 - rank } else { rank });
+    let score = with_score.then(|| score_or_nil(Some(set), &args[2], db.meter));
+    Ok(if let Some(score) = score { Reply::Array(vec![rank, score]) } else { rank })
 }
 
 pub fn zrandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {

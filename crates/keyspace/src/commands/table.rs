@@ -2,6 +2,7 @@
 
 use super::algebra::Operation::{Difference, Intersection, Union};
 use super::expiry::Unit::{Millis, Seconds, UnixMillis, UnixSeconds};
+use super::geo::Form::{Radius, RadiusByMember, Search, SearchStore};
 use super::member_pops::FROM_SORTED_SETS;
 use super::pops::FROM_LISTS;
 use super::ranges::By;
@@ -9,12 +10,12 @@ use super::ranges::Direction::{Down, Up};
 use super::rows::*;
 use super::streams::{Form, GROUPS, leases};
 use super::{algebra, member_pops, ranges, sets, sort, sorted_sets};
-use super::{bitfield, bits, streams};
+use super::{bitfield, bits, bounded_counters, conditions, dumps, geo, hyperloglog, streams};
 use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
 use crate::audience::TopicKind::{Channel, ShardChannel};
 use crate::collections::End::{Left, Right};
 use crate::command::Derives::{CopiesToSecond, FirstFromOthers, RenamesToSecond};
-use crate::command::Group::{Bitmap, Stream};
+use crate::command::Group::{Bitmap, Geo, HyperLogLog, Stream};
 use crate::command::Group::{Hash, Key, List, Set, SortedSet, String};
 use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Reveals::{Count, Names};
@@ -22,6 +23,9 @@ use crate::command::Scope::AllShards;
 use crate::command::Stores::{AllAfterKey, FirstAfterKey, Last, SecondOfPairs};
 use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
 use crate::guard::Listing;
+use level::Level;
+
+const SECOND: Level = Level::SECOND;
 
 #[rustfmt::skip]
 pub static TABLE: &[Command] = &[
@@ -31,6 +35,13 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Subtracts one from a counter."),
     write(String, "decrby", 3, counters::decrby).grows()
         .doc("key decrement", "Subtracts from a counter."),
+    write(String, "delex", -2, conditions::delex).since(SECOND)
+        .doc("key [IFEQ value | IFNE value | IFDEQ digest | IFDNE digest]",
+             "Deletes a key, if its value or that value's digest is as stated."),
+    write(String, "delifeq", 3, conditions::delifeq).since(SECOND)
+        .doc("key value", "Valkey's name for DELEX with IFEQ."),
+    read(String, "digest", 2, conditions::digest).since(SECOND)
+        .doc("key", "Returns a string's XXH3 hash, for IFDEQ and IFDNE."),
     read(String, "get", 2, strings::get)
         .doc("key", "Returns a string."),
     write(String, "getdel", 2, strings::getdel)
@@ -48,6 +59,10 @@ pub static TABLE: &[Command] = &[
         .doc("key increment", "Adds to a counter."),
     write(String, "incrbyfloat", 3, counters::incrbyfloat).grows()
         .doc("key increment", "Adds a fraction to a counter."),
+    write(String, "increx", -2, bounded_counters::increx).since(SECOND).grows().sets_ttl(ALWAYS)
+        .doc("key [BYINT increment | BYFLOAT fraction] [SATURATE] [LBOUND number] [UBOUND number] \
+              [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | PERSIST] [ENX]",
+             "Adds to a counter within bounds, and may set its expiry. Returns it, and how far it moved."),
     read(String, "lcs", -3, lcs::lcs).at(TWO)
         .doc("key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]",
              "Finds the longest common subsequence of two strings."),
@@ -55,6 +70,11 @@ pub static TABLE: &[Command] = &[
         .doc("key [key ...]", "Returns several strings."),
     write(String, "mset", -3, strings::mset).grows().at(PAIRS).stores(SecondOfPairs)
         .doc("key value [key value ...]", "Sets several strings."),
+    write(String, "msetex", -4, strings::msetex).since(SECOND).grows().at(KeySpec::CountedPairs)
+        .sets_ttl(ALWAYS)
+        .doc("numkeys key value [key value ...] [NX | XX] \
+              [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
+             "Sets several strings, with one expiry."),
     write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS).stores(SecondOfPairs)
         .doc("key value [key value ...]", "Sets several strings, if none of them exists."),
     write(String, "psetex", 4, |db, args| strings::setex(db, args, Millis)).grows().stores(Last)
@@ -62,7 +82,9 @@ pub static TABLE: &[Command] = &[
         .doc("key ms value", "Sets a string that expires in so many milliseconds."),
     write(String, "set", -3, strings::set).grows().stores(FirstAfterKey).overwriting(strings::set_overwrites)
         .sets_ttl(|args| args.len() > 4)
-        .doc("key value [NX | XX] [GET] [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
+        .later(&[("IFEQ", SECOND), ("IFNE", SECOND), ("IFDEQ", SECOND), ("IFDNE", SECOND)])
+        .doc("key value [NX | XX | IFEQ value | IFNE value | IFDEQ digest | IFDNE digest] [GET] \
+              [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
              "Sets a string."),
     write(String, "setex", 4, |db, args| strings::setex(db, args, Seconds)).grows().stores(Last)
         .overwriting(ALWAYS).sets_ttl(ALWAYS)
@@ -124,7 +146,7 @@ pub static TABLE: &[Command] = &[
     read(Stream, "xread", -4, streams::xread).at(KeySpec::Streams(Form::Alone))
         .waits(|args| streams::timeout(args, Form::Alone))
         .doc("[COUNT count] [BLOCK timeout-ms] STREAMS key [key ...] after-id [after-id ...]",
-             "Returns the entries after an id, and may wait for some. `$` is the last id so far."),
+             "Returns the entries after an id, and may wait for some. `$` is the last id so far, and `+` asks for the last entry."),
     write(Stream, "xreadgroup", -7, streams::xreadgroup).since(GROUPS).at(KeySpec::Streams(Form::Group))
         .blocks(|args| streams::timeout(args, Form::Group)).needing(streams::needs_of_consumer)
         .doc("GROUP group consumer [COUNT count] [BLOCK timeout-ms] [CLAIM min-idle-time] [NOACK] \
@@ -148,7 +170,9 @@ pub static TABLE: &[Command] = &[
     read(Bitmap, "bitfield_ro", -2, bitfield::bitfield_ro)
         .doc("key [GET encoding place ...]", "Reads integers of any width in a string."),
     write(Bitmap, "bitop", -4, bits::bitop).grows().at(KeySpec::Range { first: 2, last: -1, step: 1 })
-        .doc("<AND | OR | XOR | NOT> destination key [key ...]", "Combines strings bit by bit."),
+        .later(&[("DIFF", SECOND), ("DIFF1", SECOND), ("ANDOR", SECOND), ("ONE", SECOND)])
+        .doc("<AND | OR | XOR | NOT | DIFF | DIFF1 | ANDOR | ONE> destination key [key ...]",
+             "Combines strings bit by bit."),
     read(Bitmap, "bitpos", -3, bits::bitpos)
         .doc("key bit [start [end [BYTE | BIT]]]", "Finds the first bit that is set, or clear."),
     read(Bitmap, "getbit", 3, bits::getbit)
@@ -248,8 +272,8 @@ pub static TABLE: &[Command] = &[
         .doc("key field value [field value ...]", "The old form of HSET."),
     read(Hash, "hrandfield", -2, hashes::hrandfield)
         .doc("key [count [WITHVALUES]]", "Returns random fields."),
-    read(Hash, "hscan", -3, scan::hscan)
-        .doc("key cursor [MATCH pattern] [COUNT count]", "Walks the fields a page at a time."),
+    read(Hash, "hscan", -3, scan::hscan).later(&[("NOVALUES", SECOND)])
+        .doc("key cursor [MATCH pattern] [COUNT count] [NOVALUES]", "Walks the fields a page at a time."),
     write(Hash, "hset", -4, hashes::hset).grows().stores(AllAfterKey)
         .doc("key field value [field value ...]", "Sets fields."),
     write(Hash, "hsetnx", 4, hashes::hsetnx).grows().stores(AllAfterKey)
@@ -327,14 +351,16 @@ pub static TABLE: &[Command] = &[
         .doc("key increment member", "Adds to a member's score."),
     read(SortedSet, "zinter", -3, |db, args| algebra::of_sorted_sets(db, args, Intersection))
         .at(COUNTED)
-        .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] \
+        .later(&[("COUNT", SECOND)])
+        .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX | COUNT>] \
               [WITHSCORES]", "Returns the members that all the sorted sets have."),
     read(SortedSet, "zintercard", -3, algebra::zintercard).at(COUNTED)
         .doc("numkeys key [key ...] [LIMIT count]", "Counts the result of ZINTER."),
     write(SortedSet, "zinterstore", -4, |db, args| algebra::store_sorted_set(db, args, Intersection))
         .grows().at(KeySpec::DestinationAndCounted).derives(FirstFromOthers)
+        .later(&[("COUNT", SECOND)])
         .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
-              [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZINTER."),
+              [AGGREGATE <SUM | MIN | MAX | COUNT>]", "Stores the result of ZINTER."),
     read(SortedSet, "zlexcount", 4, |db, args| ranges::count_range(db, args, By::Name))
         .doc("key min max", "Counts the members in a range of names."),
     write(SortedSet, "zmpop", -4, |db, args| FROM_SORTED_SETS.run(db, args)).at(COUNTED).pops()
@@ -360,7 +386,8 @@ pub static TABLE: &[Command] = &[
         .doc("destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]",
              "Stores the result of ZRANGE."),
     read(SortedSet, "zrank", 3, |db, args| sorted_sets::zrank(db, args, false))
-        .doc("key member", "Returns a member's rank, from the lowest score."),
+        .widened().later(&[("WITHSCORE", SECOND)])
+        .doc("key member [WITHSCORE]", "Returns a member's rank, from the lowest score."),
     write(SortedSet, "zrem", -3, sorted_sets::zrem).claims()
         .doc("key member [member ...]", "Removes members."),
     write(SortedSet, "zremrangebylex", 4, |db, args| ranges::remove_range(db, args, By::Name))
@@ -379,18 +406,65 @@ pub static TABLE: &[Command] = &[
         .doc("key max min [WITHSCORES] [LIMIT offset count]",
              "The old form of ZRANGE with BYSCORE and REV."),
     read(SortedSet, "zrevrank", 3, |db, args| sorted_sets::zrank(db, args, true))
-        .doc("key member", "Returns a member's rank, from the highest score."),
+        .widened().later(&[("WITHSCORE", SECOND)])
+        .doc("key member [WITHSCORE]", "Returns a member's rank, from the highest score."),
     read(SortedSet, "zscan", -3, scan::zscan)
         .doc("key cursor [MATCH pattern] [COUNT count]", "Walks the members a page at a time."),
     read(SortedSet, "zscore", 3, sorted_sets::zscore)
         .doc("key member", "Returns a member's score."),
     read(SortedSet, "zunion", -3, |db, args| algebra::of_sorted_sets(db, args, Union)).at(COUNTED)
-        .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] \
+        .later(&[("COUNT", SECOND)])
+        .doc("numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX | COUNT>] \
               [WITHSCORES]", "Returns the members that any of the sorted sets has."),
     write(SortedSet, "zunionstore", -4, |db, args| algebra::store_sorted_set(db, args, Union))
         .grows().at(KeySpec::DestinationAndCounted).derives(FirstFromOthers)
+        .later(&[("COUNT", SECOND)])
         .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
-              [AGGREGATE <SUM | MIN | MAX>]", "Stores the result of ZUNION."),
+              [AGGREGATE <SUM | MIN | MAX | COUNT>]", "Stores the result of ZUNION."),
+
+    write(Geo, "geoadd", -5, geo::geoadd).since(SECOND).grows().stores(Last)
+        .doc("key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]",
+             "Adds places to a sorted set, or moves them."),
+    read(Geo, "geodist", -4, geo::geodist).since(SECOND)
+        .doc("key member member [M | KM | FT | MI]", "Returns the distance between two members."),
+    read(Geo, "geohash", -2, geo::geohash).since(SECOND)
+        .doc("key [member ...]", "Returns members' places as geohashes."),
+    read(Geo, "geopos", -2, geo::geopos).since(SECOND)
+        .doc("key [member ...]", "Returns members' longitudes and latitudes."),
+    write(Geo, "georadius", -6, |db, args| geo::search_or_store(db, args, Radius)).since(SECOND)
+        .grows().at(KeySpec::Radius(Radius))
+        .doc("key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] \
+              [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]",
+             "The old form of GEOSEARCH. It is a write, even if it stores nothing."),
+    read(Geo, "georadius_ro", -6, |db, args| geo::search(db, args, Radius)).since(SECOND)
+        .doc("key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] \
+              [COUNT count [ANY]] [ASC | DESC]",
+             "GEORADIUS as a read."),
+    write(Geo, "georadiusbymember", -5, |db, args| geo::search_or_store(db, args, RadiusByMember))
+        .since(SECOND).grows().at(KeySpec::Radius(RadiusByMember))
+        .doc("key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] \
+              [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]",
+             "GEORADIUS around a member."),
+    read(Geo, "georadiusbymember_ro", -5, |db, args| geo::search(db, args, RadiusByMember)).since(SECOND)
+        .doc("key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]",
+             "GEORADIUSBYMEMBER as a read."),
+    read(Geo, "geosearch", -7, |db, args| geo::search(db, args, Search)).since(SECOND)
+        .doc("key <FROMMEMBER member | FROMLONLAT longitude latitude> \
+              <BYRADIUS radius | BYBOX width height> <M | KM | FT | MI> [COUNT count [ANY]] [ASC | DESC] \
+              [WITHCOORD] [WITHDIST] [WITHHASH]",
+             "Finds the members in a circle or a box."),
+    write(Geo, "geosearchstore", -8, |db, args| geo::search_or_store(db, args, SearchStore)).since(SECOND)
+        .grows().at(TWO).derives(FirstFromOthers)
+        .doc("destination source <FROMMEMBER member | FROMLONLAT longitude latitude> \
+              <BYRADIUS radius | BYBOX width height> <M | KM | FT | MI> [COUNT count [ANY]] [ASC | DESC] [STOREDIST]",
+             "Stores the result of GEOSEARCH."),
+
+    write(HyperLogLog, "pfadd", -2, hyperloglog::pfadd).since(SECOND).grows()
+        .doc("key [item ...]", "Adds items to an estimate of how many are distinct."),
+    read(HyperLogLog, "pfcount", -2, hyperloglog::pfcount).since(SECOND).at(ALL)
+        .doc("key [key ...]", "Estimates the distinct items that these keys have been given."),
+    write(HyperLogLog, "pfmerge", -2, hyperloglog::pfmerge).since(SECOND).grows().at(ALL)
+        .doc("destination [source ...]", "Adds to one estimate all that others have been given."),
 
     write(Key, "copy", -3, keys::copy).grows().at(TWO).derives(CopiesToSecond)
         .doc("source destination [DB 0] [REPLACE]", "Copies a key within its database."),
@@ -398,6 +472,8 @@ pub static TABLE: &[Command] = &[
         .doc("", "Counts the keys of the selected database."),
     write(Key, "del", -2, keys::del).at(ALL)
         .doc("key [key ...]", "Deletes keys."),
+    read(Key, "dump", 2, dumps::dump).since(SECOND)
+        .doc("key", "Returns a value in the form that RESTORE takes, here or in Redis."),
     read(Key, "exists", -2, keys::exists).each_key(Sum)
         .doc("key [key ...]", "Counts how many of the keys exist."),
     write(Key, "expire", -3, |db, args| expiry::expire(db, args, Seconds)).sets_ttl(ALWAYS)
@@ -414,6 +490,9 @@ pub static TABLE: &[Command] = &[
         .doc("pattern", "Returns every key that fits a pattern."),
     read(Key, "memory", -2, keys::memory).at(KeySpec::Range { first: 2, last: 2, step: 1 }).subcommands()
         .doc("USAGE key [SAMPLES count]", "Estimates the bytes that a key takes on each replica."),
+    read(Key, "object", -2, dumps::object).since(SECOND).at(AFTER_VERB).subcommands()
+        .doc("<ENCODING | IDLETIME | REFCOUNT> key",
+             "Says how Redis would store a value, or for how many seconds it has not been written."),
     write(Key, "persist", 2, expiry::persist)
         .doc("key", "Removes a key's expiry."),
     write(Key, "pexpire", -3, |db, args| expiry::expire(db, args, Millis)).sets_ttl(ALWAYS)
@@ -430,6 +509,10 @@ pub static TABLE: &[Command] = &[
         .doc("key newkey", "Renames a key."),
     write(Key, "renamenx", 3, keys::renamenx).at(TWO).derives(RenamesToSecond)
         .doc("key newkey", "Renames a key, if the new name is free."),
+    write(Key, "restore", -4, dumps::restore).since(SECOND).grows()
+        .sets_ttl(|args| args.get(2).is_some_and(|ttl| ttl != "0"))
+        .doc("key ttl-ms dump [REPLACE] [ABSTTL] [IDLETIME count | FREQ count]",
+             "Makes a key from what DUMP gave, here or in Redis."),
     read(Key, "scan", -2, scan::scan).keyless(Scope::Cursor).reveals(Names(|_| Some(Listing::Page)))
         .doc("cursor [MATCH pattern] [COUNT count] [TYPE type]",
              "Walks the keys a page at a time."),

@@ -19,6 +19,12 @@ const WORDS: &str = "nx XX gt LT get keepttl persist left RIGHT before count ran
     weights aggregate ch incr";
 const SCORES: &str = "0.1 0.2 -0.3 1.5 5.0e3 1e-5 0.0001 1e16 1e17 1.5e300 1e308 1e309 4e-324 1e-400 \
     inf +inf -inf -Infinity nan 1e -0 2.98023223876953125e-8 1700000000.123 9007199254740993";
+/// The first is the digest of `1`.
+const DIGESTS: &str = "65cd25028f98f158 65CD25028F98F158 0123456789abcdef 12";
+/// Stands for [`DUMP`], which is not text.
+const DUMP_MARK: &str = "a dump";
+/// What Redis 8.8 gives for the string `1`.
+const DUMP: &[u8] = b"\x00\xc0\x01\x0e\x00T#?\xc9\x822\x05\x8d";
 const PATTERNS: &str = r"* *1 *[0-2] *[^1] ?? f* f?* *\1 *[2-0] *[ *[] *[1\] \ **s** *s*1 *[a-]";
 
 /// How a token changes the depth of brackets.
@@ -99,7 +105,7 @@ impl Generator {
         if self.rng.random_ratio(1, 6) {
             self.damage(command, &mut args);
         }
-        args.into_iter().map(Bytes::from).collect()
+        args.into_iter().map(|it| if it == DUMP_MARK { DUMP.into() } else { it.into() }).collect()
     }
 
     fn expand(&mut self, command: &Command, mut tokens: &[&str], args: &mut Vec<String>) {
@@ -118,7 +124,7 @@ impl Generator {
             tokens = &rest[inner.len() + 1..];
             let times = match (*token, inner) {
                 ("<", _) => 1,
-                (_, ["field" | "item" | "member" | "score", .., "..."])
+                (_, ["field" | "item" | "member" | "score" | "longitude", .., "..."])
                     if self.rng.random_ratio(1, 40) =>
                 {
                     300
@@ -152,6 +158,19 @@ impl Generator {
             "lease-ms" | "delay-ms" => self.pick("1 1 5 30 60000 0 -1 9223372036854775807"),
             "tries" => self.pick("1 2 3 0"),
             "token" => self.token.saturating_sub(self.rng.random_range(0..3)).to_string(),
+            "longitude" | "latitude" if self.rng.random_ratio(1, 60) => {
+                self.pick("181 -86 x 1e400")
+            }
+            "longitude" | "latitude" => {
+                let spread = *[0.01, 1.0, 1.0, 40.0].choose(&mut self.rng).unwrap();
+                format!("{:.6}", 20.0 + self.rng.random_range(-spread..spread))
+            }
+            "radius" | "width" | "height" => self.pick("0 0.5 2 90 150 300 900 2500 -1 x"),
+            "digest" => self.pick(DIGESTS),
+            "fraction" => self.pick(FLOATS),
+            "ttl-ms" if self.rng.random() => "0".into(),
+            "ttl-ms" => self.lifetime("ms").replace("9223372036854775807", "0"),
+            "dump" => DUMP_MARK.into(),
             "channel" | "message" => self.value(),
             "value" | "item" | "pivot" => self.value(),
             "member" if self.rng.random_ratio(1, 10) => self.value(),
@@ -200,12 +219,12 @@ impl Generator {
     pub fn key(&mut self, group: Group) -> String {
         let range = match group {
             _ if self.rng.random_ratio(1, 12) => 0..18,
-            Group::String | Group::Bitmap => 0..3,
+            Group::String | Group::Bitmap | Group::HyperLogLog => 0..3,
             Group::List => 3..6,
             Group::Hash => 6..9,
             Group::Stream => 15..18,
             Group::Set => 9..12,
-            Group::SortedSet => 12..15,
+            Group::SortedSet | Group::Geo => 12..15,
             Group::Key | Group::PubSub | Group::Scripting => 0..18,
         };
         self.keys().swap_remove(self.rng.random_range(range))

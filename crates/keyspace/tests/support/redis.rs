@@ -122,7 +122,11 @@ pub fn name_of(args: &[Bytes]) -> String {
 /// Whether it is of the first level, which follows Redis 7.0. Later ones follow 8.8.
 pub fn is_in_redis_7(command: &super::keyspace::Command, args: &[Bytes]) -> bool {
     let is_later = |arg: &Bytes| command.later_options.iter().any(|(word, _)| arg == word);
-    command.level == super::keyspace::Level::FIRST && !args.iter().any(is_later)
+    let first = super::keyspace::Level::FIRST;
+    let fits = |arity| super::keyspace::fits_arity(arity, args);
+    command.level == first
+        && !args.iter().any(is_later)
+        && fits(command.arity) == fits(command.arity_at(first))
 }
 
 /// Whether Redis can be asked this. It would build a reply of any size for `HRANDFIELD` and its
@@ -213,6 +217,9 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
             Reply::Array(a),
             Reply::Array(b),
         ) => sorted(a.iter()) == sorted(b.iter()),
+        ("hscan", Reply::Array(a), Reply::Array(b)) if args.contains(&"NOVALUES".into()) => {
+            sorted(a.iter()) == sorted(b.iter())
+        }
         ("hgetall" | "hscan", Reply::Array(a), Reply::Array(b)) => {
             sorted(a.chunks(2)) == sorted(b.chunks(2))
         }
@@ -227,7 +234,7 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
             sorted(a.chunks(2).map(member)) == sorted(b.chunks(2).map(member))
         }
         ("hgetall", Reply::Map(a), Reply::Map(b)) => sorted(a.iter()) == sorted(b.iter()),
-        ("spop" | "randomkey" | "memory", a, b) => same_shape(a, b),
+        ("spop" | "randomkey" | "memory" | "dump" | "object", a, b) => same_shape(a, b),
         // The key may be a set, which has no order to keep.
         ("sort" | "sort_ro", a @ Reply::Array(_), b) if args.iter().any(|it| it == "BY") => {
             same_shape(a, b)

@@ -5,6 +5,7 @@
 //! `COMMAND DOCS`. Like [those for 7.0](super::redis_commands), they are part of what a log means.
 
 use bytes::Bytes;
+use keyspace::errors::error as error_of;
 use keyspace::{Excess, Level, Meter};
 use resp::Reply;
 
@@ -18,9 +19,9 @@ const COMMANDS: &[&str] = &[
     "cluster migrateslots", "cluster migration", "cluster myshardid", "cluster replicate",
     "cluster slot-stats", "cluster syncslots", "clusterscan", "command getkeys",
     "command getkeysandflags", "commandlog get", "commandlog help", "commandlog len",
-    "commandlog reset", "delex", "delifeq", "digest", "hexpire", "hexpireat", "hexpiretime",
+    "commandlog reset", "hexpire", "hexpireat", "hexpiretime",
     "hgetdel", "hgetex", "hotkeys help", "hpersist", "hpexpire", "hpexpireat", "hpexpiretime",
-    "hpttl", "hsetex", "httl", "increx", "msetex", "trimslots", "vadd", "vcard", "vdim", "vemb",
+    "hpttl", "hsetex", "httl", "trimslots", "vadd", "vcard", "vdim", "vemb",
     "vgetattr", "vinfo", "vismember", "vlinks", "vrandmember", "vrange", "vrem", "vsetattr", "vsim",
     "wait", "waitaof", "xidmprecord",
 ];
@@ -30,13 +31,12 @@ const MODULES: &[&str] =
     &["bf.*", "cf.*", "cms.*", "ft.*", "json.*", "tdigest.*", "topk.*", "ts.*"];
 
 /// New options of commands that a shard has. Each is the command's name, and the option's words.
-#[rustfmt::skip]
-const OPTIONS: &[&str] = &[
-    "bitop andor", "bitop diff", "bitop diff1", "bitop one", "hscan novalues", "set ifdeq",
-    "set ifdne", "set ifeq", "set ifne", "zinter aggregate count",
-    "zinterstore aggregate count", "zrank withscore", "zrevrank withscore", "zscan noscores",
-    "zunion aggregate count", "zunionstore aggregate count",
-];
+const OPTIONS: &[&str] = &["zscan noscores"];
+
+// These begin as Redis 7.0's errors do.
+const FORBIDDEN: &str =
+    "ERR This Redis command is not allowed from script, so the request changed nothing";
+const XREAD_BLOCK: &str = "ERR xread command is not allowed with BLOCK option from scripts, so the request changed nothing";
 
 /// Stops the request if this call has got `error` for being one that only newer servers run.
 #[cold]
@@ -55,7 +55,14 @@ pub fn stop_if_newer(args: &[Bytes], error: &Reply, meter: &Meter) {
     } else {
         newer_command(args)
     };
-    lacking.into_iter().for_each(|name| meter.stop(Excess::Lacking(name)));
+    match lacking {
+        Some("xread block") => _ = meter.refuse(error_of(XREAD_BLOCK)),
+        Some(_) if text.ends_with("not allowed from script") => {
+            _ = meter.refuse(error_of(FORBIDDEN))
+        }
+        Some(name) => meter.stop(Excess::Lacking(name)),
+        None => {}
+    }
 }
 
 fn newer_command(args: &[Bytes]) -> Option<&'static str> {
@@ -71,8 +78,6 @@ fn newer_form(args: &[Bytes], error: &str) -> Option<&'static str> {
     let is_xread = begins_with(args, "xread");
     if is_xread && error.ends_with("BLOCK option from scripts") {
         Some("xread block")
-    } else if is_xread && error.contains("Invalid stream ID") && args.iter().any(|it| it == "+") {
-        Some("xread +")
     } else if let [_, _, start] = args
         && begins_with(args, "bitcount")
     {
@@ -86,10 +91,7 @@ fn newer_option(args: &[Bytes]) -> Option<&'static str> {
     OPTIONS.iter().copied().find(|row| {
         let (command, option) = row.split_once(' ').expect("each row has both");
         // The places that an option can have. The others hold keys and values.
-        let mut places = match command {
-            "bitop" => 1..args.len().min(2),
-            _ => 3..args.len(),
-        };
+        let mut places = 3..args.len();
         begins_with(args, command) && places.any(|place| begins_with(&args[place..], option))
     })
 }

@@ -86,6 +86,8 @@ pub fn data_commands() -> impl Iterator<Item = Description> {
             Group::Hash => "hash",
             Group::Set => "set",
             Group::SortedSet => "sorted-set",
+            Group::Geo => "geo",
+            Group::HyperLogLog => "hyperloglog",
             Group::Key => "generic",
             Group::PubSub => "pubsub",
             Group::Scripting => "scripting",
@@ -144,9 +146,11 @@ fn info(command: Description) -> Reply {
         flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(Reply::simple(flag)));
     let (first, last, step) = match command.key_spec {
         KeySpec::Range { first, last, step } => (first as i64, last as i64, step as i64),
-        KeySpec::DestinationAndCounted | KeySpec::Sort => (1, 1, 1),
+        KeySpec::DestinationAndCounted | KeySpec::Sort | KeySpec::Radius(_) => (1, 1, 1),
         KeySpec::Leases => (1, 2, 1),
-        KeySpec::None | KeySpec::Counted { .. } | KeySpec::Streams(_) => (0, 0, 0),
+        KeySpec::None | KeySpec::Counted { .. } | KeySpec::CountedPairs | KeySpec::Streams(_) => {
+            (0, 0, 0)
+        }
     };
     let categories = categories(command).map(|name| Reply::Simple(format!("@{name}").into()));
     let mut fields = vec![Reply::bulk(command.name), Reply::Integer(command.arity.into())];

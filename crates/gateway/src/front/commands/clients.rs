@@ -21,6 +21,8 @@ const VERBS: &[&str] = &[
     "SETNAME name",
     "SETINFO <LIB-NAME | LIB-VER> value",
     "REPLY <ON | OFF | SKIP>",
+    "NO-EVICT <ON | OFF>",
+    "NO-TOUCH <ON | OFF>",
     "INFO",
     "LIST [TYPE type | ID id [id ...]]",
     "KILL <address | [ID id] [ADDR address] [USER user] [TYPE type] [SKIPME YES | NO]>",
@@ -74,6 +76,10 @@ pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
                 () => return Err(SYNTAX),
             }
             Reply::OK
+        }
+        // Hints for Redis's own eviction.
+        [verb, mode] if is(verb, "no-evict") || is(verb, "no-touch") => {
+            (is(mode, "on") || is(mode, "off")).then_some(Reply::OK).ok_or(SYNTAX)?
         }
         [verb] if is(verb, "info") => return Ok(Action::Survey(Args::from(args))),
         [verb] if is(verb, "help") => help("CLIENT", VERBS),

@@ -10,8 +10,8 @@ use super::call::{Call, Handled};
 use crate::node::slowlog;
 use crate::words::{help, is, misused};
 
-/// The Redis whose replies we give. Clients choose their commands by it.
-pub const REDIS_VERSION: &str = "7.0.15";
+/// The newest Redis all of whose data types we have. Clients choose their commands by it.
+pub const REDIS_VERSION: &str = "7.4.0";
 
 const SECTIONS: [&str; 10] = [
     "Server",

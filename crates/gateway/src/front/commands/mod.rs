@@ -15,6 +15,7 @@ mod info;
 mod login;
 mod moves;
 mod permissions;
+mod replication;
 mod scripts;
 mod subscriptions;
 mod table;

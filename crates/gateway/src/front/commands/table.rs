@@ -8,7 +8,9 @@ use keyspace::TopicKind::{Channel, Pattern, ShardChannel};
 use super::call::{Action, Call, Handled};
 use super::catalog::{self, Description};
 use super::subscriptions::{subscribe, unsubscribe};
-use super::{clients, cluster, guarantees, handshake, info, login, moves, transaction};
+use super::{
+    clients, cluster, guarantees, handshake, info, login, moves, replication, transaction,
+};
 
 type Run = fn(&mut Call, &[Bytes]) -> Handled;
 
@@ -99,10 +101,16 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("<LIST | FLUSH>", "Finds no functions, since none can be loaded."),
     row(SERVER, "info", -1, Queued, info::info)
         .doc("[section ...]", "Shows this node's state and counters."),
+    row(SERVER, "role", 1, Queued, replication::role)
+        .doc("", "Says that this node is a master, as every node is."),
     row(SERVER, "slowlog", -2, Refused, slowlog).alone().needs(Some(Role::Admin))
         .doc("<GET [count] | LEN | RESET>", "Shows commands that this node took long to answer."),
     row(SERVER, "time", 1, Queued, info::time)
         .doc("", "Returns the date by the cluster's calendar."),
+    row(SERVER, "wait", 3, Queued, replication::wait).alone()
+        .doc("replicas timeout-ms", "Waits for the connection's writes, and says how many other regions must have them."),
+    row(SERVER, "waitaof", 4, Queued, replication::waitaof).alone()
+        .doc("local replicas timeout-ms", "The same, since a write is on disk when it is answered."),
 
     row(CLUSTER, "asking", 1, Queued, cluster::asking)
         .doc("", "Does nothing, since no node answers ASK."),

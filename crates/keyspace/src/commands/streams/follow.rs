@@ -95,6 +95,11 @@ impl<'a> Request<'a> {
             };
             match &id[..] {
                 b"$" => Ok((stream, stream.map_or(StreamId::MIN, |it| it.marks().last_id))),
+                b"+" if has_groups(db.meter) => {
+                    let last = stream.and_then(|it| it.unmetered().next_back());
+                    let newest = stream.map_or(StreamId::MIN, |it| it.marks().last_id);
+                    Ok((stream, last.and_then(|it| it.id().previous()).unwrap_or(newest)))
+                }
                 b">" => Err(NO_GROUPS),
                 id => Ok((stream, ids::exact(id)?)),
             }

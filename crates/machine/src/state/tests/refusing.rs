@@ -19,10 +19,10 @@ const COSTLY: &[&str] = &[
 const COMMANDS: &[&str] = &[
     "exists x:9000000",
     "publish x:4097 a",
-    "setrange string 16777216 x",
-    "setbit string 134217728 1",
-    "getbit string 134217728",
-    "bitfield string set u8 134217728 1",
+    "setrange string 67108864 x",
+    "setbit string 536870912 1",
+    "getbit string 536870912",
+    "bitfield string set u8 536870912 1",
     "lcs string string len",
     "xadd stream * a x:10000000 b x:10000000",
     "sort set by weight:*",
@@ -41,8 +41,8 @@ const COMMANDS: &[&str] = &[
     "zcount sorted -0x1 1",
     "incrbyfloat number 0x1p4",
     "blmpop 0x1 1 absent left",
-    "pfadd visitors a",
-    "object encoding string",
+    "pfselftest",
+    "lastsave",
 ];
 
 /// Redis 7.0 runs each of these too.
@@ -52,7 +52,7 @@ const STEPS: &[&str] = &[
     "redis.call('flushall')",
     "redis.call('script', 'help')",
     "redis.call('select', 1) redis.call('exists', 'a')",
-    "redis.acl_check_cmd('pfadd', 'a')",
+    "redis.acl_check_cmd('lastsave')",
     "assert(redis.acl_check_cmd('subscribe', 'a'))",
     "assert(collectgarbage('count') > 0)",
     "assert(collectgarbage('setpause', 100) == 200)",
@@ -248,22 +248,11 @@ fn a_command_that_asks_for_too_many_items_undoes_its_script_or_transaction() {
 #[test]
 fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
     let mut rig = with_job();
-    let commands = [
-        "HPEXPIRE h 1 FIELDS 1 f",
-        "delifeq k v",
-        "cluster myshardid",
-        "JSON.SET k $ 1",
-        "blpop absent 0",
-        "wait 0 0",
-        "xread block 5 streams stream 0",
-    ];
-    let options = [
-        "set string a IFEQ b",
-        "bitop diff a string string",
-        "zunion 1 sorted aggregate count",
-        "xread streams stream +",
-        "bitcount string 0",
-    ];
+    let commands = ["HPEXPIRE h 1 FIELDS 1 f", "vcard k", "cluster myshardid", "JSON.SET k $ 1"];
+    for line in ["blpop absent 0", "wait 0 0", "xread block 5 streams stream 0"] {
+        assert_stops_script(&mut rig, ADMIN, "redis.call(unpack(ARGV))", line, "ERR");
+    }
+    let options = ["zscan sorted 0 noscores", "bitcount string 0"];
     for line in commands.iter().chain(&options) {
         assert_stops_script(
             &mut rig,

@@ -49,9 +49,13 @@ impl Listpack {
         self.bytes.extend_from_slice(body);
         self.elements += 1;
         let size = prefix.len() + body.len();
-        // Beyond one group, Redis takes the next width one size earlier than it must.
-        let groups = [128, 16_383, 2_097_151, 268_435_455].iter().filter(|&&it| size >= it).count();
+        let groups = trailer_bytes(size) - 1;
         self.bytes.push((size >> (7 * groups)) as u8);
         self.bytes.extend((0..groups).rev().map(|group| (size >> (7 * group)) as u8 | 0x80));
     }
+}
+
+/// Beyond one group, Redis takes the next width one size earlier than it must.
+pub fn trailer_bytes(size: usize) -> usize {
+    1 + [128, 16_383, 2_097_151, 268_435_455].iter().filter(|&&it| size >= it).count()
 }

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::io::{Result, Write};
 
 use cluster::Database;
-use crc::{CRC_64_REDIS, Crc, Digest, Table};
-use keyspace::{ConsumerGroup, Contents, Elements, Listed, Record, StreamId, StreamMarks};
+use crc::{Digest, Table};
 
+use super::CHECKSUM;
 use super::listpack::Listpack;
+use super::read_stream::SAME_FIELDS;
+use crate::{ConsumerGroup, Contents, Elements, Listed, Record, StreamId, StreamMarks};
 
 const EXPIRY: u8 = 0xFC;
 const SELECT: u8 = 0xFE;
@@ -20,7 +22,16 @@ const END: u8 = 0xFF;
 const NODE_ENTRIES: usize = 100;
 const NODE_BYTES: usize = 4096;
 
-static CHECKSUM: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
+const VERSION: u16 = 10;
+
+/// One value, followed by the version and a checksum.
+pub fn dump(contents: Contents) -> Vec<u8> {
+    let mut rdb = Rdb { output: Vec::new(), checksum: CHECKSUM.digest(), database: None };
+    let written = rdb.value(None, contents).and_then(|()| rdb.bytes(&VERSION.to_le_bytes()));
+    written.expect("a vector grows");
+    rdb.output.extend_from_slice(&rdb.checksum.finalize().to_le_bytes());
+    rdb.output
+}
 
 pub struct Rdb<W> {
     output: W,
@@ -31,7 +42,7 @@ pub struct Rdb<W> {
 impl<W: Write> Rdb<W> {
     pub fn begin(output: W) -> Result<Rdb<W>> {
         let mut rdb = Rdb { output, checksum: CHECKSUM.digest(), database: None };
-        rdb.bytes(b"REDIS0010")?;
+        rdb.bytes(format!("REDIS{VERSION:04}").as_bytes())?;
         Ok(rdb)
     }
 
@@ -43,7 +54,11 @@ impl<W: Write> Rdb<W> {
             self.bytes(&[EXPIRY])?;
             self.bytes(&expiry.to_le_bytes())?;
         }
-        self.bytes(&[match listed.contents {
+        self.value(Some(listed.key), listed.contents)
+    }
+
+    fn value(&mut self, key: Option<&[u8]>, contents: Contents) -> Result<()> {
+        self.bytes(&[match contents {
             Contents::String(_) => 0,
             Contents::List(_) => 1,
             Contents::Set(_) => 2,
@@ -51,8 +66,8 @@ impl<W: Write> Rdb<W> {
             Contents::SortedSet(_) => 5,
             Contents::Stream(..) => 19,
         }])?;
-        self.string(listed.key)?;
-        match listed.contents {
+        key.into_iter().try_for_each(|key| self.string(key))?;
+        match contents {
             Contents::String(string) => self.string(string),
             Contents::List(items) | Contents::Set(items) => self.each(items, Self::string),
             Contents::Hash(fields) => self.each(fields, |rdb, (name, value)| {
@@ -164,7 +179,6 @@ impl<W: Write> Rdb<W> {
 
 /// A node begins with the first entry's field names. An entry that has the same ones omits them.
 fn stream_node(records: &[Record]) -> Vec<u8> {
-    const SAME_FIELDS: i64 = 2;
     let (first, mut pack) = (records[0].id(), Listpack::new());
     let names = Vec::from_iter(records[0].strings().step_by(2));
     // The live entries, and the deleted ones.

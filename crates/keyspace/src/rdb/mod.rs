@@ -1,0 +1,18 @@
+//! Redis's format for values, which `DUMP`, `RESTORE` and its snapshots share.
+//!
+//! A script can store what `DUMP` gives, so the bytes that are written here are part of what a log means.
+
+mod input;
+mod listpack;
+mod packs;
+mod read;
+mod read_stream;
+mod write;
+
+pub(crate) use read::{body_of, decode};
+pub use write::Rdb;
+pub(crate) use write::dump;
+
+use crc::{CRC_64_REDIS, Crc, Table};
+
+static CHECKSUM: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
