@@ -36,6 +36,15 @@ impl How {
         How::Stored { kind, replaced }
     }
 
+    /// What the key holds or held, if a command has changed it.
+    pub(crate) fn kind(self) -> Option<Kind> {
+        match self {
+            How::Stored { kind, .. } | How::Edited(kind) | How::Removed(kind) => Some(kind),
+            How::Appended => Some(Kind::Stream),
+            _ => None,
+        }
+    }
+
     /// Whether a blocked pop may now have an item. One that waits has found its key absent or of another kind.
     #[inline]
     pub fn may_give_item(self) -> bool {
@@ -66,11 +75,13 @@ impl How {
 pub struct Changes {
     list: Vec<ChangedKey>,
     has_every_change: bool,
+    /// How many have had their notifications.
+    told: usize,
 }
 
 impl Changes {
     pub fn of_every_key() -> Changes {
-        Changes { list: Vec::new(), has_every_change: true }
+        Changes { has_every_change: true, ..Changes::default() }
     }
 
     #[inline]
@@ -95,11 +106,18 @@ impl Changes {
         self.list.is_empty()
     }
 
+    /// The changes since the last call.
+    pub(crate) fn take_untold(&mut self) -> &[ChangedKey] {
+        &self.list[std::mem::replace(&mut self.told, self.list.len())..]
+    }
+
     pub fn drain(&mut self) -> impl Iterator<Item = ChangedKey> {
+        self.told = 0;
         self.list.drain(..)
     }
 
     pub fn clear(&mut self) {
+        self.told = 0;
         self.list.clear();
     }
 }

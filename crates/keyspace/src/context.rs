@@ -61,6 +61,8 @@ pub struct Carried {
     pub versions: Option<Box<Versions>>,
     /// Who is subscribed. The caller keeps this up to date, and commands only read it.
     pub audience: Audience,
+    /// Which notifications are published. If any are, the list of changes must have every key.
+    pub events: crate::EventClasses,
     pub counting_debt: CountingDebt,
     /// The position of the string that was last edited in place, which is known not to be shared.
     /// The caller must clear this whenever a snapshot may have been taken.

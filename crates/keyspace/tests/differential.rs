@@ -53,7 +53,7 @@ impl Server for Ours {
 }
 
 /// Redis with each command in a transaction, where nothing blocks, as nothing does in a keyspace.
-struct Unblocked<S>(S);
+pub struct Unblocked<S>(pub S);
 
 impl<S: Server> Server for Unblocked<S> {
     fn call(&mut self, args: &[Bytes]) -> Reply {
@@ -163,7 +163,7 @@ fn agrees_with_redis_8() {
 }
 
 /// The calls that Redis 8.8 answers otherwise than 7.0, which we follow.
-fn has_changed_since_7(command: &Command, args: &[Bytes]) -> bool {
+pub fn has_changed_since_7(command: &Command, args: &[Bytes]) -> bool {
     let number = |at: usize| args.get(at).and_then(|it| resp::parse_integer(it));
     match command.name {
         // It cuts the index to 32 bits.

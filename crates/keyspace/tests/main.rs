@@ -6,6 +6,7 @@ mod dumps;
 mod generate;
 mod groups;
 mod levels;
+mod notifications;
 mod places;
 #[path = "support/redis.rs"]
 mod redis;

@@ -12,6 +12,7 @@ mod databases;
 mod demo;
 mod deploying;
 mod disks;
+mod events;
 mod follow_ups;
 #[path = "../../keyspace/tests/support/generate.rs"]
 mod generate;

@@ -12,7 +12,7 @@ fn queue(client: &mut Client, line: &str) {
 }
 
 /// A reply as plain words.
-fn words(reply: &Reply) -> String {
+pub fn words(reply: &Reply) -> String {
     match reply {
         Reply::Array(items) => items.iter().map(words).collect::<Vec<_>>().join(" "),
         Reply::Bulk(bytes) => String::from_utf8_lossy(bytes).into(),
@@ -22,11 +22,11 @@ fn words(reply: &Reply) -> String {
     }
 }
 
-fn ask(client: &mut Client, line: &str) -> String {
+pub fn ask(client: &mut Client, line: &str) -> String {
     words(&call(client, line))
 }
 
-fn next(client: &mut Client) -> String {
+pub fn next(client: &mut Client) -> String {
     words(&client.receive().unwrap())
 }
 

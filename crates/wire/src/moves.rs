@@ -90,6 +90,8 @@ pub struct Holdings {
     /// The slots that it once owned. A cluster client's list of masters may still be from that time.
     #[prost(message, optional, tag = "17")]
     pub former: Option<SlotSet>,
+    #[prost(message, optional, tag = "30")]
+    pub events: Option<crate::EventSetting>,
 }
 
 /// Slows the writers of some moving slots, so that their copy can catch up.

@@ -27,6 +27,8 @@ pub enum Op {
     /// `WATCH`: a read that answers with the key's stamp, and a [`Watch::reply`].
     Stamp(Bytes),
     Census(crate::Census),
+    /// `CONFIG SET notify-keyspace-events`, with a bit for each class of event.
+    Notify(u32),
     /// Gives a shard a script that a client has sent to another. `SCRIPT LOAD` pins it.
     Script {
         source: Bytes,
@@ -100,6 +102,7 @@ const MOVE: u8 = 16;
 const MOVE_STEP: u8 = 17;
 const UPGRADE: u8 = 27;
 const LARGE_TRANSACTION: u8 = 28;
+const NOTIFY: u8 = 47;
 const RETURN: u8 = 35;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
@@ -178,6 +181,10 @@ impl Op {
             Op::Stamp(key) => {
                 out.push(version | STAMP);
                 put_string(key, &mut out);
+            }
+            Op::Notify(classes) => {
+                out.push(version | NOTIFY);
+                encode_varint((*classes).into(), &mut out);
             }
             Op::Census(census) => {
                 out.push(version | CENSUS);
@@ -302,6 +309,7 @@ impl Op {
             RETURN => Op::Return(get_string(input)?),
             STAMP => Op::Stamp(get_string(input)?),
             CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
+            NOTIFY => Op::Notify(decode_varint(input)? as u32),
             SCRIPT => Op::Script { source: get_string(input)?, is_pinned: false },
             PINNED_SCRIPT => Op::Script { source: get_string(input)?, is_pinned: true },
             _ => return Err(Malformed::Content("an unknown kind of op")),
@@ -498,6 +506,7 @@ mod tests {
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),
             Op::Uploaded(crate::UploadId { client: 1, command: u64::MAX }),
             Op::Stamp("key".into()),
+            Op::Notify(300),
             Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
             Op::Script { source: "return 1".into(), is_pinned: true },
         ]

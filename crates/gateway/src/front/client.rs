@@ -15,7 +15,9 @@ use crate::event::{Event, Priority};
 use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
 use crate::front::commands::{self, Action, Call, STRANGER_LIMITS};
-use crate::front::connection::{Input, Login, Output, PasswordCheck, Profile, Timing, Vouching};
+use crate::front::connection::{
+    Enrolment, Input, Login, Output, PasswordCheck, Profile, Timing, Vouching,
+};
 use crate::grace::Departure;
 use crate::node::Node;
 use crate::node::latency::Kind;
@@ -174,6 +176,7 @@ impl Client {
             last_input: self.input.last_heard(),
             input_bytes: self.input.len(),
             output_bytes: self.output.len() + subscriber.map_or(0, |it| it.backlog_bytes()),
+            traffic: [self.input.received(), self.output.written()],
             unanswered: self.pipeline.len(),
             is_blocked: self.pipeline.is_blocked(),
             subscriber,
@@ -309,7 +312,7 @@ impl Client {
     }
 
     /// Closes the connection, and drops its output.
-    fn abort(&mut self, now: Duration, node: &mut Node) {
+    pub fn abort(&mut self, now: Duration, node: &mut Node) {
         node.events.push_back(Event::Abort(self.profile.id));
         self.unread.note_break(&mut node.shards);
         self.stop_parsing();
@@ -543,6 +546,11 @@ impl Client {
         }
         shards.show(|view| self.pipeline.raise_floor(found.stamp, view));
         self.output.push_reply(&found.reply, self.profile.protocol);
+        if let Some(tracker) = &mut self.profile.tracking
+            && let Some(keys) = tracker.take_keys(self.pipeline.progress().0)
+        {
+            server.tracking.note_read(self.profile.id, keys, found.valid_until, shards);
+        }
         server.latencies.record(Kind::Read, Duration::ZERO);
         Some(found.reply.weight())
     }
@@ -571,6 +579,7 @@ impl Client {
         let may_hold_more = server.stats.usage.held_bytes < server.config.max_held_bytes;
         let is_deferring = self.profile.password_check == PasswordCheck::Pending
             || self.awaits_homes
+            || self.profile.tracking.as_ref().is_some_and(|it| it.enrolment == Enrolment::Pending)
             || matches!(self.profile.search, crate::front::connection::SearchState::Pending)
             || self.input.has_deferred() && (!self.pipeline.is_empty() || unconfirmed > 0);
         let is_throttled = unconfirmed >= PENDING_CHANGES_MAX
@@ -614,6 +623,9 @@ impl Client {
             Action::Send(planned) => {
                 node.server.stats.commands += 1;
                 node.server.sampler.note(&planned, self.profile.database);
+                if let Some(tracker) = &mut self.profile.tracking {
+                    tracker.note_sent(self.pipeline.progress().0 + self.pipeline.len() as u64);
+                }
                 return self.send(planned, arrival, node, local);
             }
             Action::Confirm { rest } => {
@@ -813,9 +825,27 @@ impl Client {
                 }
                 _ => {}
             }
+            if self.profile.tracking.is_some() {
+                self.track_reads(&command, node);
+            }
         }
         self.count_usage(&mut node.server);
         self.pipeline.progress() != before
+    }
+
+    /// Registers the keys of the command that has just left the pipeline, if its reply shows any.
+    fn track_reads(&mut self, command: &Command, Node { server, shards, .. }: &mut Node) {
+        let number = self.pipeline.progress().0 - 1;
+        let keys = self.profile.tracking.as_mut().and_then(|tracker| tracker.take_keys(number));
+        let as_of = match command.stage() {
+            Stage::Read(parts) => parts.answers().map(|(_, it)| it.valid_until).min(),
+            // A later op of its envelope has the same stamp.
+            Stage::Applied(parts) => parts.answers().map(|(_, it)| it.time.previous()).min(),
+            _ => None,
+        };
+        if let Some((keys, as_of)) = keys.zip(as_of) {
+            server.tracking.note_read(self.profile.id, keys, as_of, shards);
+        }
     }
 
     #[inline]

@@ -4,6 +4,7 @@
 //! client      joins the layers for one connection
 //! connection  its input, its output, and what it has chosen
 //! commands    checks each command, and runs those that need no shard
+//! pushes      writes invalidations, and the lines of `MONITOR`
 //! share       confines a cluster client's keyless command to this node's slots
 //! scheduler   which connections to serve, and when
 //! ```
@@ -11,6 +12,7 @@
 pub mod client;
 pub mod commands;
 pub mod connection;
+mod pushes;
 pub mod scheduler;
 mod share;
 
@@ -107,6 +109,8 @@ impl Front {
             self.clients.remove(&id);
             self.scheduler.remove(id);
             node.shards.witnesses_mut().forget(id);
+            node.server.tracking.remove(id);
+            node.server.monitors.remove(id);
             node.unfinished.set(id, 0);
             node.strangers.set(id, 0);
             node.server.stats.clients -= 1;
@@ -130,6 +134,9 @@ impl Front {
 
     /// Runs a `CLIENT` command that looks at connections from outside.
     fn survey(&mut self, now: Duration, id: ClientId, args: &Args, node: &mut Node) {
+        if crate::words::is(&args[1], "tracking") {
+            return self.begin_tracking(now, id, args, node);
+        }
         let connected = self.clients.values().filter(|client| !client.output.is_closed());
         let pubsub = &node.pubsub;
         let all = connected.map(|client| client.summary(pubsub));

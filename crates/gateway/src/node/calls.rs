@@ -21,6 +21,11 @@ impl CallCounts {
         self.counts[row] += 1;
     }
 
+    #[inline]
+    pub fn name(&self, row: usize) -> &'static str {
+        self.names[row]
+    }
+
     /// The commands that have been called.
     pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let all = self.names.iter().copied().zip(self.counts.iter().copied());

@@ -11,6 +11,8 @@
 //! topology      what cluster clients are told
 //! old_lists     whether such a client's list of masters lacks one
 //! pubsub        the subscriptions, and their messages
+//! tracking      the keys that clients have cached
+//! monitors      the connections that watch all commands
 //! courier       the steps of a move, on a replica's behalf
 //! ```
 
@@ -19,11 +21,13 @@ pub mod courier;
 pub mod error_counts;
 pub mod latency;
 pub mod load;
+pub mod monitors;
 mod old_lists;
 pub mod pubsub;
 pub mod server;
 pub mod slowlog;
 pub mod topology;
+pub mod tracking;
 mod unfinished;
 
 use std::collections::VecDeque;

@@ -8,8 +8,10 @@ use crate::node::calls::CallCounts;
 use crate::node::error_counts::ErrorCounts;
 use crate::node::latency::Latencies;
 use crate::node::load::Sampler;
+use crate::node::monitors::Monitors;
 use crate::node::old_lists::GivenLists;
 use crate::node::slowlog::SlowLog;
+use crate::node::tracking::Tracking;
 
 /// Fields for `INFO` that only the node knows, by section.
 pub type NodeInfo = Vec<(&'static str, Vec<(String, String)>)>;
@@ -22,6 +24,8 @@ pub struct Server {
     pub latencies: Latencies,
     pub sampler: Sampler,
     pub slow_log: SlowLog,
+    pub monitors: Monitors,
+    pub tracking: Tracking,
     pub node_info: NodeInfo,
     pub lists: GivenLists,
     /// Those that the gateway's caller has yet to take.
@@ -38,6 +42,8 @@ impl Server {
             latencies: Latencies::default(),
             sampler: Sampler::default(),
             slow_log: SlowLog::default(),
+            monitors: Monitors::default(),
+            tracking: Tracking::default(),
             node_info: NodeInfo::new(),
             lists: GivenLists::default(),
             searches: VecDeque::new(),

@@ -251,6 +251,8 @@ pub enum Finish {
     List(Listing),
     /// `SCRIPT FLUSH` makes the gateway forget which scripts the shards have.
     ForgetScripts,
+    /// `CONFIG SET` holds for the commands behind it only once it has been answered.
+    Configure,
 }
 
 impl Finish {
@@ -358,8 +360,8 @@ impl Plan {
 
     /// Whether nothing behind it may be parsed before it is answered.
     pub fn is_barrier(&self) -> bool {
-        use Finish::{Block, ForgetScripts, Watch};
-        matches!(self.finish.as_deref(), Some(Block(_) | Watch(_) | ForgetScripts))
+        use Finish::{Block, Configure, ForgetScripts, Watch};
+        matches!(self.finish.as_deref(), Some(Block(_) | Watch(_) | ForgetScripts | Configure))
     }
 
     /// The memory that it holds, beside its own size.
@@ -567,7 +569,25 @@ impl Planner<'_> {
         Ok(plan)
     }
 
-    /// `EXEC`. Even one that only reads goes through the log, which makes it atomic.
+    /// An `EXEC` with no `WATCH`, if it is short and only reads one slot. Some libraries send one for each miss of their caches.
+    pub fn read_together(&self, commands: &[DataCommand]) -> Option<Planned> {
+        const COMMANDS_MAX: usize = 256;
+        let is_plain_read = |command: &DataCommand| {
+            command.spec.is_some_and(|it| {
+                let is_plain = !matches!(it.group, Group::PubSub | Group::Scripting);
+                is_plain && !command.is_write && it.scope.is_keyed() && !it.has_subcommands
+            })
+        };
+        if commands.len() > COMMANDS_MAX || !commands.iter().all(is_plain_read) {
+            return None;
+        }
+        let slot =
+            self.confine(&Vec::from_iter(commands.iter().flat_map(DataCommand::keys))).ok()??;
+        let commands = commands.iter().map(|command| command.args.clone()).collect();
+        Some(Planned::Read { slot, op: Op::Transaction { watches: Vec::new(), commands } })
+    }
+
+    /// Any other `EXEC`. It goes through the log, which makes it atomic.
     pub fn transaction(
         &self,
         watches: Vec<Watch>,

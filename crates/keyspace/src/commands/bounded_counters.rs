@@ -139,11 +139,20 @@ pub fn increx(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let old = strings::current(db, place)?.map(|it| it.as_slice());
     let (new, reply) = step.take(old, options.saturates, db.meter())?;
     if let Some(new) = new {
-        let expiry = match db.get(place).and_then(|entry| entry.label().expiry) {
+        let before = db.get(place).and_then(|entry| entry.label().expiry);
+        let expiry = match before {
             kept @ Some(_) if options.keeps_any_expiry || options.lifetime.is_none() => kept,
             _ => stated,
         };
         strings::store(db, place, new.as_bytes(), expiry);
+        if stated.is_some()
+            && db.get(place).is_some()
+            && !(options.keeps_any_expiry && before.is_some())
+        {
+            db.context.mention(crate::Kind::String, "expire", place.key);
+        } else if before.is_some() && expiry.is_none() {
+            db.context.mention(crate::Kind::String, "persist", place.key);
+        }
     }
     Ok(Reply::Array(reply.into()))
 }

@@ -3,6 +3,7 @@
 use super::pops;
 use crate::command::{Access, ArgsTest, Command, Derives, Group, Handler, KeySpec, Merge, Scope};
 use crate::command::{NeedsFn, ReadFn, Reveals, Stores, TimeoutFn, WriteFn};
+use crate::notifications::{Notifies, Run};
 use level::Level;
 
 pub(super) const ALWAYS: ArgsTest = |_| true;
@@ -61,6 +62,7 @@ pub(super) const fn row(
         stores: Stores::Nothing,
         derives: Derives::Nothing,
         reveals: Reveals::ByScope,
+        notifies: Notifies::OwnName,
         shows_values: !matches!(group, Group::Key),
         overwrites: |_| false,
         sets_ttl: |_| false,
@@ -144,6 +146,15 @@ impl Command {
 
     pub(super) const fn reveals(self, reveals: Reveals) -> Self {
         Command { reveals, ..self }
+    }
+
+    /// The events for each key that it changes, unless there is one with the command's name.
+    pub(super) const fn notifies(self, events: &'static [&'static str]) -> Self {
+        Command { notifies: Notifies::Each(events), ..self }
+    }
+
+    pub(super) const fn notifying(self, describe: fn(&mut Run)) -> Self {
+        Command { notifies: Notifies::By(describe), ..self }
     }
 
     pub(super) const fn shows_values(self) -> Self {

@@ -23,6 +23,7 @@ use crate::command::Scope::AllShards;
 use crate::command::Stores::{AllAfterKey, FirstAfterKey, Last, SecondOfPairs};
 use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
 use crate::guard::Listing;
+use crate::notifications::special as events;
 use level::Level;
 
 const SECOND: Level = Level::SECOND;
@@ -31,9 +32,9 @@ const SECOND: Level = Level::SECOND;
 pub static TABLE: &[Command] = &[
     write(String, "append", 3, strings::append).grows()
         .doc("key value", "Adds to the end of a string."),
-    write(String, "decr", 2, |db, args| counters::add(db, &args[1], -1)).grows()
+    write(String, "decr", 2, |db, args| counters::add(db, &args[1], -1)).grows().notifying(events::incrby)
         .doc("key", "Subtracts one from a counter."),
-    write(String, "decrby", 3, counters::decrby).grows()
+    write(String, "decrby", 3, counters::decrby).grows().notifying(events::incrby)
         .doc("key decrement", "Subtracts from a counter."),
     write(String, "delex", -2, conditions::delex).since(SECOND)
         .doc("key [IFEQ value | IFNE value | IFDEQ digest | IFDNE digest]",
@@ -46,20 +47,21 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns a string."),
     write(String, "getdel", 2, strings::getdel)
         .doc("key", "Returns a string and deletes it."),
-    write(String, "getex", -2, strings::getex).sets_ttl(ALWAYS)
+    write(String, "getex", -2, strings::getex).sets_ttl(ALWAYS).notifying(events::getex)
         .doc("key [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | PERSIST]",
              "Returns a string and changes its expiry."),
     read(String, "getrange", 4, strings::getrange)
         .doc("key start end", "Returns part of a string."),
-    write(String, "getset", 3, strings::getset).grows().stores(FirstAfterKey)
+    write(String, "getset", 3, strings::getset).grows().stores(FirstAfterKey).notifies(&["set"])
         .doc("key value", "Sets a string and returns the old one."),
-    write(String, "incr", 2, |db, args| counters::add(db, &args[1], 1)).grows()
+    write(String, "incr", 2, |db, args| counters::add(db, &args[1], 1)).grows().notifying(events::incrby)
         .doc("key", "Adds one to a counter."),
-    write(String, "incrby", 3, counters::incrby).grows()
+    write(String, "incrby", 3, counters::incrby).grows().notifying(events::incrby)
         .doc("key increment", "Adds to a counter."),
-    write(String, "incrbyfloat", 3, counters::incrbyfloat).grows()
+    write(String, "incrbyfloat", 3, counters::incrbyfloat).grows().notifying(events::incrbyfloat)
         .doc("key increment", "Adds a fraction to a counter."),
     write(String, "increx", -2, bounded_counters::increx).since(SECOND).grows().sets_ttl(ALWAYS)
+        .notifying(events::increx)
         .doc("key [BYINT increment | BYFLOAT fraction] [SATURATE] [LBOUND number] [UBOUND number] \
               [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | PERSIST] [ENX]",
              "Adds to a counter within bounds, and may set its expiry. Returns it, and how far it moved."),
@@ -68,28 +70,28 @@ pub static TABLE: &[Command] = &[
              "Finds the longest common subsequence of two strings."),
     read(String, "mget", -2, strings::mget).each_key(Concat)
         .doc("key [key ...]", "Returns several strings."),
-    write(String, "mset", -3, strings::mset).grows().at(PAIRS).stores(SecondOfPairs)
+    write(String, "mset", -3, strings::mset).grows().at(PAIRS).stores(SecondOfPairs).notifies(&["set"])
         .doc("key value [key value ...]", "Sets several strings."),
     write(String, "msetex", -4, strings::msetex).since(SECOND).grows().at(KeySpec::CountedPairs)
-        .sets_ttl(ALWAYS)
+        .sets_ttl(ALWAYS).notifying(events::msetex)
         .doc("numkeys key value [key value ...] [NX | XX] \
               [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
              "Sets several strings, with one expiry."),
-    write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS).stores(SecondOfPairs)
+    write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS).stores(SecondOfPairs).notifies(&["set"])
         .doc("key value [key value ...]", "Sets several strings, if none of them exists."),
     write(String, "psetex", 4, |db, args| strings::setex(db, args, Millis)).grows().stores(Last)
-        .overwriting(ALWAYS).sets_ttl(ALWAYS)
+        .overwriting(ALWAYS).sets_ttl(ALWAYS).notifies(&["set", "expire"])
         .doc("key ms value", "Sets a string that expires in so many milliseconds."),
     write(String, "set", -3, strings::set).grows().stores(FirstAfterKey).overwriting(strings::set_overwrites)
         .sets_ttl(|args| args.len() > 4)
-        .later(&[("IFEQ", SECOND), ("IFNE", SECOND), ("IFDEQ", SECOND), ("IFDNE", SECOND)])
+        .later(&[("IFEQ", SECOND), ("IFNE", SECOND), ("IFDEQ", SECOND), ("IFDNE", SECOND)]).notifying(events::set)
         .doc("key value [NX | XX | IFEQ value | IFNE value | IFDEQ digest | IFDNE digest] [GET] \
               [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
              "Sets a string."),
     write(String, "setex", 4, |db, args| strings::setex(db, args, Seconds)).grows().stores(Last)
-        .overwriting(ALWAYS).sets_ttl(ALWAYS)
+        .overwriting(ALWAYS).sets_ttl(ALWAYS).notifies(&["set", "expire"])
         .doc("key seconds value", "Sets a string that expires in so many seconds."),
-    write(String, "setnx", 3, strings::msetnx).grows().stores(FirstAfterKey)
+    write(String, "setnx", 3, strings::msetnx).grows().stores(FirstAfterKey).notifies(&["set"])
         .doc("key value", "Sets a string, if the key does not exist."),
     write(String, "setrange", 4, strings::setrange).grows()
         .doc("key offset value", "Overwrites part of a string."),
@@ -98,34 +100,35 @@ pub static TABLE: &[Command] = &[
     read(String, "substr", 4, strings::getrange)
         .doc("key start end", "The old name of GETRANGE."),
 
-    write(Stream, "xack", -4, streams::xack).since(GROUPS)
+    write(Stream, "xack", -4, streams::xack).since(GROUPS).notifies(&[])
         .doc("key group id [id ...]", "Acknowledges entries, so that they are no longer pending."),
-    write(Stream, "xackdel", -6, streams::xackdel).since(GROUPS)
+    write(Stream, "xackdel", -6, streams::xackdel).since(GROUPS).notifies(&[])
         .doc("key group [KEEPREF | DELREF | ACKED] IDS numids id [id ...]",
              "Acknowledges entries and deletes them."),
     write(Stream, "xadd", -5, streams::xadd).grows()
         .later(&[("KEEPREF", GROUPS), ("DELREF", GROUPS), ("ACKED", GROUPS), ("IDMP", GROUPS), ("IDMPAUTO", GROUPS)])
-        .stores(SecondOfPairs)
+        .stores(SecondOfPairs).notifying(events::xadd)
         .doc("key [NOMKSTREAM] [KEEPREF | DELREF | ACKED] [IDMP producer message-id | IDMPAUTO producer] \
               [<MAXLEN [= | ~] length | MINID [= | ~] id> [LIMIT count]] <* | new-id> \
               field value [field value ...]",
              "Adds an entry to a stream, and may trim it. With `IDMP`, a repeat adds nothing."),
-    write(Stream, "xautoclaim", -6, streams::xautoclaim).since(GROUPS)
+    write(Stream, "xautoclaim", -6, streams::xautoclaim).since(GROUPS).notifies(&[])
         .doc("key group consumer min-idle-time first-id [COUNT count] [JUSTID]",
              "Takes over entries that have been pending for long."),
-    write(Stream, "xcfgset", -2, streams::xcfgset).since(GROUPS)
+    write(Stream, "xcfgset", -2, streams::xcfgset).since(GROUPS).notifies(&[])
         .doc("key [IDMP-DURATION duration] [IDMP-MAXSIZE count]",
              "Sets for how many seconds, and for how many of each producer's entries, `IDMP` holds."),
-    write(Stream, "xclaim", -6, streams::xclaim).since(GROUPS)
+    write(Stream, "xclaim", -6, streams::xclaim).since(GROUPS).notifies(&[])
         .doc("key group consumer min-idle-time id [id ...] [IDLE idle-time] [TIME date] \
               [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]",
              "Takes over these pending entries."),
-    write(Stream, "xdel", -3, streams::xdel)
+    write(Stream, "xdel", -3, streams::xdel).notifies(&[])
         .doc("key id [id ...]", "Deletes entries."),
-    write(Stream, "xdelex", -5, streams::xdelex).since(GROUPS)
+    write(Stream, "xdelex", -5, streams::xdelex).since(GROUPS).notifies(&[])
         .doc("key [KEEPREF | DELREF | ACKED] IDS numids id [id ...]",
              "Deletes entries, with a say in what becomes of those that are pending."),
     write(Stream, "xgroup", -2, streams::xgroup).since(GROUPS).at(AFTER_VERB).subcommands()
+        .notifying(events::xgroup)
         .doc("<CREATE key group after-id [MKSTREAM] [ENTRIESREAD count] | SETID key group after-id \
               [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer \
               | DELCONSUMER key group consumer>",
@@ -135,7 +138,7 @@ pub static TABLE: &[Command] = &[
              "Describes a stream, its groups or a group's consumers."),
     read(Stream, "xlen", 2, streams::xlen)
         .doc("key", "Counts a stream's entries."),
-    write(Stream, "xnack", -7, streams::xnack).since(GROUPS)
+    write(Stream, "xnack", -7, streams::xnack).since(GROUPS).notifies(&[])
         .doc("key group <SILENT | FAIL | FATAL> IDS numids id [id ...] [RETRYCOUNT count] [FORCE]",
              "Hands pending entries back, for any consumer to claim at once."),
     read(Stream, "xpending", -3, streams::xpending).since(GROUPS)
@@ -148,7 +151,7 @@ pub static TABLE: &[Command] = &[
         .doc("[COUNT count] [BLOCK timeout-ms] STREAMS key [key ...] after-id [after-id ...]",
              "Returns the entries after an id, and may wait for some. `$` is the last id so far, and `+` asks for the last entry."),
     write(Stream, "xreadgroup", -7, streams::xreadgroup).since(GROUPS).at(KeySpec::Streams(Form::Group))
-        .blocks(|args| streams::timeout(args, Form::Group)).needing(streams::needs_of_consumer)
+        .blocks(|args| streams::timeout(args, Form::Group)).needing(streams::needs_of_consumer).notifies(&[])
         .doc("GROUP group consumer [COUNT count] [BLOCK timeout-ms] [CLAIM min-idle-time] [NOACK] \
               STREAMS key [key ...] position [position ...]",
              "Takes a group's next entries for a consumer, and may wait for some. The position is `>`, \
@@ -163,14 +166,14 @@ pub static TABLE: &[Command] = &[
 
     read(Bitmap, "bitcount", -2, bits::bitcount)
         .doc("key [start end [BYTE | BIT]]", "Counts the bits that are set in a string."),
-    write(Bitmap, "bitfield", -2, bitfield::bitfield).grows()
+    write(Bitmap, "bitfield", -2, bitfield::bitfield).grows().notifying(events::bitfield)
         .doc("key [<GET encoding place | SET encoding place number | INCRBY encoding place increment \
               | OVERFLOW <WRAP | SAT | FAIL>> ...]",
              "Reads and changes integers of any width in a string."),
     read(Bitmap, "bitfield_ro", -2, bitfield::bitfield_ro)
         .doc("key [GET encoding place ...]", "Reads integers of any width in a string."),
     write(Bitmap, "bitop", -4, bits::bitop).grows().at(KeySpec::Range { first: 2, last: -1, step: 1 })
-        .later(&[("DIFF", SECOND), ("DIFF1", SECOND), ("ANDOR", SECOND), ("ONE", SECOND)])
+        .later(&[("DIFF", SECOND), ("DIFF1", SECOND), ("ANDOR", SECOND), ("ONE", SECOND)]).notifies(&["set"])
         .doc("<AND | OR | XOR | NOT | DIFF | DIFF1 | ANDOR | ONE> destination key [key ...]",
              "Combines strings bit by bit."),
     read(Bitmap, "bitpos", -3, bits::bitpos)
@@ -181,23 +184,23 @@ pub static TABLE: &[Command] = &[
         .doc("key offset bit", "Sets or clears one bit of a string."),
 
     write(List, "blmove", 6, pops::blmove).at(TWO)
-        .blocks(pops::blmove_timeout).needing(pops::item_in_source)
+        .blocks(pops::blmove_timeout).needing(pops::item_in_source).notifying(events::lmove)
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout",
              "LMOVE, waiting for an item."),
     write(List, "blmpop", -5, |db, args| FROM_LISTS.run_or_block(db, args))
-        .at(KeySpec::Counted { at: 2 }).blocks(|args| FROM_LISTS.timeout(args))
+        .at(KeySpec::Counted { at: 2 }).blocks(|args| FROM_LISTS.timeout(args)).notifying(events::pop_from_any)
         .doc("timeout numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
              "LMPOP, waiting for an item."),
     write(List, "blpop", -3, |db, args| pops::blocking_pop(db, args, Left))
-        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout).notifies(&["lpop"])
         .doc("key [key ...] timeout",
              "Takes the first item of the first list that has one, waiting if none has."),
     write(List, "brpop", -3, |db, args| pops::blocking_pop(db, args, Right))
-        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout).notifies(&["rpop"])
         .doc("key [key ...] timeout",
              "Takes the last item of the first list that has one, waiting if none has."),
     write(List, "brpoplpush", 4, pops::brpoplpush).at(TWO)
-        .blocks(pops::last_timeout).needing(pops::item_in_source)
+        .blocks(pops::last_timeout).needing(pops::item_in_source).notifying(events::rpoplpush)
         .doc("source destination timeout", "RPOPLPUSH, waiting for an item."),
     read(List, "lindex", 3, lists::lindex)
         .doc("key index", "Returns the item at an index."),
@@ -205,10 +208,10 @@ pub static TABLE: &[Command] = &[
         .doc("key <BEFORE | AFTER> pivot item", "Inserts an item beside another."),
     read(List, "llen", 2, lists::llen)
         .doc("key", "Returns a list's length."),
-    write(List, "lmove", 5, pops::lmove).at(TWO).pops()
+    write(List, "lmove", 5, pops::lmove).at(TWO).pops().notifying(events::lmove)
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT>",
              "Moves an item from an end of one list to an end of another."),
-    write(List, "lmpop", -4, |db, args| FROM_LISTS.run(db, args)).at(COUNTED).pops()
+    write(List, "lmpop", -4, |db, args| FROM_LISTS.run(db, args)).at(COUNTED).pops().notifying(events::pop_from_any)
         .doc("numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
              "Takes items from the first list that has any."),
     write(List, "lpop", -2, |db, args| pops::pop(db, args, Left)).pops()
@@ -219,6 +222,7 @@ pub static TABLE: &[Command] = &[
         .stores(AllAfterKey)
         .doc("key item [item ...]", "Adds items at the head of a list."),
     write(List, "lpushx", -3, |db, args| lists::pushx(db, args, Left)).grows().stores(AllAfterKey)
+        .notifies(&["lpush"])
         .doc("key item [item ...]", "LPUSH, if the list exists."),
     read(List, "lrange", 4, lists::lrange)
         .doc("key start stop", "Returns a range of items."),
@@ -230,12 +234,13 @@ pub static TABLE: &[Command] = &[
         .doc("key start stop", "Keeps only a range of items."),
     write(List, "rpop", -2, |db, args| pops::pop(db, args, Right)).pops()
         .doc("key [count]", "Takes items from the tail of a list."),
-    write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO).pops()
+    write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO).pops().notifying(events::rpoplpush)
         .doc("source destination", "Moves the tail of one list to the head of another."),
     write(List, "rpush", -3, |db, args| lists::push(db, &args[1], Right, &args[2..])).grows()
         .stores(AllAfterKey)
         .doc("key item [item ...]", "Adds items at the tail of a list."),
     write(List, "rpushx", -3, |db, args| lists::pushx(db, args, Right)).grows().stores(AllAfterKey)
+        .notifies(&["rpush"])
         .doc("key item [item ...]", "RPUSH, if the list exists."),
     write(List, "wb.defer", 4, leases::defer).since(GROUPS)
         .doc("taken token delay-ms",
@@ -268,7 +273,7 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Counts the fields."),
     read(Hash, "hmget", -3, hashes::hmget)
         .doc("key field [field ...]", "Returns several fields' values."),
-    write(Hash, "hmset", -4, hashes::hmset).grows().stores(AllAfterKey)
+    write(Hash, "hmset", -4, hashes::hmset).grows().stores(AllAfterKey).notifies(&["hset"])
         .doc("key field value [field value ...]", "The old form of HSET."),
     read(Hash, "hrandfield", -2, hashes::hrandfield)
         .doc("key [count [WITHVALUES]]", "Returns random fields."),
@@ -276,7 +281,7 @@ pub static TABLE: &[Command] = &[
         .doc("key cursor [MATCH pattern] [COUNT count] [NOVALUES]", "Walks the fields a page at a time."),
     write(Hash, "hset", -4, hashes::hset).grows().stores(AllAfterKey)
         .doc("key field value [field value ...]", "Sets fields."),
-    write(Hash, "hsetnx", 4, hashes::hsetnx).grows().stores(AllAfterKey)
+    write(Hash, "hsetnx", 4, hashes::hsetnx).grows().stores(AllAfterKey).notifies(&["hset"])
         .doc("key field value", "Sets a field, if it does not exist."),
     read(Hash, "hstrlen", 3, hashes::hstrlen)
         .doc("key field", "Returns the length of a field's value."),
@@ -305,7 +310,7 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns all members."),
     read(Set, "smismember", -3, sets::smismember)
         .doc("key member [member ...]", "Says which of these members a set has."),
-    write(Set, "smove", 4, sets::smove).at(TWO)
+    write(Set, "smove", 4, sets::smove).at(TWO).notifying(events::smove)
         .doc("source destination member", "Moves a member from one set to another."),
     write(Set, "spop", -2, member_pops::spop).pops()
         .doc("key [count]", "Takes random members."),
@@ -323,17 +328,18 @@ pub static TABLE: &[Command] = &[
 
     write(SortedSet, "bzmpop", -5, |db, args| FROM_SORTED_SETS.run_or_block(db, args))
         .at(KeySpec::Counted { at: 2 }).blocks(|args| FROM_SORTED_SETS.timeout(args))
+        .notifying(events::pop_from_any)
         .doc("timeout numkeys key [key ...] <MIN | MAX> [COUNT count]",
              "ZMPOP, waiting for a member."),
     write(SortedSet, "bzpopmax", -3, |db, args| member_pops::blocking_zpop(db, args, Right))
-        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout).notifies(&["zpopmax"])
         .doc("key [key ...] timeout",
              "Takes the highest member of the first sorted set that has one, waiting if none has."),
     write(SortedSet, "bzpopmin", -3, |db, args| member_pops::blocking_zpop(db, args, Left))
-        .at(ALL_BUT_LAST).blocks(pops::last_timeout)
+        .at(ALL_BUT_LAST).blocks(pops::last_timeout).notifies(&["zpopmin"])
         .doc("key [key ...] timeout",
              "Takes the lowest member of the first sorted set that has one, waiting if none has."),
-    write(SortedSet, "zadd", -4, sorted_sets::zadd).grows().stores(SecondOfPairs)
+    write(SortedSet, "zadd", -4, sorted_sets::zadd).grows().stores(SecondOfPairs).notifying(events::zadd)
         .doc("key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]",
              "Adds members, or changes their scores."),
     read(SortedSet, "zcard", 2, sorted_sets::zcard)
@@ -347,7 +353,7 @@ pub static TABLE: &[Command] = &[
     write(SortedSet, "zdiffstore", -4, |db, args| algebra::store_sorted_set(db, args, Difference))
         .grows().at(KeySpec::DestinationAndCounted).derives(FirstFromOthers)
         .doc("destination numkeys key [key ...]", "Stores the result of ZDIFF."),
-    write(SortedSet, "zincrby", 4, sorted_sets::zincrby).grows().stores(Last)
+    write(SortedSet, "zincrby", 4, sorted_sets::zincrby).grows().stores(Last).notifies(&["zincr"])
         .doc("key increment member", "Adds to a member's score."),
     read(SortedSet, "zinter", -3, |db, args| algebra::of_sorted_sets(db, args, Intersection))
         .at(COUNTED)
@@ -364,6 +370,7 @@ pub static TABLE: &[Command] = &[
     read(SortedSet, "zlexcount", 4, |db, args| ranges::count_range(db, args, By::Name))
         .doc("key min max", "Counts the members in a range of names."),
     write(SortedSet, "zmpop", -4, |db, args| FROM_SORTED_SETS.run(db, args)).at(COUNTED).pops()
+        .notifying(events::pop_from_any)
         .doc("numkeys key [key ...] <MIN | MAX> [COUNT count]",
              "Takes members from the first sorted set that has any."),
     read(SortedSet, "zmscore", -3, sorted_sets::zmscore)
@@ -422,7 +429,7 @@ pub static TABLE: &[Command] = &[
         .doc("destination numkeys key [key ...] [WEIGHTS weight [weight ...]] \
               [AGGREGATE <SUM | MIN | MAX | COUNT>]", "Stores the result of ZUNION."),
 
-    write(Geo, "geoadd", -5, geo::geoadd).since(SECOND).grows().stores(Last)
+    write(Geo, "geoadd", -5, geo::geoadd).since(SECOND).grows().stores(Last).notifies(&["zadd"])
         .doc("key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]",
              "Adds places to a sorted set, or moves them."),
     read(Geo, "geodist", -4, geo::geodist).since(SECOND)
@@ -432,7 +439,7 @@ pub static TABLE: &[Command] = &[
     read(Geo, "geopos", -2, geo::geopos).since(SECOND)
         .doc("key [member ...]", "Returns members' longitudes and latitudes."),
     write(Geo, "georadius", -6, |db, args| geo::search_or_store(db, args, Radius)).since(SECOND)
-        .grows().at(KeySpec::Radius(Radius))
+        .grows().at(KeySpec::Radius(Radius)).notifying(events::georadius)
         .doc("key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] \
               [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]",
              "The old form of GEOSEARCH. It is a write, even if it stores nothing."),
@@ -441,7 +448,7 @@ pub static TABLE: &[Command] = &[
               [COUNT count [ANY]] [ASC | DESC]",
              "GEORADIUS as a read."),
     write(Geo, "georadiusbymember", -5, |db, args| geo::search_or_store(db, args, RadiusByMember))
-        .since(SECOND).grows().at(KeySpec::Radius(RadiusByMember))
+        .since(SECOND).grows().at(KeySpec::Radius(RadiusByMember)).notifying(events::georadius)
         .doc("key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] \
               [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]",
              "GEORADIUS around a member."),
@@ -459,14 +466,14 @@ pub static TABLE: &[Command] = &[
               <BYRADIUS radius | BYBOX width height> <M | KM | FT | MI> [COUNT count [ANY]] [ASC | DESC] [STOREDIST]",
              "Stores the result of GEOSEARCH."),
 
-    write(HyperLogLog, "pfadd", -2, hyperloglog::pfadd).since(SECOND).grows()
+    write(HyperLogLog, "pfadd", -2, hyperloglog::pfadd).since(SECOND).grows().notifying(events::pfadd)
         .doc("key [item ...]", "Adds items to an estimate of how many are distinct."),
     read(HyperLogLog, "pfcount", -2, hyperloglog::pfcount).since(SECOND).at(ALL)
         .doc("key [key ...]", "Estimates the distinct items that these keys have been given."),
-    write(HyperLogLog, "pfmerge", -2, hyperloglog::pfmerge).since(SECOND).grows().at(ALL)
+    write(HyperLogLog, "pfmerge", -2, hyperloglog::pfmerge).since(SECOND).grows().at(ALL).notifying(events::pfadd)
         .doc("destination [source ...]", "Adds to one estimate all that others have been given."),
 
-    write(Key, "copy", -3, keys::copy).grows().at(TWO).derives(CopiesToSecond)
+    write(Key, "copy", -3, keys::copy).grows().at(TWO).derives(CopiesToSecond).notifying(events::copy)
         .doc("source destination [DB 0] [REPLACE]", "Copies a key within its database."),
     read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum)).reveals(Count)
         .doc("", "Counts the keys of the selected database."),
@@ -478,7 +485,7 @@ pub static TABLE: &[Command] = &[
         .doc("key [key ...]", "Counts how many of the keys exist."),
     write(Key, "expire", -3, |db, args| expiry::expire(db, args, Seconds)).sets_ttl(ALWAYS)
         .doc("key seconds [NX | XX | GT | LT]", "Makes a key expire in so many seconds."),
-    write(Key, "expireat", -3, |db, args| expiry::expire(db, args, UnixSeconds))
+    write(Key, "expireat", -3, |db, args| expiry::expire(db, args, UnixSeconds)).notifies(&["expire"])
         .doc("key unix-seconds [NX | XX | GT | LT]", "Makes a key expire at a Unix second."),
     read(Key, "expiretime", 2, |db, args| expiry::ttl(db, args, UnixSeconds))
         .doc("key", "Returns the Unix second at which a key expires."),
@@ -495,9 +502,9 @@ pub static TABLE: &[Command] = &[
              "Says how Redis would store a value, or for how many seconds it has not been written."),
     write(Key, "persist", 2, expiry::persist)
         .doc("key", "Removes a key's expiry."),
-    write(Key, "pexpire", -3, |db, args| expiry::expire(db, args, Millis)).sets_ttl(ALWAYS)
+    write(Key, "pexpire", -3, |db, args| expiry::expire(db, args, Millis)).sets_ttl(ALWAYS).notifies(&["expire"])
         .doc("key ms [NX | XX | GT | LT]", "Makes a key expire in so many milliseconds."),
-    write(Key, "pexpireat", -3, |db, args| expiry::expire(db, args, UnixMillis))
+    write(Key, "pexpireat", -3, |db, args| expiry::expire(db, args, UnixMillis)).notifies(&["expire"])
         .doc("key unix-ms [NX | XX | GT | LT]", "Makes a key expire at a Unix millisecond."),
     read(Key, "pexpiretime", 2, |db, args| expiry::ttl(db, args, UnixMillis))
         .doc("key", "Returns the Unix millisecond at which a key expires."),
@@ -505,18 +512,18 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns the milliseconds that a key has left."),
     read(Key, "randomkey", 1, scan::randomkey).keyless(AllShards(Any))
         .doc("", "Returns a random key."),
-    write(Key, "rename", 3, keys::rename).at(TWO).derives(RenamesToSecond)
+    write(Key, "rename", 3, keys::rename).at(TWO).derives(RenamesToSecond).notifying(events::rename)
         .doc("key newkey", "Renames a key."),
-    write(Key, "renamenx", 3, keys::renamenx).at(TWO).derives(RenamesToSecond)
+    write(Key, "renamenx", 3, keys::renamenx).at(TWO).derives(RenamesToSecond).notifying(events::rename)
         .doc("key newkey", "Renames a key, if the new name is free."),
     write(Key, "restore", -4, dumps::restore).since(SECOND).grows()
-        .sets_ttl(|args| args.get(2).is_some_and(|ttl| ttl != "0"))
+        .sets_ttl(|args| args.get(2).is_some_and(|ttl| ttl != "0")).notifying(events::restore)
         .doc("key ttl-ms dump [REPLACE] [ABSTTL] [IDLETIME count | FREQ count]",
              "Makes a key from what DUMP gave, here or in Redis."),
     read(Key, "scan", -2, scan::scan).keyless(Scope::Cursor).reveals(Names(|_| Some(Listing::Page)))
         .doc("cursor [MATCH pattern] [COUNT count] [TYPE type]",
              "Walks the keys a page at a time."),
-    write(Key, "sort", -2, sort::sort).grows().at(KeySpec::Sort).shows_values()
+    write(Key, "sort", -2, sort::sort).grows().at(KeySpec::Sort).shows_values().notifies(&["sortstore"])
         .doc("key [BY NOSORT] [LIMIT offset count] [GET #] [ASC | DESC] [ALPHA] [STORE destination]",
              "Sorts the elements of a list, set or sorted set."),
     read(Key, "sort_ro", -2, sort::sort_ro).shows_values()

@@ -44,7 +44,7 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
         Op::Bind(once) => reach.add_slot(once.home_slot()),
         Op::Stamp(key) | Op::Return(key) => reach.add_key(database, key),
         Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) | Op::Upgrade(_) => {}
-        Op::Fragment(_) | Op::Uploaded(_) => {}
+        Op::Fragment(_) | Op::Uploaded(_) | Op::Notify(_) => {}
     }
     reach
 }

@@ -1,7 +1,7 @@
 //! The replicated side of publish and subscribe: the gateways' reports of their subscribers, and
 //! the messages that an envelope publishes.
 
-use keyspace::{Audience, Context, Listener, Topic, TopicKind};
+use keyspace::{Audience, Context, Listener, Published, Topic, TopicKind};
 use prost::Message;
 use resp::Reply;
 use timestamp::Time;
@@ -52,6 +52,13 @@ fn counts(topics: &[TopicCount]) -> impl Iterator<Item = (Topic, u32)> {
     })
 }
 
+pub fn publication(
+    Published { is_sharded, channel, payload }: Published,
+    rank: u64,
+) -> Publication {
+    Publication { rank, is_sharded, channel, payload, ..Publication::default() }
+}
+
 impl State {
     /// The messages of the last envelope. The caller gives them its time.
     pub fn take_publications(&mut self) -> impl Iterator<Item = Publication> {
@@ -62,13 +69,14 @@ impl State {
     pub(super) fn keep_published(&mut self, batch: &Batch, index: u32, context: &mut Context) {
         let found = batch.ranks.binary_search_by_key(&index, |rank| rank.index);
         let rank = found.map_or(0, |position| batch.ranks[position].rank);
-        self.publications.extend(context.effects.published.drain(..).map(|it| Publication {
-            rank,
-            is_sharded: it.is_sharded,
-            channel: it.channel,
-            payload: it.payload,
-            ..Publication::default()
-        }));
+        self.publications
+            .extend(context.effects.published.drain(..).map(|it| publication(it, rank)));
+    }
+
+    /// Keeps the notifications of chores and of woken writes, unless a later op has.
+    #[inline]
+    pub(super) fn keep_last_published(&mut self, context: &mut Context) {
+        self.publications.extend(context.effects.published.drain(..).map(|it| publication(it, 0)));
     }
 
     pub(super) fn take_census(

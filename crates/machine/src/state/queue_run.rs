@@ -63,6 +63,7 @@ impl State {
         if rest.peek().and_then(|op| first.follower(op)).is_none()
             || !level.reaches(Level::SECOND)
             || self.stopped_by_ledger().is_some()
+            || context.carried.events.publish(keyspace::EventClasses::LIST)
         {
             return;
         }

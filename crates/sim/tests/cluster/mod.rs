@@ -9,6 +9,7 @@ mod cluster_address;
 mod consumers;
 mod dates;
 mod due_keys;
+pub mod events;
 mod excuses;
 mod features;
 mod fleet;

@@ -12,7 +12,7 @@ use super::script::{Script, millis};
 /// Long enough for a client that has stopped reading to stay so, until the test says otherwise.
 const AN_HOUR: Duration = Duration::from_secs(3600);
 
-fn words(reply: &Reply) -> String {
+pub fn words(reply: &Reply) -> String {
     match reply {
         Reply::Array(items) => Vec::from_iter(items.iter().map(words)).join(" "),
         Reply::Bulk(bytes) | Reply::Verbatim(bytes) => String::from_utf8_lossy(bytes).into(),
@@ -24,7 +24,7 @@ fn words(reply: &Reply) -> String {
 
 impl Script {
     /// Waits for so many replies or messages, and returns all that have come.
-    fn hear(&mut self, line: ConnectionId, count: usize) -> Vec<String> {
+    pub fn hear(&mut self, line: ConnectionId, count: usize) -> Vec<String> {
         let (mut heard, deadline) = (Vec::new(), self.now() + millis(30_000));
         while heard.len() < count {
             assert!(self.now() < deadline && self.is_open(line), "only {} came", heard.len());
@@ -34,13 +34,13 @@ impl Script {
         heard
     }
 
-    fn call(&mut self, line: ConnectionId, command: &str) -> String {
+    pub fn call(&mut self, line: ConnectionId, command: &str) -> String {
         self.send_raw(line, &[command.into()]);
         self.hear(line, 1).remove(0)
     }
 
     /// Opens a connection that subscribes to all these with one command.
-    fn subscriber(&mut self, node: usize, verb: &str, names: &[String]) -> ConnectionId {
+    pub fn subscriber(&mut self, node: usize, verb: &str, names: &[String]) -> ConnectionId {
         let line = self.connect_raw(node);
         self.send_raw(line, &[format!("{verb} {}", names.join(" "))]);
         let confirmations = self.hear(line, names.len());

@@ -10,8 +10,9 @@ use resp::{Args, Protocol, Reply};
 
 use super::call::{Action, Call, Handled};
 use super::login::authorize;
+use super::tracking;
 use crate::event::ClientId;
-use crate::front::connection::Profile;
+use crate::front::connection::{Profile, TrackingMode};
 use crate::node::pubsub::Subscriber;
 use crate::words::{SYNTAX, help, integer, is, misused, quote};
 
@@ -27,6 +28,10 @@ const VERBS: &[&str] = &[
     "LIST [TYPE type | ID id [id ...]]",
     "KILL <address | [ID id] [ADDR address] [USER user] [TYPE type] [SKIPME YES | NO]>",
     "UNBLOCK id [TIMEOUT | ERROR]",
+    "TRACKING <ON | OFF> [REDIRECT id] [BCAST] [PREFIX prefix ...] [OPTIN] [OPTOUT] [NOLOOP]",
+    "CACHING <YES | NO>",
+    "GETREDIR",
+    "TRACKINGINFO",
 ];
 
 /// Each connection keeps its name for as long as it is open, and no other limit counts that memory.
@@ -38,6 +43,8 @@ pub struct Summary<'a> {
     pub last_input: Duration,
     pub input_bytes: usize,
     pub output_bytes: usize,
+    /// All that it has sent, and been sent.
+    pub traffic: [u64; 2],
     pub unanswered: usize,
     pub is_blocked: bool,
     pub subscriber: Option<&'a Subscriber>,
@@ -60,7 +67,7 @@ type Surveyed = Result<(Reply, Vec<(ClientId, Intervention)>), Reply>;
 pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
     let profile = &mut *call.profile;
     let reply = match &args[1..] {
-        [verb] if is(verb, "id") => Reply::Integer(profile.id as i64),
+        [verb] if is(verb, "id") => Reply::Integer(profile.number()),
         [verb] if is(verb, "getname") && profile.name.is_empty() => Reply::Nil,
         [verb] if is(verb, "getname") => Reply::bulk(&profile.name),
         [verb, name] if is(verb, "setname") => {
@@ -82,6 +89,10 @@ pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
             (is(mode, "on") || is(mode, "off")).then_some(Reply::OK).ok_or(SYNTAX)?
         }
         [verb] if is(verb, "info") => return Ok(Action::Survey(Args::from(args))),
+        [verb, _, ..] if is(verb, "tracking") => return tracking::tracking(call, args),
+        [verb, choice] if is(verb, "caching") => tracking::caching(profile, choice)?,
+        [verb] if is(verb, "getredir") => Reply::Integer(tracking::redirection(profile)),
+        [verb] if is(verb, "trackinginfo") => tracking::info(call),
         [verb] if is(verb, "help") => help("CLIENT", VERBS),
         [verb, ..] if ["list", "kill", "unblock"].iter().any(|name| is(verb, name)) => {
             authorize(profile, &args[0], Some(Role::Admin))?;
@@ -145,7 +156,7 @@ fn unblock(all: &[Summary], id: &[u8], reason: Option<&Bytes>) -> Surveyed {
         _ => false,
     };
     let id = integer(id)?;
-    let targets = all.iter().filter(|client| client.profile.id as i64 == id && client.is_blocked);
+    let targets = all.iter().filter(|client| client.profile.number() == id && client.is_blocked);
     let interventions: Vec<_> =
         targets.map(|it| (it.profile.id, Intervention::Unblock { with_error })).collect();
     Ok((Reply::Integer(interventions.len() as i64), interventions))
@@ -159,7 +170,7 @@ fn list(now: Duration, mut all: Vec<Summary>, filter: &[Bytes]) -> Result<Reply,
             let ids = ids.iter().map(|id| resp::parse_integer(id));
             let ids: Option<std::collections::BTreeSet<_>> = ids.collect();
             let ids = ids.ok_or(Reply::error("ERR Invalid client ID"))?;
-            all.retain(|client| ids.contains(&(client.profile.id as i64)));
+            all.retain(|client| ids.contains(&client.profile.number()));
         }
         _ => return Err(SYNTAX),
     }
@@ -180,7 +191,7 @@ fn kill(mut all: Vec<Summary>, my_id: ClientId, filters: &[Bytes]) -> Surveyed {
             [word, id] if is(word, "id") => {
                 let id = resp::parse_integer(id).filter(|id| *id > 0);
                 let id = id.ok_or(Reply::error("ERR client-id should be greater than 0"))?;
-                all.retain(|client| client.profile.id as i64 == id);
+                all.retain(|client| client.profile.number() == id);
             }
             [word, address] if is(word, "addr") => all.retain(|client| is_at(client, address)),
             [word, user] if is(word, "user") => {
@@ -211,14 +222,25 @@ fn keep_type(all: &mut Vec<Summary>, kind: &[u8]) -> Result<(), Reply> {
 fn describe(now: Duration, client: &Summary) -> String {
     let profile = client.profile;
     let queued = profile.transaction.len();
-    let flags = match client.subscriber {
-        _ if client.is_blocked => "b",
-        Some(_) => "P",
-        None => queued.map_or("N", |_| "x"),
+    let tracker = profile.tracking.as_deref();
+    let flags = [
+        ('O', profile.is_monitor),
+        ('P', client.subscriber.is_some()),
+        ('x', queued.is_some()),
+        ('b', client.is_blocked),
+        ('t', tracker.is_some()),
+        ('R', tracker.is_some_and(|it| it.is_redirect_broken)),
+        ('B', tracker.is_some_and(|it| it.mode == TrackingMode::Broadcast)),
+    ];
+    let flags = String::from_iter(flags.iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag));
+    let flags = if flags.is_empty() { "N" } else { &flags };
+    let command = match &profile.last_command {
+        (name, verb) if verb.is_empty() => name.to_string(),
+        (name, verb) => format!("{name}|{}", quote(verb)),
     };
     let subscriptions = |kind| client.subscriber.map_or(0, |it| it.count(kind));
     let fields: [(_, &dyn std::fmt::Display); _] = [
-        ("id", &client.profile.id),
+        ("id", &profile.number()),
         ("addr", &profile.peer),
         ("name", &String::from_utf8_lossy(&profile.name)),
         ("age", &now.saturating_sub(profile.opened).as_secs()),
@@ -232,10 +254,15 @@ fn describe(now: Duration, client: &Summary) -> String {
         ("qbuf", &client.input_bytes),
         ("oll", &client.unanswered),
         ("omem", &client.output_bytes),
+        ("cmd", &command),
         ("user", &quote(profile.user_name())),
+        ("redir", &tracking::redirection(profile)),
         ("resp", &if profile.protocol == Protocol::Resp3 { 3 } else { 2 }),
         ("lib-name", &profile.library),
         ("lib-ver", &profile.library_version),
+        ("tot-net-in", &client.traffic[0]),
+        ("tot-net-out", &client.traffic[1]),
+        ("tot-cmds", &profile.commands),
         ("wait", &client.wait),
     ];
     let mut line = String::new();

@@ -54,9 +54,9 @@ pub fn select(call: &mut Call, args: &[Bytes]) -> Handled {
 }
 
 pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
-    let Profile { id, peer, entrance, opened, .. } = *call.profile;
-    let fresh = Profile::new(call.now, id, peer, entrance, call.server.config.requires_login);
-    let old = std::mem::replace(call.profile, Profile { opened, ..fresh });
+    let Profile { id, peer, entrance, opened, commands, .. } = *call.profile;
+    let fresh = Profile::new(call.now, id, peer, entrance, &call.server.config);
+    let old = std::mem::replace(call.profile, Profile { opened, commands, ..fresh });
     if old.role().is_none() {
         // A stranger gets no more time to log in.
         call.profile.login = old.login;
@@ -65,6 +65,8 @@ pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
         log_in_by_certificate(call.profile, &call.server.config, &name);
     }
     call.pubsub.remove(id);
+    call.server.tracking.remove(id);
+    call.server.monitors.remove(id);
     Ok(Action::BeginPipeline(Reply::simple("RESET")))
 }
 
@@ -117,7 +119,7 @@ pub fn hello(call: &mut Call, args: &[Bytes]) -> Handled {
         ("server", Reply::bulk("redis")),
         ("version", Reply::bulk(REDIS_VERSION)),
         ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
-        ("id", Reply::Integer(call.profile.id as i64)),
+        ("id", Reply::Integer(call.profile.number())),
         ("mode", Reply::bulk(call.profile.entrance.mode())),
         ("role", Reply::bulk("master")),
         ("modules", Reply::Array(Vec::new())),

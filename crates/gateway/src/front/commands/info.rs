@@ -7,6 +7,8 @@ use keyspace::glob_matches;
 use resp::Reply;
 
 use super::call::{Call, Handled};
+use super::login::authorize;
+use super::notifications;
 use crate::node::slowlog;
 use crate::words::{help, is, misused};
 
@@ -54,6 +56,7 @@ pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
 /// any command here, and must not wait or look for a primary.
 fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
     let stats = &call.server.stats;
+    let [tracking_clients, tracked_keys, tracked_prefixes] = call.server.tracking.counts();
     let fields: &[(_, &dyn ToString)] = match section {
         "Server" => &[
             ("redis_version", &REDIS_VERSION),
@@ -64,6 +67,7 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
         "Clients" => &[
             ("connected_clients", &stats.clients),
             ("blocked_clients", &stats.usage.blocked_clients),
+            ("tracking_clients", &tracking_clients),
             ("pubsub_clients", &call.pubsub.subscribers()),
             ("pubsub_backlog_bytes", &call.pubsub.backlog_bytes()),
             ("queued_command_bytes", &stats.usage.queued_bytes),
@@ -80,6 +84,8 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("total_commands_processed", &stats.commands),
             ("total_error_replies", &call.server.errors.total()),
             ("evicted_keys", &0),
+            ("tracking_total_keys", &tracked_keys),
+            ("tracking_total_prefixes", &tracked_prefixes),
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
             ("redirected_commands", &0),
@@ -97,7 +103,20 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
 }
 
 pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
-    const VERBS: &[&str] = &["GET pattern [pattern ...]", "RESETSTAT"];
+    const VERBS: &[&str] = &["GET pattern [pattern ...]", "SET name value", "RESETSTAT"];
+    if let Err(refusal) = authorize(call.profile, &args[0], Some(::cluster::Role::Admin)) {
+        if !notifications::is_harmless(call, args) {
+            return Err(refusal);
+        } else if is(&args[1], "set") {
+            return Ok(Reply::OK.into());
+        }
+    }
+    if is(&args[1], "set")
+        && let Some((classes, others)) = notifications::split(&args[2..])
+        && (others.is_empty() || changes_nothing(call, &others))
+    {
+        return notifications::set(call, classes);
+    }
     match &args[1..] {
         [verb, patterns @ ..] if is(verb, "get") && !patterns.is_empty() => {
             let patterns =
@@ -181,7 +200,7 @@ fn settings(call: &Call) -> Vec<(&'static str, String)> {
         ("maxclients", &config.max_clients),
         ("maxmemory", &config.max_memory),
         ("maxmemory-policy", &"noeviction"),
-        ("notify-keyspace-events", &""),
+        (notifications::SETTING, &call.shards.owners().event_classes()),
         ("proto-max-bulk-len", &config.limits.max_bulk_bytes),
         ("save", &""),
         ("slowlog-log-slower-than", &config.slow_after.as_micros()),

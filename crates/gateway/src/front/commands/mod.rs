@@ -14,11 +14,13 @@ mod history;
 mod info;
 mod login;
 mod moves;
+mod notifications;
 mod permissions;
 mod replication;
 mod scripts;
 mod subscriptions;
 mod table;
+pub mod tracking;
 mod transaction;
 
 use bytes::Bytes;
@@ -46,6 +48,11 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
             Err(refusal) => return refusal.into(),
         }
     }
+    if let Some(tracker) = &mut call.profile.tracking
+        && !call.profile.transaction.is_open()
+    {
+        tracker.begin_request(&args[0]);
+    }
     let handled = match DataCommand::recognise(args) {
         Recognised::Data(command) => return interpret_data(call, command),
         Recognised::Malformed(error) => Err(login::refuse_stranger(call.profile).unwrap_or(error)),
@@ -58,12 +65,21 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
     if let Some(row) = row_in_catalog(&command) {
         call.server.calls.note(row);
+        let has_verb = command.spec().is_some_and(|it| it.has_subcommands);
+        let verb = command.args().get(1).filter(|_| has_verb);
+        call.profile.note_command(call.server.calls.name(row), verb);
     }
     let allowed = login::authorize(call.profile, &command.args()[0], Some(command.role()));
     let listing = match allowed.and_then(|()| permissions::check_data(call.profile, &command)) {
         Ok(listing) => listing,
         Err(refusal) => return call.profile.transaction.spoil(refusal).into(),
     };
+    show_to_monitors(call, command.args());
+    if let Some((tracker, spec)) = call.profile.tracking.as_mut().zip(command.spec())
+        && !call.profile.transaction.is_spoilt()
+    {
+        tracker.note_command(call.profile.database, spec, command.args());
+    }
     if command.is_scripting() {
         if let Err(refusal) = scripts::authorize(call, &command) {
             return call.profile.transaction.spoil(refusal).into();
@@ -112,6 +128,14 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
 }
 
 #[inline]
+fn show_to_monitors(call: &mut Call, args: &[Bytes]) {
+    if !call.server.monitors.is_empty() {
+        let date = call.shards.time_of_day(call.now).unwrap_or_default();
+        call.server.monitors.note(date, call.profile.database, call.profile.peer, args);
+    }
+}
+
+#[inline]
 fn row_in_catalog(command: &DataCommand) -> Option<usize> {
     let row = command.spec().and_then(|spec| keyspace::commands().element_offset(spec));
     // The catalog begins with that table. The few data commands that it lacks are rarely sent.
@@ -129,10 +153,16 @@ fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action,
         let is_http = is(&args[0], "post") || is(&args[0], "host:");
         return if is_http { Ok(Action::Close(error)) } else { Err(error) };
     };
-    let handled = run_local(call, &COMMANDS[row], args, is_idle);
+    let command = &COMMANDS[row];
+    let handled = run_local(call, command, &args, is_idle);
     // A command that is put off comes here again.
     if !matches!(handled, Ok(Action::Defer(_) | Action::CheckHomes(_) | Action::CheckPassword(..)))
     {
+        let verb = args.get(1).filter(|_| command.has_subcommands);
+        call.profile.note_command(command.description.name, verb);
+        if handled.is_ok() && command.is_monitored {
+            show_to_monitors(call, &args);
+        }
         // These commands end the catalog.
         call.server.calls.note(call.server.calls.rows() - COMMANDS.len() + row);
     }
@@ -142,20 +172,22 @@ fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action,
 fn run_local(
     call: &mut Call,
     command: &LocalCommand,
-    args: Args,
+    args: &Args,
     is_idle: bool,
 ) -> Result<Action, Reply> {
     login::authorize(call.profile, &args[0], command.role)?;
-    if !keyspace::fits_arity(command.description.arity, &args) {
+    if !keyspace::fits_arity(command.description.arity, args) {
         return Err(refuse_arity(call, command));
     }
     if call.profile.transaction.is_open() && command.in_multi != InMulti::Runs {
-        return queue_in_transaction(call, command, &args);
+        return queue_in_transaction(call, command, args);
     }
-    if command.waits_for_replies && !is_idle {
-        return Ok(Action::Defer(args));
+    // A library sends `CLIENT CACHING` ahead of each read that it pipelines.
+    let is_caching = || is(&args[0], "client") && is(&args[1], "caching");
+    if command.waits_for_replies && !is_idle && !is_caching() {
+        return Ok(Action::Defer(args.clone()));
     }
-    Ok((command.run)(call, &args).unwrap_or_else(Action::Reply))
+    Ok((command.run)(call, args).unwrap_or_else(Action::Reply))
 }
 
 fn refuse_arity(call: &mut Call, command: &LocalCommand) -> Reply {

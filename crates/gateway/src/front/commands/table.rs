@@ -26,6 +26,10 @@ pub struct LocalCommand {
     pub ends_transaction: bool,
     /// Redis has the same errors for it, so one of them need not spoil a transaction.
     pub fails_as_in_redis: bool,
+    /// Its second word says what it does.
+    pub has_subcommands: bool,
+    /// `MONITOR` shows it. As in Redis, that leaves out the commands which could carry a secret.
+    pub is_monitored: bool,
 }
 
 /// What becomes of a command between `MULTI` and `EXEC`.
@@ -62,9 +66,10 @@ pub const COMMANDS: &[LocalCommand] = &[
 
     row(CONNECTION, "auth", -2, Refused, login::auth).alone().needs(None)
         .doc("[user] password", "Logs in."),
-    row(CONNECTION, "client", -2, Refused, clients::client).alone()
-        .doc("<ID | GETNAME | SETNAME | SETINFO | REPLY | INFO | LIST | KILL | UNBLOCK> ...",
-             "Names, shows or ends connections to this node."),
+    row(CONNECTION, "client", -2, Refused, clients::client).subcommands().alone()
+        .doc("<ID | GETNAME | SETNAME | SETINFO | REPLY | INFO | LIST | KILL | UNBLOCK | TRACKING | CACHING | GETREDIR \
+              | TRACKINGINFO> ...",
+             "Names, shows or ends connections to this node, or tells one when the keys that it has read change."),
     row(CONNECTION, "echo", 2, Queued, handshake::echo)
         .doc("message", "Returns the message."),
     row(CONNECTION, "hello", -1, Refused, handshake::hello).alone().needs(None)
@@ -91,19 +96,22 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(PUBSUB, "unsubscribe", -1, Refused, |call, args| unsubscribe(call, args, Channel)).alone()
         .doc("[channel ...]", "Ends subscriptions to these channels, or to all."),
 
-    row(SERVER, "acl", -2, Queued, super::acl::acl)
+    row(SERVER, "acl", -2, Queued, super::acl::acl).subcommands().unmonitored()
         .doc("<WHOAMI | USERS | LIST | GETUSER name>", "Shows the users of the cluster file, and their permissions."),
-    row(SERVER, "command", -1, Queued, command)
+    row(SERVER, "command", -1, Queued, command).subcommands()
         .doc("[COUNT | INFO | DOCS | LIST | GETKEYS] ...", "Describes commands."),
-    row(SERVER, "config", -2, Queued, info::config).needs(Some(Role::Admin))
-        .doc("GET pattern [pattern ...]", "Shows settings, under Redis's names."),
+    row(SERVER, "config", -2, Queued, info::config).subcommands().unmonitored()
+        .doc("<GET pattern [pattern ...] | SET notify-keyspace-events classes>",
+             "Shows settings, under Redis's names, or chooses the cluster's keyspace notifications."),
     row(SERVER, "function", -2, Queued, info::function)
         .doc("<LIST | FLUSH>", "Finds no functions, since none can be loaded."),
     row(SERVER, "info", -1, Queued, info::info)
         .doc("[section ...]", "Shows this node's state and counters."),
     row(SERVER, "role", 1, Queued, replication::role)
         .doc("", "Says that this node is a master, as every node is."),
-    row(SERVER, "slowlog", -2, Refused, slowlog).alone().needs(Some(Role::Admin))
+    row(SERVER, "monitor", 1, Refused, monitor).unmonitored().alone().needs(Some(Role::Admin))
+        .doc("", "Shows each command that this node takes up."),
+    row(SERVER, "slowlog", -2, Refused, slowlog).subcommands().alone().needs(Some(Role::Admin))
         .doc("<GET [count] | LEN | RESET>", "Shows commands that this node took long to answer."),
     row(SERVER, "time", 1, Queued, info::time)
         .doc("", "Returns the date by the cluster's calendar."),
@@ -114,7 +122,7 @@ pub const COMMANDS: &[LocalCommand] = &[
 
     row(CLUSTER, "asking", 1, Queued, cluster::asking)
         .doc("", "Does nothing, since no node answers ASK."),
-    row(CLUSTER, "cluster", -2, Queued, cluster::cluster)
+    row(CLUSTER, "cluster", -2, Queued, cluster::cluster).subcommands()
         .doc("<SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key>",
              "Names this region's node for each slot. Only on the cluster address."),
 
@@ -154,6 +162,17 @@ fn hot_keys(call: &mut Call, _: &[Bytes]) -> Handled {
     Ok(call.server.sampler.load().hot_keys().into())
 }
 
+fn monitor(call: &mut Call, _: &[Bytes]) -> Handled {
+    if call.profile.permissions.is_some() {
+        return Err(resp::Reply::error(
+            "NOPERM 'monitor' is only for users who may access everything",
+        ));
+    } else if !std::mem::replace(&mut call.profile.is_monitor, true) {
+        call.server.monitors.add(call.profile.id);
+    }
+    Ok(resp::Reply::OK.into())
+}
+
 fn slowlog(call: &mut Call, args: &[Bytes]) -> Handled {
     call.server.slow_log.run(args).map(Action::Reply)
 }
@@ -172,6 +191,8 @@ const fn row(
         waits_for_replies: false,
         ends_transaction: false,
         fails_as_in_redis: false,
+        has_subcommands: false,
+        is_monitored: true,
         in_multi,
     }
 }
@@ -179,6 +200,14 @@ const fn row(
 impl LocalCommand {
     const fn alone(self) -> Self {
         LocalCommand { waits_for_replies: true, ..self }
+    }
+
+    const fn subcommands(self) -> Self {
+        LocalCommand { has_subcommands: true, ..self }
+    }
+
+    const fn unmonitored(self) -> Self {
+        LocalCommand { is_monitored: false, ..self }
     }
 
     const fn needs(self, role: Option<Role>) -> Self {

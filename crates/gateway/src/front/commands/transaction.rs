@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use resp::Reply;
 
-use super::call::{Call, Handled};
+use super::call::{Action, Call, Handled};
 use super::permissions;
 use super::scripts;
 use crate::front::connection::{Exec, Transaction};
@@ -20,6 +20,12 @@ pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
     match call.profile.transaction.exec(call.profile.database) {
         Exec::Reply(reply) => Ok(reply.into()),
         Exec::Send { watches, mut commands, splice } => {
+            if watches.is_empty()
+                && splice.is_empty()
+                && let Some(read) = call.planner().read_together(&commands)
+            {
+                return Ok(Action::Send(read));
+            }
             let mut needs = scripts::Needs::default();
             commands.iter_mut().for_each(|command| needs.admit(call, command));
             needs.add_to(call.planner().transaction(watches, commands, splice)?, call)

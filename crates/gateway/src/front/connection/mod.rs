@@ -13,6 +13,7 @@ mod input;
 mod lateness;
 mod output;
 mod profile;
+mod tracker;
 mod transaction;
 mod vouching;
 
@@ -20,5 +21,6 @@ pub use input::Input;
 pub use lateness::Timing;
 pub use output::Output;
 pub use profile::{Login, PasswordCheck, Profile, SearchState, Verdict};
+pub use tracker::{Enrolment, TrackingMode};
 pub use transaction::{Exec, Transaction};
 pub use vouching::Vouching;

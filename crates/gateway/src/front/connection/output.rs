@@ -126,6 +126,14 @@ impl Output {
         }
     }
 
+    /// Adds encoded bytes that answer no command.
+    pub fn push_unasked(&mut self, bytes: &[u8]) {
+        if !self.is_closed {
+            self.buffer.extend_from_slice(bytes);
+            self.review_buffer();
+        }
+    }
+
     /// Adds a push of these words and a published message.
     pub fn push_message(&mut self, words: &[&[u8]], payload: &Bytes, protocol: Protocol) {
         if self.is_closed {

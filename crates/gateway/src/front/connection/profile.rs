@@ -7,9 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{Database, Permissions, Role, ShardId};
 use resp::Protocol;
+use smallvec::SmallVec;
 
+use super::tracker::Tracker;
 use super::transaction::Transaction;
+use crate::config::Config;
 use crate::event::{ClientId, Entrance};
+
+/// Each node shows ids from a range of its own. So an id that a balancer takes to another node names nobody there.
+const IDS_PER_NODE: i64 = 1_000_000_000_000;
 
 /// The result of checking a password.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,6 +53,8 @@ pub enum SearchState {
 /// Plain data, which the commands that concern a connection read and change.
 pub struct Profile {
     pub id: ClientId,
+    /// What its node adds to the ids that it shows.
+    pub first_number: i64,
     pub peer: SocketAddr,
     pub entrance: Entrance,
     pub opened: Duration,
@@ -76,6 +84,12 @@ pub struct Profile {
     /// `CLIENT REPLY OFF` sets this.
     pub is_muted: bool,
     pub transaction: Transaction,
+    /// Present under `CLIENT TRACKING`.
+    pub tracking: Option<Box<Tracker>>,
+    pub is_monitor: bool,
+    /// How many commands it has sent, and the last one's name and subcommand.
+    pub commands: u64,
+    pub last_command: (&'static str, SmallVec<[u8; 16]>),
 }
 
 impl Profile {
@@ -84,15 +98,16 @@ impl Profile {
         id: ClientId,
         peer: SocketAddr,
         entrance: Entrance,
-        requires_login: bool,
+        config: &Config,
     ) -> Profile {
         let stranger = Login::Stranger { since: now };
         Profile {
             id,
+            first_number: config.node.0 as i64 * IDS_PER_NODE,
             peer,
             entrance,
             opened: now,
-            login: if requires_login { stranger } else { Login::Known(Role::Admin) },
+            login: if config.requires_login { stranger } else { Login::Known(Role::Admin) },
             password_check: PasswordCheck::None,
             search: SearchState::None,
             user: Bytes::new(),
@@ -110,7 +125,35 @@ impl Profile {
             is_strict: None,
             is_muted: false,
             transaction: Transaction::default(),
+            tracking: None,
+            is_monitor: false,
+            commands: 0,
+            last_command: ("NULL", SmallVec::new()),
         }
+    }
+
+    /// Its id as clients see it.
+    pub fn number(&self) -> i64 {
+        self.number_of(self.id)
+    }
+
+    /// The same for any connection of its node.
+    pub fn number_of(&self, id: ClientId) -> i64 {
+        self.first_number + id as i64
+    }
+
+    /// The inverse of [`Profile::number_of`].
+    pub fn neighbour(&self, number: i64) -> Option<ClientId> {
+        number.checked_sub(self.first_number)?.try_into().ok()
+    }
+
+    #[inline]
+    pub fn note_command(&mut self, name: &'static str, subcommand: Option<&Bytes>) {
+        let (last_name, verb) = &mut self.last_command;
+        (self.commands, *last_name) = (self.commands + 1, name);
+        verb.clear();
+        let is_word = |it: &&Bytes| it.len() <= 16 && it.iter().all(u8::is_ascii_graphic);
+        subcommand.filter(is_word).inspect(|it| verb.extend(it.iter().map(u8::to_ascii_lowercase)));
     }
 
     pub fn is_go_redis(&self) -> bool {

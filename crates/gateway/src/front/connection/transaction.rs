@@ -46,6 +46,11 @@ impl Transaction {
         self.queued.is_some()
     }
 
+    /// Whether `EXEC` will discard it.
+    pub fn is_spoilt(&self) -> bool {
+        self.queued.as_ref().is_some_and(|queued| queued.has_error)
+    }
+
     /// The number of commands since `MULTI`.
     pub fn len(&self) -> Option<usize> {
         self.queued.as_ref().map(|queued| queued.commands.len() + queued.splice.len())

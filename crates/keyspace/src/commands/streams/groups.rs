@@ -60,9 +60,17 @@ pub fn edit<R>(
     name: &[u8],
     change: impl FnOnce(&mut ConsumerGroup) -> Result<R, Reply>,
 ) -> Result<R, Reply> {
-    super::edit(db, place, |stream| {
-        stream.edit_group(name, change).expect("the caller has found it")
-    })
+    let counting = |group: &mut ConsumerGroup| {
+        let before = group.consumer_count();
+        Ok((change(group)?, group.consumer_count() > before))
+    };
+    let (result, has_new_consumer) = super::edit(db, place, |stream| {
+        stream.edit_group(name, counting).expect("the caller has found it")
+    })?;
+    if has_new_consumer {
+        db.context.mention(crate::Kind::Stream, "xgroup-createconsumer", place.key);
+    }
+    Ok(result)
 }
 
 pub fn xgroup(db: &mut Writer, args: &[Bytes]) -> Outcome {

@@ -51,7 +51,16 @@ fn edit<R>(
     place: Place,
     change: impl FnOnce(&mut Stream) -> Result<R, Reply>,
 ) -> Result<R, Reply> {
-    Ok(db.edit(place, |entry| change(entry.stream_mut()?))?.expect("the caller has found it"))
+    let edited = db.edit(place, |entry| {
+        let stream = entry.stream_mut()?;
+        let before = stream.len();
+        Ok((change(stream)?, stream.len() < before))
+    });
+    let (result, has_deleted) = edited?.expect("the caller has found it");
+    if has_deleted {
+        db.context.mention(crate::Kind::Stream, "xdel", place.key);
+    }
+    Ok(result)
 }
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a Stream>, Reply> {

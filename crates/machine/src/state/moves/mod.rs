@@ -138,6 +138,7 @@ impl Moves {
             active: shards_in(ShardState::Active),
             closed: shards_in(ShardState::Closed),
             as_of,
+            events: self.owners.map().events(),
             owned: self.owned.clone(),
             former: self.former.clone(),
             leaving: warned.map(|it| it.slots.clone()).unwrap_or_default(),

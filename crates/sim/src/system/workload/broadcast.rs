@@ -134,9 +134,10 @@ impl Line {
     }
 }
 
+/// Whether it answers no command.
 pub fn is_message(reply: &Reply) -> bool {
     let Reply::Array(items) = reply else { return false };
-    matches!(items.first(), Some(Reply::Bulk(verb)) if verb.ends_with(b"message"))
+    matches!(items.first(), Some(Reply::Bulk(verb)) if verb.ends_with(b"message") || verb == "invalidate")
 }
 
 /// What the commands for this kind of topic begin with.

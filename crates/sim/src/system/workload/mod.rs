@@ -9,13 +9,16 @@ mod cache;
 mod consumers;
 pub mod large;
 pub mod leasers;
+mod line;
 mod loners;
 pub mod members;
 mod routers;
 pub mod schedulers;
 pub mod scripted;
+pub mod sessions;
 mod streamers;
 pub mod streams;
+pub mod trackers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
