@@ -62,6 +62,16 @@ impl Both {
     }
 }
 
+/// Redis stores the keys of such an `MSETEX`, and lets them expire later. We delete them, as both do for `SET`.
+fn is_stored_though_past(command: &Command, args: &[Bytes]) -> bool {
+    let is_past = |pair: &[Bytes]| match &pair[0].to_ascii_lowercase()[..] {
+        b"exat" => pair[1].len() < 10,
+        b"pxat" => pair[1].len() < 13,
+        _ => false,
+    };
+    command.name == "msetex" && args.windows(2).any(is_past)
+}
+
 /// Returns the names of the events that there were.
 fn compare(redis: &Redis, letters: &str, steps: u64) -> BTreeSet<String> {
     let (mut both, mut generator) =
@@ -82,6 +92,7 @@ fn compare(redis: &Redis, letters: &str, steps: u64) -> BTreeSet<String> {
             || matches!(command.group, Group::Scripting | Group::PubSub)
             || command.name.starts_with("wb.")
             || command.name == "delifeq"
+            || is_stored_though_past(command, &args)
             || !redis::is_safe_for_redis(&args)
             || has_changed_since_7(command, &args)
         {
