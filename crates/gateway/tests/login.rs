@@ -255,7 +255,7 @@ fn strangers_who_send_on_behind_their_passwords_evict_only_each_other() {
 
 #[test]
 fn a_command_that_only_redis_would_run_spoils_its_transaction() {
-    for line in ["CONFIG SET maxmemory 1", "FUNCTION LOAD x", "ACL SETUSER x", "COMMAND NOPE"] {
+    for line in ["CONFIG SET maxmemory 1", "ACL SETUSER x", "COMMAND NOPE"] {
         let replies = Session::of(Role::Admin).send(&format!("MULTI\r\n{line}\r\nEXEC"));
         assert!(replies.contains("-EXECABORT"), "{line}: {replies}");
     }

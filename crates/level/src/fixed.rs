@@ -24,6 +24,7 @@ pub mod size {
     pub const ONCE_RECORD: usize = 16;
     pub const ONCE_LARGE_REPLY: usize = 112;
     pub const SCRIPT: usize = 256;
+    pub const FUNCTION: usize = 128;
     pub const WAITER: usize = 256;
     pub const WAITER_KEY: usize = 128;
 }

@@ -15,6 +15,7 @@ use script::Sha;
 use timestamp::Time;
 
 use crate::Rule;
+use crate::state::SavedLibraries;
 use crate::state::moves::{
     Departure, EntryChange, MovedScript, Phase, Progress, Shipment, SlotChunk, Take,
 };
@@ -45,6 +46,7 @@ pub struct Exporter {
     ledger: Ledger,
     /// The pops whose items the taker holds as unsettled, by `WB.ONCE` id and time.
     unsettled: BTreeSet<(Bytes, Time)>,
+    sent_libraries: Option<SavedLibraries>,
     pass: Option<Pass>,
     /// The bytes that each slot has added to the shipments.
     tally: BTreeMap<u16, usize>,
@@ -58,6 +60,7 @@ struct Pass {
     begun: usize,
     current: Option<(SlotChunk, Peekable<SlotChunks>)>,
     scripts: Vec<MovedScript>,
+    libraries: Option<SavedLibraries>,
     entries: std::vec::IntoIter<EntryChange>,
     take: Option<Take>,
 }
@@ -75,6 +78,7 @@ impl Exporter {
             sent_scripts: BTreeSet::new(),
             ledger: Ledger::default(),
             unsettled: BTreeSet::new(),
+            sent_libraries: None,
             pass: None,
             tally: BTreeMap::new(),
         }
@@ -108,18 +112,24 @@ impl Exporter {
         let scripts = scripts
             .map(|(it, is_pinned)| MovedScript { source: it.source().clone(), is_pinned })
             .collect();
+        let sent = std::mem::replace(&mut self.sent_libraries, state.tables.libraries.save());
+        let libraries = self.sent_libraries.clone().filter(|_| self.sent_libraries != sent);
         let mut entries = self.ledger_changes(state.ledger());
         if Rule::UnsettledItemsMove.is_kept() {
             entries.extend(self.unsettled_changes(state.unsettled_items(&self.slots)));
         }
         let entries = entries.into_iter();
-        self.pass = Some(Pass { time, snapshot, begun, current: None, scripts, entries, take });
+        self.pass =
+            Some(Pass { time, snapshot, begun, current: None, scripts, libraries, entries, take });
     }
 
     /// The next shipment of the pass, which may end with it. `state` is the giver's now, and may be later than the pass's.
     pub fn next_shipment(&mut self, state: &State) -> Shipment {
         let mut pass = self.pass.take().expect("a pass has begun");
         let (mut shipment, mut room) = (Shipment::default(), SHIPMENT_BYTES);
+        shipment.libraries = pass.libraries.take();
+        room =
+            room.saturating_sub(shipment.libraries.as_ref().map_or(0, prost::Message::encoded_len));
         let is_over = self.add_slots(&mut pass, &mut shipment, &mut room)
             && add_scripts(&mut pass.scripts, &mut shipment, &mut room)
             && self.add_records(&mut shipment, &mut room)

@@ -16,15 +16,19 @@
 //! back. This crate knows no command: a [`Host`] runs them.
 
 mod convert;
+mod functions;
 mod library;
 mod number;
 mod refusals;
 mod source;
 mod vm;
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 use resp::Reply;
 
+pub use functions::{Function, call, library_name, register};
 pub use level::Level;
 pub use level::fixed::compiling::{MEMORY_MAX, SOURCE_BYTES_MAX};
 pub use source::{CompileError, Flags, Script, Sha};
@@ -78,15 +82,21 @@ pub fn run(script: &Script, input: &Input, host: &mut dyn Host) -> Result<Reply,
     vm::with_script(bytecode, input.is_repeat, host, |lua| {
         lua.charge(lua.prices().call())?;
         library::begin_call(lua, input)?;
-        lua.push_native(library::note_error_position)?;
-        lua.insert(1);
-        if matches!(lua.last(), Value::Function(_)) && lua.call_protected(0, Some(1), Some(1))? {
-            convert::to_reply(lua, lua.top())
-        } else if matches!(lua.last(), Value::String(text) if text.ends_with(b"stack overflow")) {
-            // Endless recursion ends in an ordinary error of Lua's, which would undo nothing.
-            Err(vm::Error::Stopped)
-        } else {
-            convert::to_error_reply(lua, lua.top(), script.sha())
-        }
+        run_on_stack(lua, 0, &script.sha())
     })
+}
+
+/// Calls the function that is below its arguments. An error says that it was in the script `name`.
+fn run_on_stack(lua: &vm::Lua, arguments: i32, name: &dyn Display) -> Result<Reply, vm::Error> {
+    lua.push_native(library::note_error_position)?;
+    lua.insert(1);
+    let is_function = matches!(lua.get(lua.top() - arguments), Value::Function(_));
+    if is_function && lua.call_protected(arguments, Some(1), Some(1))? {
+        convert::to_reply(lua, lua.top())
+    } else if matches!(lua.last(), Value::String(text) if text.ends_with(b"stack overflow")) {
+        // Endless recursion ends in an ordinary error of Lua's, which would undo nothing.
+        Err(vm::Error::Stopped)
+    } else {
+        convert::to_error_reply(lua, lua.top(), name)
+    }
 }

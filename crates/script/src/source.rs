@@ -66,6 +66,7 @@ pub struct Script {
     sha: Sha,
     source: Bytes,
     flags: Option<Flags>,
+    is_library: bool,
     /// The bytecode is made at the first call, so that loading a checkpoint compiles nothing.
     bytecode: OnceLock<Bytecode>,
 }
@@ -75,13 +76,32 @@ impl Script {
     /// work, a part before it is done and the rest afterwards, and may end this with an error of its own.
     pub fn compile(
         source: &[u8],
+        charge: impl FnMut(usize) -> Result<(), Reply>,
+    ) -> Result<Script, CompileError> {
+        Script::compiled_before(source)?.compiled(charge)
+    }
+
+    /// Compiles it now, and not at its first call, to find out whether it is valid.
+    pub fn compiled(
+        self,
         mut charge: impl FnMut(usize) -> Result<(), Reply>,
     ) -> Result<Script, CompileError> {
-        let script = Script::compiled_before(source)?;
-        charge(compiling_price(source.len()))?;
-        let (bytecode, work) = vm::compile(script.code());
+        charge(compiling_price(self.source.len()))?;
+        let (bytecode, work) = vm::compile(self.code(), self.is_library);
         charge(work)?;
-        Ok(Script { bytecode: bytecode?.into(), ..script })
+        Ok(Script { bytecode: bytecode?.into(), ..self })
+    }
+
+    /// Copies a text that has passed [`crate::library_name`].
+    pub fn of_library(source: &[u8]) -> Script {
+        let (sha, source) = (Sha::of(source), Bytes::copy_from_slice(source));
+        Script {
+            sha,
+            source,
+            flags: Some(Flags::default()),
+            is_library: true,
+            bytecode: OnceLock::new(),
+        }
     }
 
     /// As [`Script::compile`], for a text that has passed it on some replica.
@@ -89,7 +109,13 @@ impl Script {
         Script::check_length(source)?;
         let flags = source.starts_with(b"#!").then(|| parse_shebang(source)).transpose()?;
         let source = Bytes::copy_from_slice(source);
-        Ok(Script { sha: Sha::of(&source), source, flags, bytecode: OnceLock::new() })
+        Ok(Script {
+            sha: Sha::of(&source),
+            source,
+            flags,
+            is_library: false,
+            bytecode: OnceLock::new(),
+        })
     }
 
     pub fn check_length(source: &[u8]) -> Result<(), CompileError> {
@@ -113,8 +139,11 @@ impl Script {
 
     pub(crate) fn bytecode(&self) -> &Bytecode {
         // A peer's state is not trusted so far that its mistake could stop this replica.
-        let failing = || vm::compile(b"error('this script is damaged')").0.expect("it is valid");
-        self.bytecode.get_or_init(|| vm::compile(self.code()).0.unwrap_or_else(|_| failing()))
+        let failing =
+            || vm::compile(b"error('this script is damaged')", false).0.expect("it is valid");
+        self.bytecode.get_or_init(|| {
+            vm::compile(self.code(), self.is_library).0.unwrap_or_else(|_| failing())
+        })
     }
 
     /// The text without its `#!` line. The line break stays, so that line numbers are right.

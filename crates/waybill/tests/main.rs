@@ -14,6 +14,7 @@ mod deploying;
 mod disks;
 mod events;
 mod follow_ups;
+mod functions;
 #[path = "../../keyspace/tests/support/generate.rs"]
 mod generate;
 mod guarantees;

@@ -32,20 +32,20 @@ fn impatient_cluster(shards: usize) -> TestCluster {
 }
 
 /// Sends a command again for as long as it is certainly not applied.
-fn say(client: &mut Client, words: &[&str]) -> Reply {
+pub fn say(client: &mut Client, words: &[&str]) -> Reply {
     eventually(words[0], || {
         Some(client.call(words).unwrap()).filter(|it| !fails_with(it, "TRYAGAIN"))
     })
 }
 
 /// Its writes wait out any slowness of the machine, so a transaction need not be sent again.
-fn patient_client(cluster: &TestCluster, region: &str) -> Client {
+pub fn patient_client(cluster: &TestCluster, region: &str) -> Client {
     let mut client = cluster.client(region);
     call(&mut client, "wb.hold 60000");
     client
 }
 
-fn connect(cluster: &TestCluster, protocol: Protocol) -> Connection<TcpStream> {
+pub fn connect(cluster: &TestCluster, protocol: Protocol) -> Connection<TcpStream> {
     let mut connection = Connection::new(cluster.socket("eu"), protocol);
     connection.say(&["wb.hold", "60000"]);
     connection

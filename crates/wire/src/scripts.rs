@@ -4,6 +4,8 @@ use bytes::Bytes;
 use prost::Message;
 use resp::Reply;
 
+use crate::{FunctionCommand, Time};
+
 /// What a gateway allows one call of a script. Only the gateway knows the user, and every replica
 /// must decide alike, so it appends this to the command as a last argument.
 #[derive(Clone, PartialEq, Message)]
@@ -20,6 +22,9 @@ pub struct Grant {
     /// Absent if the user may touch everything.
     #[prost(message, optional, tag = "4")]
     pub permissions: Option<cluster::Permissions>,
+    /// For a change of libraries: the latest that the time can have been when it came. All shards order it by that.
+    #[prost(message, optional, tag = "15")]
+    pub issued: Option<Time>,
 }
 
 impl Grant {
@@ -49,9 +54,11 @@ pub enum Code<'a> {
     Source(&'a Bytes),
     /// The text's SHA-1, as the client wrote it.
     Sha(&'a Bytes),
+    /// The name of a library's function.
+    Function(&'a Bytes),
 }
 
-/// `EVAL`, `EVALSHA`, or a read-only form of them.
+/// `EVAL`, `EVALSHA`, `FCALL`, or a read-only form of them.
 #[derive(Clone, Copy)]
 pub struct Eval<'a> {
     pub code: Code<'a>,
@@ -68,18 +75,19 @@ pub enum ScriptCommand<'a> {
     Flush,
     Kill,
     Help,
+    Function(FunctionCommand<'a>),
 }
 
 impl<'a> ScriptCommand<'a> {
     /// Whether a command of this name may run a script. This and the next two need no lookup in the table.
     #[inline]
     pub fn is_eval(name: &[u8]) -> bool {
-        name.get(..4).is_some_and(|start| is(start, "eval"))
+        name.get(..4).is_some_and(|start| is(start, "eval") || is(start, "fcal"))
     }
 
     #[inline]
     pub fn may_write(name: &[u8]) -> bool {
-        is(name, "evalsha") || is(name, "eval")
+        is(name, "evalsha") || is(name, "eval") || is(name, "fcall")
     }
 
     pub fn names_digest(name: &[u8]) -> bool {
@@ -90,16 +98,26 @@ impl<'a> ScriptCommand<'a> {
     pub fn parse(args: &'a [Bytes]) -> Result<ScriptCommand<'a>, Reply> {
         match args {
             [name, verb, rest @ ..] if is(name, "script") => parse_verb(verb, rest),
+            [name, verb, rest @ ..] if is(name, "function") => {
+                FunctionCommand::parse(verb, rest).map(ScriptCommand::Function)
+            }
             [name, code, count, rest @ ..] => {
-                let count = resp::parse_integer(count)
-                    .ok_or(Reply::error("ERR value is not an integer or out of range"))?;
+                let is_function = is(name, "fcall") || is(name, "fcall_ro");
+                let count = resp::parse_integer(count).ok_or(Reply::error(match is_function {
+                    true => "ERR Bad number of keys provided",
+                    false => "ERR value is not an integer or out of range",
+                }))?;
                 let count = usize::try_from(count)
                     .or(Err(Reply::error("ERR Number of keys can't be negative")))?;
                 let (keys, arguments) = rest.split_at_checked(count).ok_or(Reply::error(
                     "ERR Number of keys can't be greater than number of args",
                 ))?;
                 let has_source = is(name, "eval") || is(name, "eval_ro");
-                let code = if has_source { Code::Source(code) } else { Code::Sha(code) };
+                let code = match (is_function, has_source) {
+                    (true, _) => Code::Function(code),
+                    (_, true) => Code::Source(code),
+                    _ => Code::Sha(code),
+                };
                 let is_read_only = name.contains(&b'_');
                 Ok(ScriptCommand::Eval(Eval { code, is_read_only, keys, arguments }))
             }
@@ -125,6 +143,6 @@ fn parse_verb<'a>(verb: &[u8], args: &'a [Bytes]) -> Result<ScriptCommand<'a>, R
     }
 }
 
-fn is(word: &[u8], name: &str) -> bool {
+pub(crate) fn is(word: &[u8], name: &str) -> bool {
     word.eq_ignore_ascii_case(name.as_bytes())
 }

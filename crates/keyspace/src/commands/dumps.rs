@@ -54,8 +54,7 @@ pub fn restore(db: &mut Writer, args: &[Bytes]) -> Outcome {
         _ => Some(unit.positive(&args[2], db, args)?),
     };
     db.charge_request(db.prices().copy(args[3].len()));
-    let body =
-        rdb::body_of(&args[3]).ok_or(error("ERR DUMP payload version or checksum are wrong"))?;
+    let body = rdb::body_of(&args[3]).ok_or(rdb::WRONG_SEAL)?;
     let entry = rdb::decode(body, db.label(place, expiry), db.meter());
     db.meter().check().map_err(Excess::reply)?;
     // Redis may know the type, so a script that counts on that must not go on.

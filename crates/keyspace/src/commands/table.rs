@@ -556,6 +556,14 @@ pub static TABLE: &[Command] = &[
         .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL, for a script that was sent before."),
     scripting("evalsha_ro", Access::Read)
         .doc("sha1 numkeys [key ...] [argument ...]", "As EVAL_RO, for a script that was sent before."),
-    Command { arity: -2, ..scripting("script", Access::Read).at(KeySpec::None) }.subcommands()
+    scripting("fcall", Access::Write).since(SECOND)
+        .doc("function numkeys [key ...] [argument ...]", "Runs a library's function as one step of the order."),
+    scripting("fcall_ro", Access::Read).since(SECOND)
+        .doc("function numkeys [key ...] [argument ...]", "Runs a function that has the flag `no-writes`, as a read."),
+    Command { arity: -2, ..scripting("function", Access::Read).at(KeySpec::None) }.subcommands().since(SECOND)
+        .doc("<LOAD [REPLACE] library | DELETE name | FLUSH | LIST [LIBRARYNAME pattern] [WITHCODE] | DUMP \
+              | RESTORE dump [APPEND | REPLACE | FLUSH] | STATS | KILL>",
+             "Manages the libraries of all shards."),
+    Command { arity: -2, first_arity: -2, ..scripting("script", Access::Read).at(KeySpec::None) }.subcommands()
         .doc("<LOAD script | EXISTS sha1 [sha1 ...] | FLUSH | KILL>", "Manages the scripts of all shards."),
 ];

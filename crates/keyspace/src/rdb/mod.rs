@@ -9,9 +9,10 @@ mod read;
 mod read_stream;
 mod write;
 
-pub(crate) use read::{body_of, decode};
-pub use write::Rdb;
+pub use read::libraries_in;
+pub(crate) use read::{WRONG_SEAL, body_of, decode};
 pub(crate) use write::dump;
+pub use write::{Rdb, dump_libraries};
 
 use crc::{CRC_64_REDIS, Crc, Table};
 

@@ -4,9 +4,13 @@ use super::input::{Input, take};
 use super::packs::{Unpack, intset, listpack, ziplist};
 use super::{CHECKSUM, read_stream};
 use crate::collections::{End, List};
+use crate::errors::error;
 use crate::meter::Meter;
 use crate::value::{Entry, Label, Score, Set, SortedSet};
 use bytes::{Buf, Bytes};
+use resp::Reply;
+
+pub const WRONG_SEAL: Reply = error("ERR DUMP payload version or checksum are wrong");
 
 /// A dump without its last ten bytes, if those are a known version and the right checksum.
 pub fn body_of(dump: &Bytes) -> Option<Bytes> {
@@ -15,6 +19,18 @@ pub fn body_of(dump: &Bytes) -> Option<Bytes> {
     // Valkey counts from 80.
     let is_known = matches!(u16::from_le_bytes(*version), 0..=14 | 80);
     (is_known && CHECKSUM.checksum(summed).to_le_bytes() == *checksum).then(|| dump.slice_ref(body))
+}
+
+/// The texts of the libraries in what `FUNCTION DUMP` has given.
+pub fn libraries_in(dump: &Bytes, meter: &Meter) -> Result<Vec<Bytes>, Reply> {
+    meter.charge(meter.prices().copy(dump.len()));
+    let rest = body_of(dump).ok_or(WRONG_SEAL)?;
+    let (mut input, mut sources) = (Input { rest, meter }, Vec::new());
+    while let Ok(tag) = input.rest.try_get_u8() {
+        let source = input.string().filter(|_| tag == super::write::LIBRARY);
+        sources.push(source.ok_or(error("ERR given type is not a function"))?);
+    }
+    Ok(sources)
 }
 
 /// `None` if the body is malformed or of an unknown type, or if the meter is exhausted.

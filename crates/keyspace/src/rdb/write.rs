@@ -14,6 +14,7 @@ use super::listpack::Listpack;
 use super::read_stream::SAME_FIELDS;
 use crate::{ConsumerGroup, Contents, Elements, Listed, Record, StreamId, StreamMarks};
 
+pub(super) const LIBRARY: u8 = 0xF5;
 const EXPIRY: u8 = 0xFC;
 const SELECT: u8 = 0xFE;
 const END: u8 = 0xFF;
@@ -26,8 +27,17 @@ const VERSION: u16 = 10;
 
 /// One value, followed by the version and a checksum.
 pub fn dump(contents: Contents) -> Vec<u8> {
+    sealed(|rdb| rdb.value(None, contents))
+}
+
+/// What `FUNCTION DUMP` gives, for the texts of libraries of functions.
+pub fn dump_libraries<'a>(mut sources: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    sealed(|rdb| sources.try_for_each(|source| rdb.add_library(source)))
+}
+
+fn sealed(write: impl FnOnce(&mut Rdb<Vec<u8>>) -> Result<()>) -> Vec<u8> {
     let mut rdb = Rdb { output: Vec::new(), checksum: CHECKSUM.digest(), database: None };
-    let written = rdb.value(None, contents).and_then(|()| rdb.bytes(&VERSION.to_le_bytes()));
+    let written = write(&mut rdb).and_then(|()| rdb.bytes(&VERSION.to_le_bytes()));
     written.expect("a vector grows");
     rdb.output.extend_from_slice(&rdb.checksum.finalize().to_le_bytes());
     rdb.output
@@ -55,6 +65,11 @@ impl<W: Write> Rdb<W> {
             self.bytes(&expiry.to_le_bytes())?;
         }
         self.value(Some(listed.key), listed.contents)
+    }
+
+    pub fn add_library(&mut self, source: &[u8]) -> Result<()> {
+        self.bytes(&[LIBRARY])?;
+        self.string(source)
     }
 
     fn value(&mut self, key: Option<&[u8]>, contents: Contents) -> Result<()> {

@@ -212,7 +212,7 @@ fn time_to_pay(work: usize, limits: Limits) -> Duration {
 
 #[inline]
 fn is_script(args: &[Bytes]) -> bool {
-    args[0].get(..4).is_some_and(|it| it.eq_ignore_ascii_case(b"eval"))
+    wire::ScriptCommand::is_eval(&args[0])
 }
 
 /// Stands for all the calls of a script, whatever their arguments, or for a command and its first keys.

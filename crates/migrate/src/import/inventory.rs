@@ -8,6 +8,7 @@ use cluster::{Address, DATABASES, Database};
 use resp::Reply;
 
 use super::connection::{Connection, Failure, Result, integer};
+use super::libraries::{self, Libraries};
 use super::read::{Abilities, parse_scan};
 use super::source::{Masters, Pair, Source};
 
@@ -18,6 +19,7 @@ pub struct Inventory {
     pub tells_field_expiries: bool,
     pub pairs: Vec<Pair>,
     pub keys: u64,
+    pub libraries: Libraries,
     /// What cannot be copied, other than single keys.
     pub left_out: Vec<String>,
 }
@@ -31,6 +33,7 @@ impl Inventory {
             tells_field_expiries: true,
             pairs: Vec::from_iter(only),
             keys: 0,
+            libraries: Libraries::new(),
             left_out: Vec::new(),
         };
         for (master, address) in inventory.masters.addresses.clone().into_iter().enumerate() {
@@ -109,16 +112,12 @@ impl Inventory {
 
     fn add_functions(&mut self, server: &mut Connection, at: &Address, info: &Info) -> Result<()> {
         let listed = info.field("number_of_libraries").and_then(|count| count.parse().ok());
-        let count = match (server.ask(&[b"FUNCTION", b"LIST"])?, listed) {
-            (Ok(Reply::Array(libraries)), _) => libraries.len(),
-            (Err(refusal), None) if is_forbidden(&refusal) => {
+        match libraries::list(server)? {
+            Ok(libraries) => self.libraries.extend(libraries),
+            Err(refusal) if listed.map_or(is_forbidden(&refusal), |count: u64| count > 0) => {
                 self.left_out.push(format!("any function libraries at {at}: {refusal}"));
-                0
             }
-            (_, listed) => listed.unwrap_or(0),
-        };
-        if count > 0 {
-            self.left_out.push(format!("{count} function libraries at {at}: Waybill has none"));
+            Err(_) => {}
         }
         Ok(())
     }

@@ -50,7 +50,11 @@ fn run_command(lua: &Lua) -> Result<bool, Error> {
 
 /// The function's arguments as a command, or what is wrong with them.
 fn command(lua: &Lua) -> Result<Result<Vec<Bytes>, &'static str>, Error> {
-    if lua.top() == 0 {
+    if lua.settings().registered.borrow().is_some() {
+        return Err(
+            "attempted to access nonexistent global variable 'call' while loading a library".into(),
+        );
+    } else if lua.top() == 0 {
         return Ok(Err("ERR Please specify at least one argument for this redis lib call"));
     }
     let mut args = Vec::with_capacity(lua.top() as usize);
@@ -71,7 +75,7 @@ fn command(lua: &Lua) -> Result<Result<Vec<Bytes>, &'static str>, Error> {
 }
 
 /// Raises an error as a command would.
-fn raise(lua: &Lua, message: &str) -> Result<usize, Error> {
+pub(super) fn raise(lua: &Lua, message: &str) -> Result<usize, Error> {
     lua.push_wrapped("err", Value::String(message.as_bytes()))?;
     Err(Error::Thrown)
 }

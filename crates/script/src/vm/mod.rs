@@ -202,11 +202,15 @@ fn enter<R>(
 }
 
 /// Compiles a text, which is never taken for bytecode. Also returns the work that the compiler metered.
-pub fn compile(code: &[u8]) -> (Result<Bytecode, CompileError>, usize) {
+pub fn compile(code: &[u8], is_library: bool) -> (Result<Bytecode, CompileError>, usize) {
+    let (name, kind) = match is_library {
+        true => (c"@user_function", "function"),
+        false => (c"@user_script", "script (new function)"),
+    };
     let limit = compiling_limit(code.len());
     let mut allowance = Allowance(limit);
     let compiled = with_fresh_state(&mut allowance, |lua| {
-        Ok(match lua.load_text(code, c"@user_script")? {
+        Ok(match lua.load_text(code, name)? {
             true => match lua.dump(bytecode_limit(code.len())) {
                 Some(bytecode) => Ok(Bytecode(bytecode.into())),
                 None => Err(CompileError::Refused(refusals::COMPILED_SIZE)),
@@ -216,7 +220,7 @@ pub fn compile(code: &[u8]) -> (Result<Bytecode, CompileError>, usize) {
                     CompileError::Refused(refusals::SYNTAX_LEVELS)
                 }
                 message => CompileError::Invalid(Reply::error(format!(
-                    "ERR Error compiling script (new function): {}",
+                    "ERR Error compiling {kind}: {}",
                     String::from_utf8_lossy(message)
                 ))),
             }),

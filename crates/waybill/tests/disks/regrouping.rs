@@ -119,6 +119,8 @@ fn a_backup_of_moving_slots_is_one_point_of_the_order_in_any_number_of_shards() 
     }
     let expected = read_all(&mut admin);
     let sha = text(&admin.call(&["SCRIPT", "LOAD", "return 7"]).unwrap());
+    let library = "#!lua name=a\nredis.register_function('eight', function() return 8 end)";
+    assert_eq!(admin.call(&["FUNCTION", "LOAD", library]).unwrap(), Reply::bulk("a"));
     let counters = [0, 1, 2].map(|shard| key_in_shard("counter", shard, 3));
 
     // The slots go to and fro while backups are taken.
@@ -165,6 +167,7 @@ fn a_backup_of_moving_slots_is_one_point_of_the_order_in_any_number_of_shards() 
         assert!(a >= b && b >= c && c >= a - 1, "the cluster was never at {a}, {b}, {c}");
         for key in &counters {
             assert_eq!(call(&mut client, &format!("EVALSHA {sha} 1 {key}")), Reply::Integer(7));
+            assert_eq!(call(&mut client, &format!("FCALL eight 1 {key}")), Reply::Integer(8));
         }
         let keys = BTreeSet::from_iter(elements(call(&mut client, "KEYS *")).iter().map(text));
         assert_eq!(call(&mut client, "DBSIZE"), Reply::Integer(keys.len() as i64));

@@ -90,12 +90,12 @@ fn every_type_in_every_database_is_copied_over_tls_and_back_and_what_is_not_is_n
     let named = [
         "Left out: db 0 \"giant\": it has a string of 16777217 bytes",
         "Left out: database 20, with 1 keys",
-        "Left out: 1 function libraries",
         "Copied 1 keys",
     ];
     assert_says(import("secret"), 3, &named);
     assert_says(import("secret --db 20 --to-db 7"), 3, &["Copied 1 keys"]);
     let mut client = cluster.client("eu");
+    assert_eq!(call(&mut client, "FCALL f 0"), Reply::Integer(1));
     assert_eq!(call(&mut client, "XLEN work"), Reply::Integer(1));
     assert_ne!(call(&mut client, "XREADGROUP GROUP workers a STREAMS work >"), Reply::NilArray);
     assert_eq!(call(&mut client, "XACK work workers 1-1"), Reply::Integer(1));

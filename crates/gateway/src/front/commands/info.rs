@@ -1,4 +1,4 @@
-//! `INFO`, `CONFIG`, `FUNCTION` and `TIME`: what clients and monitoring tools ask about a server.
+//! `INFO`, `CONFIG` and `TIME`: what clients and monitoring tools ask about a server.
 
 use std::fmt::Write;
 
@@ -174,18 +174,6 @@ fn changes_nothing(call: &Call, pairs: &[Bytes]) -> bool {
             || settings.iter().any(|(setting, current)| is(name, setting) && is(value, current))
     };
     matches!(pairs.as_chunks(), (pairs @ [_, ..], []) if pairs.iter().all(is_idle))
-}
-
-/// There are never any functions, so there are none to list or to flush.
-pub fn function(_: &mut Call, args: &[Bytes]) -> Handled {
-    match &args[1..] {
-        [verb, ..] if is(verb, "list") => Ok(Reply::Array(Vec::new()).into()),
-        [verb] if is(verb, "flush") => Ok(Reply::OK.into()),
-        [verb, mode] if is(verb, "flush") && (is(mode, "sync") || is(mode, "async")) => {
-            Ok(Reply::OK.into())
-        }
-        _ => Err(Reply::error("ERR functions are not supported")),
-    }
 }
 
 /// Redis's settings that have a true answer here.

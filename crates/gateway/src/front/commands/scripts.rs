@@ -13,7 +13,9 @@ use cluster::{Database, Role, slot_of};
 use keyspace::Merge;
 use resp::Reply;
 use script::{SOURCE_BYTES_MAX, Sha};
-use wire::{ANY_KEY, Code, Grant, Op, ScriptCommand, fingerprint_of_slot};
+use wire::{
+    ANY_KEY, Code, FunctionCommand, Grant, LibraryChange, Op, ScriptCommand, fingerprint_of_slot,
+};
 
 use super::call::{Call, Handled};
 use super::login;
@@ -62,20 +64,36 @@ pub fn authorize(call: &Call, command: &DataCommand) -> Result<(), Reply> {
         Ok(ScriptCommand::Flush) => {
             login::authorize(call.profile, b"script|flush", Some(Role::Admin))
         }
+        Ok(ScriptCommand::Function(FunctionCommand::Change(change))) => {
+            if call.profile.transaction.is_open() {
+                return Err(Reply::error("ERR libraries cannot be changed inside MULTI"));
+            }
+            // Other users run its functions with their own permissions.
+            let name = match change {
+                LibraryChange::Load { .. } => "function|load",
+                LibraryChange::Restore { .. } => "function|restore",
+                LibraryChange::Delete(_) => "function|delete",
+                LibraryChange::Flush => "function|flush",
+            };
+            login::authorize(call.profile, name.as_bytes(), Some(Role::Admin))
+        }
         _ => Ok(()),
     }
 }
 
 /// Plans a command outside `MULTI`.
 pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
-    let (merge, finish) = match ScriptCommand::parse(command.args())? {
+    let parsed = ScriptCommand::parse(command.args())?;
+    let changes_libraries = matches!(parsed, ScriptCommand::Function(FunctionCommand::Change(_)));
+    let (merge, finish) = match parsed {
+        _ if changes_libraries => (Some(Merge::Any), None),
         ScriptCommand::Exists(_) => (Some(Merge::Least), None),
         ScriptCommand::Flush => (Some(Merge::Ok), Some(Finish::ForgetScripts)),
         _ => (None, None),
     };
     let mut needs = Needs { is_sure_to_run: true, ..Needs::default() };
     needs.admit(call, &mut command);
-    if matches!(finish, Some(Finish::ForgetScripts)) || needs.pins() {
+    if matches!(finish, Some(Finish::ForgetScripts)) || needs.pins() || changes_libraries {
         command.send_through_log();
     }
     let Profile { database, protocol, .. } = *call.profile;
@@ -102,6 +120,7 @@ impl Needs {
             is_confined: !database.is_undivided() && map.shard_count() > 1,
             is_admin: call.profile.role() == Some(Role::Admin),
             is_full: false,
+            issued: None,
             permissions: call.profile.permissions.as_deref().cloned(),
         };
         match ScriptCommand::parse(command.args()) {
@@ -120,6 +139,9 @@ impl Needs {
                 if let Code::Source(source) = eval.code {
                     self.add_text(call, source, false);
                 }
+            }
+            Ok(ScriptCommand::Function(FunctionCommand::Change(_))) => {
+                grant.issued = call.shards.latest()
             }
             Ok(ScriptCommand::Load(source)) => self.add_text(call, source, true),
             _ => {}

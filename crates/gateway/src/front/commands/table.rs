@@ -103,8 +103,6 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(SERVER, "config", -2, Queued, info::config).subcommands().unmonitored()
         .doc("<GET pattern [pattern ...] | SET notify-keyspace-events classes>",
              "Shows settings, under Redis's names, or chooses the cluster's keyspace notifications."),
-    row(SERVER, "function", -2, Queued, info::function)
-        .doc("<LIST | FLUSH>", "Finds no functions, since none can be loaded."),
     row(SERVER, "info", -1, Queued, info::info)
         .doc("[section ...]", "Shows this node's state and counters."),
     row(SERVER, "role", 1, Queued, replication::role)

@@ -5,7 +5,7 @@ use wire::Grant;
 use super::*;
 
 pub(super) const ADMIN: Grant =
-    Grant { is_admin: true, is_confined: false, is_full: false, permissions: None };
+    Grant { is_admin: true, is_confined: false, is_full: false, issued: None, permissions: None };
 
 /// Redis 7.0 runs each of these, which are too costly for a request that may not be a long one.
 const COSTLY: &[&str] = &[
