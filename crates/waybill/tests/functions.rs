@@ -35,7 +35,7 @@ fn functions_agree_with_redis() {
          fcall_ro|peek|1|q;function|load|{rival};function|stats;function|load|replace|{liar};fcall|peek|1|q;\
          multi;fcall|add|1|q|3;fcall|none|1|q;exec;lrange|q|0|-1;function|list|libraryname|A*;\
          function|load|return 1;function|load|#!lua\n;function|load|#!js name=c\n;function|load|#!lua name=c\n;\
-         function|load|#!lua name=c\n(;function|load|#!lua name=c\nredis.register_function('a b', next);\
+         function|load|#!lua name=c\n(;function|load|#!lua name=c\nredis.register_function('a b', function() end);\
          function|delete|a;function|delete|a;fcall|peek|0;function|flush|x;function|kill"
     );
     for line in lines.split(';') {
@@ -59,29 +59,32 @@ fn functions_agree_with_redis() {
 }
 
 #[test]
-fn rival_loads_leave_every_shard_with_one_library_which_outlasts_a_restart() {
-    const SHARDS: usize = 3;
-    let cluster = TestCluster::start(SHARDS);
+fn rival_loads_leave_every_shard_with_one_library_which_outlasts_a_resize_and_a_restart() {
+    const PARTS: usize = 6;
+    let cluster = TestCluster::start(2);
     std::thread::scope(|scope| {
         for region in ["us-east", "eu", "ap"] {
             let mut client = patient_client(&cluster, region);
             scope.spawn(move || {
                 for turn in 0..5 {
                     let library = peeker("a", &format!("'{region} {turn}'"));
-                    let reply = text(&say(&mut client, &["function", "load", "replace", &library]));
-                    assert!(reply == "a" || reply.starts_with("UNKNOWN"), "{reply}");
+                    match say(&mut client, &["function", "load", "replace", &library]) {
+                        Reply::Error(text) => assert!(text.starts_with("UNKNOWN"), "{text}"),
+                        reply => assert_eq!(reply, Reply::bulk("a")),
+                    }
                 }
             });
         }
     });
     let answers = || {
         let mut client = patient_client(&cluster, "us-west");
-        let keys = (0..SHARDS).map(|shard| key_in_shard("k", shard, SHARDS));
+        let keys = (0..PARTS).map(|shard| key_in_shard("k", shard, PARTS));
         Vec::from_iter(keys.map(|key| text(&say(&mut client, &["fcall_ro", "peek", "1", &key]))))
     };
     let before = answers();
     assert!(before[0].ends_with(" 4") && before.iter().all(|it| *it == before[0]), "{before:?}");
     assert_eq!(call(&mut patient_client(&cluster, "eu"), "script flush"), Reply::OK);
+    crate::resizing::run(&cluster, "local resize --shards 3").unwrap();
     cluster.kill("all").unwrap();
     cluster.start("all").unwrap();
     assert_eq!(answers(), before);

@@ -16,7 +16,7 @@ fn command(cluster: &TestCluster, words: &str) -> Command {
     command
 }
 
-fn run(cluster: &TestCluster, words: &str) -> Result<String, String> {
+pub fn run(cluster: &TestCluster, words: &str) -> Result<String, String> {
     let output = command(cluster, words).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(text) } else { Err(text) }

@@ -93,7 +93,7 @@ fn every_type_in_every_database_is_copied_over_tls_and_back_and_what_is_not_is_n
         "Copied 1 keys",
     ];
     assert_says(import("secret"), 3, &named);
-    assert_says(import("secret --db 20 --to-db 7"), 3, &["Copied 1 keys"]);
+    assert_says(import("secret --db 20 --to-db 7"), 0, &["Copied 1 keys"]);
     let mut client = cluster.client("eu");
     assert_eq!(call(&mut client, "FCALL f 0"), Reply::Integer(1));
     assert_eq!(call(&mut client, "XLEN work"), Reply::Integer(1));

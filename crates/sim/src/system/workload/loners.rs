@@ -65,3 +65,8 @@ pub(super) fn run_long(workload: &mut Workload, dice: &mut Dice) -> (Ask, &'stat
     };
     (ask, &[600, 1200])
 }
+
+pub(super) fn take_tour(workload: &mut Workload, dice: &mut Dice) -> (Ask, &'static [u64]) {
+    let tag = workload.keys.tags[dice.below(workload.keys.tags.len())].clone();
+    (Ask::Write(scripted::tour(&tag, workload.next_number())), &[20, 200])
+}

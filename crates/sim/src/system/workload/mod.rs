@@ -147,6 +147,8 @@ impl Workload {
                     .then(|| Loner::new(loners::get_refused, Dice::new(dice.bits()))),
                 has(Feature::LongRequests)
                     .then(|| Loner::new(loners::run_long, Dice::new(dice.bits()))),
+                has(Feature::Commands)
+                    .then(|| Loner::new(loners::take_tour, Dice::new(dice.bits()))),
             ]
             .into_iter()
             .flatten()

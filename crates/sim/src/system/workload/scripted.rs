@@ -30,7 +30,7 @@ const TRANSFER: &str = "local item = redis.call('LPOP', ARGV[2]) \
 
 /// This pops an item, and then tries to shrug off one of several refusals that only Waybill makes.
 const DOOMED: &str = "redis.call('LPOP', ARGV[2]) local steps = { \
-    function() redis.pcall('PFADD', ARGV[2], 'a') end, \
+    function() redis.pcall('PFDEBUG', 'a', ARGV[2]) end, \
     function() redis.pcall('SETBIT', KEYS[1], 2^31, 1) end, \
     function() redis.pcall('FLUSHALL') end, \
     function() load(type) end} \
@@ -44,6 +44,14 @@ const LONG_LISTING: &str = "for _ = 1, 16000 do tonumber('1e999') end \
     return redis.call('LRANGE', ARGV[2], 0, -1)";
 
 const ENDLESS: &str = "redis.call('LPOP', ARGV[2]) while true do tonumber('1e999') end";
+
+/// This does what `APPEND` does. It keeps places, sketches and counters in step with that string, and fails if they are not.
+const TOUR: &str = include_str!("tour.lua");
+const TOUR_KEY: &str = "tour";
+
+pub fn tour(tag: &str, number: u64) -> String {
+    format!("APPEND {tag}{TOUR_KEY} {number},")
+}
 
 /// As [`transfer`], in a long request.
 pub fn long_transfer(source: &str, target: &str, number: u64) -> String {
@@ -100,6 +108,7 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
         ["LRANGE", key, "LONG", _] => {
             return [vec!["EVAL_RO", LONG_LISTING, "1", key], words].concat();
         }
+        ["APPEND", key, _] if key.ends_with(TOUR_KEY) => Some(&TOUR),
         ["DOOMED", _, "LONG", _] => Some(&ENDLESS),
         ["DOOMED", _, _] => Some(&DOOMED),
         _ if !may_wrap_any => return words,
