@@ -29,6 +29,8 @@ pub struct Steady {
     others: Option<Span>,
     /// The upper end of the vote.
     top: Nanos,
+    /// The greatest offset that it has had.
+    furthest: Nanos,
 }
 
 impl Steady {
@@ -41,6 +43,7 @@ impl Steady {
             base: 0,
             trim_ppm: 0,
             offset: time,
+            furthest: time,
             others,
             former: VecDeque::new(),
             top: others.map_or(time, |others| others.high.max(time)),
@@ -58,6 +61,7 @@ impl Steady {
             false => self.top,
         };
         self.top = self.covered().high.max(self.top - descent);
+        self.furthest = self.furthest.min(self.top);
         self.former.retain(|&(_, until)| now < until);
         self.others.take_if(|_| now >= self.started + self.overlap);
     }
@@ -68,6 +72,11 @@ impl Steady {
 
     pub fn vote(&self) -> Span {
         Span { low: self.base + self.covered().low, high: self.base + self.top }
+    }
+
+    /// The upper end of its vote, as far as that is there because this clock has been set back. The rest is doubt.
+    pub fn furthest_time(&self) -> Nanos {
+        self.base + self.furthest
     }
 
     pub fn lengthen_overlap(&mut self, overlap: Nanos) {
@@ -96,6 +105,7 @@ impl Steady {
         }
         self.offset = time - self.base;
         self.top = self.top.max(self.offset);
+        self.furthest = self.furthest.max(self.offset);
     }
 
     fn covered(&self) -> Span {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use machine::state::{State, Tables};
+use machine::state::{Begun, State, Tables};
 use machine::{Rule, payload};
 use order::{Now, Order, Time};
 use timestamp::AGE_LEAD;
@@ -15,11 +15,13 @@ pub struct Gate {
     limit: Time,
     /// Some replica has applied the envelopes up to this time, so they have passed a gate.
     passed: Time,
+    /// The order time up to which a quorum has timed the lives that came in time.
+    timed: Time,
 }
 
 impl Gate {
-    /// Whether the next envelope may be applied, given that it has this time.
-    pub fn admits(&self, time: Time, order: &Order, tables: &Tables) -> bool {
+    /// Whether the next envelope keeps within the limit, given that it has this time.
+    fn admits(&self, time: Time, order: &Order, tables: &Tables) -> bool {
         if time <= self.limit.max(self.passed) {
             return true;
         }
@@ -49,7 +51,7 @@ impl Stopwatch {
         let tables = &state.tables;
         self.review_unsettled(tables);
         if !state.has_lives() {
-            return Gate { limit: Time::MAX, passed: Time::MAX };
+            return Gate { limit: Time::MAX, passed: Time::MAX, timed: Time::MAX };
         }
         let (words, written_off) = (self.words(), tables.written_off());
         let timed_by = |word: &Word| match word.owed().saturating_sub(written_off) {
@@ -61,18 +63,40 @@ impl Stopwatch {
         let timed = words.only(|it| tables.stamp <= it.horizon + GRACE).reached(timed_by);
         let first_end = if self.presumes_lives { Time::ZERO } else { state.first_end() };
         let mut limit = timed.max(first_end.previous());
-        // Arrivals are in order time, so they include a debt. `timed` has left that out already.
-        let written_off = written_off.max(self.finding.written_off);
-        for begun in tables.lives.unsettled_after(self.square) {
-            if begun.has_brief_lives() && Rule::BriefLivesAreAwaited.is_kept() {
-                let owed = words.verdict(begun.lane, begun.time, written_off);
-                let owed = owed.map_or(u64::MAX, |it| begun.owed(it.arrival, written_off));
-                let timed = timed.min(self.own.at) - Duration::from_millis(owed);
-                let end = begun.brief_end_after(timed.max(tables.stamp), tables.ageing);
-                limit = if owed > 0 { limit.min(end.previous()) } else { limit };
+        let timed = timed.min(self.own.at);
+        for begun in tables.lives.unsettled_after(self.square).filter(|it| it.has_brief_lives()) {
+            if let Some(owed) = self.owed_to(begun, tables) {
+                let end = begun.brief_end_after((timed - owed).max(tables.stamp), tables.ageing);
+                limit = limit.min(end.previous());
             }
         }
-        Gate { limit, passed: words.highest(|it| it.applied) }
+        Gate { limit, passed: words.highest(|it| it.applied), timed }
+    }
+
+    /// Whether the next envelope may be applied, given that it has this time.
+    pub fn admits(&self, gate: &Gate, time: Time, order: &Order, tables: &Tables) -> bool {
+        let ends_a_life_early = || {
+            let next = order.unapplied(time.previous(), time).next();
+            let timing = next.map(|it| payload::timing(it.ops.clone())).unwrap_or_default();
+            tables.ended_unsettled(time, &timing).any(|(begun, through)| {
+                let owed = self.owed_to(begun, tables).filter(|_| self.square < begun.stamp);
+                owed.is_some_and(|it| {
+                    begun.longer_end_after(gate.timed - it, tables.ageing) <= through
+                })
+            })
+        };
+        // Another lane's envelope may have the time that a peer has applied.
+        let is_doubtful = self.is_in_doubt && gate.passed < time.max(tables.stamp.next());
+        gate.admits(time, order, tables) && !(is_doubtful && ends_a_life_early())
+    }
+
+    /// How late the lives of an envelope have begun, as far as is known.
+    fn owed_to(&self, begun: &Begun, tables: &Tables) -> Option<Duration> {
+        // Arrivals are in order time, so they include a debt. The gate has left that out already.
+        let written_off = tables.written_off().max(self.finding.written_off);
+        let verdict = self.words().verdict(begun.lane, begun.time, written_off);
+        let owed = verdict.map_or(u64::MAX, |it| begun.owed(it.arrival, written_off));
+        (owed > 0 && Rule::UnsettledLivesAreAwaited.is_kept()).then(|| Duration::from_millis(owed))
     }
 
     /// Moves `square` past the envelopes whose lives are owed nothing.

@@ -8,7 +8,7 @@
 //!   the replica has a *debt*. The log writes off what a quorum owes.
 //!
 //! `quorum` makes a [`Timing`] of the words, for each envelope. The `gate` holds the replica back where the log cannot
-//! act in time: after a leap, and at the end of a brief life that came late.
+//! act in time: after a leap, and at the end of a life that came late and is not settled.
 
 mod elapsed;
 mod gate;
@@ -43,9 +43,11 @@ pub struct Stopwatch {
     saved: Word,
     is_saved_stale: bool,
     pub elapsed: Elapsed,
-    /// Whether it knows the cluster's clock, and since when it has been able to make findings.
+    /// Whether it knows the cluster's clock, and whether it has ever been able to make findings.
     knows_time: bool,
-    running_since: Option<Duration>,
+    has_run: bool,
+    /// Since when it has heard a majority without a break.
+    in_touch_since: Option<Duration>,
     /// The age up to which it has timed the settled lives, but for the finding that it has `missed`.
     timed: Time,
     /// The highest age that any finding has vouched for. So no debt holds the shard for longer than the age may lead that.
@@ -65,6 +67,8 @@ pub struct Stopwatch {
     /// Nothing is owed to the applied lives that began up to this stamp. Something may be to the next.
     square: Time,
     is_in_doubt: bool,
+    /// What `square` was when it last had an envelope written at once.
+    hastened: Time,
     presumes_lives: bool,
 }
 
@@ -72,7 +76,8 @@ impl Stopwatch {
     pub fn new(config: &Config, order: &Order, state: &State) -> Stopwatch {
         let memo = order.memo().and_then(|it| Word::decode(it).ok()).filter(Word::is_sound);
         let saved = memo.unwrap_or(Word { timed: Time::MAX, ..Word::default() });
-        let mut own = Word { lane: config.lane as u32, ..saved.clone() };
+        let is_exacting = !config.has_witnesses && order.replicas() > 1;
+        let mut own = Word { lane: config.lane as u32, is_exacting, ..saved.clone() };
         // The envelopes that came soon after the saved word were punctual, or there would be a newer one.
         let mut presumed = own.at + 2 * GRACE;
         if !Rule::LatenessIsRemembered.is_kept() {
@@ -93,7 +98,8 @@ impl Stopwatch {
             is_saved_stale: false,
             elapsed: Elapsed::since(stopped),
             knows_time: false,
-            running_since: None,
+            has_run: false,
+            in_touch_since: None,
             timed: own.timed,
             vouched: Time::ZERO,
             witnessed,
@@ -105,6 +111,7 @@ impl Stopwatch {
             owed_since: None,
             square: Time::ZERO,
             is_in_doubt: false,
+            hastened: Time::ZERO,
             presumes_lives: config.presumes_lives,
             own,
             saved,
@@ -215,7 +222,7 @@ impl Stopwatch {
         let arrival = Arrival { lane, through, late, last: late };
         self.own.add(arrival, self.knows_time);
         let drift = |word: &Word| span(word.wall, word.at);
-        self.is_saved_stale |= is_late(arrival)
+        self.is_saved_stale |= is_late(arrival, self.own.is_exacting)
             || !self.knows_time
             || through > self.saved.at + GRACE
             || drift(&self.own).abs_diff(drift(&self.saved)) > DEBT_MIN.as_nanos() as u64 / 2;
@@ -224,7 +231,7 @@ impl Stopwatch {
     /// Order time may have fallen and leapt back while this replica was away. Only the date of a finding shows that.
     fn note_finding(&mut self, finding: Finding) {
         self.vouched = self.vouched.max(finding.age());
-        let is_prompt = self.running_since.is_some() && self.own.at <= finding.at + GRACE;
+        let is_prompt = self.has_run && self.own.at <= finding.at + GRACE;
         if finding.at > self.missed.map_or(self.witnessed + INTERVAL, |it| it.at)
             && !is_prompt
             && Rule::MissedFindingsGoByDate.is_kept()
@@ -240,19 +247,23 @@ impl Stopwatch {
         Words::new(heard.map(|it| &it.1).chain([&self.own]), self.heard.len())
     }
 
-    /// After a cold start, the first to hear each other need not be those that had the last writes in time.
+    /// After a cold start or a cut, the first to hear each other need not be those that had the last writes in time.
     fn awaits_peers(&self) -> bool {
         let now = self.elapsed.clocks().0;
-        self.running_since.is_none_or(|it| now < it + GRACE) && !self.words().is_everyone()
+        self.in_touch_since.is_none_or(|it| now < it + GRACE) && !self.words().is_everyone()
     }
 
     fn find(&mut self, now: Duration, order: &Order, state: &State) -> Option<Finding> {
+        let in_touch_since = self.in_touch_since.take();
         if !self.knows_time || !order.is_started() || self.awaits_region() {
             return None;
         }
-        self.running_since.get_or_insert(now);
-        let heard = Some(self.words()).filter(|it| it.is_majority())?;
-        let words = heard.abreast_of(&self.own);
+        self.has_run = true;
+        if !self.words().is_majority() {
+            return None;
+        }
+        self.in_touch_since = in_touch_since.or(Some(now));
+        let words = self.words().abreast_of(&self.own);
         let finding = words.finding(self.own.written_off)?;
         // A write-off makes every life longer, and those that have yet to speak may show that none is owed.
         let debt = Duration::from_millis(finding.written_off - self.own.written_off);
@@ -280,8 +291,7 @@ impl Stopwatch {
 
     /// What the next envelope should say.
     pub fn timing(&self) -> Timing {
-        let late_max = if self.awaits_peers() { GRACE } else { Duration::MAX };
-        let arrivals = || self.words().arrivals(self.finding.written_off, late_max);
+        let arrivals = || self.words().arrivals(self.finding.written_off, !self.awaits_peers());
         Timing {
             finding: self.finding,
             arrivals: self.is_current.then(arrivals).unwrap_or_default(),
@@ -289,8 +299,17 @@ impl Stopwatch {
     }
 
     /// For how long the lane may be quiet. It is less while a read may be waiting for a timing, or soon will be.
-    pub fn interval(&self, state: &State) -> Duration {
+    pub fn interval(&mut self, state: &State) -> Duration {
         let (tables, at) = (&state.tables, self.own.at);
+        if self.is_in_doubt
+            && self.hastened < self.square
+            && let Some(first) = tables.lives.unsettled_after(self.square).next()
+            && (self.words().verdict(first.lane, first.time, self.finding.written_off))
+                .is_some_and(|it| it.is_final)
+        {
+            self.hastened = self.square;
+            return Duration::ZERO;
+        }
         let is_awaited = self.is_in_doubt
             || self.finding.written_off > tables.written_off()
             || tables.ageing.has_gap(at)

@@ -1,7 +1,5 @@
 //! Draws conclusions from the words at hand. Each is borne out by half of the replicas, and so by a sound one.
 
-use std::time::Duration;
-
 use machine::Rule;
 use machine::state::{Arrival, Finding};
 use order::{Calendar, MAX_REPLICAS, Time};
@@ -90,7 +88,7 @@ impl<'a> Words<'a> {
     ///
     /// That is no later than its reply, even if only two disks had it then. But two that were frozen together take
     /// their own stamps for punctual until they have found the time. So they outvote the others only by words from after
-    /// those had it too.
+    /// those had it too. Any replica may be one of the two, so a verdict of lateness awaits such a word from all that are heard.
     pub fn verdict(self, lane: u32, time: Time, written_off: u64) -> Option<Verdict> {
         let by = |words: Words, count: usize| {
             let arrivals = words.iter().filter_map(|it| it.arrival(lane, time, written_off));
@@ -108,11 +106,15 @@ impl<'a> Words<'a> {
         }
         let since = self.only(|it| arrival.end() <= it.at);
         let earlier = by(since, self.half()).filter(|_| since.iter().count() >= self.quorum());
-        Some(Verdict { arrival: earlier.unwrap_or(arrival), is_final: earlier.is_some() })
+        let present = self.highest(|it| it.at);
+        let is_awaited = |it: &Word| it.at < arrival.end() && present < it.at + GRACE;
+        let is_final = earlier.is_some_and(|it| it.late == 0 || !self.iter().any(is_awaited));
+        Some(Verdict { arrival: earlier.unwrap_or(arrival), is_final })
     }
 
-    /// The final verdicts on the envelopes that no word calls settled, as far as they are at most `late_max` late.
-    pub fn arrivals(self, written_off: u64, late_max: Duration) -> Vec<Arrival> {
+    /// The final verdicts on the envelopes that no word calls settled. Without `may_be_late`, each lane's end at
+    /// the first that is.
+    pub fn arrivals(self, written_off: u64, may_be_late: bool) -> Vec<Arrival> {
         let (settled, mut found) = (self.highest(|it| it.settled), Vec::<Arrival>::new());
         for lane in 0..self.lanes as u32 {
             let mut after = settled;
@@ -123,7 +125,7 @@ impl<'a> Words<'a> {
                 };
                 let verdict = self.verdict(lane, time, written_off).filter(|it| it.is_final);
                 let Some(Verdict { arrival, .. }) = verdict else { break };
-                if arrival.end() > time + late_max || time <= after {
+                if arrival.late > 0 && !may_be_late || time <= after {
                     break;
                 }
                 let is_alike = |it: &mut Arrival| {

@@ -9,7 +9,8 @@ use prost::Message;
 
 /// Expiries are whole milliseconds, so a smaller debt is none.
 pub const DEBT_MIN: Duration = Duration::from_millis(1);
-/// An envelope that comes no later than this after its time counts as punctual.
+/// An envelope that comes no later than this after its time counts as punctual. A witness, or a trip that takes
+/// longer, shows that its author was not frozen for so short a time.
 pub const TOLERANCE: Duration = wire::PUNCTUAL_WITHIN;
 /// For each lane.
 const ARRIVALS_MAX: usize = 8;
@@ -42,6 +43,9 @@ pub struct Word {
     /// For the envelopes beyond `settled`: `at`, less the time for which it has held them. In order of lane and time.
     #[prost(message, repeated, tag = "15")]
     pub arrivals: Vec<Arrival>,
+    /// Its cluster has no witnesses, so there is no [`TOLERANCE`].
+    #[prost(bool, tag = "16")]
+    pub is_exacting: bool,
 }
 
 impl Word {
@@ -65,7 +69,11 @@ impl Word {
         let arrival = Arrival::find(&self.arrivals, lane, time).filter(|_| self.settled < time)?;
         let leap = Duration::from_millis(written_off.saturating_sub(self.owed()));
         let arrival = shifted(arrival, span(Time::ZERO, Time::ZERO + leap));
-        Some(if is_late(arrival) { arrival } else { Arrival { late: 0, last: 0, ..arrival } })
+        Some(if is_late(arrival, self.is_exacting) {
+            arrival
+        } else {
+            Arrival { late: 0, last: 0, ..arrival }
+        })
     }
 
     /// The time of the last envelope in this lane that it speaks of.
@@ -86,6 +94,7 @@ impl Word {
     /// Takes the next envelopes of a lane. Punctual ones need not be told apart, if the time `is_known`.
     pub fn add(&mut self, arrival: Arrival, is_known: bool) {
         let index = self.arrivals.partition_point(|it| it.lane <= arrival.lane);
+        let is_late = |it| is_late(it, self.is_exacting);
         match self.arrivals[..index].last_mut().filter(|it| it.lane == arrival.lane) {
             Some(last) if arrival.through <= last.through => {}
             Some(last) if is_known && !is_late(*last) && !is_late(arrival) => {
@@ -104,8 +113,9 @@ impl Word {
     }
 }
 
-pub fn is_late(arrival: Arrival) -> bool {
-    arrival.late > TOLERANCE.as_nanos() as i64
+pub fn is_late(arrival: Arrival, is_exacting: bool) -> bool {
+    let tolerance = if is_exacting { Duration::ZERO } else { TOLERANCE };
+    arrival.late > tolerance.as_nanos() as i64
         && Rule::LivesAreTimedFromArrival.is_kept()
         && Rule::LivesAwaitStopwatches.is_kept()
 }

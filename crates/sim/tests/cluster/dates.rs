@@ -216,3 +216,22 @@ fn no_life_is_longer_for_a_jump_of_both_clocks_of_one_node() {
     let (_, overrun) = lengthening(|world| world.jump_both(0, Duration::from_millis(400)));
     assert!(overrun <= 1, "a life is longer by {overrun} ms");
 }
+
+/// Nodes that start on slow links have wide votes, and no time that they can use. The latest time then wins.
+#[test]
+fn long_lags_move_no_date() {
+    for restarted in 1..4 {
+        let mut scene = Scene::new(Plan::new(1, 4));
+        scene.begin(0, "key");
+        let date = scene.ask(0, "PEXPIRETIME key");
+        (0..4).for_each(|node| scene.0.lag(node, Duration::from_millis(600)));
+        for node in (0..restarted).cycle().take(6) {
+            scene.kill([node]);
+            scene.start([node]);
+            scene.wait(5000);
+        }
+        scene.0.heal();
+        scene.wait(5000);
+        assert_eq!(scene.ask(0, "PEXPIRETIME key"), date, "with {restarted} restarting");
+    }
+}

@@ -4,7 +4,7 @@
 //! clock: each envelope brings a [`Timing`] from `replica/src/stopwatch/`, which takes effect before its batches.
 //!
 //! A life is *settled* by the first timing that says when a quorum got its envelope, and counts from then if that was
-//! late. Until then it does not end, unless it is brief.
+//! late. If it ends before that, it does so on time, and the replicas wait until it has had its length.
 
 mod timing;
 mod unsettled;
@@ -125,8 +125,24 @@ impl Tables {
 
     /// The first order time up to `time` at which a life would end that the next envelope may yet put off.
     pub fn first_unsettled_end(&self, time: Time) -> Option<Time> {
-        let ends = self.lives.unsettled.first_ends(time, self.ageing);
-        ends.map(|(_, end)| end).filter(|&end| end <= time).min()
+        self.lives.unsettled.first_end(time, self.ageing).filter(|&end| end <= time)
+    }
+
+    /// The envelopes that may have lives which the next one ends unsettled, if that has this time and timing. Each comes
+    /// with the order time up to which it does, before any more is written off.
+    pub fn ended_unsettled(
+        &self,
+        time: Time,
+        timing: &Timing,
+    ) -> impl Iterator<Item = (&Begun, Time)> {
+        let stamp = time.max(self.stamp.next());
+        let ageing = self.ageing_from(stamp, timing);
+        let age =
+            Time::from_nanos(if ageing.has_gap(stamp) { 0 } else { ageing.at(stamp.nanos()) });
+        self.lives
+            .unsettled
+            .left_by(timing, age)
+            .map(move |it| (it, age + self.ageing.written_off()))
     }
 
     /// The calendar by which to date the ends of lives for another server.
@@ -214,6 +230,20 @@ impl Tables {
         self.lives.finding = latest.after_write_off(self.written_off());
     }
 
+    /// How the shard ages from the next envelope on, if that has this stamp and timing.
+    fn ageing_from(&self, stamp: Time, timing: &Timing) -> Ageing {
+        let (mut ageing, before) = (self.ageing, stamp.previous());
+        ageing.repay(timing.finding.written_off, before);
+        // A life that has been unsettled for this long may be owed a whole outage, for which no replica should wait.
+        let until = timing.finding.at.min(stamp) + AGE_LEAD;
+        let left = self.lives.unsettled.left_by(timing, until - ageing.written_off());
+        let stops = (left.take_while(|it| it.stamp + AGE_LEAD < until))
+            .map(|it| it.longer_end_after(Time::ZERO, ageing).previous().max(it.stamp + AGE_LEAD));
+        let until = stops.fold(until, Time::min);
+        ageing.extend(until, before);
+        ageing
+    }
+
     /// Settles, writes off and puts off what the envelope's timing calls for. Returns the ageing from its stamp on, and
     /// what was put off if that `is_recorded`.
     fn take_timing(
@@ -222,17 +252,12 @@ impl Tables {
         timing: &Timing,
         is_recorded: bool,
     ) -> (Ageing, Vec<Delay>) {
-        let (before, unsettled) = (self.stamp.previous(), &mut self.lives.unsettled);
-        let mut put_offs = PutOffs::new(keyspace, &mut self.once, self.stamp, is_recorded);
-        unsettled.settle(timing, Time::from_nanos(self.ageing.at(before.nanos())), &mut put_offs);
-        let mut ageing = self.ageing;
-        ageing.repay(timing.finding.written_off, before);
-        // A life that has been unsettled for this long may be an acknowledged one from before an outage, and long over.
-        let until = timing.finding.at.min(self.stamp) + AGE_LEAD;
-        let ends = unsettled.first_ends(until, ageing).take_while(|it| it.0 + AGE_LEAD < until);
-        let stops = ends.map(|(stamp, end)| end.previous().max(stamp + AGE_LEAD));
-        ageing.extend(stops.fold(until, Time::min), before);
-        unsettled.reprieve(Time::from_nanos(ageing.at(self.stamp.nanos())), &mut put_offs);
+        let (stamp, ageing) = (self.stamp, self.ageing_from(self.stamp, timing));
+        let mut put_offs = PutOffs::new(keyspace, &mut self.once, stamp, is_recorded);
+        let [before, age] = [self.ageing.at(stamp.previous().nanos()), ageing.at(stamp.nanos())]
+            .map(Time::from_nanos);
+        self.lives.unsettled.settle(timing, before, &mut put_offs);
+        self.lives.unsettled.pass(age, ageing.has_gap(stamp), &mut put_offs);
         // Those keys may have been shipped already.
         if put_offs.has_met_given_slot {
             self.moves.note_put_off();

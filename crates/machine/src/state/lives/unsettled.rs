@@ -12,11 +12,8 @@ use crate::Rule;
 use crate::state::Delay;
 use crate::state::once::{OnceId, OnceTable};
 
-/// The log cannot settle a life of fewer milliseconds before its end. So that one ends unsettled, and the replicas
-/// wait for it if it came late.
+/// The log cannot settle a life of fewer milliseconds before its end. So no read waits for that, and it ends between envelopes too.
 const BRIEF: u64 = 250;
-/// A life that would end unsettled gets this many more milliseconds at a time.
-const REPRIEVE: u64 = 50;
 
 /// The lives that one envelope gave a length, or passed on to another key.
 #[derive(Clone, PartialEq, Message)]
@@ -36,9 +33,9 @@ pub struct Begun {
     /// The expiries of the brief lives, in ascending order.
     #[prost(uint64, repeated, tag = "6")]
     brief: Vec<u64>,
-    /// No other life has a lower expiry.
-    #[prost(uint64, optional, tag = "7")]
-    first: Option<u64>,
+    /// Those of the others that no envelope has ended, in descending order.
+    #[prost(uint64, repeated, tag = "7")]
+    longer: Vec<u64>,
     /// The age at which they all began.
     #[prost(message, required, tag = "8")]
     age: Time,
@@ -63,11 +60,13 @@ impl Begun {
             } else if self.is_brief(life) {
                 self.brief.push(life.expiry);
             } else {
-                self.first = Some(self.first.map_or(life.expiry, |it| it.min(life.expiry)));
+                self.longer.push(life.expiry);
             }
         }
         self.brief.sort_unstable();
         self.brief.dedup();
+        self.longer.sort_unstable_by(|a, b| b.cmp(a));
+        self.longer.dedup();
         Begun { keys, ..self }
     }
 
@@ -83,6 +82,17 @@ impl Begun {
     pub fn brief_end_after(&self, time: Time, ageing: Ageing) -> Time {
         let index = self.brief.partition_point(|&it| end_of(it, ageing) <= time);
         self.brief.get(index).map_or(Time::MAX, |&it| end_of(it, ageing))
+    }
+
+    /// The same for the others.
+    pub fn longer_end_after(&self, time: Time, ageing: Ageing) -> Time {
+        let count = self.longer.partition_point(|&it| time < end_of(it, ageing));
+        self.longer[..count].last().map_or(Time::MAX, |&it| end_of(it, ageing))
+    }
+
+    /// What `timing` says of its envelope.
+    fn arrival(&self, timing: &Timing) -> Option<Arrival> {
+        Arrival::find(&timing.arrivals, self.lane, self.time)
     }
 
     /// The milliseconds that its lives are owed if it came then, with so many written off.
@@ -169,11 +179,16 @@ impl Unsettled {
         })
     }
 
+    /// The envelopes that `timing` would leave unsettled, as far as they are [old enough](old_enough) at this age.
+    pub fn left_by(&self, timing: &Timing, age: Time) -> impl Iterator<Item = &Begun> {
+        old_enough(self.list.iter().skip_while(|it| it.arrival(timing).is_some()), age)
+    }
+
     /// Settles the oldest envelopes, as far as `timing` says when they came. Their lives count from then. The brief
     /// ones that are over at `age` stay so, since a read may have shown that.
     pub fn settle(&mut self, timing: &Timing, age: Time, put_offs: &mut PutOffs) {
         while let Some(begun) = self.list.front()
-            && let Some(arrival) = Arrival::find(&timing.arrivals, begun.lane, begun.time)
+            && let Some(arrival) = begun.arrival(timing)
         {
             let owed = begun.owed(arrival, timing.finding.written_off);
             if owed > 0 {
@@ -184,41 +199,32 @@ impl Unsettled {
                 let (after, through) = (begun.stamp.previous(), begun.stamp);
                 let delay = Delay { after, through, lives: Vec::new(), millis: owed };
                 put_offs.delays.iter_mut().for_each(|it| it.push(delay.clone()));
-                self.put_off(0, put_offs, |begun, life| {
-                    let is_over = begun.is_brief(life) && life.expiry < millis(age);
-                    if is_over { 0 } else { life.expiry.saturating_add(owed) }
-                });
+                self.put_off(0, put_offs, millis(age), |expiry| expiry.saturating_add(owed));
             }
             self.list.pop_front();
         }
     }
 
-    /// Keeps all but the brief lives from being over at this age.
-    pub fn reprieve(&mut self, age: Time, put_offs: &mut PutOffs) {
-        let expiry = millis(age) + REPRIEVE;
-        for index in 0..self.old_enough(age).count() {
-            if self.list[index].first.is_some_and(|it| it < millis(age))
-                && Rule::UnsettledLivesGoOn.is_kept()
-            {
-                self.list[index].first = Some(expiry);
-                self.put_off(
-                    index,
-                    put_offs,
-                    |it, life| if it.is_brief(life) { 0 } else { expiry },
-                );
+    /// An envelope has got to this age, and ends the lives that are over by then. One that `is_in_gap` runs no command, so
+    /// no client can tell that it keeps all but the brief ones for their settling.
+    pub fn pass(&mut self, age: Time, is_in_gap: bool, put_offs: &mut PutOffs) {
+        let present = millis(age);
+        for index in 0..old_enough(self.list.iter(), age).count() {
+            let longer = &self.list[index].longer;
+            let left = longer.partition_point(|&it| present <= it);
+            let are_kept =
+                left < longer.len() && is_in_gap && Rule::GapsEndNoUnsettledLife.is_kept();
+            if are_kept {
+                self.put_off(index, put_offs, u64::MAX, |_| present);
             }
+            self.list[index].longer.splice(left.., are_kept.then_some(present));
         }
     }
 
-    /// The envelopes that may have a life which is over at this age, and not brief.
-    fn old_enough(&self, age: Time) -> impl Iterator<Item = &Begun> {
-        self.list.iter().take_while(move |it| millis(it.age) + BRIEF < millis(age))
-    }
-
-    /// For those of the envelopes that are old enough at `time`: the stamp, and the order time of the first such end.
-    pub fn first_ends(&self, time: Time, ageing: Ageing) -> impl Iterator<Item = (Time, Time)> {
-        let begun = self.old_enough(time - ageing.written_off());
-        begun.filter_map(move |it| Some((it.stamp, end_of(it.first?, ageing))))
+    /// The order time of the first end that is not a brief life's, among the envelopes that are old enough at `time`.
+    pub fn first_end(&self, time: Time, ageing: Ageing) -> Option<Time> {
+        let begun = old_enough(self.list.iter(), time - ageing.written_off());
+        begun.filter_map(|it| it.longer.last()).min().map(|&it| end_of(it, ageing))
     }
 
     /// Drops the shifts that no listed life can need, now and then. `last` is the stamp before this one.
@@ -229,12 +235,23 @@ impl Unsettled {
         }
     }
 
-    /// Gives each life of one envelope at least this expiry, under whichever keys it has by now.
-    fn put_off(&mut self, index: usize, into: &mut PutOffs, least: impl Fn(&Begun, &Life) -> u64) {
+    /// Gives each life of one envelope at least this expiry, under whichever keys it has by now, unless it has ended. The
+    /// brief ones have done so below the expiry `brief_from`.
+    fn put_off(
+        &mut self,
+        index: usize,
+        into: &mut PutOffs,
+        brief_from: u64,
+        least: impl Fn(u64) -> u64,
+    ) {
         let list = std::mem::take(&mut self.list);
         let origin = &list[index];
+        let longer_from = origin.longer.last().copied().unwrap_or(u64::MAX);
         for life in origin.own_lives() {
-            self.raise(life.clone(), origin, least(origin, life), origin, into);
+            let from = if origin.is_brief(life) { brief_from } else { longer_from };
+            if from <= life.expiry || from <= self.expiry_of(life, origin) {
+                self.raise(life.clone(), origin, least(life.expiry), origin, into);
+            }
         }
         for begun in list.range(index..).filter(|it| it.has_heirs) {
             for life in &begun.keys {
@@ -272,6 +289,14 @@ impl Unsettled {
         }
         self.shifts.insert(life, (least, into.at));
     }
+}
+
+/// The envelopes that may have a life which is over at this age, and not brief.
+fn old_enough<'a>(
+    list: impl Iterator<Item = &'a Begun>,
+    age: Time,
+) -> impl Iterator<Item = &'a Begun> {
+    list.take_while(move |it| millis(it.age) + BRIEF < millis(age))
 }
 
 fn millis(age: Time) -> u64 {
