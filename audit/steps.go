@@ -17,7 +17,7 @@ const (
 // refusedCommands pass a limit, or are missing. The first stands for no obstacle, which leaves only OOM.
 var refusedCommands = []string{
 	"EXISTS {h}text",
-	"HPEXPIRE {h}absent 1000 FIELDS 1 f", "SRANDMEMBER {h}large -100000000", "SETRANGE {h}long 67108864 x", "SETBIT {h}long 536870912 1",
+	"VCARD {h}absent", "SRANDMEMBER {h}large -100000000", "SETRANGE {h}long 67108864 x", "SETBIT {h}long 536870912 1",
 	"BITFIELD {h}long SET u8 536870912 1", "LCS {h}text {h}text LEN", "SORT {h}absent BY weight:*", "COPY {h}text {h}copy DB 1",
 	"MOVE {h}absent 1", "INFO server", "MEMORY STATS", "LASTSAVE", "PFSELFTEST", "XACK {h}absent group 0-1",
 	"EXISTS " + otherSlot,

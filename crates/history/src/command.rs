@@ -27,13 +27,13 @@ pub enum Effect {
 }
 
 const VERBS: [(Effect, &[&str]); 13] = [
-    (Effect::Read, &["GET", "HGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
+    (Effect::Read, &["GET", "HGET", "HMGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
     (Effect::Read, &["XRANGE", "XLEN", "XREAD"]),
     (Effect::Stream, &["XADD", "XTRIM", "XDEL"]),
     (Effect::Stream, &["XREADGROUP", "XACK", "XACKDEL", "XNACK"]),
     (Effect::Increment, &["INCR", "INCRBY", "HINCRBY"]),
     (Effect::Append, &["APPEND"]),
-    (Effect::Set, &["SET"]),
+    (Effect::Set, &["SET", "HSETEX"]),
     (Effect::Delete, &["DEL"]),
     (Effect::Expire, &["PEXPIRE", "PERSIST"]),
     (Effect::Push, &["RPUSH", "LPUSH", "ZADD", "SADD"]),
@@ -68,6 +68,9 @@ impl<'a> Command<'a> {
         let (arguments, last) = (&words[1..], *words.last()?);
         let keys = match verb {
             "MGET" | "DEL" => arguments,
+            // These fields are named like keys, and each is judged as one.
+            "HMGET" => arguments.get(1..)?,
+            "HSETEX" => arguments.get(3..4)?,
             "XREAD" | "XREADGROUP" => arguments.last_chunk::<2>()?.split_at(1).0,
             "BLPOP" | "BZPOPMIN" | "BZPOPMAX" => arguments.split_last()?.1,
             "LMPOP" | "ZMPOP" => arguments.get(1..=arguments.first()?.parse().ok()?)?,
@@ -75,10 +78,11 @@ impl<'a> Command<'a> {
         };
         let value = match effect {
             _ if matches!(verb, "ZADD" | "INCRBY") => Some(last),
+            _ if verb == "HSETEX" => arguments.get(4).copied(),
             Effect::Append | Effect::Set | Effect::Push => arguments.get(1).copied(),
             _ => (effect == Effect::Remove).then_some(last),
         };
-        let has_life = verb == "PEXPIRE" || arguments.get(2) == Some(&"PX");
+        let has_life = matches!(verb, "PEXPIRE" | "HSETEX") || arguments.get(2) == Some(&"PX");
         let millis =
             |scale: f64| Some(Duration::from_millis((last.parse::<f64>().ok()? * scale) as u64));
         (!keys.is_empty()).then(|| Command {
@@ -149,7 +153,7 @@ impl<'a> Command<'a> {
     /// The part of its answer that concerns each key, or `None` if it has the wrong shape.
     pub fn values<'b>(&self, answer: &'b Answer) -> Option<Vec<(&'a str, &'b Answer)>> {
         let values =
-            if self.verb == "MGET" { answer.items() } else { std::slice::from_ref(answer) };
+            if self.verb.ends_with("MGET") { answer.items() } else { std::slice::from_ref(answer) };
         (values.len() == self.keys.len()).then(|| self.keys.iter().copied().zip(values).collect())
     }
 }

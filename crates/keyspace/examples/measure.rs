@@ -18,7 +18,7 @@ use waybill_keyspace::{Context, Keyspace, Meter, SlotBuilder, lookup};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const LOADS: &str = "queue tiny small expiring tagged jobs mixed mixed-hashes lists list hash \
-    sets set sorted-sets sorted-set tied";
+    drivers sets set sorted-sets sorted-set tied";
 static FILLER: [u8; 1 << 20] = [b'x'; 1 << 20];
 
 /// The command that writes item `n` of a load, and the one that reads it.
@@ -40,6 +40,7 @@ fn item(load: &str, n: usize) -> (Vec<Bytes>, Vec<Bytes>) {
         "lists" => ("rpush K V V V", 20, "lindex K 0"),
         "list" => ("rpush list V", 200, "lindex list 0"),
         "hash" => ("hset hash K V", 100, "hget hash K"),
+        "drivers" => ("hsetex drivers ex 3600 fields 1 K V", 24, "hget drivers K"),
         "sets" => ("sadd K red green blue", 0, "sismember K red"),
         "set" => ("sadd set K", 0, "sismember set K"),
         "sorted-sets" => ("zadd K 1 red 2 green 3 blue", 0, "zrank K red"),
@@ -63,7 +64,7 @@ struct Driver {
 
 impl Driver {
     fn run(&mut self, keyspace: &mut Keyspace, args: &[Bytes]) {
-        self.time += 1;
+        self.time += 1000;
         let reply = keyspace.execute(
             lookup(&args[0]).unwrap(),
             args,
@@ -73,6 +74,7 @@ impl Driver {
         assert!(!black_box(reply).is_error());
         self.context.effects.taken.clear();
         self.context.effects.changed.clear();
+        self.context.effects.lives.clear();
         self.context.meter = Meter::default();
     }
 }
@@ -128,6 +130,10 @@ fn fill(load: &str, count: usize) {
         let took = timed(|| reads.iter().for_each(|read| driver.run(&mut keyspace, read)));
         println!("  {name} read {:?}", took / reads.len() as u32);
     }
+
+    let writes = Vec::from_iter((0..500_000).map(|_| item(load, rng.random_range(0..count)).0));
+    let took = timed(|| writes.iter().for_each(|write| driver.run(&mut keyspace, write)));
+    println!("  uniform write again {:?}", took / writes.len() as u32);
 
     let mut snapshot = None;
     let cloning = timed(|| snapshot = Some(keyspace.clone()));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cluster::Database;
 
-use crate::value::Kind;
+use crate::value::{Entry, Kind, Label, end_of};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ChangedKey {
@@ -26,6 +26,8 @@ pub enum How {
     Removed(Kind),
     /// It has been freed. It has read as absent since its life ended.
     Expired(Kind),
+    /// Fields of the hash have been freed, likewise. If they were its last, `Removed` follows.
+    FieldsExpired,
     /// All the keys of the database are gone. The key itself is empty.
     Flushed,
 }
@@ -60,6 +62,7 @@ impl How {
             }
             How::Edited(kind) | How::Removed(kind) | How::Expired(kind) => kind == Kind::Stream,
             How::Appended | How::Flushed => true,
+            How::FieldsExpired => false,
         }
     }
 
@@ -89,6 +92,16 @@ impl Changes {
         if how.may_give_item() || how.concerns_stream() || self.has_every_change {
             self.push(database, key, how);
         }
+    }
+
+    /// An entry is being freed that has ended, by its own expiry or with its last field.
+    pub(crate) fn note_end(&mut self, database: Database, entry: &Entry) {
+        let Label { key, expiry, .. } = entry.label();
+        if expiry.map(end_of) == entry.end() {
+            return self.note(database, key, How::Expired(entry.kind()));
+        }
+        self.note(database, key, How::FieldsExpired);
+        self.note(database, key, How::Removed(Kind::Hash));
     }
 
     #[inline(never)]

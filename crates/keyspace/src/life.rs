@@ -1,4 +1,4 @@
-//! Names a key's life, so that the caller can make it longer afterwards.
+//! Names the life of a key or a field, so that the caller can make it longer afterwards.
 
 use bytes::Bytes;
 use cluster::Database;
@@ -20,40 +20,74 @@ pub struct Life {
     /// The key that was renamed or copied to this one. Absent if the command stated a length.
     #[prost(bytes = "bytes", optional, tag = "4")]
     pub inherited_from: Option<Bytes>,
+    /// Present if it is the life of this field of a hash.
+    #[prost(bytes = "bytes", optional, tag = "5")]
+    pub field: Option<Bytes>,
 }
 
 impl Life {
     pub(crate) fn new(database: Database, key: &Bytes, expiry: u64, source: Option<&[u8]>) -> Life {
         let inherited_from = source.map(Bytes::copy_from_slice);
-        Life { expiry, database: database.number().into(), key: key.clone(), inherited_from }
+        Life {
+            expiry,
+            database: database.number().into(),
+            key: key.clone(),
+            inherited_from,
+            field: None,
+        }
+    }
+
+    pub(crate) fn of_field(database: Database, key: &Bytes, field: &Bytes, expiry: u64) -> Life {
+        Life { field: Some(field.clone()), ..Life::new(database, key, expiry, None) }
+    }
+
+    /// Stands for the lives of all the fields that `key` has got from `source`, which may be millions.
+    pub(crate) fn of_all_fields(database: Database, key: &Bytes, source: &[u8]) -> Life {
+        Life { field: Some(Bytes::new()), ..Life::new(database, key, 0, Some(source)) }
+    }
+
+    /// Whether it stands for all the fields that its key has inherited. The caller must name those that it follows.
+    pub fn is_of_all_fields(&self) -> bool {
+        self.expiry == 0 && self.field.is_some()
+    }
+
+    pub fn database(&self) -> Database {
+        Database::new(self.database as i32).unwrap_or_default()
     }
 
     /// The same life as `key` would have it, whichever key it came from.
     pub fn under(&self, key: &Bytes) -> Life {
-        Life { key: key.clone(), inherited_from: None, ..*self }
+        Life { key: key.clone(), inherited_from: None, field: self.field.clone(), ..*self }
     }
 
     pub fn slot(&self) -> u16 {
-        Database::new(self.database as i32).unwrap_or_default().slot_of(&self.key)
+        self.database().slot_of(&self.key)
     }
 }
 
 impl Keyspace {
     /// The lives that are over at this age, and have yet to be swept.
     pub fn lives_over_at(&self, age: Time) -> Vec<Life> {
-        let lives = self.slots_ending_by(age.nanos()).flat_map(|(number, slot)| {
-            let ended = slot.endings.keys.iter().take_while(move |(end, _)| *end <= age.nanos());
-            ended.filter_map(move |(_, key)| {
-                let expiry = slot.entries.get(position_of(key), key)?.label().expiry?;
-                Some(Life::new(
-                    Database::of_slot(number),
-                    &Bytes::copy_from_slice(key),
-                    expiry,
-                    None,
-                ))
-            })
-        });
-        lives.collect()
+        let (age, mut lives) = (age.nanos(), Vec::new());
+        for (number, slot) in self.slots_ending_by(age) {
+            let endings = [&slot.endings.keys, &slot.endings.hashes].into_iter();
+            let keys = endings.flat_map(|it| it.iter().take_while(|(end, _)| *end <= age));
+            for key in std::collections::BTreeSet::from_iter(keys.map(|(_, key)| &key[..])) {
+                let entry = slot.entries.get(position_of(key), key).expect("it has an ending");
+                let (database, key) = (Database::of_slot(number), Bytes::copy_from_slice(key));
+                let own = entry.label().expiry.filter(|&it| crate::end_of(it) <= age);
+                lives.extend(own.map(|expiry| Life::new(database, &key, expiry, None)));
+                for (name, expiry) in entry.table().into_iter().flat_map(|it| it.ended(age)) {
+                    lives.push(Life::of_field(
+                        database,
+                        &key,
+                        &Bytes::copy_from_slice(name),
+                        expiry,
+                    ));
+                }
+            }
+        }
+        lives
     }
 
     /// Adds `millis` to a life at `time`, in a slot that it need not own, and though it may be over. Returns false if no
@@ -61,10 +95,18 @@ impl Keyspace {
     pub fn put_off(&mut self, life: &Life, millis: u64, time: Time) -> bool {
         let number = life.slot();
         let entry = self.slot(number).entries.get(position_of(&life.key), &life.key[..]);
-        let is_there = entry.is_some_and(|it| it.label().expiry == Some(life.expiry));
+        let is_there = Some(life.expiry)
+            == entry.and_then(|entry| match &life.field {
+                Some(name) => entry.table()?.expiry_of(name),
+                None => entry.label().expiry,
+            });
         if is_there {
             // Transfers and moves find what has changed by its stamp.
-            self.change_slot(number, |slot| slot.put_off(&life.key, millis, Some(time.nanos())));
+            let (stamp, expiry) = (Some(time.nanos()), Some(life.expiry.saturating_add(millis)));
+            self.change_slot(number, |slot| match &life.field {
+                Some(name) => slot.change_table(&life.key, stamp, |it| it.set_expiry(name, expiry)),
+                None => slot.put_off(&life.key, millis, stamp),
+            });
         }
         is_there
     }

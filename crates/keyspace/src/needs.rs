@@ -85,7 +85,7 @@ impl Keyspace {
         };
         let age = self.ageing().measured_at(time.nanos());
         let entry = self.slot(slot).entries.get(position, key);
-        let entry = entry.filter(|entry| entry.label().is_alive(age));
+        let entry = entry.filter(|entry| entry.is_alive(age));
         let group = |name: &[u8]| {
             let stream = entry?.stream().ok()?;
             Some((stream, stream.group(name)?))

@@ -86,8 +86,16 @@ fn dumps_agree_with_redis_8() {
     let keys = Vec::from_iter(fill(theirs).into_iter().filter(|it| !it.starts_with('z')));
     let add = ["xadd", "x0", "idmp", "producer", "message", "*", "a", "b"];
     let id = theirs.say(&add);
+    let fields = ["fields", "2", "127", "member_7"];
+    for key in ["h0", "h2"] {
+        theirs.say(&[&["hpexpireat", key, "9000000000123"], &fields[..]].concat());
+    }
     let ours = &mut round_trip(theirs, &keys);
     assert_eq!(ours.say(&add), id);
+    for (key, dates) in [("h0", [9000000000123, -2]), ("h2", [-2, 9000000000123])] {
+        let found = theirs.say(&[&["hpexpiretime", key], &fields[..]].concat());
+        assert_eq!(found, Reply::Array(dates.map(Reply::Integer).into()));
+    }
     for key in &keys {
         assert_eq!(
             ours.say(&["object", "encoding", key]),

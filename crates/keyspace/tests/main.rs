@@ -2,6 +2,7 @@
 
 mod differential;
 mod dumps;
+mod field_lives;
 #[path = "support/generate.rs"]
 mod generate;
 mod groups;

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! edited = earlier-stamp:8 [marks:40 | length:8] count:8
-//! edit   = string verb:1 [value | score:8 | skip:8 keep:8 | offset:8]
+//! edit   = string verb:1 [value [expiry:8] | score:8 | skip:8 keep:8 | offset:8]
 //! ```
 
 use super::{
@@ -19,6 +19,7 @@ pub const REMOVE: u8 = 0;
 pub const PUT: u8 = 1;
 pub const KEEP: u8 = 2;
 pub const PUSH: u8 = 3;
+pub const PUT_EXPIRING: u8 = 4;
 
 pub const MISFIT: ChunkError = ChunkError::Damaged("an edit does not fit its key");
 
@@ -26,16 +27,18 @@ pub enum Edit<'a> {
     Remove(&'a [u8]),
     Member(&'a [u8]),
     Field(&'a [u8], &'a [u8]),
+    ExpiringField(&'a [u8], &'a [u8], u64),
     /// A member and the bits of its score, or a page of a string and its offset.
     Numbered(&'a [u8], u64),
     Splice(Splice<'a>),
 }
 
 impl Edit<'_> {
-    fn put(self, out: &mut Vec<u8>) {
+    pub fn put(self, out: &mut Vec<u8>) {
         let (string, verb) = match self {
             Edit::Remove(name) => (name, REMOVE),
             Edit::Member(name) | Edit::Field(name, _) | Edit::Numbered(name, _) => (name, PUT),
+            Edit::ExpiringField(name, ..) => (name, PUT_EXPIRING),
             Edit::Splice(Splice::Keep { .. }) => (&[][..], KEEP),
             Edit::Splice(Splice::Push(item)) => (item, PUSH),
         };
@@ -43,6 +46,10 @@ impl Edit<'_> {
         out.push(verb);
         match self {
             Edit::Field(_, value) => put_string(value, out),
+            Edit::ExpiringField(_, value, expiry) => {
+                put_string(value, out);
+                put_numbers(&[expiry], out);
+            }
             Edit::Numbered(_, number) => put_numbers(&[number], out),
             Edit::Splice(Splice::Keep { skip, len }) => {
                 put_numbers(&[skip as u64, len as u64], out)

@@ -9,13 +9,20 @@ use crate::errors::{self, SYNTAX, error};
 use crate::listing::Contents;
 use crate::meter::Excess;
 use crate::rdb;
-use crate::value::Type;
+use crate::value::{Entry, Type};
 use bytes::Bytes;
 use resp::Reply;
 
+fn contents<'a>(db: &mut Reader<'a>, entry: &'a Entry) -> Result<Contents<'a>, Reply> {
+    match entry.table().and_then(|it| it.first_end()) {
+        Some(_) => Ok(db.whole_hash(entry)?.dated(db.present().calendar)),
+        None => Ok(entry.value().export()),
+    }
+}
+
 pub fn dump(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let entry = db.get(&args[1])?.ok_or(Reply::Nil)?;
-    let contents = entry.value().export();
+    let contents = contents(db, entry)?;
     let walking = contents.len() * db.prices().argument() + entry.weight() / 2;
     db.meter.charge_as(Excess::Reply, walking);
     db.meter.check().map_err(Excess::reply)?;
@@ -55,7 +62,7 @@ pub fn restore(db: &mut Writer, args: &[Bytes]) -> Outcome {
     };
     db.charge_request(db.prices().copy(args[3].len()));
     let body = rdb::body_of(&args[3]).ok_or(rdb::WRONG_SEAL)?;
-    let entry = rdb::decode(body, db.label(place, expiry), db.meter());
+    let entry = rdb::decode(body, db.label(place, expiry), db.present().calendar, db.meter());
     db.meter().check().map_err(Excess::reply)?;
     // Redis may know the type, so a script that counts on that must not go on.
     db.put(place, entry.ok_or_else(|| db.meter().refuse(error("ERR Bad data format")))?);
@@ -80,8 +87,10 @@ pub fn object(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let entry = db.get(key)?.ok_or(Reply::Nil)?;
     match verb {
         "ENCODING" => {
-            db.meter.charge(entry.weight().min(16 << 10));
-            Ok(Reply::bulk(encoding(entry.value().export())))
+            let ended = entry.table().map_or(0, |it| it.ended_count(db.age));
+            db.meter.charge(entry.weight().min(16 << 10) + ended * db.prices().next_entry());
+            db.meter.check().map_err(Excess::reply)?;
+            Ok(Reply::bulk(encoding(contents(db, entry)?)))
         }
         // A read leaves no trace that replicas share, so only writes count as use.
         "IDLETIME" => {
@@ -112,6 +121,10 @@ fn encoding(contents: Contents) -> &'static str {
         },
         Contents::Hash((count, mut fields)) => {
             (count <= 512 && fields.all(|it| is_short(it.0) && is_short(it.1)), "hashtable")
+        }
+        Contents::ExpiringHash((count, mut fields)) => {
+            let is_packed = count <= 512 && fields.all(|it| is_short(it.0) && is_short(it.1));
+            return if is_packed { "listpackex" } else { "hashtable" };
         }
         Contents::SortedSet((count, mut members)) => {
             (count <= 128 && members.all(|it| is_short(it.0)), "skiplist")

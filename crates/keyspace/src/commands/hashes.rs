@@ -8,7 +8,7 @@ use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, error};
 use crate::value::Kind;
-use crate::value::{Blob, Entry, Hash, Label, Table};
+use crate::value::{Blob, Entry, Hash, Label, Table, end_of};
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
@@ -16,15 +16,35 @@ use std::collections::BTreeSet;
 
 type Fields<'a> = SmallVec<[(&'a [u8], &'a [u8]); 16]>;
 
+/// What becomes of the expiry of a field that is set.
+#[derive(Clone, Copy)]
+pub(super) enum Lifetime {
+    Unlimited,
+    Kept,
+    Until(u64),
+}
+
 /// An absent key reads as an empty hash.
 #[inline]
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Hash<'a>, Reply> {
-    db.get(key)?.map_or(Ok(Hash::EMPTY), Entry::hash)
+    db.get(key)?.map_or(Ok(Hash::EMPTY), |entry| db.whole_hash(entry))
+}
+
+pub(super) fn hash_at<'a>(db: &'a Writer, place: Place) -> Result<Hash<'a>, Reply> {
+    Ok(db.get(place).map_or(Ok(Hash::EMPTY), Entry::hash)?.at(db.age()))
 }
 
 fn current<'a>(db: &'a Writer, place: Place, name: &[u8]) -> Result<Option<&'a [u8]>, Reply> {
-    let hash = db.get(place).map_or(Ok(Hash::EMPTY), Entry::hash)?;
-    Ok(hash.get(name, db.meter()).map(Blob::as_slice))
+    Ok(hash_at(db, place)?.get(name, db.meter()).map(Blob::as_slice))
+}
+
+/// Makes a table of a hash that is packed.
+pub(super) fn table_of(entry: &mut Entry) -> Result<&mut Table, Reply> {
+    if entry.table().is_none() {
+        let table = unpacked(entry.hash()?).into_iter().collect();
+        *entry = Entry::of_table(entry.label(), table);
+    }
+    Ok(entry.table_mut().expect("it is one now"))
 }
 
 fn unpacked(hash: Hash<'_>) -> Fields<'_> {
@@ -43,33 +63,57 @@ fn charge_fields(db: &Writer, place: Place, fields: usize) {
 }
 
 /// Sets fields, making the hash if need be, and counts the new ones.
-fn store<T: AsRef<[u8]>>(db: &mut Writer, place: Place, pairs: &[[T; 2]]) -> Result<usize, Reply> {
+pub(super) fn store<T: AsRef<[u8]>>(
+    db: &mut Writer,
+    place: Place,
+    pairs: &[[T; 2]],
+    lifetime: Lifetime,
+) -> Result<usize, Reply> {
     charge_fields(db, place, pairs.len());
+    let age = db.age();
     let edited = db.edit(place, |entry| {
         if let Some(table) = entry.table_mut() {
-            return Ok(insert_all(table, pairs));
+            return Ok(insert_all(table, pairs, lifetime, age));
         }
         let added;
-        (*entry, added) = rebuilt(entry.label(), entry.hash()?, pairs);
+        (*entry, added) = rebuilt(entry.label(), entry.hash()?, pairs, lifetime);
         Ok(added)
     })?;
     Ok(edited.unwrap_or_else(|| {
-        let (entry, added) = rebuilt(db.label(place, None), Hash::EMPTY, pairs);
+        let (entry, added) = rebuilt(db.label(place, None), Hash::EMPTY, pairs, lifetime);
         db.put(place, entry);
         added
     }))
 }
 
-fn insert_all<T: AsRef<[u8]>>(table: &mut Table, pairs: &[[T; 2]]) -> usize {
-    pairs.iter().filter(|[name, value]| table.insert(name.as_ref(), value.as_ref())).count()
+fn insert_all<T: AsRef<[u8]>>(
+    table: &mut Table,
+    pairs: &[[T; 2]],
+    lifetime: Lifetime,
+    age: u64,
+) -> usize {
+    let set = |[name, value]: &&[T; 2]| {
+        let expiry = match lifetime {
+            Lifetime::Unlimited => None,
+            Lifetime::Kept => table.expiry_of(name.as_ref()).filter(|&it| age < end_of(it)),
+            Lifetime::Until(expiry) => Some(expiry),
+        };
+        table.set(name.as_ref(), value.as_ref(), expiry, age)
+    };
+    pairs.iter().filter(set).count()
 }
 
 /// A packed hash with `pairs` set in it, and how many of them were new.
-fn rebuilt<T: AsRef<[u8]>>(label: Label, old: Hash, pairs: &[[T; 2]]) -> (Entry, usize) {
+fn rebuilt<T: AsRef<[u8]>>(
+    label: Label,
+    old: Hash,
+    pairs: &[[T; 2]],
+    lifetime: Lifetime,
+) -> (Entry, usize) {
     let mut fields = unpacked(old);
-    if !Hash::may_pack(pairs.len()) {
+    if !Hash::may_pack(pairs.len()) || matches!(lifetime, Lifetime::Until(_)) {
         let mut table = fields.into_iter().collect();
-        let added = insert_all(&mut table, pairs);
+        let added = insert_all(&mut table, pairs, lifetime, 0);
         return (Entry::of_table(label, table), added);
     }
     let before = fields.len();
@@ -84,7 +128,7 @@ fn rebuilt<T: AsRef<[u8]>>(label: Label, old: Hash, pairs: &[[T; 2]]) -> (Entry,
 
 pub fn hset(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let pairs = args::pairs(&args[0], &args[2..])?;
-    store(db, db.place(&args[1])?, pairs).map(count)
+    store(db, db.place(&args[1])?, pairs, Lifetime::Unlimited).map(count)
 }
 
 pub fn hmset(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -99,14 +143,28 @@ pub fn hsetnx(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hdel(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let (place, names) = (db.place(&args[1])?, &args[2..]);
+    remove(db, db.place(&args[1])?, &args[2..], false)
+}
+
+/// Deletes fields, and replies with their count. The command may also return their values.
+pub(super) fn remove(
+    db: &mut Writer,
+    place: Place,
+    names: &[Bytes],
+    are_returned: bool,
+) -> Outcome {
     charge_fields(db, place, names.len());
-    db.before_removing(place, |removals, entry, meter| {
-        removals.note_names(Kind::Hash, entry, names, meter)
+    db.before_removing(place, |removals, entry, meter| match are_returned {
+        true => removals.note_shown_names(entry, names, meter),
+        false => removals.note_names(Kind::Hash, entry, names, meter),
     });
+    let age = db.age();
     let removed = db.edit(place, |entry| {
         if let Some(table) = entry.table_mut() {
-            let removed = names.iter().filter(|name| table.remove(name)).count();
+            let remove = |name: &&Bytes| {
+                table.expiry_of(name).is_none_or(|it| age < end_of(it)) && table.remove(name)
+            };
+            let removed = names.iter().filter(remove).count();
             return if removed > 0 { Ok(removed) } else { Err(count(0)) };
         }
         let (smaller, removed) = {
@@ -137,7 +195,12 @@ pub fn hincrby(db: &mut Writer, args: &[Bytes]) -> Outcome {
         .ok_or(error("ERR hash value is not an integer"))?
         .checked_add(amount)
         .ok_or(OVERFLOW)?;
-    store(db, place, &[[&args[2][..], itoa::Buffer::new().format(new).as_bytes()]])?;
+    store(
+        db,
+        place,
+        &[[&args[2][..], itoa::Buffer::new().format(new).as_bytes()]],
+        Lifetime::Kept,
+    )?;
     Ok(Reply::Integer(new))
 }
 
@@ -151,12 +214,21 @@ pub fn hincrbyfloat(db: &mut Writer, args: &[Bytes]) -> Outcome {
         .map_or(Some(Float::ZERO), |text| Float::read(text, db.meter()));
     let old = old.ok_or(error("ERR hash value is not a float"))?;
     let new = old.add(amount).ok_or(NOT_FINITE)?;
-    store(db, place, &[[&args[2][..], new.as_bytes()]])?;
+    store(db, place, &[[&args[2][..], new.as_bytes()]], Lifetime::Kept)?;
     Ok(Reply::Bulk(new.into()))
 }
 
+#[inline]
+fn value<'a>(
+    db: &mut Reader<'a>,
+    entry: Option<&'a Entry>,
+    name: &[u8],
+) -> Result<Option<Blob<'a>>, Reply> {
+    Ok(db.field(entry, name)?.map(|it| it.0).filter(|it| db.meter.charge_copy(it.copied_bytes())))
+}
+
 fn field<'a>(db: &mut Reader<'a>, args: &[Bytes]) -> Result<Option<Blob<'a>>, Reply> {
-    Ok(read(db, &args[1])?.get(&args[2], db.meter))
+    db.get(&args[1]).and_then(|entry| value(db, entry, &args[2]))
 }
 
 pub fn hget(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -164,8 +236,9 @@ pub fn hget(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hmget(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let hash = read(db, &args[1])?;
-    Ok(Reply::Array(args[2..].iter().map(|name| blob_or_nil(hash.get(name, db.meter))).collect()))
+    let entry = db.get(&args[1])?;
+    let values = args[2..].iter().map(|name| value(db, entry, name).map(blob_or_nil));
+    values.collect::<Result<_, _>>().map(Reply::Array)
 }
 
 pub fn hexists(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -204,11 +277,11 @@ fn pairs<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Vec<(Reply, 
 pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let Some(sample) = Sample::parse(&args[2..], "withvalues")? else {
         let hash = read(db, &args[1])?;
-        let field = hash.fields_from(db.draw(hash.len()), db.meter).next();
+        let field = hash.pick(vec![db.draw(hash.len())], db.meter).next();
         return Ok(field.map_or(Reply::Nil, |(name, _)| Reply::bulk(name)));
     };
     let hash = read(db, &args[1])?;
     let ranks = sample.ranks(db, hash.len())?;
-    let fields = ranks.into_iter().filter_map(|rank| hash.fields_from(rank, db.meter).next());
+    let fields = hash.pick(ranks, db.meter);
     Ok(if sample.has_values { Reply::Pairs(pairs(fields)) } else { names(fields) })
 }

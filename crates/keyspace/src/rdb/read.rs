@@ -6,9 +6,10 @@ use super::{CHECKSUM, read_stream};
 use crate::collections::{End, List};
 use crate::errors::error;
 use crate::meter::Meter;
-use crate::value::{Entry, Label, Score, Set, SortedSet};
+use crate::value::{Entry, Label, Score, Set, SortedSet, Table};
 use bytes::{Buf, Bytes};
 use resp::Reply;
+use timestamp::Calendar;
 
 pub const WRONG_SEAL: Reply = error("ERR DUMP payload version or checksum are wrong");
 
@@ -33,8 +34,8 @@ pub fn libraries_in(dump: &Bytes, meter: &Meter) -> Result<Vec<Bytes>, Reply> {
     Ok(sources)
 }
 
-/// `None` if the body is malformed or of an unknown type, or if the meter is exhausted.
-pub fn decode(mut body: Bytes, label: Label, meter: &Meter) -> Option<Entry> {
+/// `None` if the body is malformed or of an unknown type, or if the meter is exhausted. The calendar dates ages.
+pub fn decode(mut body: Bytes, label: Label, calendar: Calendar, meter: &Meter) -> Option<Entry> {
     let tag = body.try_get_u8().ok()?;
     let input = &mut Input { rest: body, meter };
     let mut packed = |unpack: Unpack| unpack(input.string()?, meter);
@@ -54,6 +55,7 @@ pub fn decode(mut body: Bytes, label: Label, meter: &Meter) -> Option<Entry> {
         4 => hash(input.each(|it| Some([it.string()?, it.string()?]))?.concat(), label, meter)?,
         13 => hash(packed(ziplist)?, label, meter)?,
         16 => hash(packed(listpack)?, label, meter)?,
+        22 | 24 | 25 => expiring_hash(dated_fields(input, tag)?, label, calendar, meter)?,
         15 | 19 | 21 | 26 | 27 => Entry::of_stream(label, read_stream::stream(input, tag)?),
         _ => return None,
     };
@@ -117,4 +119,43 @@ fn hash(strings: Vec<Bytes>, label: Label, meter: &Meter) -> Option<Entry> {
     names.is_sorted_by(|name, next| name < next).then_some(())?;
     let fields = Vec::from_iter(pairs.iter().map(|[name, value]| (&name[..], &value[..])));
     Some(Entry::of_fields(label, &fields))
+}
+
+/// A name, a value, and the last Unix millisecond of the field if that is above zero.
+type DatedField = (Bytes, Bytes, i64);
+
+fn dated_fields(input: &mut Input, tag: u8) -> Option<Vec<DatedField>> {
+    // This form is Valkey's.
+    if tag == 22 {
+        return input.each(|it| Some((it.string()?, it.string()?, it.date()?)));
+    }
+    let first = input.date()?;
+    if tag == 24 {
+        return input.each(|it| {
+            let date =
+                it.number()?.checked_sub(1).map_or(0, |it| first.saturating_add_unsigned(it));
+            Some((it.string()?, it.string()?, date))
+        });
+    }
+    let strings = listpack(input.string()?, input.meter)?;
+    let (fields, []) = strings.as_chunks::<3>() else { return None };
+    fields
+        .iter()
+        .cloned()
+        .map(|[name, value, date]| Some((name, value, resp::parse_integer(&date)?)))
+        .collect()
+}
+
+fn expiring_hash(
+    fields: Vec<DatedField>,
+    label: Label,
+    calendar: Calendar,
+    meter: &Meter,
+) -> Option<Entry> {
+    meter.charge(3 * fields.len() * meter.prices().lookup()).then_some(())?;
+    let mut table = Table::default();
+    let expiry = |date: i64| (date > 0).then(|| calendar.order_millis(date).max(0) as u64);
+    let are_distinct =
+        fields.iter().all(|(name, value, date)| table.set(name, value, expiry(*date), 0));
+    are_distinct.then(|| Entry::of_table(label, table))
 }

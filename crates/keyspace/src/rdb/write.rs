@@ -78,6 +78,7 @@ impl<W: Write> Rdb<W> {
             Contents::List(_) => 1,
             Contents::Set(_) => 2,
             Contents::Hash(_) => 4,
+            Contents::ExpiringHash(_) => 24,
             Contents::SortedSet(_) => 5,
             Contents::Stream(..) => 19,
         }])?;
@@ -89,6 +90,16 @@ impl<W: Write> Rdb<W> {
                 rdb.string(name)?;
                 rdb.string(value)
             }),
+            Contents::ExpiringHash((count, fields)) => {
+                let fields = Vec::from_iter(fields);
+                let first = fields.iter().filter_map(|it| it.2).min().unwrap_or(0);
+                self.bytes(&first.to_le_bytes())?;
+                self.each((count, Box::new(fields.into_iter())), |rdb, (name, value, expiry)| {
+                    rdb.number(expiry.map_or(0, |it| it - first + 1))?;
+                    rdb.string(name)?;
+                    rdb.string(value)
+                })
+            }
             Contents::SortedSet(members) => self.each(members, |rdb, (name, score)| {
                 rdb.string(name)?;
                 rdb.bytes(&score.to_le_bytes())

@@ -75,6 +75,9 @@ impl Decoded {
 
 /// A value whose elements or edits are still arriving.
 pub trait Builder: Send + Sync {
+    /// Has it add these milliseconds to the expiries of its elements.
+    fn shift_expiries(&mut self, _millis: i64) {}
+
     /// Reads one element.
     fn add(&mut self, input: &mut &[u8]) -> Result<(), ChunkError>;
 
@@ -117,7 +120,7 @@ macro_rules! types {
             pub fn value(&self) -> Value<'_> {
                 match self {
                     Body::String(bytes) => Value::String(Blob::Shared(bytes)),
-                    Body::Hash(table) => Value::Hash(Hash::Table(table)),
+                    Body::Hash(table) => Value::Hash(Hash::Table(table, 0)),
                     $(Body::$variant(it) => Value::$variant(it),)*
                 }
             }

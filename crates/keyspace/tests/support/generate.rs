@@ -102,6 +102,10 @@ impl Generator {
             let is_id = |arg: &&String| !arg.starts_with(char::is_uppercase);
             args[at] = args[at + 1..].iter().take_while(is_id).count().to_string();
         }
+        if let Some(at) = args.iter().position(|arg| arg == "numfields") {
+            let width = if command.syntax.contains("field value") { 2 } else { 1 };
+            args[at] = ((args.len() - at - 1) / width).to_string();
+        }
         if self.rng.random_ratio(1, 6) {
             self.damage(command, &mut args);
         }

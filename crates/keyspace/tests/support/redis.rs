@@ -208,6 +208,14 @@ fn agree(args: &[Bytes], theirs: &Reply, ours: &Reply) -> bool {
         ("pttl" | "pexpiretime", Reply::Integer(a @ 0..), Reply::Integer(b @ 0..)) => {
             a.abs_diff(*b) < 60_000
         }
+        (
+            name @ ("httl" | "hexpiretime" | "hpttl" | "hpexpiretime"),
+            Reply::Array(a),
+            Reply::Array(b),
+        ) => {
+            let of_key = [Bytes::from(name[1..].to_owned())];
+            a.len() == b.len() && a.iter().zip(b).all(|(a, b)| agree(&of_key, a, b))
+        }
         (_, Reply::Set(a), Reply::Set(b)) if name_of(args) != "spop" => {
             sorted(a.iter()) == sorted(b.iter())
         }

@@ -19,9 +19,7 @@ const COMMANDS: &[&str] = &[
     "cluster migrateslots", "cluster migration", "cluster myshardid", "cluster replicate",
     "cluster slot-stats", "cluster syncslots", "clusterscan", "command getkeys",
     "command getkeysandflags", "commandlog get", "commandlog help", "commandlog len",
-    "commandlog reset", "hexpire", "hexpireat", "hexpiretime",
-    "hgetdel", "hgetex", "hotkeys help", "hpersist", "hpexpire", "hpexpireat", "hpexpiretime",
-    "hpttl", "hsetex", "httl", "trimslots", "vadd", "vcard", "vdim", "vemb",
+    "commandlog reset", "hotkeys help", "trimslots", "vadd", "vcard", "vdim", "vemb",
     "vgetattr", "vinfo", "vismember", "vlinks", "vrandmember", "vrange", "vrem", "vsetattr", "vsim",
     "wait", "waitaof", "xidmprecord",
 ];

@@ -1,22 +1,25 @@
 //! Hashes. A small one is packed into its entry, in the order its fields were added, as in Redis.
-//! One that outgrows that becomes a tree, and stays one.
+//! One that outgrows that, or in which a field gets an expiry, becomes a tree, and stays one.
 
+mod field;
+mod lives;
 mod stored;
 
-use super::{Blob, SHARED_BYTES_MIN};
+use super::{Blob, SHARED_BYTES_MIN, end_of};
 use crate::collections::{Named, Tree, framing, position_of};
 use crate::meter::{Excess, Meter};
-use bytes::Bytes;
+use field::Field;
 use level::fixed::format::{PACKED_BYTES_MAX, PACKED_FIELDS_MAX};
+use lives::{EXPIRY_MAX, Lives};
 use smallvec::SmallVec;
-use triomphe::Arc;
 
 /// A stored hash.
 #[derive(Clone, Copy)]
 pub enum Hash<'a> {
     /// Framed names and values in turn.
     Packed(&'a [u8]),
-    Table(&'a Table),
+    /// It lacks the fields that have ended by this age.
+    Table(&'a Table, u64),
 }
 
 impl<'a> Hash<'a> {
@@ -41,64 +44,85 @@ impl<'a> Hash<'a> {
         Some(packed)
     }
 
+    /// As commands see it at this age.
+    #[inline]
+    pub fn at(self, age: u64) -> Hash<'a> {
+        if let Hash::Table(table, _) = self { Hash::Table(table, age) } else { self }
+    }
+
     pub fn len(self) -> usize {
         match self {
             Hash::Packed(bytes) => packed_fields(bytes).count(),
-            Hash::Table(table) => table.fields.len(),
+            Hash::Table(table, age) => table.fields.len() - table.ended_count(age),
         }
     }
 
     /// Finds nothing once the meter is exhausted.
     #[inline]
     pub fn get(self, name: &[u8], meter: &Meter) -> Option<Blob<'a>> {
-        let found = match self {
-            Hash::Packed(bytes) => {
-                let scanning = bytes.len().min(4 * PACKED_FIELDS_MAX);
-                let mut fields = meter.charge(scanning).then(|| packed_fields(bytes))?;
-                fields.find(|field| field.0 == name)?.1
-            }
-            Hash::Table(table) => {
-                let fields = meter.charge(meter.prices().lookup()).then_some(&table.fields)?;
-                fields.get(position_of(name), name)?.parts().1
-            }
-        };
-        meter.charge_copy(found.copied_bytes()).then_some(found)
+        self.find(name, meter).0.filter(|it| meter.charge_copy(it.copied_bytes()))
     }
 
-    /// The fields from the one of `rank` on, each charged as if it were copied into a reply.
-    pub fn fields_from(
+    /// A field's value and its expiry. One that has ended may still have the latter.
+    #[inline]
+    pub fn find(self, name: &[u8], meter: &Meter) -> (Option<Blob<'a>>, Option<u64>) {
+        match self {
+            Hash::Packed(bytes) if meter.charge(bytes.len().min(4 * PACKED_FIELDS_MAX)) => {
+                (packed_fields(bytes).find(|field| field.0 == name).map(|it| it.1), None)
+            }
+            Hash::Table(table, age) if meter.charge(meter.prices().lookup()) => {
+                let field = table.fields.get(position_of(name), name);
+                let expiry = field.and_then(Field::expiry);
+                (
+                    field
+                        .filter(|_| expiry.is_none_or(|it| age < end_of(it)))
+                        .map(|it| it.parts().1),
+                    expiry,
+                )
+            }
+            _ => (None, None),
+        }
+    }
+
+    /// The fields with these numbers below [`Hash::len`], each charged as if it were copied into a reply.
+    pub fn pick(
         self,
-        rank: usize,
+        numbers: Vec<usize>,
         meter: &Meter,
     ) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
-        let seeking = if rank == 0 { 0 } else { meter.prices().lookup() };
-        let fields = meter.charge(seeking).then(|| self.unmetered_from(rank));
-        fields.into_iter().flatten().take_while(|&field| charge_field(field, meter))
+        let numbered = if let Hash::Table(table, age) = self {
+            Some(table.numbered(age, meter))
+        } else {
+            None
+        };
+        numbers.into_iter().filter_map(move |number| {
+            let seeking = if number == 0 { 0 } else { meter.prices().lookup() };
+            let field = match meter.charge(seeking).then_some(&numbered)? {
+                Some(numbered) => numbered(number)?.parts(),
+                None => self.unmetered().nth(number)?,
+            };
+            charge_field(field, meter).then_some(field)
+        })
     }
 
     /// Every field, for a reply.
     pub fn fields(self, meter: &Meter) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
-        let prices = meter.prices();
-        if let Hash::Table(table) = self {
-            meter.expect(
-                Excess::Reply,
-                table.fields.len() * (prices.next_entry() + 2 * prices.copy(0)),
-            );
+        let (prices, mut passed) = (meter.prices(), 0);
+        if let Hash::Table(table, age) = self {
+            meter.expect(Excess::Reply, self.len() * (prices.next_entry() + 2 * prices.copy(0)));
+            passed = table.ended_count(age);
         }
-        self.fields_from(0, meter)
+        let fields = meter.charge(passed * prices.next_entry()).then(|| self.unmetered());
+        fields.into_iter().flatten().take_while(|&field| charge_field(field, meter))
     }
 
     /// Every field. A command may use this only on a packed hash.
     pub fn unmetered(self) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
-        self.unmetered_from(0)
-    }
-
-    fn unmetered_from(self, rank: usize) -> impl Iterator<Item = (&'a [u8], Blob<'a>)> {
         let (packed, table) = match self {
             Hash::Packed(bytes) => (bytes, None),
-            Hash::Table(table) => (&[][..], Some(table.fields.iter_from(rank).reading_ahead())),
+            Hash::Table(table, age) => (&[][..], Some(table.alive(age))),
         };
-        packed_fields(packed).skip(rank).chain(table.into_iter().flatten().map(|(_, f)| f.parts()))
+        packed_fields(packed).chain(table.into_iter().flatten().map(Field::parts))
     }
 }
 
@@ -120,48 +144,75 @@ fn packed_fields(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], Blob<'_>)> {
 pub struct Table {
     fields: Tree<Field>,
     weight: usize,
+    lives: Option<Box<Lives>>,
 }
 
 impl Table {
-    /// The fields at `position` and above, with their positions.
+    fn alive(&self, age: u64) -> impl Iterator<Item = &Field> {
+        self.fields.iter().reading_ahead().map(|it| it.1).filter(move |it| it.is_alive(age))
+    }
+
+    /// The fields at `position` and above, with their positions. One that has ended by this age has only that.
     pub fn scan(
         &self,
         position: u64,
+        age: u64,
         meter: &Meter,
-    ) -> impl Iterator<Item = (u64, (&[u8], Blob<'_>))> {
+    ) -> impl Iterator<Item = (u64, Option<(&[u8], Blob<'_>)>)> {
         let fields = self.fields.iter_from(self.fields.rank(position)).reading_ahead();
-        let fields = fields.map(|(at, field)| (at, field.parts()));
-        fields.take_while(|&(_, field)| charge_field(field, meter))
+        let fields = fields.take_while(|(_, field)| charge_field(field.parts(), meter));
+        fields.map(move |(at, field)| (at, field.is_alive(age).then(|| field.parts())))
     }
 
-    /// Calls `visit` with each field in which the two differ, and its value in this one.
-    pub fn compare<'a>(
+    /// Calls `visit` with the name of each field in which the two differ, and that field in this one.
+    fn compare<'a>(
         &'a self,
         earlier: &'a Table,
-        mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>),
+        mut visit: impl FnMut(&'a [u8], Option<&'a Field>),
     ) {
         self.fields.compare(&earlier.fields, |_, new, old| {
-            let [value, old_value] = [new, old].map(|it| it.map(|it| it.parts().1.as_slice()));
-            let is_same = |(a, b): (&[u8], &[u8])| std::ptr::eq(a, b) || a == b;
-            if !value.zip(old_value).is_some_and(is_same) {
-                visit(new.or(old).expect("one has it").name(), value);
+            let is_same = |(new, old): (&Field, &Field)| {
+                let [a, b] = [new, old].map(|it| it.parts().1.as_slice());
+                new.expiry() == old.expiry() && (std::ptr::eq(a, b) || a == b)
+            };
+            if !new.zip(old).is_some_and(is_same) {
+                visit(new.or(old).expect("one has it").name(), new);
             }
         });
     }
 
-    /// Returns whether the field is new.
-    pub fn insert(&mut self, name: &[u8], value: &[u8]) -> bool {
-        let field = Field::new(name, value);
-        self.weight += field.weight();
-        let replaced = self.fields.insert(position_of(name), name, field);
-        replaced.inspect(|old| self.weight -= old.weight()).is_none()
+    /// Returns whether the field is new at this age.
+    #[inline]
+    pub fn set(&mut self, name: &[u8], value: &[u8], expiry: Option<u64>, age: u64) -> bool {
+        let field = Field::new(name, value, expiry.map(|it| it.min(EXPIRY_MAX)));
+        self.put(position_of(name), name, field).is_none_or(|old| !old.is_alive(age))
     }
 
+    /// Returns whether no such field was stored.
+    pub fn insert(&mut self, name: &[u8], value: &[u8]) -> bool {
+        self.set(name, value, None, 0)
+    }
+
+    fn put(&mut self, position: u64, name: &[u8], field: Field) -> Option<Field> {
+        let expiry = field.expiry();
+        self.weight += field.weight();
+        self.add_life(position, &field);
+        let old = self.fields.insert(position, name, field)?;
+        self.weight -= old.weight();
+        // With the same expiry, the new field has taken the old one's place among the lives too.
+        if old.expiry() != expiry {
+            self.remove_life(position, &old);
+        }
+        Some(old)
+    }
+
+    /// Returns whether such a field was stored.
     pub fn remove(&mut self, name: &[u8]) -> bool {
-        self.fields
-            .remove(position_of(name), name)
-            .inspect(|old| self.weight -= old.weight())
-            .is_some()
+        let position = position_of(name);
+        let Some(old) = self.fields.remove(position, name) else { return false };
+        self.weight -= old.weight();
+        self.remove_life(position, &old);
+        true
     }
 }
 
@@ -172,64 +223,5 @@ impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
             table.insert(name, value);
         }
         table
-    }
-}
-
-#[derive(Clone)]
-enum Field {
-    /// The framed name, then the value.
-    Packed(Arc<[u8]>),
-    Shared(Arc<(Arc<[u8]>, Bytes)>),
-}
-
-impl Field {
-    fn new(name: &[u8], value: &[u8]) -> Field {
-        if value.len().max(name.len()) >= SHARED_BYTES_MIN {
-            return Field::Shared(Arc::new((name.into(), Bytes::copy_from_slice(value))));
-        }
-        let mut bytes = SmallVec::<[u8; 512]>::new();
-        framing::put(name, |part| bytes.extend_from_slice(part));
-        bytes.extend_from_slice(value);
-        Field::Packed(bytes[..].into())
-    }
-
-    #[inline]
-    fn parts(&self) -> (&[u8], Blob<'_>) {
-        match self {
-            Field::Packed(bytes) => {
-                let mut rest = &bytes[..];
-                (framing::take(&mut rest).expect("we packed it"), Blob::Packed(rest))
-            }
-            Field::Shared(parts) => (&parts.0, Blob::Shared(&parts.1)),
-        }
-    }
-
-    fn weight(&self) -> usize {
-        match self {
-            Field::Packed(bytes) => 44 + bytes.len(),
-            Field::Shared(parts) => 112 + parts.0.len() + parts.1.len(),
-        }
-    }
-}
-
-impl Named for Field {
-    #[inline]
-    fn warm(&self) {
-        std::hint::black_box(match self {
-            Field::Packed(bytes) => Arc::strong_count(bytes) + usize::from(bytes[0]),
-            Field::Shared(parts) => Arc::strong_count(parts),
-        });
-    }
-
-    #[inline]
-    fn name(&self) -> &[u8] {
-        self.parts().0
-    }
-
-    fn bound(&self) -> Bytes {
-        match self {
-            Field::Packed(_) => Bytes::copy_from_slice(self.name()),
-            Field::Shared(parts) => parts.0.bound(),
-        }
     }
 }

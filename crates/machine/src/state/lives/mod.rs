@@ -323,6 +323,7 @@ impl State {
     pub(super) fn finish_timing(&mut self, has_batches: bool, context: &mut Context) {
         let begun = self.tables.lives.unsettled.list.pop_back().expect("the envelope has begun");
         let keys = std::mem::take(&mut context.effects.lives);
+        let keys = self.tables.lives.unsettled.name_inherited_fields(keys);
         self.trail.note_begun(&keys);
         let begun = begun.with_keys(keys);
         // One with no lives is listed so that a checker can tell how late any write's would have begun.

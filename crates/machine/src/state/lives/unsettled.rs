@@ -179,6 +179,46 @@ impl Unsettled {
         })
     }
 
+    /// Where an envelope's commands have passed on all the fields of a hash, names those whose lives are unsettled.
+    pub fn name_inherited_fields(&self, lives: Vec<Life>) -> Vec<Life> {
+        let source = |it: &Life| {
+            Some((
+                it.database().number(),
+                it.inherited_from.clone().filter(|_| it.is_of_all_fields())?,
+            ))
+        };
+        let mut by_source =
+            BTreeMap::from_iter(lives.iter().filter_map(|it| Some((source(it)?, BTreeSet::new()))));
+        if by_source.is_empty() {
+            return lives;
+        }
+        let holder = |it: &Life| (it.database().number(), it.key.clone());
+        for begun in &self.list {
+            for life in begun.keys.iter().filter(|it| it.field.is_some()) {
+                if let Some(fields) = by_source.get_mut(&holder(life)) {
+                    fields.insert((
+                        life.field.clone(),
+                        self.expiry_of(&life.under(&life.key), begun),
+                    ));
+                }
+            }
+        }
+        let mut named = Vec::new();
+        for mut life in lives {
+            let own = || BTreeSet::from([(life.field.clone(), life.expiry)]);
+            for field in source(&life).map_or_else(own, |it| by_source[&it].clone()) {
+                if let Some(fields) =
+                    by_source.get_mut(&holder(&life)).filter(|_| field.0.is_some())
+                {
+                    fields.insert(field.clone());
+                }
+                (life.field, life.expiry) = field;
+                named.push(life.clone());
+            }
+        }
+        named
+    }
+
     /// The envelopes that `timing` would leave unsettled, as far as they are [old enough](old_enough) at this age.
     pub fn left_by(&self, timing: &Timing, age: Time) -> impl Iterator<Item = &Begun> {
         old_enough(self.list.iter().skip_while(|it| it.arrival(timing).is_some()), age)

@@ -248,7 +248,7 @@ fn a_command_that_asks_for_too_many_items_undoes_its_script_or_transaction() {
 #[test]
 fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
     let mut rig = with_job();
-    let commands = ["HPEXPIRE h 1 FIELDS 1 f", "vcard k", "cluster myshardid", "JSON.SET k $ 1"];
+    let commands = ["ARLEN h", "vcard k", "cluster myshardid", "JSON.SET k $ 1"];
     for line in ["blpop absent 0", "wait 0 0", "xread block 5 streams stream 0"] {
         assert_stops_script(&mut rig, ADMIN, "redis.call(unpack(ARGV))", line, "ERR");
     }

@@ -17,6 +17,8 @@ const UNANSWERED_MAX: usize = 300;
 
 const ENTRIES_PER_SLOT: usize = 16;
 const COUNTERS_PER_SLOT: usize = 3;
+const FIELDS_PER_SLOT: usize = 3;
+const LIVES: &[u64] = &[5, 30, 100, 200, 400, 1000];
 
 /// The judge tells writes apart by their words. So no counter is given the same life twice, and the counters get new
 /// names once this many lives have been used.
@@ -31,6 +33,10 @@ pub(super) struct Cache {
 impl Cache {
     pub fn new(dice: Dice) -> Cache {
         Cache { dice, connections: [None; 2], counted: 0 }
+    }
+
+    fn field(&mut self, tag: &str) -> String {
+        format!("{tag}field{}", self.dice.below(FIELDS_PER_SLOT))
     }
 
     /// One of its connections, if that has room. They last until a node closes them, so they live through faults.
@@ -58,7 +64,7 @@ impl Workload {
 
     /// What one thread sends at once.
     fn cache_request(&mut self, cache: &mut Cache) -> Vec<Ask> {
-        match cache.dice.below(20) {
+        match cache.dice.below(24) {
             0..=7 => vec![Ask::Read(format!("GET {}", self.entry(cache)))],
             8..=10 => {
                 let keys = [(); 4].map(|()| self.entry(cache));
@@ -66,6 +72,19 @@ impl Workload {
             }
             11..=16 => vec![self.set_entry(cache)],
             17 | 18 => self.count_request(cache).into(),
+            20 | 21 => {
+                let (tag, life) = (self.tag(), cache.dice.pick(LIVES));
+                let (field, value) = (cache.field(&tag), self.next_number());
+                vec![Ask::Write(format!("HSETEX {tag}fields FIELDS 1 {field} {value} PX {life}"))]
+            }
+            22 | 23 => {
+                let tag = self.tag();
+                vec![Ask::Read(format!(
+                    "HMGET {tag}fields {} {}",
+                    cache.field(&tag),
+                    cache.field(&tag)
+                ))]
+            }
             // A producer saves a job's data, and pushes the job in what may be another shard.
             _ => {
                 let tag = self.tag();
@@ -79,7 +98,7 @@ impl Workload {
     }
 
     fn set_entry(&mut self, cache: &mut Cache) -> Ask {
-        let life = cache.dice.pick(&[5, 30, 100, 200, 400, 1000]);
+        let life = cache.dice.pick(LIVES);
         Ask::Write(format!("SET {} {} PX {life}", self.entry(cache), self.next_number()))
     }
 
