@@ -91,6 +91,6 @@ The long cut found one mistake, in the judge: it forgot that a node's oscillator
 
 ## What is open
 
-- `waybill check` has no subscribers, and does not ask which fault explains an error.
+- `waybill check` does not ask which fault explains an error, or the disconnection of a subscriber. It cannot see a slow disk on a shared machine, so such a rule would fail sound runs there.
 - `waybill check` lets a key that is set during a `clock-nudge` go 0.5 s late, or 2 s if its slot has moved, which is [bug 17](17-lives-ended-early.md). Any other key that a hand-over makes late breaks `expiry`, as it should.
   Three runs with moves at a load of 160 on 32 cores broke it so, or would have with the lower limit.

@@ -100,6 +100,9 @@ pub struct Holdup {
     pub length: Micros,
 }
 
+/// The first word of the reply to `UNSUBSCRIBE`.
+pub const UNSUBSCRIBED: &str = "unsubscribe";
+
 /// All that happened to a few keys which nothing else uses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Story {
@@ -121,6 +124,8 @@ pub enum Plot {
     LatePop,
     /// A pop's client hangs up, and its item is requeued or dropped.
     LostPop,
+    /// A client subscribes, another publishes through any nodes, and the first unsubscribes.
+    Messages,
     /// A pipeline has a `FLUSHALL` among its writes.
     Flush,
     /// Large values fill the logs.

@@ -61,6 +61,7 @@ fn entry(line: &str) -> Entry {
                 "scan" => Plot::Scan { walks: rest.parse().unwrap() },
                 "late" => Plot::LatePop,
                 "lost" => Plot::LostPop,
+                "messages" => Plot::Messages,
                 _ => Plot::Flush,
             };
             Entry::Story(Story { plot, batches: Vec::new() })
@@ -547,6 +548,25 @@ fn an_entry_that_is_not_settled_once() {
     plant(&[Ledger], "WB.DROP k 1 = 1; LRANGE k 0 -1 = [<|x>]");
     plant(&[Ledger], "WB.REQUEUE k 1 = 1; WB.ONCE id LPOP k = <-ERR requeued or dropped|x>");
     plant(&[Errors], "WB.REQUEUE k 1 = <1|0>; WB.ONCE id LPOP k = -ERR requeued or dropped");
+}
+
+#[test]
+fn a_message_that_is_missed_repeated_refused_or_out_of_order() {
+    let plant = |second: &str, heard: &str, fault: &str| {
+        let published = format!(
+            "1 2-3 PUBLISH c a = 1 \n 1 4-5 PUBLISH c b = {second} \n 1 6-7 PUBLISH c z = 1"
+        );
+        let story = format!("1 0-1 SUBSCRIBE c \n {published} \n 1 8-9 UNSUBSCRIBE c = {heard}");
+        plant(&[Messages], &format!("{fault} \n story messages - \n {story}"));
+    };
+    for heard in ["[a <b z|z b>]", "[a b<| b>]", "[a <b|z>]", "[<a |>b]", "[a b< z|> unsubscribe]"]
+    {
+        plant("1", heard, "");
+    }
+    plant("<-UNKNOWN|1>", "[a z b unsubscribe]", "");
+    plant("<-UNKNOWN|-TRYAGAIN>", "[a b z unsubscribe]", "");
+    // Wrong clocks excuse no gap.
+    plant("1", "[<b|a z> unsubscribe]", "skew 0-9 east");
 }
 
 #[test]

@@ -179,6 +179,51 @@ impl<'a> Session<'a> {
         self.route(commands, !self.stage.load.hang_ups)
     }
 
+    /// Subscribes on a new connection to any node. Returns whether that was confirmed.
+    pub fn subscribe(&mut self, channel: &str) -> bool {
+        let node = self.random.random_range(0..self.stage.load.nodes.len());
+        self.connections = Vec::from_iter(self.dial(node));
+        self.send_on_same(vec![format!("SUBSCRIBE {channel}")])[0].is_success()
+    }
+
+    /// Records, as the answer, every message that has come, and then [`record::UNSUBSCRIBED`] if that came too.
+    pub fn unsubscribe(&mut self, channel: &str) {
+        let Some(Connection { node, opened, writes: mut socket, .. }) = self.connections.pop()
+        else {
+            return;
+        };
+        let recorder = self.stage.load.recorder;
+        let (sent, mut heard) = (recorder.now(), Vec::new());
+        socket.queue(&["UNSUBSCRIBE", channel]);
+        // A subscriber that has been disconnected may still have messages to read.
+        _ = socket.flush();
+        while let Ok(notice) = socket.receive().map(record::answer) {
+            match notice.items() {
+                [Answer::Text(kind), _, message] if kind == "message" => {
+                    heard.push(message.clone())
+                }
+                rest => {
+                    heard.extend(rest.first().cloned());
+                    break;
+                }
+            }
+        }
+        let ask = Ask::Setting(format!("UNSUBSCRIBE {channel}"));
+        self.story.get_or_insert_default().push(Batch {
+            client: self.client,
+            node: node as u32,
+            tie: Tie::Same,
+            mode: Mode::Plain,
+            via: Via::Gateway,
+            is_dripped: false,
+            opened,
+            sent,
+            flushed: None,
+            calls: vec![Call(ask, Answer::List(heard), recorder.now())],
+            silences: Vec::new(),
+        });
+    }
+
     pub fn disconnect(&mut self) {
         self.connections.clear();
     }

@@ -14,6 +14,7 @@ use crate::record::{Answer, Ask, Entry, Plot, Story};
 /// So many clients send so many commands each to a small key.
 const SMALL_KEY_CLIENTS: usize = 4;
 const SMALL_KEY_COMMANDS: usize = 7;
+const MESSAGES: usize = 8;
 const SCANNED_KEYS: usize = 100;
 /// On a busy machine one scan can outlast a short run. So a scan that has begun may go on for this long after the run.
 const SCAN_OVERTIME: Duration = Duration::from_secs(30);
@@ -193,6 +194,19 @@ impl Session<'_> {
         }
         self.conclude(&[format!("LRANGE {key} 0 -1"), list], &[&key]);
         Plot::LostPop
+    }
+
+    /// The messages wait in the subscriber's socket until it has unsubscribed.
+    pub fn hear_messages(&mut self) -> Plot {
+        let (channel, mut subscriber) = (self.story_key(), self.helper(Style::Steady, false));
+        if subscriber.subscribe(&channel) {
+            for number in (0..MESSAGES).take_while(|_| !self.stage.is_over()) {
+                self.call(format!("PUBLISH {channel} m{number}"));
+            }
+            subscriber.unsubscribe(&channel);
+        }
+        self.join(subscriber);
+        Plot::Messages
     }
 
     /// Empties the cluster in the middle of a pipeline, and reads what that left.

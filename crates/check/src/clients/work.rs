@@ -40,6 +40,7 @@ pub(super) enum Work {
     Scan,
     LatePop,
     LostPop,
+    Messages,
     Flush,
     Ballast,
 }
@@ -47,7 +48,7 @@ pub(super) enum Work {
 impl Work {
     pub fn is_story(self) -> bool {
         use Work::*;
-        matches!(self, SmallKey | Expiry | Scan | LatePop | LostPop | Flush | Ballast)
+        matches!(self, SmallKey | Expiry | Scan | LatePop | LostPop | Messages | Flush | Ballast)
     }
 
     pub fn step(self, session: &mut Session) {
@@ -69,6 +70,7 @@ impl Work {
             Work::Scan => session.tell(Session::scan),
             Work::LatePop => session.tell(Session::give_up_waiting),
             Work::LostPop => session.tell(Session::settle_lost_pop),
+            Work::Messages => session.tell(Session::hear_messages),
             Work::Flush => session.tell(Session::flush),
             Work::Ballast => session.tell(Session::add_ballast),
         }

@@ -8,12 +8,13 @@
 //! - `order`: all keys together, as one graph of what must precede what.
 //! - `real_time`: which operations must follow the answers that came before they were sent.
 //! - `pipelines`, `cuts`, `waits` and `lateness`: what is promised about failures.
-//! - `stories`: what needs keys of its own, such as expiry and `SCAN`. Only `small_keys` searches.
+//! - `stories`: what needs keys of its own, such as expiry, `SCAN` and `messages`. Only `small_keys` searches.
 //!
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
 
 mod cuts;
 mod lateness;
+mod messages;
 mod order;
 mod pipelines;
 mod queues;

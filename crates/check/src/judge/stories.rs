@@ -74,14 +74,14 @@ impl<'a> Step<'a> {
 
 /// What one story shows.
 #[derive(Default)]
-struct Findings {
+pub(super) struct Findings {
     /// How many times it put its promise to the test.
     evidence: usize,
     breaches: Vec<(Promise, String)>,
 }
 
 impl Findings {
-    fn test(&mut self, is_broken: bool, promise: Promise, what: impl Into<String>) {
+    pub fn test(&mut self, is_broken: bool, promise: Promise, what: impl Into<String>) {
         self.evidence += 1;
         self.breaches.extend(is_broken.then(|| (promise, what.into())));
     }
@@ -117,6 +117,10 @@ impl Judge<'_> {
                 Plot::LostPop => {
                     lost_pop(steps, &mut found);
                     (Promise::Ledger, "items requeued or dropped", 0)
+                }
+                Plot::Messages => {
+                    self.messages(steps, &mut found);
+                    (Promise::Messages, "messages delivered", needed)
                 }
                 Plot::Flush => {
                     flush(steps, &flushes, &mut found);

@@ -26,12 +26,13 @@ pub enum Promise {
     AnswerTime,
     Expiry,
     Scan,
+    Messages,
     Flush,
     Recovery,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 20] = {
+    pub const ALL: [Promise; 21] = {
         use Promise::*;
         [
             Saved,
@@ -52,6 +53,7 @@ impl Promise {
             AnswerTime,
             Expiry,
             Scan,
+            Messages,
             Flush,
             Recovery,
         ]
@@ -80,6 +82,7 @@ impl Promise {
             Promise::AnswerTime => ("answer-time", "a node that can run answers a write in 1.5 s"),
             Promise::Expiry => ("expiry", "a key expires neither early nor late, and stays gone"),
             Promise::Scan => ("scan", "SCAN returns each lasting key once"),
+            Promise::Messages => ("messages", "a subscriber gets each message once and in order"),
             Promise::Flush => ("flush", "FLUSHALL runs once, at its place in the pipeline"),
             Promise::Recovery => ("recovery", "all nodes come back, agree, and never crash"),
         }

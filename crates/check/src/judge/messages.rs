@@ -1,0 +1,43 @@
+//! A message that is published after `SUBSCRIBE` was answered comes once and in order, or its subscriber is disconnected.
+
+use super::real_time::AFTERMATH;
+use super::small_keys::words_of;
+use super::stories::{Findings, Step};
+use super::{Judge, Promise};
+use crate::Kind;
+use crate::record::{UNSUBSCRIBED, Window};
+
+impl Judge<'_> {
+    /// The story's messages are published one after another, between its `SUBSCRIBE` and its `UNSUBSCRIBE`.
+    pub(super) fn messages(&self, steps: &[Step], found: &mut Findings) {
+        let step = |verb| steps.iter().find(|it| it.is(verb));
+        let (Some(start), Some(end)) = (step("SUBSCRIBE"), step("UNSUBSCRIBE")) else { return };
+        let mut heard = words_of(end.got);
+        let has_ended = heard.pop_if(|last| last == UNSUBSCRIBED).is_some();
+        let published = Vec::from_iter(steps.iter().filter(|it| it.is("PUBLISH")));
+        let mut places = Vec::new();
+        for (index, message) in heard.iter().enumerate() {
+            let place = published.iter().position(|it| it.words[2] == *message && !it.is_refused());
+            let is_wrong = place.is_none() || heard[..index].contains(message);
+            found.test(
+                is_wrong,
+                Promise::Messages,
+                format!("{message} came twice, or was never published"),
+            );
+            // One in doubt may take effect later.
+            places.extend(place.filter(|&it| published[it].is_done()));
+        }
+        // Only the beginning and the end of a subscription rest on clocks.
+        let misleads =
+            |fault: &Window| fault.wrong_clocks.is_some() || fault.kind == Kind::Freeze.name();
+        let is_timed = !self.overlaps(start.sent.saturating_sub(AFTERMATH), end.answered, misleads);
+        let first = if is_timed { 0 } else { places.first().copied().unwrap_or(usize::MAX) };
+        let last =
+            if is_timed && has_ended { Some(published.len()) } else { places.last().copied() };
+        let due = (0..published.len())
+            .filter(|&it| first <= it && Some(it) <= last && published[it].is_done());
+        if !due.eq(places) {
+            found.test(true, Promise::Messages, format!("a subscriber got {}", end.got));
+        }
+    }
+}
