@@ -219,7 +219,7 @@ impl Stopwatch {
 
     fn add_arrival(&mut self, lane: u32, through: Time, at: Time) {
         let late = span(through, at);
-        let arrival = Arrival { lane, through, late, last: late };
+        let arrival = Arrival { lane, through, late, last: late, excess: 0 };
         self.own.add(arrival, self.knows_time);
         let drift = |word: &Word| span(word.wall, word.at);
         self.is_saved_stale |= is_late(arrival, self.own.is_exacting)
@@ -250,7 +250,8 @@ impl Stopwatch {
     /// After a cold start or a cut, the first to hear each other need not be those that had the last writes in time.
     fn awaits_peers(&self) -> bool {
         let now = self.elapsed.clocks().0;
-        self.in_touch_since.is_none_or(|it| now < it + GRACE) && !self.words().is_everyone()
+        let recent = self.words().only(|it| self.own.at < it.at + WORD_LIFE);
+        self.in_touch_since.is_none_or(|it| now < it + GRACE) && !recent.is_everyone()
     }
 
     fn find(&mut self, now: Duration, order: &Order, state: &State) -> Option<Finding> {

@@ -13,7 +13,7 @@ pub const DEBT_MIN: Duration = Duration::from_millis(1);
 /// longer, shows that its author was not frozen for so short a time.
 pub const TOLERANCE: Duration = wire::PUNCTUAL_WITHIN;
 /// For each lane.
-const ARRIVALS_MAX: usize = 8;
+const ARRIVALS_MAX: usize = 16;
 
 /// A disk of level 1 may have another message in its place, with the tags 1 and 2.
 #[derive(Clone, PartialEq, Message)]
@@ -134,21 +134,28 @@ fn shifted(arrival: Arrival, nanos: i64) -> Arrival {
 /// Bounds that hold for both, up to the end of the second.
 pub fn merged(a: Arrival, b: Arrival) -> Arrival {
     let last = a.last.saturating_sub(span(a.through, b.through)).max(b.last);
-    Arrival { late: a.late.max(b.late), last, ..b }
+    Arrival { late: a.late.max(b.late), last, excess: a.excess.max(b.excess), ..b }
 }
 
-/// Bounds the arrivals of a lane. A later one is always safe, so two become one where that puts lives off the least.
+/// Bounds the arrivals of a lane. A later one is always safe, so two become one where that puts lives off the least, with
+/// all earlier merges. Otherwise one could swallow a slowly growing delay, step by step.
 pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32) {
-    while arrivals.iter().filter(|it| it.lane == lane).count() > ARRIVALS_MAX {
-        let cost = |&[a, b]: &[Arrival; 2]| {
-            let rise = |it: Arrival, time| span(it.of(time), merged(a, b).of(time));
-            rise(a, a.through).max(rise(b, a.through.next()))
-        };
+    let joined = |&[a, b]: &[Arrival; 2]| {
+        let both = merged(a, b);
+        let excess = |it: Arrival, rise: i64| it.excess.saturating_add(rise.max(0) as u64 / 1000);
+        let rise = |it: Arrival, time| span(it.of(time), both.of(time));
+        // The first envelopes of `a` came latest after their times, and may rise further than its last.
+        let of_a =
+            rise(a, a.through).max(rise(a, a.end() - Duration::from_nanos(a.late.max(0) as u64)));
+        Arrival { excess: excess(a, of_a).max(excess(b, rise(b, a.through.next()))), ..both }
+    };
+    loop {
         let pairs = arrivals.array_windows().enumerate();
         let pairs = pairs.filter(|(_, [a, b])| a.lane == lane && b.lane == lane);
-        let (index, _) = pairs.min_by_key(|it| cost(it.1)).expect("there are several");
-        let first = arrivals.remove(index);
-        arrivals[index] = merged(first, arrivals[index]);
+        let is_full = pairs.clone().count() >= ARRIVALS_MAX;
+        let cheapest = pairs.map(|(index, it)| (index, joined(it))).min_by_key(|it| it.1.excess);
+        let Some((index, both)) = cheapest.filter(|it| is_full || it.1.excess == 0) else { return };
+        arrivals.splice(index..index + 2, [both]);
     }
 }
 
@@ -164,9 +171,22 @@ mod tests {
     #[test]
     fn time_that_is_taken_back_puts_no_arrival_in_the_future() {
         let mut word = Word { at: millis(1500), timed: millis(1500), ..Word::default() };
-        word.add(Arrival { lane: 0, through: millis(1200), late: 0, last: 0 }, true);
+        word.add(Arrival { lane: 0, through: millis(1200), late: 0, last: 0, excess: 0 }, true);
         word.shift(span(Time::ZERO, millis(20_000)));
         assert_eq!(word.arrival(0, millis(1200), 0).unwrap().end(), millis(1500));
+    }
+
+    #[test]
+    fn merging_spreads_its_error_evenly_over_a_growing_delay() {
+        let (came, mut word) = (|time: u64| 100 + 2 * time, Word::default());
+        for time in 1..320 {
+            let late = span(millis(time), millis(came(time)));
+            word.add(Arrival { lane: 1, through: millis(time), late, last: late, excess: 0 }, true);
+        }
+        for time in 1..320 {
+            let bound = word.arrival(1, millis(time), 0).unwrap().of(millis(time));
+            assert!((millis(came(time))..=millis(came(time) + 40)).contains(&bound), "{time}");
+        }
     }
 
     /// Every other envelope is late, and the last hundred come only after an outage.
@@ -176,7 +196,7 @@ mod tests {
         let mut word = Word::default();
         for time in 1..500 {
             let late = span(millis(time), millis(came(time)));
-            word.add(Arrival { lane: 1, through: millis(time), late, last: late }, true);
+            word.add(Arrival { lane: 1, through: millis(time), late, last: late, excess: 0 }, true);
         }
         assert_eq!(word.arrivals.len(), ARRIVALS_MAX);
         for time in 1..500 {

@@ -75,6 +75,9 @@ pub struct Arrival {
     /// And all came at most so many after `through`.
     #[prost(sint64, tag = "4")]
     pub last: i64,
+    /// The most microseconds by which merging has raised these bounds. The log has no use for it.
+    #[prost(uint64, tag = "5")]
+    pub excess: u64,
 }
 
 impl Arrival {
