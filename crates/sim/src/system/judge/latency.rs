@@ -18,6 +18,10 @@ const SETTLING: Duration = Duration::from_secs(8);
 /// What a hand-over, a step of the wall clocks or a large value has held up is answered within this time.
 const CATCHING_UP: Duration = Duration::from_secs(1);
 
+/// A reply to a client that has closed would cause a reset. So one that has stopped sending gets those behind a popped
+/// item only when that has been acknowledged, and no reset has followed. That takes up to two looks at its socket.
+const DELIVERY: Duration = Duration::from_millis(500);
+
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     // On narrow links and behind tiny queues, the load decides how long a call takes.
     if !plan.bandwidths.is_empty() || plan.max_queued_bytes < usize::MAX {
@@ -64,7 +68,7 @@ impl<'a> Judge<'a> {
         let mut ahead = Ahead::default();
         let schedules = calls.iter().map(|&id| self.schedule(id, pace, &mut ahead));
         let schedules = Vec::from_iter(schedules);
-        let mut last_reply = Duration::ZERO;
+        let (mut last_reply, mut delivered) = (Duration::ZERO, Duration::ZERO);
         for (place, (&id, own)) in calls.iter().zip(&schedules).enumerate() {
             // A read that has not left when a later write comes may go through the log with it.
             let mut beside = schedules[place..].iter().take_while(|it| it.call.sent <= own.leaves);
@@ -72,6 +76,11 @@ impl<'a> Judge<'a> {
                 beside.find(|it| is_write(it.call)).filter(|_| own.call.sent < last_reply);
             let due = own.returns.max(carrier.map_or(last_reply, |it| it.returns.max(last_reply)));
             last_reply = own.call.answered();
+            let stopped = self.history.connections[own.call.connection].stopped_sending;
+            let due = if stopped.is_some_and(|it| it < due) { due.max(delivered) } else { due };
+            if self.model.effect_of(id).is_some_and(|(_, it)| !it.took.is_empty()) {
+                delivered = last_reply + DELIVERY + pace.intake;
+            }
             let is_fine = last_reply <= due || !self.is_bounded(own.call);
             let described = || self.history.describe(id);
             promise!(
