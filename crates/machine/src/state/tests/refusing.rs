@@ -265,7 +265,7 @@ fn what_only_a_newer_redis_or_valkey_runs_undoes_its_script_or_transaction() {
     for line in options {
         assert_undone(&mut rig, after_removal(words(line)), "EXECABORT", line);
     }
-    for step in ["os.clock()", "server.call('ping')", "redis.acl_check_cmd('httl', 'a')"] {
+    for step in ["os.clock()", "server.call('ping')", "redis.acl_check_cmd('vcard', 'a')"] {
         assert_stops_script(&mut rig, ADMIN, step, "unused", "ERR");
     }
     // Every server refuses these, so they undo nothing.
