@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cluster::Database;
 
-use crate::value::{Entry, Kind, Label, end_of};
+use crate::value::{Entry, Kind, end_of};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ChangedKey {
@@ -26,8 +26,10 @@ pub enum How {
     Removed(Kind),
     /// It has been freed. It has read as absent since its life ended.
     Expired(Kind),
-    /// Fields of the hash have been freed, likewise. If they were its last, `Removed` follows.
-    FieldsExpired,
+    /// Fields of the hash have been freed, likewise. If they were its last, it is gone.
+    FieldsExpired {
+        were_last: bool,
+    },
     /// All the keys of the database are gone. The key itself is empty.
     Flushed,
 }
@@ -36,6 +38,12 @@ impl How {
     #[inline]
     pub(crate) fn stored(kind: Kind, replaced: Option<Kind>) -> How {
         How::Stored { kind, replaced }
+    }
+
+    /// For an entry that has ended, by its own expiry or with its last field.
+    pub(crate) fn ended(entry: &Entry) -> How {
+        let is_own = entry.label().expiry.map(end_of) == entry.end();
+        if is_own { How::Expired(entry.kind()) } else { How::FieldsExpired { were_last: true } }
     }
 
     /// What the key holds or held, if a command has changed it.
@@ -62,7 +70,7 @@ impl How {
             }
             How::Edited(kind) | How::Removed(kind) | How::Expired(kind) => kind == Kind::Stream,
             How::Appended | How::Flushed => true,
-            How::FieldsExpired => false,
+            How::FieldsExpired { .. } => false,
         }
     }
 
@@ -92,16 +100,6 @@ impl Changes {
         if how.may_give_item() || how.concerns_stream() || self.has_every_change {
             self.push(database, key, how);
         }
-    }
-
-    /// An entry is being freed that has ended, by its own expiry or with its last field.
-    pub(crate) fn note_end(&mut self, database: Database, entry: &Entry) {
-        let Label { key, expiry, .. } = entry.label();
-        if expiry.map(end_of) == entry.end() {
-            return self.note(database, key, How::Expired(entry.kind()));
-        }
-        self.note(database, key, How::FieldsExpired);
-        self.note(database, key, How::Removed(Kind::Hash));
     }
 
     #[inline(never)]

@@ -15,7 +15,7 @@ use crate::command::Outcome;
 use crate::errors::{error, quote};
 use crate::life::Life;
 use crate::meter::Excess;
-use crate::value::{Entry, Hash};
+use crate::value::{Entry, Hash, Kind};
 
 pub const FIELD_LIVES: Level = Level(2);
 
@@ -194,7 +194,7 @@ fn change_fields(
         code
     }));
     match change {
-        _ if changed.is_empty() => {}
+        _ if changed.is_empty() => return Ok(codes),
         Change::Delete => {
             _ = hashes::remove(
                 db,
@@ -211,6 +211,15 @@ fn change_fields(
                 Ok(())
             })?;
         }
+    }
+    let event = match change {
+        Change::Persist => "hpersist",
+        Change::Expire { .. } => "hexpire",
+        Change::Delete => "hdel",
+    };
+    db.context.mention(Kind::Hash, event, key);
+    if db.get(place).is_none() {
+        db.context.mention(Kind::Hash, "del", key);
     }
     Ok(codes)
 }
@@ -321,17 +330,21 @@ pub fn hsetex(db: &mut Writer, args: &[Bytes]) -> Outcome {
         return Ok(flag(false));
     }
     let lifetime = match change {
-        Some(Change::Delete) => {
-            let names = Vec::from_iter(names.cloned());
-            return change_fields(db, (&args[1], place), (&names, false), Change::Delete, |_| true)
-                .map(|_| flag(true));
-        }
         Some(change @ Change::Expire { expiry, .. }) => {
-            begin_lives(db, (&args[1], place), names, change)?;
+            begin_lives(db, (&args[1], place), names.clone(), change)?;
             Lifetime::Until(expiry)
         }
         _ if keeps_expiry => Lifetime::Kept,
         _ => Lifetime::Unlimited,
     };
-    hashes::store(db, place, pairs, lifetime).map(|_| flag(true))
+    hashes::store(db, place, pairs, lifetime)?;
+    db.meter().check().map_err(Excess::reply)?;
+    db.context.mention(Kind::Hash, "hset", &args[1]);
+    if let Some(Change::Delete) = change {
+        let names = Vec::from_iter(names.cloned());
+        change_fields(db, (&args[1], place), (&names, false), Change::Delete, |_| true)?;
+    } else if change.is_some() {
+        db.context.mention(Kind::Hash, "hexpire", &args[1]);
+    }
+    Ok(flag(true))
 }

@@ -289,12 +289,16 @@ pub static TABLE: &[Command] = &[
     read(Hash, "hvals", 2, hashes::hvals)
         .doc("key", "Returns all values."),
     write(Hash, "hexpire", -6, |db, args| field_expiry::hexpire(db, args, Seconds)).since(FIELD_LIVES).sets_ttl(ALWAYS)
+        .notifying(events::only_new)
         .doc("key seconds [NX | XX | GT | LT] FIELDS numfields field [field ...]", "Makes fields expire in so many seconds."),
     write(Hash, "hexpireat", -6, |db, args| field_expiry::hexpire(db, args, UnixSeconds)).since(FIELD_LIVES)
+        .notifying(events::only_new)
         .doc("key unix-seconds [NX | XX | GT | LT] FIELDS numfields field [field ...]", "Makes fields expire at a Unix second."),
     write(Hash, "hpexpire", -6, |db, args| field_expiry::hexpire(db, args, Millis)).since(FIELD_LIVES).sets_ttl(ALWAYS)
+        .notifying(events::only_new)
         .doc("key ms [NX | XX | GT | LT] FIELDS numfields field [field ...]", "Makes fields expire in so many milliseconds."),
     write(Hash, "hpexpireat", -6, |db, args| field_expiry::hexpire(db, args, UnixMillis)).since(FIELD_LIVES)
+        .notifying(events::only_new)
         .doc("key unix-ms [NX | XX | GT | LT] FIELDS numfields field [field ...]", "Makes fields expire at a Unix millisecond."),
     read(Hash, "hexpiretime", -5, |db, args| field_expiry::httl(db, args, UnixSeconds)).since(FIELD_LIVES)
         .doc("key FIELDS numfields field [field ...]", "Returns the Unix second at which each field expires."),
@@ -305,13 +309,17 @@ pub static TABLE: &[Command] = &[
     read(Hash, "hpttl", -5, |db, args| field_expiry::httl(db, args, Millis)).since(FIELD_LIVES)
         .doc("key FIELDS numfields field [field ...]", "Returns the milliseconds that each field has left."),
     write(Hash, "hpersist", -5, field_expiry::hpersist).since(FIELD_LIVES)
+        .notifying(events::only_new)
         .doc("key FIELDS numfields field [field ...]", "Removes the expiries of fields."),
     write(Hash, "hgetdel", -5, field_expiry::hgetdel).since(FIELD_LIVES)
+        .notifying(events::only_new)
         .doc("key FIELDS numfields field [field ...]", "Returns the values of fields, and deletes them."),
     write(Hash, "hgetex", -5, field_expiry::hgetex).since(FIELD_LIVES).sets_ttl(ALWAYS)
+        .notifying(events::only_new)
         .doc("key [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | PERSIST] FIELDS numfields field [field ...]",
              "Returns the values of fields, and sets or removes their expiries."),
     write(Hash, "hsetex", -6, field_expiry::hsetex).since(FIELD_LIVES).grows().stores(AllAfterKey).sets_ttl(ALWAYS)
+        .notifying(events::only_new)
         .doc("key [FNX | FXX] [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL] \
               FIELDS numfields field value [field value ...]", "Sets fields with their expiries."),
 

@@ -84,6 +84,13 @@ impl Notifier<'_> {
     pub fn say_if_unasked(&mut self, ChangedKey { key, how }: &ChangedKey) -> bool {
         let (class, event) = match how {
             How::Expired(_) => (EventClasses::EXPIRED, "expired"),
+            How::FieldsExpired { were_last: false } => {
+                (EventClasses::of_kind(Kind::Hash), "hexpired")
+            }
+            How::FieldsExpired { were_last: true } => {
+                self.say(EventClasses::of_kind(Kind::Hash), "hexpired", key);
+                (EventClasses::GENERIC, "del")
+            }
             _ => return false,
         };
         self.say(class, event, key);

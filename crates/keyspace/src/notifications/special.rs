@@ -155,3 +155,9 @@ pub fn xgroup(run: &mut Run) {
         _ => &[],
     });
 }
+
+/// For a command whose handler mentions all its other events, `del` included.
+pub fn only_new(run: &mut Run) {
+    run.keys[0].is_gone = false;
+    run.say(&[], 0);
+}

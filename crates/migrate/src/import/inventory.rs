@@ -15,8 +15,6 @@ use super::source::{Masters, Pair, Source};
 pub struct Inventory {
     pub masters: Masters,
     pub abilities: Abilities,
-    /// Whether each hash can be asked for the expiries of its fields.
-    pub tells_field_expiries: bool,
     pub pairs: Vec<Pair>,
     pub keys: u64,
     pub libraries: Libraries,
@@ -30,7 +28,6 @@ impl Inventory {
         let mut inventory = Inventory {
             masters: Masters::discover(source)?,
             abilities: Abilities::ALL,
-            tells_field_expiries: true,
             pairs: Vec::from_iter(only),
             keys: 0,
             libraries: Libraries::new(),
@@ -42,13 +39,13 @@ impl Inventory {
             check_has_its_data(&mut server, &address, &info)?;
             // `COMMAND` would not say whether this user may run them, or if they were renamed.
             let key = inventory.masters.key_at(master);
-            let Abilities { exact_expiries, memory_usage } = &mut inventory.abilities;
+            let Abilities { exact_expiries, memory_usage, .. } = &mut inventory.abilities;
             *exact_expiries &= server.probe(&[b"PEXPIRETIME", &key])?.is_some();
             *memory_usage &= server.probe(&[b"MEMORY", b"USAGE", &key])?.is_some();
             if let Err(refusal) = server.ask(&[b"HTTL", &key, b"FIELDS", b"1", b"field"])?
                 && !refusal.starts_with("WRONGTYPE")
             {
-                inventory.tells_field_expiries = false;
+                inventory.abilities.field_expiries = false;
                 inventory.add_unasked_field_expiries(&address, &info, &refusal, only);
             }
             inventory.add_functions(&mut server, &address, &info)?;

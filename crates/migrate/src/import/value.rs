@@ -6,8 +6,8 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-/// One element of a value, as the arguments that would add it: a string, a list's item, a field and
-/// its value, a member, a score and its member, or a stream entry's id, fields and values.
+/// One element of a value, as the arguments that would add it: a string, a list's item, a field with
+/// its value and any expiry, a member, a score and its member, or a stream entry's id, fields and values.
 pub type Item = SmallVec<[Bytes; 2]>;
 
 pub fn size_of(items: &[Item]) -> usize {

@@ -30,6 +30,10 @@ fn assert_said(Output { status, stdout, stderr }: Output, code: i32, texts: &[&s
 
 /// A Redis that has started from an export, and has checked the file as strictly as it can.
 fn exported(cluster: &TestCluster) -> Redis {
+    exported_to("redis-server", cluster)
+}
+
+fn exported_to(program: &str, cluster: &TestCluster) -> Redis {
     let file = cluster.dir().join("dump.rdb");
     let export = || {
         let mut command = Command::new(WAYBILL);
@@ -40,7 +44,7 @@ fn exported(cluster: &TestCluster) -> Redis {
     assert_says(export(), 0, &["Wrote "]);
     assert_says(export(), 1, &["exists already"]);
     let folder = cluster.dir().display();
-    Redis::start(|_| format!("--dir {folder} --sanitize-dump-payload yes"))
+    Redis::start_program(program, |_| format!("--dir {folder} --sanitize-dump-payload yes"))
 }
 
 #[test]
@@ -297,6 +301,37 @@ fn an_import_waits_for_a_server_that_has_not_learnt_the_time() {
     let refusal = "-ERR this node has not yet learnt the time from a replica\r\n";
     let port = redis.intercept("TIME", move || Some(refusal));
     assert_says(import(&cluster, port, ""), 0, &["Copied 1 key"]);
+}
+
+#[test]
+fn the_expiries_of_fields_are_copied_and_back_and_end_in_every_region() {
+    let Ok(program) = std::env::var("WAYBILL_REDIS_8") else {
+        return eprintln!("SKIPPED: WAYBILL_REDIS_8 names no Redis 8.8.");
+    };
+    let (cluster, redis) =
+        (TestCluster::start(1), Redis::start_program(&program, |_| String::new()));
+    let mut source = redis.client();
+    for (key, count) in [("one-page", 3), ("many-pages", 9000)] {
+        let fields = String::from_iter((0..count).map(|it| format!(" f{it} x")));
+        run(&mut source, &format!("HSETEX {key} PXAT 9000000000001 FIELDS {count}{fields}"));
+        run(&mut source, &format!("HPERSIST {key} FIELDS 1 f1"));
+    }
+    assert_says(import(&cluster, redis.port, ""), 0, &["Copied 2 keys"]);
+    run(&mut source, "HPERSIST one-page FIELDS 1 f2");
+    assert_says(import(&cluster, redis.port, ""), 3, &["Different: 1"]);
+    let keys = ["one-page", "many-pages"];
+    for key in keys {
+        call(&mut cluster.client("eu"), &format!("HPEXPIRE {key} 50 FIELDS 1 f0"));
+        let exists = format!("HEXISTS {key} f0");
+        eventually("the field to end", || {
+            (call(&mut cluster.client("ap"), &exists) == Reply::Integer(0)).then_some(())
+        });
+    }
+    let copy = exported_to(&program, &cluster);
+    for key in keys {
+        let dates = run(&mut copy.client(), &format!("HPEXPIRETIME {key} FIELDS 3 f0 f1 f2"));
+        assert_eq!(dates, Reply::Array([-2, -1, 9000000000001].map(Reply::Integer).into()));
+    }
 }
 
 #[test]

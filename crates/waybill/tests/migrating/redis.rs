@@ -27,9 +27,13 @@ pub struct Redis {
 impl Redis {
     /// `settings` is given the port.
     pub fn start(settings: impl FnOnce(u16) -> String) -> Redis {
+        Redis::start_program("redis-server", settings)
+    }
+
+    pub fn start_program(program: &str, settings: impl FnOnce(u16) -> String) -> Redis {
         let (port, folder) = (free_ports(1).unwrap(), TempDir::new().unwrap());
         let settings = settings(port);
-        let process = Command::new("redis-server")
+        let process = Command::new(program)
             .args(["--bind", "127.0.0.1", "--port", &port.to_string(), "--save", ""])
             .args(settings.split_whitespace())
             .current_dir(&folder)
