@@ -3,7 +3,7 @@
 scripts/examples calls it with a running local cluster of three shards:
     examples-under-faults.py WAYBILL CLUSTER_FOLDER <plain | cluster> CLIENT=COMMAND...
 
-With BLMOVE and WB.ONCE, each example checks for itself that every job ran once. With plain pops, its
+With leases, each example checks for itself that every job was booked once. With plain pops, its
 workers print their jobs, and this script checks that each job was printed once, is still in the list,
 or is in the unclaimed ledger. Cluster clients must also find their way back to the direct route.
 """

@@ -22,9 +22,11 @@ import (
 
 const (
 	jobCount = 40
-	// The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+	leaseMs  = 10_000
+	// The {tag} keeps these keys in one slot, so that a job can move between them atomically.
 	tag   = "{jobs-go}"
 	ready = tag + ":ready"
+	taken = tag + ":taken"
 )
 
 // By default go-redis sends a command again after a timeout or a dropped connection, which would
@@ -54,18 +56,22 @@ func send(client redis.UniversalClient, command []any) (any, error) {
 
 var passingCodes = regexp.MustCompile(`^(TRYAGAIN|UNKNOWN)\b`)
 
-// retry sends a command until it is answered. Only for one that is harmless to repeat.
 func retry(client redis.UniversalClient, command ...any) any {
+	return repeat(client, func() (any, error) { return send(client, command) })
+}
+
+// repeat makes a request until it is answered. Only for one that is harmless to repeat.
+func repeat(client redis.UniversalClient, request func() (any, error)) any {
 	deadline := time.Now().Add(time.Minute) // Well within the five minutes that WB.ONCE remembers.
 	for {
-		reply, err := send(client, command)
+		reply, err := request()
 		if err == nil || errors.Is(err, redis.Nil) {
 			return reply
 		}
 		var fromServer redis.Error
 		passing := !errors.As(err, &fromServer) || passingCodes.MatchString(err.Error())
 		if !passing || time.Now().After(deadline) {
-			log.Fatalf("%v: %v", command, err)
+			log.Fatal(err)
 		}
 		if cluster, isCluster := client.(*redis.ClusterClient); isCluster {
 			cluster.ReloadState(context.Background())
@@ -80,29 +86,40 @@ func once(client redis.UniversalClient, command ...any) any {
 }
 
 func produce(client redis.UniversalClient) string {
-	job := "job:" + rand.Text()
+	job := tag + ":" + rand.Text()
 	once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
 	// The push waits for that reply. A cluster client would send a pipeline's parts side by side.
 	once(client, "RPUSH", ready, job)
 	return job
 }
 
-func work(client redis.UniversalClient, name int, stop *atomic.Bool) {
-	active := fmt.Sprint(tag, ":active:", name)
+func work(client redis.UniversalClient, stop *atomic.Bool) {
 	for !stop.Load() {
-		job := once(client, "BLMOVE", ready, active, "LEFT", "RIGHT", 1)
-		if job == nil {
-			continue
+		// If the reply is lost or this worker dies, the job comes back when its lease ends.
+		leases, _ := retry(client, "WB.TAKE", ready, taken, leaseMs, "BLOCK", 1000).([]any)
+		for _, lease := range leases {
+			token, job := lease.([]any)[0], lease.([]any)[1].(string)
+			// The hash was written in another region, but before the push, so it can be seen here.
+			if retry(client, "HGET", job, "to") != "someone@example.com" {
+				log.Fatalf("%v has no details", job)
+			}
+			repeat(client, func() (any, error) { return nil, book(client, token, job) })
 		}
-		// The hash is in another shard and was written in another region, but it came before the
-		// push, so whoever has the job can see it.
-		if retry(client, "HGET", job, "to") != "someone@example.com" {
-			log.Fatalf("%v has no details", job)
-		}
-		once(client, "HINCRBY", job, "runs", 1) // The real work goes here.
-		once(client, "HSET", job, "state", "done")
-		once(client, "LREM", active, 1, job)
 	}
+}
+
+func book(client redis.UniversalClient, token any, job string) error {
+	ctx := context.Background()
+	_, err := client.TxPipelined(ctx, func(transaction redis.Pipeliner) error {
+		transaction.Do(ctx, "WB.DONE", taken, token)
+		transaction.HIncrBy(ctx, job, "runs", 1)
+		transaction.HSet(ctx, job, "state", "done")
+		return nil
+	})
+	if err != nil && strings.Contains(err.Error(), "STALE") {
+		return nil // It was booked already, or another worker has it now. Nothing has changed.
+	}
+	return err
 }
 
 // workPlainly prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger.
@@ -151,8 +168,8 @@ func main() {
 		workers.Wait()
 		return
 	}
-	for name, address := range addresses {
-		workers.Go(func() { work(connect(address), name, &stop) })
+	for _, address := range addresses {
+		workers.Go(func() { work(connect(address), &stop) })
 	}
 
 	producer := connect(addresses[0])

@@ -12,22 +12,27 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.ConnectionPoolConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.RedisClusterClient;
+import redis.clients.jedis.Transaction;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.exceptions.JedisClusterOperationException;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisException;
+import redis.clients.jedis.util.JedisClusterCRC16;
 
 public class Jobs {
   static final int JOBS = 40;
-  // The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+  // The {tag} keeps these keys in one slot, so that a job can move between them atomically.
   static final String TAG = "{jobs-java}";
   static final String READY = TAG + ":ready";
+  static final String TAKEN = TAG + ":taken";
+  static final String LEASE_MS = "10000";
   // The last comes from a pool that has just been closed.
   static final String PASSING_ERRORS = "(TRYAGAIN|UNKNOWN|Could not get a resource).*";
 
@@ -71,15 +76,22 @@ public class Jobs {
     return command;
   }
 
-  /** Sends a command until it is answered. Only for one that is harmless to repeat. */
+  static String text(Object reply) {
+    if (reply instanceof List<?> keyAndItem) reply = keyAndItem.get(1);
+    if (reply instanceof byte[] bytes) return new String(bytes, StandardCharsets.UTF_8);
+    return reply == null ? null : reply.toString();
+  }
+
   static String retry(UnifiedJedis client, String name, String... args) throws InterruptedException {
+    return text(repeat(() -> client.executeCommand(command(name, args))));
+  }
+
+  /** Makes a request until it is answered. Only for one that is harmless to repeat. */
+  static Object repeat(Supplier<Object> request) throws InterruptedException {
     long deadline = System.currentTimeMillis() + 60_000; // Well within what WB.ONCE remembers.
     while (true) {
       try {
-        Object reply = client.executeCommand(command(name, args));
-        if (reply instanceof List<?> keyAndItem) reply = keyAndItem.get(1);
-        if (reply instanceof byte[] bytes) return new String(bytes, StandardCharsets.UTF_8);
-        return reply == null ? null : reply.toString();
+        return request.get();
       } catch (JedisException error) {
         boolean passing = error instanceof JedisConnectionException
             || error instanceof JedisClusterOperationException
@@ -98,28 +110,44 @@ public class Jobs {
   }
 
   static String produce(UnifiedJedis client) throws InterruptedException {
-    String job = "job:" + UUID.randomUUID();
+    String job = TAG + ":" + UUID.randomUUID();
     once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
     // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
     once(client, "RPUSH", READY, job);
     return job;
   }
 
-  static Void work(String address, String name) throws InterruptedException {
-    String active = TAG + ":active:" + name;
+  static Void work(String address) throws InterruptedException {
+    var take = command("WB.TAKE", READY, TAKEN, LEASE_MS, "BLOCK", "1000");
     try (var client = connect(address)) {
       while (!stop) {
-        String job = once(client, "BLMOVE", READY, active, "LEFT", "RIGHT", "1");
-        if (job == null) continue;
-        // The hash is in another shard and was written in another region, but it came before the
-        // push, so whoever has the job can see it.
+        // If the reply is lost or this worker dies, the job comes back when its lease ends.
+        if (!(repeat(() -> client.executeCommand(take)) instanceof List<?> leases)) continue;
+        var lease = (List<?>) leases.get(0);
+        String token = text(lease.get(0)), job = text(lease.get(1));
+        // The hash was written in another region, but before the push, so it can be seen here.
         expect("someone@example.com", retry(client, "HGET", job, "to"));
-        once(client, "HINCRBY", job, "runs", "1"); // The real work goes here.
-        once(client, "HSET", job, "state", "done");
-        once(client, "LREM", active, "1", job);
+        repeat(() -> book(client, token, job));
       }
     }
     return null;
+  }
+
+  static Object book(UnifiedJedis client, String token, String job) {
+    // The cluster client has no transactions, but its connections do.
+    try (var connection = client instanceof RedisClusterClient cluster
+        ? cluster.getConnectionFromSlot(JedisClusterCRC16.getSlot(TAKEN))
+        : ((RedisClient) client).getPool().getResource()) {
+      var transaction = new Transaction(connection);
+      transaction.sendCommand(command("WB.DONE", TAKEN, token));
+      transaction.hincrBy(job, "runs", 1);
+      transaction.hset(job, "state", "done");
+      return transaction.exec();
+    } catch (JedisException error) {
+      // It was booked already, or another worker has it now. Nothing has changed.
+      if (String.valueOf(error.getMessage()).contains("STALE")) return null;
+      throw error;
+    }
   }
 
   /** Prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger. */
@@ -152,8 +180,7 @@ public class Jobs {
       return;
     }
     for (String address : addresses) {
-      String name = String.valueOf(workers.size());
-      workers.add(threads.submit(() -> work(address, name)));
+      workers.add(threads.submit(() -> work(address)));
     }
     try (var producer = connect(addresses[0])) {
       Callable<String> task = () -> produce(producer);

@@ -8,9 +8,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 
 const JOBS = 40;
-// The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+// The {tag} keeps these keys in one slot, so that a job can move between them atomically.
 const TAG = "{jobs-node}";
-const READY = `${TAG}:ready`;
+const [READY, TAKEN] = [`${TAG}:ready`, `${TAG}:taken`];
+const LEASE_MS = 10_000;
 
 function connect(address) {
   const [, addresses] = address.split("cluster:");
@@ -48,15 +49,18 @@ function send(client, [name, ...args]) {
   const command = new Redis.Command(name, args, { replyEncoding: "utf8" });
   // A cluster client chooses the node by this argument.
   if (name === "WB.ONCE") command.getKeys = () => [args[2]];
+  if (name === "WB.TAKE") command.getKeys = () => [args[0]];
   return client.sendCommand(command);
 }
 
-// Sends a command until it is answered. Only for one that is harmless to repeat.
-async function retry(client, ...command) {
+const retry = (client, ...command) => repeat(() => send(client, command));
+
+// Makes a request until it is answered. Only for one that is harmless to repeat.
+async function repeat(request) {
   const deadline = Date.now() + 60_000; // Well within the five minutes that WB.ONCE remembers.
   for (;;) {
     try {
-      return await send(client, command);
+      return await request();
     } catch (error) {
       const passing = error.name !== "ReplyError" || /^(TRYAGAIN|UNKNOWN)/.test(error.message);
       if (!passing || Date.now() > deadline) throw error;
@@ -69,7 +73,7 @@ async function retry(client, ...command) {
 const once = (client, ...command) => retry(client, "WB.ONCE", TAG + randomUUID(), ...command);
 
 async function produce(client) {
-  const job = `job:${randomUUID()}`;
+  const job = `${TAG}:${randomUUID()}`;
   await once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
   // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
   await once(client, "RPUSH", READY, job);
@@ -78,20 +82,28 @@ async function produce(client) {
 
 // Each worker has a connection of its own: ioredis puts all commands on one, and they would wait
 // behind the blocking pop.
-async function work(address, name, stop) {
+async function work(address, stop) {
   const client = connect(address);
-  const active = `${TAG}:active:${name}`;
   while (!stop.aborted) {
-    const job = await once(client, "BLMOVE", READY, active, "LEFT", "RIGHT", 1);
-    if (job === null) continue;
-    // The hash is in another shard and was written in another region, but it came before the
-    // push, so whoever has the job can see it.
-    assert.equal(await retry(client, "HGET", job, "to"), "someone@example.com");
-    await once(client, "HINCRBY", job, "runs", 1); // The real work goes here.
-    await once(client, "HSET", job, "state", "done");
-    await once(client, "LREM", active, 1, job);
+    // If the reply is lost or this worker dies, the job comes back when its lease ends.
+    const taken = await retry(client, "WB.TAKE", READY, TAKEN, LEASE_MS, "BLOCK", 1000);
+    for (const [token, job] of taken ?? []) {
+      // The hash was written in another region, but before the push, so it can be seen here.
+      assert.equal(await retry(client, "HGET", job, "to"), "someone@example.com");
+      await repeat(() => book(client, token, job));
+    }
   }
   await client.quit();
+}
+
+async function book(client, token, job) {
+  const transaction = client.multi().call("WB.DONE", TAKEN, token);
+  try {
+    await transaction.hincrby(job, "runs", 1).hset(job, "state", "done").exec();
+  } catch (error) {
+    // It was booked already, or another worker has it now. Nothing has changed.
+    if (!error.message.includes("STALE")) throw error;
+  }
 }
 
 // Prints jobs until it pops "stop". One whose reply is lost goes to the unclaimed ledger.
@@ -117,7 +129,7 @@ async function runBatch(writer, reader) {
 
 async function main(addresses) {
   const stop = new AbortController();
-  const workers = addresses.map((address, name) => work(address, name, stop.signal));
+  const workers = addresses.map((address) => work(address, stop.signal));
 
   // Replies come in order, so a read would wait for the writes ahead of it. A second connection
   // keeps reads fast, and still sees the first one's writes.

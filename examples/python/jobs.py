@@ -18,9 +18,10 @@ from redis.exceptions import ClusterError, RedisClusterException, TryAgainError
 from redis.retry import Retry
 
 JOBS = 40
-# The {tag} keeps the lists in one slot, so that a job can move between them atomically.
+# The {tag} keeps these keys in one slot, so that a job can move between them atomically.
 TAG = "{jobs-python}"
-READY = f"{TAG}:ready"
+READY, TAKEN = f"{TAG}:ready", f"{TAG}:taken"
+LEASE_MS = 10_000
 
 # By default redis-py sends a command again after a timeout or a dropped connection, which would
 # push a job twice, or pop two and return one.
@@ -64,11 +65,15 @@ def refresh_slots(client):
 
 
 def retry(client, *command):
-    """Sends a command until it is answered. Only for one that is harmless to repeat."""
+    return repeat(client.execute_command, *command)
+
+
+def repeat(request, *args):
+    """Makes a request until it is answered. Only for one that is harmless to repeat."""
     deadline = time.monotonic() + 60  # Well within the five minutes that WB.ONCE remembers.
     while True:
         try:
-            return client.execute_command(*command)
+            return request(*args)
         except (redis.RedisError, RedisClusterException) as error:
             has_passing_code = str(error).startswith(("TRYAGAIN", "UNKNOWN"))
             passing = has_passing_code or isinstance(error, PASSING_ERRORS)
@@ -83,25 +88,33 @@ def once(client, *command):
 
 
 def produce(client):
-    job = f"job:{uuid.uuid4()}"
+    job = f"{TAG}:{uuid.uuid4()}"
     once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
     # The push waits for that reply. A cluster client would send a pipeline's parts side by side.
     once(client, "RPUSH", READY, job)
     return job
 
 
-def work(client, name, stop):
-    active = f"{TAG}:active:{name}"
+def work(client, stop):
     while not stop.is_set():
-        job = once(client, "BLMOVE", READY, active, "LEFT", "RIGHT", 1)
-        if job is None:
-            continue
-        # The hash is in another shard and was written in another region, but it came before the
-        # push, so whoever has the job can see it.
-        assert retry(client, "HGETALL", job)["to"] == "someone@example.com"
-        once(client, "HINCRBY", job, "runs", 1)  # The real work goes here.
-        once(client, "HSET", job, "state", "done")
-        once(client, "LREM", active, 1, job)
+        # If the reply is lost or this worker dies, the job comes back when its lease ends.
+        for token, job, _ in retry(client, "WB.TAKE", READY, TAKEN, LEASE_MS, "BLOCK", 1000) or []:
+            # The hash was written in another region, but before the push, so it can be seen here.
+            assert retry(client, "HGET", job, "to") == "someone@example.com"
+            repeat(book, client, token, job)
+
+
+def book(client, token, job):
+    transaction = client.pipeline(transaction=True)
+    transaction.execute_command("WB.DONE", TAKEN, token)
+    transaction.hincrby(job, "runs", 1)
+    transaction.hset(job, "state", "done")
+    try:
+        transaction.execute()
+    except redis.ResponseError as error:
+        # It was booked already, or another worker has it now. Nothing has changed.
+        if "STALE" not in str(error):
+            raise
 
 
 def work_plainly(client):
@@ -133,7 +146,7 @@ def main(addresses):
 
     producer, stop = connect(addresses[0]), threading.Event()
     with ThreadPoolExecutor(len(addresses) + JOBS) as pool:
-        workers = [pool.submit(work, connect(at), n, stop) for n, at in enumerate(addresses)]
+        workers = [pool.submit(work, connect(address), stop) for address in addresses]
         try:
             jobs = run_batch(producer, pool, workers)
             while retry(producer, "GET", "repeat"):

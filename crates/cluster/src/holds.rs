@@ -25,6 +25,8 @@ pub struct Clients {
     pub library_late_after: BTreeMap<String, humantime_serde::Serde<Duration>>,
     /// A popped item whose reply was never sent goes back by itself. Otherwise it stays in the ledger.
     pub return_undelivered: bool,
+    /// Patterns for the lists that ignore an item which was pushed on them in the last five minutes.
+    pub unique_pushes: Vec<String>,
 }
 
 impl Default for Clients {
@@ -34,6 +36,7 @@ impl Default for Clients {
             late_after: crate::LATE_AFTER,
             library_late_after: BTreeMap::new(),
             return_undelivered: true,
+            unique_pushes: Vec::new(),
         }
     }
 }

@@ -19,6 +19,7 @@
 
 mod access;
 mod audience;
+mod backlog;
 mod by_prefix;
 mod changes;
 mod chunks;
@@ -50,6 +51,7 @@ mod versions;
 
 pub use access::Reading;
 pub use audience::{Audience, Listener, Published, Topic, TopicKind};
+pub use backlog::Backlog;
 pub use by_prefix::{ByPrefix, Visit, prefix_of};
 pub use changes::{ChangedKey, Changes, How};
 pub use chunks::{ChunkError, SlotBuilder};

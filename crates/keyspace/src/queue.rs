@@ -1,11 +1,12 @@
 //! A list that has been looked up once for many pushes and pops of single items.
 
+use cluster::Database;
 use timestamp::Time;
 
-use crate::access::Writer;
+use crate::access::{Reader, Writer};
 use crate::collections::{End, List};
 use crate::history::Recorder;
-use crate::{Context, Keyspace, Origin};
+use crate::{Context, Keyspace, Meter, Origin};
 
 /// Its user pays for each item, and gives each popped one a receipt.
 pub struct Queue<'a> {
@@ -15,6 +16,18 @@ pub struct Queue<'a> {
 }
 
 impl Keyspace {
+    /// A list's items from one end, for as long as the meter allows.
+    pub fn list_items<'a>(
+        &'a self,
+        (database, key): (Database, &[u8]),
+        end: End,
+        time: Time,
+        meter: &'a Meter,
+    ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let entry = Reader::new(self, database, time.nanos(), 0, meter).get(key).ok().flatten();
+        entry.and_then(|it| it.list().ok()).into_iter().flat_map(move |it| it.scan(end, meter))
+    }
+
     /// Calls `change` if the key holds a list. The context must have no undo log.
     #[inline]
     pub fn edit_queue(

@@ -30,6 +30,7 @@ pub mod load;
 pub mod metrics;
 mod overview;
 pub mod packets;
+pub mod queues;
 pub mod report;
 mod screen;
 pub mod settings;

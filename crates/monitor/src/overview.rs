@@ -12,6 +12,7 @@ use crate::history::Reach;
 use crate::levels::Levels;
 use crate::load::Load;
 use crate::packets::Packets;
+use crate::queues::{self, Queue};
 use crate::report::{Move, Peer, Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
 use crate::traffic::{ReadWaits, Traffic};
@@ -38,6 +39,7 @@ pub struct Overview {
     pub unclaimed: u64,
     /// A few lists of each shard that has unclaimed jobs, oldest first.
     pub unclaimed_lists: Vec<UnclaimedList>,
+    pub queues: Vec<Queue>,
     /// `None` if no replica has answered.
     pub history: Option<Reach>,
     pub clocks: Clocks,
@@ -136,6 +138,7 @@ impl Overview {
             limits: limits(answers),
             unclaimed: data().map(|data| data.unclaimed).sum(),
             unclaimed_lists: unclaimed_lists(&shards),
+            queues: queues::busiest(&shards),
             regions: regions.map(|name| region(config, name, answers, &shards)).collect(),
             links: links(config, &shards),
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),

@@ -30,6 +30,7 @@ mod moves;
 mod nearest;
 mod packets;
 mod pubsub;
+mod queues;
 #[path = "../../keyspace/tests/support/redis.rs"]
 mod redis;
 mod resizing;

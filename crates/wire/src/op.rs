@@ -10,7 +10,7 @@ use level::fixed::format::{LARGE_TRANSACTION_ARGUMENTS_MAX, TRANSACTION_ARGUMENT
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use resp::{Args, Protocol, Reply};
 
-use crate::{Malformed, MoveCommand, Time};
+use crate::{Malformed, MoveCommand, Screen, Time};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Op {
@@ -104,6 +104,8 @@ const UPGRADE: u8 = 27;
 const LARGE_TRANSACTION: u8 = 28;
 const NOTIFY: u8 = 47;
 const RETURN: u8 = 35;
+/// The kind of another op follows, then a [`Screen`], and then the rest of that op.
+const SCREENED: u8 = 47;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -253,14 +255,28 @@ impl Op {
         rest.is_empty().then_some(words)
     }
 
+    /// The encoded op with a screen. It decodes as it did without.
+    pub fn with_screen(encoded: &[u8], screen: &Screen) -> Bytes {
+        let (header, body) = encoded.split_at(header_bytes(encoded[0]));
+        let screen = prost::Message::encode_length_delimited_to_vec(screen);
+        let (tag, kind) = (header[0] & FLAGS | SCREENED, header[0] & !FLAGS);
+        [&[tag], &header[1..], &[kind], &screen, body].concat().into()
+    }
+
+    #[inline]
+    pub fn screen_of(encoded: &[u8]) -> Option<Screen> {
+        let tag = encoded.first().filter(|&tag| tag & !FLAGS == SCREENED)?;
+        prost::Message::decode_length_delimited(encoded.get(header_bytes(*tag) + 1..)?).ok()
+    }
+
     /// Whether these bytes hold an [`Op::Transaction`], without decoding them.
     pub fn is_transaction(encoded: &[u8]) -> bool {
-        encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, TRANSACTION | LARGE_TRANSACTION))
+        matches!(kind_of(encoded), Some(TRANSACTION | LARGE_TRANSACTION))
     }
 
     /// Whether they hold one with more than [`TRANSACTION_ARGUMENTS_MAX`] arguments.
     pub fn is_large_transaction(encoded: &[u8]) -> bool {
-        encoded.first().is_some_and(|tag| tag & !FLAGS == LARGE_TRANSACTION)
+        kind_of(encoded) == Some(LARGE_TRANSACTION)
     }
 
     /// Whether these bytes hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
@@ -276,7 +292,8 @@ impl Op {
         if tag & HAS_DATABASE != 0 && input.try_get_u8().ok().and_then(Database::new).is_none() {
             return Err(Malformed::Content("an unknown database"));
         }
-        let op = match tag & !FLAGS {
+        let kind = if tag & !FLAGS == SCREENED { skip_screen(input)? } else { tag & !FLAGS };
+        let op = match kind {
             COMMAND => Op::Command(get_args(input)?),
             kind @ (TRANSACTION | LARGE_TRANSACTION) => {
                 let watches = get_list(input, |input| {
@@ -349,7 +366,7 @@ impl<'a> OpDecoder<'a> {
     #[inline]
     fn amend(&mut self, mut op: &'a [u8]) -> Option<()> {
         let Ok((Op::Command(args), _)) = &mut self.decoded else { return None };
-        let header = ..1 + usize::from(op.first()? & HAS_DATABASE != 0);
+        let header = ..header_bytes(*op.first()?);
         if op.split_off(header)? != self.previous.get(header)?
             || get_length(&mut op).ok()? != args.len()
         {
@@ -409,6 +426,26 @@ impl Once {
     fn get(input: &mut Bytes) -> Result<Once, Malformed> {
         Ok(Once { id: get_string(input)?, digest: get_string(input)? })
     }
+}
+
+/// The length of an op's tag and database.
+fn header_bytes(tag: u8) -> usize {
+    1 + usize::from(tag & HAS_DATABASE != 0)
+}
+
+#[inline]
+fn kind_of(encoded: &[u8]) -> Option<u8> {
+    match encoded.first()? & !FLAGS {
+        SCREENED => encoded.get(header_bytes(encoded[0])).copied(),
+        kind => Some(kind),
+    }
+}
+
+/// Returns the kind of the op that has the screen.
+#[cold]
+fn skip_screen(input: &mut Bytes) -> Result<u8, Malformed> {
+    let kind = input.try_get_u8().or(Err(Malformed::Content("a screen without an op")))?;
+    get_string(input).map(|_| kind)
 }
 
 fn length_bytes(length: usize) -> usize {

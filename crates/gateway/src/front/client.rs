@@ -16,7 +16,7 @@ use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
 use crate::front::commands::{self, Action, Call, STRANGER_LIMITS};
 use crate::front::connection::{
-    Enrolment, Input, Login, Output, PasswordCheck, Profile, Timing, Vouching,
+    Enrolment, Handed, Input, Login, Output, PasswordCheck, Profile, Timing, Vouching,
 };
 use crate::grace::Departure;
 use crate::node::Node;
@@ -106,6 +106,7 @@ pub struct Client {
     /// And for how many more commands.
     priority: (Priority, u8),
     vouching: Vouching,
+    handed: Handed,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
 }
@@ -131,6 +132,7 @@ impl Client {
             wait: Wait::default(),
             priority: (Priority::default(), 0),
             vouching: Vouching::default(),
+            handed: Handed::default(),
             usage: Usage::default(),
         };
         client.apply_profile(config);
@@ -620,7 +622,10 @@ impl Client {
         local: ReadLocal,
     ) -> usize {
         let (reply, kept_bytes) = match action {
-            Action::Send(planned) => {
+            Action::Send(mut planned) => {
+                if let Planned::Other(plan) = &mut planned {
+                    self.prepare_write(arrival.now, plan, node);
+                }
                 node.server.stats.commands += 1;
                 node.server.sampler.note(&planned, self.profile.database);
                 if let Some(tracker) = &mut self.profile.tracking {
@@ -682,6 +687,20 @@ impl Client {
         reply_bytes
     }
 
+    #[inline]
+    fn prepare_write(&self, now: Duration, plan: &mut Plan, node: &Node) {
+        plan.locate_keys(self.profile.database);
+        if self.pipeline.may_try_write()
+            && node.idle_writes.is_likely(now, plan)
+            && plan.bytes() <= OVERDRAFT_BYTES
+            && plan.work.shards(node.shards.map()).all(|it| node.shards.get(it).is_open())
+        {
+            plan.change.iter_mut().for_each(|change| change.is_tried = true);
+        } else if let patterns @ [_, ..] = &node.server.config.clients.unique_pushes[..] {
+            self.handed.screen(plan, patterns);
+        }
+    }
+
     /// Returns the size of the reply, if this node's own replica gave it at once.
     #[inline]
     fn send(
@@ -696,6 +715,7 @@ impl Client {
             self.vouching.question_for(&planned, allows_stale_reads, &self.input, &node.shards);
         let database = self.profile.database;
         let priority = match &planned {
+            Planned::Other(plan) if plan.is_tried() => Priority::Reads,
             Planned::Other(plan) if plan.takes() => Priority::Pops,
             Planned::Other(plan) if plan.is_write() => Priority::Writes,
             _ => Priority::Reads,
@@ -723,7 +743,6 @@ impl Client {
             return 0;
         }
         self.conduct.note_queued(&plan);
-        plan.locate_keys(database);
         plan.question = to_witness;
         if !self.pipeline.is_empty() {
             // It need not wait for its turn to ask. One that is alone may do without.
@@ -873,6 +892,12 @@ impl Client {
             return self.write_decoded(merge.merge(replies.collect(), salt), listing);
         }
         let (shard, answer) = parts.answers().next().expect("it has one part");
+        node.idle_writes.note(now, plan, &answer.reply, matches!(command.stage(), Stage::Read(_)));
+        if !node.server.config.clients.unique_pushes.is_empty()
+            && (plan.takes() || plan.is_compound())
+        {
+            self.handed.note(&decode(&answer.reply));
+        }
         let home = node.shards.get(shard).home();
         if self.profile.entrance.is_cluster() && !home.is_hosted_here() {
             node.server.stats.forwarded += 1;

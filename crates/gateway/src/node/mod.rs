@@ -7,6 +7,7 @@
 //! latency       how long commands take
 //! slowlog       the latest slow commands
 //! load          which keys are hot
+//! idle_writes   which writes are likely to change nothing
 //! unfinished    the memory of commands that have not fully arrived
 //! topology      what cluster clients are told
 //! old_lists     whether such a client's list of masters lacks one
@@ -19,6 +20,7 @@
 pub mod calls;
 pub mod courier;
 pub mod error_counts;
+mod idle_writes;
 pub mod latency;
 pub mod load;
 pub mod monitors;
@@ -50,6 +52,7 @@ pub struct Node {
     pub server: Server,
     pub shards: Shards,
     pub pacer: Pacer,
+    pub idle_writes: idle_writes::IdleWrites,
     pub confirmations: Confirmations,
     pub pubsub: PubSub,
     pub follow_ups: FollowUps,
@@ -68,6 +71,7 @@ impl Node {
         Node {
             shards: Shards::new(&config, seed),
             pacer: Pacer::default(),
+            idle_writes: Default::default(),
             confirmations: Confirmations::default(),
             pubsub: PubSub::new(&config),
             follow_ups: FollowUps::default(),

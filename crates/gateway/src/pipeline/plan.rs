@@ -187,6 +187,10 @@ pub struct Change {
     pub is_once: bool,
     /// It is one command, which may give its key a time to live.
     pub may_set_ttl: bool,
+    /// It is one command, which often changes nothing.
+    pub may_be_idle: bool,
+    /// It is first to be sent as a read, which gets an error if it would change anything.
+    pub is_tried: bool,
 }
 
 /// Whether a command needs other shards to have taken its scripts.
@@ -290,6 +294,11 @@ impl Plan {
     #[inline]
     pub fn write_kind(&self) -> Option<WriteKind> {
         self.change.as_ref().map(|change| change.kind)
+    }
+
+    #[inline]
+    pub fn is_tried(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.is_tried)
     }
 
     pub fn is_once(&self) -> bool {
@@ -646,6 +655,8 @@ impl Planner<'_> {
             growth: command.growth(),
             kind: command.write_kind(),
             is_once: once.is_some(),
+            may_be_idle: command.spec.is_some_and(|spec| spec.may_be_idle(&command.args)),
+            is_tried: false,
             may_set_ttl: command.spec.is_some_and(|spec| spec.may_set_ttl(&command.args)),
         };
         drop(keys);

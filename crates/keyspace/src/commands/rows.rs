@@ -58,6 +58,8 @@ pub(super) const fn row(
         has_subcommands: false,
         spans_databases: false,
         claims: false,
+        pushes: None,
+        idle: None,
         is_routed_by_channel: false,
         stores: Stores::Nothing,
         derives: Derives::Nothing,
@@ -130,6 +132,15 @@ impl Command {
 
     pub(super) const fn claims(self) -> Self {
         Command { claims: true, ..self }
+    }
+
+    pub(super) const fn pushes(self, end: crate::End) -> Self {
+        Command { pushes: Some(end), ..self }
+    }
+
+    /// With arguments that pass the test, it often changes nothing.
+    pub(super) const fn idle(self, test: ArgsTest, reply: ReadFn) -> Self {
+        Command { idle: Some((test, reply)), ..self }
     }
 
     pub(super) const fn routed_by_channel(self) -> Self {

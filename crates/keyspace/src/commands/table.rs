@@ -12,7 +12,7 @@ use super::rows::*;
 use super::streams::{Form, GROUPS, leases};
 use super::{algebra, member_pops, ranges, sets, sort, sorted_sets};
 use super::{bitfield, bits, bounded_counters, conditions, dumps, geo, hyperloglog, streams};
-use super::{counters, expiry, hashes, keys, lcs, lists, pops, scan, strings};
+use super::{counters, expiry, hashes, idle, keys, lcs, lists, pops, scan, strings};
 use crate::audience::TopicKind::{Channel, ShardChannel};
 use crate::collections::End::{Left, Right};
 use crate::command::Derives::{CopiesToSecond, FirstFromOthers, RenamesToSecond};
@@ -86,6 +86,7 @@ pub static TABLE: &[Command] = &[
     write(String, "set", -3, strings::set).grows().stores(FirstAfterKey).overwriting(strings::set_overwrites)
         .sets_ttl(|args| args.len() > 4)
         .later(&[("IFEQ", SECOND), ("IFNE", SECOND), ("IFDEQ", SECOND), ("IFDNE", SECOND)]).notifying(events::set)
+        .idle(idle::has_nx, idle::set)
         .doc("key value [NX | XX | IFEQ value | IFNE value | IFDEQ digest | IFDNE digest] [GET] \
               [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
              "Sets a string."),
@@ -93,6 +94,7 @@ pub static TABLE: &[Command] = &[
         .overwriting(ALWAYS).sets_ttl(ALWAYS).notifies(&["set", "expire"])
         .doc("key seconds value", "Sets a string that expires in so many seconds."),
     write(String, "setnx", 3, strings::msetnx).grows().stores(FirstAfterKey).notifies(&["set"])
+        .idle(ALWAYS, idle::setnx)
         .doc("key value", "Sets a string, if the key does not exist."),
     write(String, "setrange", 4, strings::setrange).grows()
         .doc("key offset value", "Overwrites part of a string."),
@@ -210,17 +212,21 @@ pub static TABLE: &[Command] = &[
     read(List, "llen", 2, lists::llen)
         .doc("key", "Returns a list's length."),
     write(List, "lmove", 5, pops::lmove).at(TWO).pops().notifying(events::lmove)
+        .idle(ALWAYS, idle::lmove)
         .doc("source destination <LEFT | RIGHT> <LEFT | RIGHT>",
              "Moves an item from an end of one list to an end of another."),
     write(List, "lmpop", -4, |db, args| FROM_LISTS.run(db, args)).at(COUNTED).pops().notifying(events::pop_from_any)
+        .idle(ALWAYS, idle::lmpop)
         .doc("numkeys key [key ...] <LEFT | RIGHT> [COUNT count]",
              "Takes items from the first list that has any."),
     write(List, "lpop", -2, |db, args| pops::pop(db, args, Left)).pops()
+        .idle(ALWAYS, idle::pop)
         .doc("key [count]", "Takes items from the head of a list."),
     read(List, "lpos", -3, lists::lpos)
         .doc("key item [RANK rank] [COUNT count] [MAXLEN length]", "Finds where an item is."),
     write(List, "lpush", -3, |db, args| lists::push(db, &args[1], Left, &args[2..])).grows()
         .stores(AllAfterKey)
+        .pushes(Left)
         .doc("key item [item ...]", "Adds items at the head of a list."),
     write(List, "lpushx", -3, |db, args| lists::pushx(db, args, Left)).grows().stores(AllAfterKey)
         .notifies(&["lpush"])
@@ -234,11 +240,14 @@ pub static TABLE: &[Command] = &[
     write(List, "ltrim", 4, lists::ltrim)
         .doc("key start stop", "Keeps only a range of items."),
     write(List, "rpop", -2, |db, args| pops::pop(db, args, Right)).pops()
+        .idle(ALWAYS, idle::pop)
         .doc("key [count]", "Takes items from the tail of a list."),
     write(List, "rpoplpush", 3, pops::rpoplpush).at(TWO).pops().notifying(events::rpoplpush)
+        .idle(ALWAYS, idle::lmove)
         .doc("source destination", "Moves the tail of one list to the head of another."),
     write(List, "rpush", -3, |db, args| lists::push(db, &args[1], Right, &args[2..])).grows()
         .stores(AllAfterKey)
+        .pushes(Right)
         .doc("key item [item ...]", "Adds items at the tail of a list."),
     write(List, "rpushx", -3, |db, args| lists::pushx(db, args, Right)).grows().stores(AllAfterKey)
         .notifies(&["rpush"])
@@ -252,6 +261,7 @@ pub static TABLE: &[Command] = &[
         .doc("taken delay-ms item", "Adds a job that is due in so many milliseconds."),
     write(List, "wb.take", -4, leases::take).since(GROUPS).at(KeySpec::Leases)
         .blocks(leases::timeout).needing(leases::needs)
+        .idle(ALWAYS, leases::idle)
         .doc("key taken lease-ms [COUNT count] [BLOCK timeout-ms] [TRIES tries dead]",
              "Leases the jobs that are due and then those at a list's head, and may wait for one. Each comes \
               with a token and the number of its try."),
@@ -348,6 +358,7 @@ pub static TABLE: &[Command] = &[
     write(Set, "smove", 4, sets::smove).at(TWO).notifying(events::smove)
         .doc("source destination member", "Moves a member from one set to another."),
     write(Set, "spop", -2, member_pops::spop).pops()
+        .idle(ALWAYS, idle::spop)
         .doc("key [count]", "Takes random members."),
     read(Set, "srandmember", -2, sets::srandmember)
         .doc("key [count]", "Returns random members."),
@@ -406,13 +417,16 @@ pub static TABLE: &[Command] = &[
         .doc("key min max", "Counts the members in a range of names."),
     write(SortedSet, "zmpop", -4, |db, args| FROM_SORTED_SETS.run(db, args)).at(COUNTED).pops()
         .notifying(events::pop_from_any)
+        .idle(ALWAYS, idle::zmpop)
         .doc("numkeys key [key ...] <MIN | MAX> [COUNT count]",
              "Takes members from the first sorted set that has any."),
     read(SortedSet, "zmscore", -3, sorted_sets::zmscore)
         .doc("key member [member ...]", "Returns several members' scores."),
     write(SortedSet, "zpopmax", -2, |db, args| member_pops::zpop(db, args, Right)).pops()
+        .idle(ALWAYS, idle::zpop)
         .doc("key [count]", "Takes the members with the highest scores."),
     write(SortedSet, "zpopmin", -2, |db, args| member_pops::zpop(db, args, Left)).pops()
+        .idle(ALWAYS, idle::zpop)
         .doc("key [count]", "Takes the members with the lowest scores."),
     read(SortedSet, "zrandmember", -2, sorted_sets::zrandmember)
         .doc("key [count [WITHSCORES]]", "Returns random members."),

@@ -61,6 +61,9 @@ struct Recording {
     /// The series and command of the last record, if the next may share its context. Its key is `last_key`.
     last: Option<(Series, &'static str)>,
     last_key: Vec<u8>,
+    /// How many items have left each of a few keys, and which of those is `last_key`.
+    tallies: Vec<(Database, Bytes, u64)>,
+    last_tally: Option<usize>,
 }
 
 impl Recorder {
@@ -76,6 +79,16 @@ impl Recorder {
         if earlier.0.is_some() {
             self.0.get_or_insert_default().closed.splice(..0, earlier.take());
         }
+    }
+
+    /// Returns how many items have left each key since the last call, and counts for these keys from now on.
+    pub fn take_tallies(
+        &mut self,
+        keys: impl Iterator<Item = (Database, Bytes)>,
+    ) -> Vec<(Database, Bytes, u64)> {
+        let Some(it) = &mut self.0 else { return Vec::new() };
+        it.last = None;
+        std::mem::replace(&mut it.tallies, keys.map(|(database, key)| (database, key, 0)).collect())
     }
 
     /// `previous` is the stamp of the envelope before this one in the log.
@@ -220,6 +233,11 @@ impl Recording {
         }
         format::put_event(event, &mut self.open.series[series as usize]);
         self.next_index += 1;
+        match (self.last_tally, event) {
+            (Some(at), Event::Removed(..)) => self.tallies[at].2 += 1,
+            (Some(at), Event::Unlisted(count)) => self.tallies[at].2 += count,
+            _ => {}
+        }
     }
 
     fn add_context(&mut self, series: Series, key: &[u8]) {
@@ -240,5 +258,6 @@ impl Recording {
         format::put_context(&context, out);
         self.last = Some((series, self.command));
         key.clone_into(&mut self.last_key);
+        self.last_tally = self.tallies.iter().position(|it| it.1 == key && it.0 == self.database);
     }
 }

@@ -196,6 +196,17 @@ impl KeyCounts {
     }
 }
 
+/// A read follows no more keys than this back from a destination.
+const SOURCES_MAX: usize = 8;
+
+/// A key that waiters may change when another key wakes them.
+#[derive(Clone, Default)]
+struct Destination {
+    waiters: usize,
+    /// Those other keys, or too many. It has those of earlier waiters too, so only reads may depend on it.
+    sources: Vec<Bytes>,
+}
+
 #[derive(Clone, Default)]
 pub struct Waiters {
     by_op: OrdMap<(u64, OpId), Arc<Waiter>>,
@@ -203,7 +214,7 @@ pub struct Waiters {
     by_once: OrdMap<Bytes, Arc<Waiter>>,
     timed_out: OrdSet<(u64, OpId)>,
     pub last_ticket: u64,
-    destinations: KeyCounts,
+    destinations: OrdMap<Bytes, Destination>,
     /// The keys of which something other than an item is needed.
     streams: KeyCounts,
     /// When time alone may make a waiter for one of those ready.
@@ -227,7 +238,18 @@ impl Waiters {
             self.by_once.insert(waiter.once.clone(), waiter.clone());
         }
         self.bytes += waiter.wait.bytes(waiter.op.len());
-        waiter.wait.destinations.iter().for_each(|key| self.destinations.add(key));
+        for key in &waiter.wait.destinations {
+            let Destination { waiters, sources } =
+                self.destinations.entry(key.clone()).or_default();
+            *waiters += 1;
+            for source in waiter.wait.keys() {
+                if sources.len() > SOURCES_MAX {
+                    break;
+                } else if !sources.contains(source) {
+                    sources.push(source.clone());
+                }
+            }
+        }
         waiter.wait.streams().for_each(|key| self.streams.add(key));
         if waiter.has_timed_out {
             self.timed_out.insert((waiter.session, waiter.id));
@@ -247,7 +269,10 @@ impl Waiters {
             self.timed_out.remove(&(session, id));
         }
         for key in &waiter.wait.destinations {
-            self.destinations.remove(key);
+            match self.destinations.get_mut(key).expect("it was added") {
+                Destination { waiters: 1, .. } => _ = self.destinations.remove(key),
+                Destination { waiters, .. } => *waiters -= 1,
+            }
         }
         for key in waiter.wait.streams() {
             if self.streams.remove(key) {
@@ -281,7 +306,7 @@ impl Waiters {
 
     #[inline]
     pub fn has_moves(&self) -> bool {
-        !self.destinations.0.is_empty()
+        !self.destinations.is_empty()
     }
 
     pub fn is_awaited(&self, key: &Bytes) -> bool {
@@ -316,8 +341,19 @@ impl Waiters {
         self.first_of(session).is_some()
     }
 
-    pub fn is_destination(&self, key: &[u8]) -> bool {
-        self.destinations.0.contains_key(key)
+    /// The keys whose changes can reach this one through woken waiters. `None` if there are too many.
+    pub fn sources_of<'a>(&'a self, key: &[u8]) -> Option<SmallVec<[&'a Bytes; 2]>> {
+        let of = |key: &[u8]| self.destinations.get(key).map_or(&[][..], |it| &it.sources);
+        let (mut all, mut followed) = (SmallVec::<[&Bytes; 2]>::from_iter(of(key)), 0);
+        while followed < all.len() && all.len() <= SOURCES_MAX {
+            for source in of(all[followed]) {
+                if !all.contains(&source) {
+                    all.push(source);
+                }
+            }
+            followed += 1;
+        }
+        (all.len() <= SOURCES_MAX).then_some(all)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Waiter> {
@@ -342,7 +378,7 @@ impl Waiters {
         assert_eq!(self.by_once.len(), self.iter().filter(|it| !it.once.is_empty()).count());
         assert_eq!(self.timed_out.len(), self.iter().filter(|it| it.has_timed_out).count());
         let destinations = self.iter().map(|it| it.wait.destinations.len()).sum();
-        assert_eq!(self.destinations.0.values().sum::<usize>(), destinations);
+        assert_eq!(self.destinations.values().map(|it| it.waiters).sum::<usize>(), destinations);
         let streams = self.iter().flat_map(|it| it.wait.streams()).count();
         assert_eq!(self.streams.0.values().sum::<usize>(), streams);
         assert!(self.alarms.iter().all(|Deadline { key, .. }| self.is_awaited_stream(&key)));

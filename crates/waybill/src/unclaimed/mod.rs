@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = crate::history::database)]
     db: Option<Database>,
     /// Only the jobs in this state. May be repeated
-    #[arg(long, group = "choice", value_parser = ["undelivered", "in-doubt", "unseen"])]
+    #[arg(long, group = "choice", value_parser = ["undelivered", "in-doubt", "repeated", "unseen"])]
     state: Vec<String>,
     /// Only the job of the list that has this id. May be repeated
     #[arg(long, group = "choice", requires = "list")]

@@ -9,6 +9,7 @@
 //! vouching     which question to the witnesses covers its commands
 //! ```
 
+mod handed;
 mod input;
 mod lateness;
 mod output;
@@ -17,6 +18,7 @@ mod tracker;
 mod transaction;
 mod vouching;
 
+pub use handed::Handed;
 pub use input::Input;
 pub use lateness::Timing;
 pub use output::Output;

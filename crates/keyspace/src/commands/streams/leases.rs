@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use super::follow::{blocking_time, millis};
 use super::{Page, current, edit};
-use crate::access::{Place, Writer};
+use crate::access::{Place, Reader, Writer};
 use crate::collections::End;
 use crate::command::{BLOCK_MILLIS_MAX, Command, Outcome};
 use crate::commands::args::{self, at_least, is};
+use crate::commands::idle::only_if;
 use crate::commands::lists;
 use crate::errors::{SYNTAX, error};
 use crate::meter::Meter;
@@ -27,7 +28,7 @@ pub const LEASES: &[u8] = b"wb.leases";
 
 /// The group's two consumers, by which `XPENDING` counts the jobs.
 const TAKEN: &[u8] = b"taken";
-const LATER: &[u8] = b"later";
+pub const LATER: &[u8] = b"later";
 
 /// The one field of a job's entry.
 const FIELD: Bytes = Bytes::from_static(b"item");
@@ -241,6 +242,18 @@ pub fn take(db: &mut Writer, args: &[Bytes]) -> Outcome {
         lists::push(db, key, End::Right, &dead)?;
     }
     Ok(if replies.is_empty() { Reply::NilArray } else { Reply::Array(replies) })
+}
+
+/// See [`crate::commands::idle`].
+pub fn idle(db: &mut Reader, args: &[Bytes]) -> Outcome {
+    let take = Take::parse(args)?;
+    if let Some((_, dead)) = take.tries {
+        db.get(dead)?.map(Entry::list).transpose()?;
+    }
+    let stream = db.get(take.taken)?.map(Entry::stream).transpose()?;
+    let first = stream.and_then(|it| it.group(LEASES)?.line().next());
+    let is_any_due = first.is_some_and(|(due, _)| due <= db.present().unix_millis());
+    only_if(!is_any_due && db.get(take.list)?.is_none(), Reply::NilArray)
 }
 
 /// The job that has this token now. If there is none, the whole script or transaction is undone.

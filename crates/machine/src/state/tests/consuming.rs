@@ -181,7 +181,7 @@ fn a_read_of_one_stream_waits_for_what_may_wake_a_consumer_of_two() {
     rig.run("XGROUP CREATE t g $ MKSTREAM");
     let is_keyed = |rig: &Rig| {
         let footprint = rig.state.footprint(Database::ZERO, &command("XINFO CONSUMERS s g"));
-        matches!(footprint, Footprint::Keys { .. })
+        matches!(footprint, Footprint::Keys { keys, .. } if !keys.contains(&wire::fingerprint(b"t")))
     };
     rig.park(2, consume("g", "a", ""));
     assert!(is_keyed(&rig));

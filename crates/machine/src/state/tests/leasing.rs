@@ -108,7 +108,8 @@ fn workers_are_woken_in_turn_by_a_push_a_lease_that_ends_and_a_delayed_job() {
     let got = |rig: &Rig| [2, 3, 4, 5].map(|it| rig.woken(it).map_or("".into(), |it| named(&it)));
     for key in ["t", "dead"] {
         let footprint = rig.state.footprint(Database::ZERO, &command(&format!("EXISTS {key}")));
-        assert!(matches!(footprint, Footprint::Everything));
+        let Footprint::Keys { keys, .. } = footprint else { panic!() };
+        assert!(keys.contains(&wire::fingerprint(b"q")));
     }
     assert_eq!(rig.read("EXISTS t"), Reply::Integer(0));
     rig.run("RPUSH q a");

@@ -223,6 +223,17 @@ function drawFindings({ findings }) {
   fill('findings', items.length ? items : html('li', { class: 'healthy' }, 'Nothing. Every lane is open and up to date.'));
 }
 
+function drawQueues({ queues }) {
+  const cell = (number, attributes = {}) => html('td', attributes, number === null ? '–' : count(number));
+  byId('queues-section').hidden = queues.length === 0;
+  fill('queues',
+    row('th', ['queue', 'kind', 'shard', 'jobs/s', 'waiting', 'oldest', 'taken', 'delayed', 'dead']),
+    queues.map(queue => html('tr', {},
+      [queue.name + (queue.database ? ` (db ${queue.database})` : ''), queue.kind, queue.shard].map(text => html('td', {}, text)),
+      cell(queue.per_s), cell(queue.waiting), html('td', {}, span(queue.oldest_ms)),
+      cell(queue.taken), cell(queue.delayed), cell(queue.dead, { class: queue.dead ? 'warning' : '' }))));
+}
+
 function drawUnclaimed({ unclaimed, unclaimed_lists }) {
   const shown = unclaimed_lists.slice(0, UNCLAIMED_ROWS);
   const more = unclaimed - sum(shown, list => list.jobs);
@@ -306,7 +317,7 @@ function draw(cluster) {
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
   [drawHeader, drawMap, drawLanes, drawShards, drawMoves, drawHottest, drawHealing, drawFindings, drawUnclaimed,
-    drawClients, drawLinks, drawWaits].forEach(part => part(cluster));
+    drawQueues, drawClients, drawLinks, drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }

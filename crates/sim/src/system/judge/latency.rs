@@ -112,6 +112,11 @@ impl<'a> Judge<'a> {
             } else {
                 Duration::ZERO
             };
+            // A watched transaction is sent again for as long as it may wait for its turn.
+            if let Ask::Transaction { guard: Some(guard), .. } = call.ask {
+                let turn = replica::Level::SECOND.lifetimes().turn();
+                leaves = leaves.max(self.history.calls[guard].answered() + turn + pace.commit);
+            }
             returns = leaves + changes + pace.commit;
             (ahead.write_leaves, ahead.write_answered) = (leaves, call.answered());
         } else {

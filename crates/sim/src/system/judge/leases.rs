@@ -24,7 +24,9 @@ struct Grant<'a> {
 
 #[derive(Default)]
 struct Job<'a> {
+    /// The first call that may have added it, and whether any has been answered so.
     added: Option<&'a LeaseCall>,
+    is_acknowledged: bool,
     /// By their tokens.
     grants: Vec<Grant<'a>>,
     /// The calls that named one of its tokens.
@@ -108,7 +110,11 @@ impl<'a> Queue<'a> {
             promise!("errors", is_known || is_stale(call), "{call:?}");
             let answer = success(call).map_or(&Answer::Nil, |it| it.1);
             match &call.ask {
-                LeaseAsk::Add { job, .. } => jobs.entry(job).or_default().added = Some(call),
+                LeaseAsk::Add { job, .. } => {
+                    let job = jobs.entry(job).or_default();
+                    job.added = job.added.filter(|it| may_have_run(it)).or(Some(call));
+                    job.is_acknowledged |= success(call).is_some();
+                }
                 LeaseAsk::Take { count, .. } => {
                     promise!("leases", answer.items().len() as u64 <= *count, "too many: {call:?}");
                     for given in answer.items() {
@@ -183,7 +189,7 @@ impl<'a> Queue<'a> {
         promise!("leases", job.places.len() <= 1, "{name} is in {:?}", job.places);
         let bookings = || job.uses.iter().map(|it| it.1).filter(|it| is_booking(it));
         let is_right = match job.places.first().copied() {
-            None => self.is_flushed || !is_seen && job.added.and_then(success).is_none(),
+            None => self.is_flushed || !is_seen && !job.is_acknowledged,
             Some("booked") => bookings().any(may_have_run),
             _ if bookings().any(|it| success(it).is_some()) => false,
             Some("waiting") => job.grants.is_empty(),

@@ -50,7 +50,10 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
         let Some((answered, answer)) = call.success() else { continue };
         let written = model.effect_of(id).and_then(|(write, _)| made.get(&write));
         let mut seen = written.cloned().unwrap_or_default();
-        let values = values_read(&call.ask, answer);
+        let values = match model.idle_pop(history, id) {
+            Some(pop) => Some(pop.sources().iter().map(|&key| (key, answer)).collect()),
+            None => values_read(&call.ask, answer),
+        };
         promise!("answers", values.is_some(), "misshapen: {}", history.describe(id));
         for (key, value) in values.into_iter().flatten().map(|(key, it)| (key, fingerprint(it))) {
             let is_nothing = value == fingerprint(&Answer::Nil) || *answer == Answer::Number(0);

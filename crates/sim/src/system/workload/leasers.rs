@@ -1,7 +1,7 @@
 //! Producers and workers that lease their jobs, in keys of their own. All that they see goes into `History::leases`.
 //!
 //! A worker books a job in the same transaction or script that finishes it. It may instead extend the lease, hand the
-//! job back, be too slow, or forget the job as if it had died.
+//! job back, be too slow, or forget the job as if it had died. A producer sends a push again if it does not learn its outcome.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use gateway::Entrance;
 
 use super::SLOTS_PER_SHARD;
 use crate::dice::Dice;
-use crate::system::history::{Answer, ConnectionId};
+use crate::system::history::{Answer, Clocks, ConnectionId};
 use crate::system::{Feature, Verdict, World, promise};
 
 /// A job that has had this many tries goes to the dead list.
@@ -73,6 +73,7 @@ struct Client {
     /// The tokens and jobs that it holds.
     held: Vec<(i64, String)>,
     next_at: Duration,
+    last_call: Option<usize>,
 }
 
 pub struct Leasers {
@@ -93,6 +94,7 @@ impl Client {
             awaited,
             held,
             next_at: Duration::ZERO,
+            last_call: None,
         }
     }
 
@@ -133,10 +135,21 @@ impl Client {
             LeaseAsk::Audit(place) => vec![format!("LRANGE {}{place} 0 -1", self.queue)],
         };
         self.awaited.extend(commands.iter().skip(1).map(|_| None));
-        self.awaited.push_back(Some(world.history.leases.len()));
+        self.last_call = Some(world.history.leases.len());
+        self.awaited.push_back(self.last_call);
         let call = LeaseCall { queue: self.queue.clone(), ask, sent: world.now(), answer: None };
         world.history.leases.push(call);
         world.send_raw(self.connection.expect("it has connected"), &commands);
+    }
+
+    /// Its list is in `clients.unique_pushes`, so it may be sent again.
+    fn push_in_doubt(&self, world: &World) -> Option<LeaseAsk> {
+        let LeaseCall { ask, answer, .. } = &world.history.leases[self.last_call?];
+        let is_in_doubt = answer.as_ref().is_none_or(|it| it.1.code() == Some("UNKNOWN"));
+        // Clocks that are mostly wrong can make five minutes pass at once.
+        let is_safe = world.history.clocks != Clocks::MostlyWrong;
+        (is_in_doubt && is_safe && matches!(ask, LeaseAsk::Add { delay: None, .. }))
+            .then(|| ask.clone())
     }
 
     fn hear(&mut self, world: &mut World) {
@@ -198,6 +211,7 @@ impl Leasers {
         let dice = &mut self.dice;
         let (ask, pauses): (_, &[u64]) = match (client.role, client.held.pop()) {
             (Role::Watcher, _) => (LeaseAsk::Look, &[2, 10, 60]),
+            (Role::Producer, _) if let Some(push) = client.push_in_doubt(world) => (push, &[0]),
             (Role::Producer, _) => {
                 self.jobs += 1;
                 let delay = dice.chance(0.25).then(|| dice.pick(&[0, 100, 700]));

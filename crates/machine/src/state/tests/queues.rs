@@ -1,0 +1,41 @@
+//! What an operator is told of the busiest queues.
+
+use keyspace::Backlog;
+
+use super::*;
+
+#[test]
+fn a_lists_oldest_job_is_as_old_as_the_push_that_brought_it() {
+    let mut rig = Rig::new();
+    rig.state.history.take();
+    let oldest = |rig: &mut Rig, line| {
+        rig.run(line);
+        rig.wait(1, 10 * SECOND);
+        let Backlog { waiting, oldest_millis, .. } = rig.state.queues(rig.time)[0].backlog;
+        (waiting, oldest_millis.map(|it| it / 1000))
+    };
+    let lines = ["rpush q a b", "rpush q c", "lpop q", "lpop q", "lpop q"];
+    let expected = [(2, Some(10)), (3, Some(20)), (2, Some(30)), (1, Some(30)), (0, None)];
+    assert_eq!(lines.map(|line| oldest(&mut rig, line)), expected);
+}
+
+#[test]
+fn leases_and_groups_are_counted_among_many_small_lists() {
+    let mut rig = Rig::new();
+    rig.wait(1, 10 * SECOND);
+    let lines = "rpush q a b c d e;wb.take q t 1 tries 1 dead;wb.later t 60000 f;xadd s * n 1;xadd s * n 2;\
+        xadd s * n 3;xgroup create s g 0;xreadgroup group g c count 1 streams s >;wb.take q t 60000 tries 1 dead";
+    for (round, line) in lines.split(';').enumerate() {
+        rig.time += SECOND;
+        rig.run(line);
+        (0..50).for_each(|it| _ = rig.run(&format!("rpush small{round}.{it} a")));
+    }
+    let [leased, group, ..] = &rig.state.queues(rig.time)[..] else { panic!() };
+    let counts =
+        |it: &QueueStatus| (it.backlog.waiting, it.backlog.taken, it.backlog.delayed, it.dead);
+    assert_eq!([counts(leased), counts(group)], [(3, 1, 1, Some(1)), (2, 1, 0, None)]);
+    assert_eq!(
+        (group.group.as_deref(), group.backlog.oldest_millis),
+        (Some(&b"g"[..]), Some(5000))
+    );
+}

@@ -1,0 +1,72 @@
+//! Pushes that ignore what their lists have had lately.
+
+use wire::Screen;
+
+use super::*;
+
+impl Rig {
+    fn screened(&mut self, op: Op, handed_back: &[&str]) -> Reply {
+        let handed_back = handed_back.iter().map(|it| Screen::hash(it.as_bytes())).collect();
+        let screen = Screen { keys: vec!["q".into(), "r".into()], handed_back };
+        let mut ops = Vec::new();
+        push_op(&mut ops, &Op::with_screen(&op.encode(Protocol::Resp2), &screen));
+        let batch = Batch { ops: ops.into(), ..self.batch(1, &[op]) };
+        let reply = self.apply(1, vec![batch]).remove(0).1;
+        self.restart();
+        reply
+    }
+
+    fn push(&mut self, line: &str) -> Reply {
+        self.screened(command(line), &[])
+    }
+}
+
+fn list(items: &str) -> Reply {
+    Reply::Array(items.split_whitespace().map(Reply::bulk).collect())
+}
+
+#[test]
+fn an_item_is_ignored_for_five_minutes_and_only_by_its_own_list() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.push("rpush q a twin twin"), Reply::Integer(3));
+    assert_eq!(rig.push("rpush q a twin twin b"), Reply::Integer(4));
+    let all = || multi(["lpush q a", "rpush r a", "rpush log a"]);
+    for logged in [1, 2] {
+        let lengths = [4, 1, logged].map(Reply::Integer);
+        assert_eq!(rig.screened(all(), &[]), Reply::Array(lengths.into()));
+    }
+    rig.wait(1, ONCE_WINDOW + SECOND);
+    rig.push("rpush q a");
+    assert_eq!((rig.read("lrange q 0 -1"), rig.labels("q")), (list("a twin twin b a"), Vec::new()));
+}
+
+#[test]
+fn an_item_that_has_left_is_never_dropped() {
+    for removal in ["lpop q", "wb.take q t 1000", "lmove q active left left", "del q"] {
+        let mut rig = Rig::new();
+        rig.push("rpush q job");
+        rig.run(removal);
+        assert_eq!(rig.push("rpush q job"), Reply::Integer(1));
+        assert_eq!(
+            (rig.read("llen q"), rig.labels("q")),
+            (Reply::Integer(0), vec![Reply::bulk("repeated")])
+        );
+        rig.run("wb.requeue q 1");
+        assert_eq!(rig.run("lpop q"), Reply::bulk("job"));
+        rig.screened(command("rpush q job"), &["job"]);
+        // Its node dies, and the worker sends that push again.
+        rig.push("rpush q job");
+        assert_eq!((rig.read("lrange q 0 -1"), rig.labels("q")), (list("job"), Vec::new()));
+    }
+}
+
+#[test]
+fn a_push_that_has_failed_or_was_undone_is_not_remembered() {
+    let mut rig = Rig::new();
+    rig.run("set q 1");
+    assert_error(rig.push("rpush q job"), "WRONGTYPE");
+    rig.run("del q");
+    assert_error(rig.screened(multi(["rpush q job", "wb.done t 1"]), &[]), "EXECABORT");
+    rig.push("rpush q job");
+    assert_eq!(rig.read("lrange q 0 -1"), list("job"));
+}
