@@ -283,6 +283,8 @@ var cases = []testCase{
 	{check: "pubsub", record: twoMessages, sound: "\t\tsub.message 1 40..50 (message) => [pmessage * ch b]\n", planted: ""},
 	{check: "pubsub", record: twoMessages, sound: "ch b]", planted: "ch b]\nsub.message 1 40..50 (message) => [pmessage * ch b]"},
 	{check: "pubsub", record: twoMessages, sound: "pub 2 20..30", planted: "pub 2 60..70"},
+	{check: "pubsub", record: strings.NewReplacer("20..30", "3020..3030", "40..50", "3040..3050").Replace(twoMessages), fault: out,
+		sound: "\t\tsub.message 1 3020..3030 (message) => [pmessage * ch a]\n", planted: ""},
 	{check: "unsubscribe", sound: "sub.left 1 25..90", planted: "sub.left 1 60..90", record: `sub.start 1 0..10 PSUBSCRIBE * => [psubscribe * 1]
 		pub 2 20..30 PUBLISH ch a => 1
 		sub.left 1 25..90 (message) => [punsubscribe * 0]`},

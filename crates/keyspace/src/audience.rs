@@ -1,8 +1,8 @@
 //! How many subscribers each channel and pattern has, as the nodes have reported them.
 //!
-//! Every shard keeps all of it, since a `PUBLISH` can run in any. It only supplies the numbers in
-//! replies. Messages reach their subscribers whatever it says, so where it would take too much
-//! memory or time, it counts too few.
+//! Every shard keeps all of it, since a `PUBLISH` can run in any. It supplies the numbers in
+//! replies, and spares a node the messages that it has no use for. Where it would take too much
+//! memory or time, it counts too few, and spares nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use level::Limits;
 use level::fixed::size;
 use timestamp::Time;
 
-use crate::by_prefix::ByPrefix;
+use crate::by_prefix::{ByPrefix, Visit};
 
 /// The three ways to subscribe. Each has names of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,6 +93,19 @@ impl Listener {
         Box::new(names.iter().map(|(name, &count)| (name, count)))
     }
 
+    /// Whether it has the channel, or a pattern that begins as the channel does.
+    pub fn may_want(&self, is_sharded: bool, channel: &Bytes) -> bool {
+        if is_sharded {
+            return self.shard_channels.contains_key(channel);
+        }
+        let mut is_wanted = self.channels.contains_key(channel);
+        self.patterns.candidates(channel, |visit| {
+            is_wanted |= matches!(visit, Visit::Candidate(..));
+            !is_wanted
+        });
+        is_wanted
+    }
+
     pub(crate) fn count(&self, kind: TopicKind, name: &Bytes) -> u32 {
         match kind {
             TopicKind::Pattern => self.patterns.get(name, name.clone()),
@@ -163,6 +176,10 @@ impl Audience {
         self.forget(session);
         self.bytes += listener.bytes;
         Arc::make_mut(&mut self.listeners).insert(session, listener);
+    }
+
+    pub fn listener(&self, session: u64) -> Option<&Listener> {
+        self.listeners.get(&session)
     }
 
     pub fn forget(&mut self, session: u64) {

@@ -23,6 +23,19 @@ pub struct Poll {
     /// Only later messages are wanted. If it is absent, that time is the answer's `stamp`.
     #[prost(message, optional, tag = "1")]
     pub after: Option<Time>,
+    /// Without it, all messages are wanted.
+    #[prost(message, optional, tag = "2")]
+    pub filter: Option<Filter>,
+}
+
+/// Lets a replica leave out the messages for which a gateway's [`Census`] has no subscriber.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Filter {
+    #[prost(fixed64, tag = "1")]
+    pub session: u64,
+    /// The shard has had the whole census since this stamp.
+    #[prost(message, required, tag = "2")]
+    pub since: Time,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -81,6 +94,9 @@ pub struct Census {
     pub starts_over: bool,
     #[prost(message, repeated, tag = "2")]
     pub topics: Vec<TopicCount>,
+    /// For how many seconds beyond [`CENSUS_LIFE`] it counts.
+    #[prost(uint32, tag = "3")]
+    pub extra_life: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -65,6 +65,12 @@ impl State {
         self.publications.drain(..)
     }
 
+    /// A gateway's subscribers, if this state has all that the filter stands for.
+    pub fn listener(&self, filter: wire::Filter) -> Option<&Listener> {
+        let listener = self.tables.audience.listener(filter.session)?;
+        (self.tables.stamp >= filter.since && !listener.is_partial()).then_some(listener)
+    }
+
     /// Keeps what the op with this index has published, now that it cannot be rolled back.
     pub(super) fn keep_published(&mut self, batch: &Batch, index: u32, context: &mut Context) {
         let found = batch.ranks.binary_search_by_key(&index, |rank| rank.index);
@@ -90,6 +96,7 @@ impl State {
             return Reply::error("ERR a census with too many topics");
         }
         context.meter.charge_request(2 * self.prices().lookup() * census.topics.len());
+        let extra_life = std::time::Duration::from_secs(census.extra_life.into());
         let audience = &mut self.tables.audience;
         if census.starts_over {
             audience.forget(session);
@@ -98,7 +105,7 @@ impl State {
         }
         audience.update(
             session,
-            self.tables.stamp + self.budget.lifetimes().census(),
+            self.tables.stamp + self.budget.lifetimes().census() + extra_life,
             counts(&census.topics),
             limits,
         );

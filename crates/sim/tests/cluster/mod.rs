@@ -12,6 +12,7 @@ mod due_keys;
 pub mod events;
 mod excuses;
 mod features;
+pub mod feeds;
 mod fleet;
 pub mod follow_ups;
 mod freezes;

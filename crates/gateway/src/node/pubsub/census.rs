@@ -1,6 +1,6 @@
 //! Counts this node's subscribers, and tells every shard, so that `PUBLISH` and `PUBSUB` can count
-//! those of the whole cluster. No message depends on the counts, but the end of a subscription takes
-//! its place in the order from the commits of the reports that follow it.
+//! those of the whole cluster. The end of a subscription takes its place in the order from the commits of the
+//! reports that follow it. And a shard that has them all may keep back the messages that nobody here wants.
 //!
 //! A report has the counts that have changed. If one may have been lost, the next starts over.
 //! Reports share a session with the clients' writes, and go first, so they take at most half of its window.
@@ -13,10 +13,15 @@ use keyspace::Topic;
 use resp::Protocol;
 use wire::{CENSUS_LIFE, CENSUS_TOPICS_MAX, Op, OpId, Time, TopicCount};
 
+use super::feed::passed_over;
+use crate::config::Rule;
 use crate::shards::{Handle, Shard, ShardResult, Shards, Ticket, Write};
 use crate::timing::ANSWER_WITHIN;
 
-const RENEW_EVERY: Duration = CENSUS_LIFE.checked_div(3).unwrap();
+/// A census is renewed this often in its life. In a cluster of more shards than this, its life is longer in
+/// proportion, so that neither a node nor a shard has more renewals a second.
+const RENEWALS: u32 = 3;
+const SHARDS_PER_LIFE: u32 = 20;
 
 /// A report ends at this size. No more than [`IN_FLIGHT_BYTES`] of them wait for one shard.
 const REPORT_BYTES: usize = 64 << 10;
@@ -52,6 +57,10 @@ struct Told {
     confirmed: Version,
     /// It has committed a report that was sent after this version was made.
     committed: Version,
+    /// The stamp since which it has had every count.
+    whole_since: Option<Time>,
+    /// Nothing waits for it, since it is down.
+    is_passed_over: bool,
 }
 
 #[derive(Default)]
@@ -64,18 +73,23 @@ pub struct Census {
     reports: u64,
     /// The version at the last call to [`Census::report`].
     reported: Version,
+    /// See [`Census::confirmed`].
+    confirmed: Version,
     /// Reports go on until every shard has committed one that follows this version.
     awaited: Version,
     /// Every shard has committed a report that follows this version, none later than `last_commit`.
     committed: Version,
     last_commit: Time,
+    /// How long the shards keep a report.
+    life: Duration,
+    /// Some report was due at the last call to [`Census::report`], and could not be sent.
+    is_behind: bool,
 }
 
 impl Census {
-    /// Every shard has all changes up to this one.
+    /// Every shard that is not down has all changes up to this one.
     pub fn confirmed(&self) -> Version {
-        let least = self.shards.values().map(|told| told.confirmed).min();
-        if self.is_idle() { self.version } else { least.unwrap_or(0) }
+        if self.is_idle() { self.version } else { self.confirmed }
     }
 
     /// Has every shard commit a report, even if the topic is not counted. Returns the version to
@@ -95,6 +109,11 @@ impl Census {
         (self.committed >= version).then_some(self.last_commit)
     }
 
+    /// The stamp since which the shard has had every count, if it has.
+    pub fn whole_since(&self, shard: ShardId) -> Option<Time> {
+        self.shards.get(&shard)?.whole_since
+    }
+
     /// The memory that a shard needs for these counts.
     pub fn bytes(&self) -> usize {
         self.bytes
@@ -106,6 +125,10 @@ impl Census {
 
     pub fn has_news(&self) -> bool {
         self.reported < self.version
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind || self.has_news()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -132,7 +155,9 @@ impl Census {
 
     /// Sends the reports that are due, to the shards that can take them.
     pub fn report(&mut self, now: Duration, shards: &mut Shards) {
-        self.reported = self.version;
+        (self.reported, self.is_behind) = (self.version, false);
+        self.life = CENSUS_LIFE * (shards.map().shard_count() as u32).max(SHARDS_PER_LIFE)
+            / SHARDS_PER_LIFE;
         if self.is_idle() {
             return;
         }
@@ -140,6 +165,7 @@ impl Census {
         for (shard, mut told) in Vec::from_iter(self.shards.extract_if(.., is_gone)) {
             told.start_over(shard, shards);
         }
+        let passed_over = passed_over(now, shards);
         for shard in shards.map().shards() {
             let mut told = self.shards.remove(&shard).unwrap_or_default();
             if told.sent.front().is_some_and(|oldest| now >= oldest.at + ANSWER_WITHIN) {
@@ -151,6 +177,8 @@ impl Census {
             {
                 self.send(now, shard, &mut told, shards);
             }
+            told.is_passed_over = passed_over.contains(&shard);
+            self.is_behind |= self.is_due(now, &told) && !told.is_passed_over;
             if self.is_due(now, &told) && !shards.get(shard).is_open() {
                 shards.get_mut(shard).note_demand(now);
             }
@@ -159,7 +187,7 @@ impl Census {
         self.count_commits();
         // A shard that cannot be told that the last subscriber has gone will forget by itself.
         let has_ended = |told: &Told| {
-            told.sent.is_empty() && (!self.is_due(now, told) || now >= told.last_sent + CENSUS_LIFE)
+            told.sent.is_empty() && (!self.is_due(now, told) || now >= told.last_sent + self.life)
         };
         if self.counts.is_empty()
             && self.awaited <= self.committed
@@ -191,19 +219,27 @@ impl Census {
         match result {
             ShardResult::Answered(answer) if answer.reply == ":1\r\n" => {
                 told.confirmed = told.confirmed.max(sent.version);
+                if sent.version == self.version {
+                    told.whole_since.get_or_insert(answer.time);
+                }
             }
             _ => told.start_over(id, shards),
         }
         self.count_commits();
     }
 
+    fn awaited_shards(&self) -> impl Iterator<Item = &Told> {
+        self.shards.values().filter(|told| !told.is_passed_over)
+    }
+
     fn count_commits(&mut self) {
-        let least = self.shards.values().map(|told| told.committed).min();
+        let least = self.awaited_shards().map(|told| told.committed).min();
         self.committed = self.committed.max(least.unwrap_or(0));
+        self.confirmed = self.awaited_shards().map(|told| told.confirmed).min().unwrap_or(0);
     }
 
     fn is_due(&self, now: Duration, told: &Told) -> bool {
-        let must_renew = !self.counts.is_empty() && now >= told.last_sent + RENEW_EVERY;
+        let must_renew = !self.counts.is_empty() && now >= told.last_sent + self.life / RENEWALS;
         !told.has_base || !told.changed.is_empty() || must_renew
     }
 
@@ -219,7 +255,8 @@ impl Census {
             kind: topic.kind as u32,
             name: topic.name,
         });
-        let op = Op::Census(wire::Census { starts_over, topics: topics.collect() });
+        let extra_life = (self.life - CENSUS_LIFE).as_secs() as u32;
+        let op = Op::Census(wire::Census { starts_over, topics: topics.collect(), extra_life });
         let op = op.encode(Protocol::Resp2);
         self.reports += 1;
         let (ticket, bytes) = (Ticket::Census(self.reports), op.len());
@@ -240,6 +277,7 @@ impl Census {
     fn note_change(&mut self, topic: &Topic) -> Version {
         self.version += 1;
         for told in self.shards.values_mut().filter(|told| told.has_base) {
+            told.whole_since.take_if(|_| Rule::ChangesEndFilters.is_kept());
             told.changed_bytes +=
                 if told.changed.insert(topic.clone()) { topic.bytes() } else { 0 };
             // This bounds the changes for a shard that is out of reach.
@@ -279,7 +317,7 @@ impl Told {
     }
 
     fn lose_base(&mut self) {
-        self.has_base = false;
+        (self.has_base, self.whole_since) = (false, None);
         self.changed.clear();
         self.changed_bytes = 0;
     }

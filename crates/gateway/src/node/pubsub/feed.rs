@@ -4,6 +4,8 @@
 //! inside the region. A poll is a read, so it finds another replica as any read does, and asks
 //! there for what follows the last answer. Nothing is thus missed or repeated.
 //!
+//! A shard that is down is passed over, and keeps its place. Its last messages then come late.
+//!
 //! A replica announces a shard that has become active ahead of any answer that passes the first
 //! *give* to it. So a feed that is reviewed before each release has a source for that shard in time.
 
@@ -12,13 +14,21 @@ use std::time::Duration;
 
 use cluster::ShardId;
 use resp::Reply;
-use wire::{Messages, Poll, Publication, Read, Time};
+use wire::{Filter, Messages, Poll, Publication, Read, Time};
 
 use crate::config::Rule;
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
 /// A poll that waits for nothing in particular is answered after this long, to show progress.
 const IDLE_POLL: Duration = Duration::from_secs(1);
+
+/// A cluster of more shards than this is polled less often in proportion, so that a node's polls do not grow with it.
+const SHARDS_PER_IDLE_POLL: u32 = 20;
+
+/// A node asks about this many times a second whether shards have earlier messages. In a large cluster, messages that
+/// follow each other closely thus share a round of those polls. Nothing waits in one of so few shards.
+const POLLS_PER_SECOND: u32 = 2000;
+const UNPACED_SHARDS: u32 = 4;
 
 /// While one shard is behind, the others are not polled beyond this many waiting bytes each.
 const WAITING_BYTES: usize = 4 << 20;
@@ -47,6 +57,15 @@ impl Gap {
     }
 }
 
+/// The shards that subscribers go on without. If most are out of reach, this node is the one that is cut off.
+pub fn passed_over(now: Duration, shards: &Shards) -> Vec<ShardId> {
+    let out = Vec::from_iter(shards.map().shards().filter(|&it| shards.get(it).is_down(now)));
+    if 2 * out.len() <= shards.map().shard_count() { out } else { Vec::new() }
+}
+
+/// The filter that a shard may apply just now, if any.
+pub type Filters<'a> = &'a dyn Fn(ShardId) -> Option<Filter>;
+
 /// Stands for a question to the cluster's clock. Later questions have higher numbers.
 pub type Question = u64;
 
@@ -56,6 +75,7 @@ struct Open {
     through: Time,
     /// It left after this question was asked, so its answer says a time that will do for that.
     question: Option<Question>,
+    filter: Option<Filter>,
 }
 
 /// One shard's part of the feed.
@@ -72,6 +92,9 @@ struct Source {
     open: Option<Open>,
     /// The shard has been closed, and its last messages have been received.
     is_over: bool,
+    is_passed_over: bool,
+    /// It is not polled again before this.
+    rests_until: Duration,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -97,6 +120,10 @@ pub struct Feed {
     /// How far the merge had come at the last review.
     reached: Time,
     last_progress: Duration,
+    /// Messages up to this time may have been left out, so no subscription can begin before it.
+    filtered_through: Time,
+    /// When the next poll that has been put off is due.
+    next_poll: Option<Duration>,
 }
 
 impl Feed {
@@ -109,12 +136,16 @@ impl Feed {
     /// An answer to all questions up to the one that it names. No later message has been released.
     pub fn time(&self) -> Option<(Question, Time)> {
         let Phase::Running { since } = self.phase else { return None };
-        Some((self.answered.0, self.answered.1.max(since)))
+        Some((self.answered.0, self.answered.1.max(since).max(self.filtered_through)))
     }
 
     /// Every message up to this time has been received.
     pub fn reached(&self) -> Time {
         self.reached
+    }
+
+    pub fn next_poll(&self) -> Duration {
+        self.next_poll.unwrap_or(Duration::MAX)
     }
 
     pub fn is_running(&self) -> bool {
@@ -130,7 +161,8 @@ impl Feed {
             Phase::Running { since } => self.follow_shards(since, shards)?,
             Phase::Stopped | Phase::Starting => self.start(now, shards),
         }
-        let open = self.sources.values().filter(|source| !source.is_over);
+        self.pass_over(now, shards);
+        let open = self.sources.values().filter(|it| !it.is_over && !it.is_passed_over);
         let reached = open.map(|source| source.reached).min().unwrap_or_default();
         if reached > self.reached && self.phase != Phase::Starting {
             (self.reached, self.last_progress) = (reached, now);
@@ -158,39 +190,80 @@ impl Feed {
     }
 
     /// Sends the polls that are due. The caller waits for the feed to reach `awaited`.
-    pub fn poll(&mut self, now: Duration, awaited: Option<Time>, shards: &mut Shards) {
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        awaited: Option<Time>,
+        filters: Filters,
+        shards: &mut Shards,
+    ) {
         let wanted = self.next_time().into_iter().chain(awaited).min();
         let mut question = (self.answered.0 < self.asked).then_some(self.asked);
+        let count = self.sources.len() as u32;
+        let idle = (IDLE_POLL * count / SHARDS_PER_IDLE_POLL).clamp(IDLE_POLL, STALL_LIMIT / 2);
+        let rest =
+            Duration::from_secs(count.saturating_sub(UNPACED_SHARDS).into()) / POLLS_PER_SECOND;
+        self.next_poll = None;
         for (&shard, source) in self.sources.iter_mut().filter(|(_, source)| !source.is_over) {
             // One shard is enough to tell the time.
-            let question = question.take().filter(|_| source.waiting_bytes < WAITING_BYTES);
-            let through = match wanted {
-                _ if question.is_some() || source.after.is_none() => Time::ZERO,
-                Some(wanted) if source.reached < wanted => wanted,
-                _ if source.waiting.is_empty() => source.reached + IDLE_POLL,
+            let question = question.take_if(|_| !source.is_passed_over);
+            let question = question.filter(|_| source.waiting_bytes < WAITING_BYTES);
+            let (through, is_awaited) = match wanted {
+                _ if question.is_some() || source.after.is_none() => (Time::ZERO, true),
+                _ if source.is_passed_over => (Time::ZERO, true),
+                Some(wanted) if source.reached < wanted => (wanted, true),
+                _ if source.waiting.is_empty() => (source.reached + idle, false),
                 _ => continue,
             };
-            if source.open.as_ref().is_some_and(|open| open.through <= through) {
+            let filter = filters(shard);
+            if source.open.as_ref().is_some_and(|open| open.through <= through && open.fits(filter))
+            {
+                continue;
+            } else if now < source.rests_until && question.is_none() {
+                self.next_poll = self.next_poll.into_iter().chain([source.rests_until]).min();
                 continue;
             }
+            source.rests_until = if is_awaited { now + rest } else { now };
+            // While nothing waits for the shard, a silent replica need not be found out sooner than this.
+            let patience = IDLE_POLL * count / SHARDS_PER_IDLE_POLL / 2;
+            shards.get_mut(shard).set_patience_for_polls(if is_awaited {
+                Duration::ZERO
+            } else {
+                patience.min(idle / 2)
+            });
             source.abandon(shard, shards);
             self.polls += 1;
-            let poll = Some(Poll { after: source.after });
+            let poll = Some(Poll { after: source.after, filter });
             let read = Read { floor: through, poll, ..Read::default() };
             let handle = shards.read(now, shard, Ticket::Poll(self.polls), read, true);
-            source.open = Some(Open { handle, number: self.polls, through, question });
+            source.open = Some(Open { handle, number: self.polls, through, question, filter });
         }
     }
 
-    pub fn take_result(&mut self, shard: ShardId, number: u64, result: ShardResult) {
+    pub fn take_result(
+        &mut self,
+        shard: ShardId,
+        number: u64,
+        result: ShardResult,
+        filters: Filters,
+    ) {
         let Some(source) = self.sources.get_mut(&shard) else { return };
         let Some(open) = source.open.take_if(|open| open.number == number) else { return };
         // No sound replica fails these. The shard is asked again, until the feed counts as stalled.
         let ShardResult::Answered(answer) = result else { return };
+        if !open.fits(filters(shard)) {
+            return;
+        } else if open.filter.is_some() {
+            self.filtered_through = self.filtered_through.max(answer.valid_until);
+        }
         let bytes = answer.reply.len();
         let Ok(Messages { messages, are_last }) = Messages::from_bytes(answer.reply) else {
             return;
         };
+        // The replica may have more than one answer could hold.
+        if bytes >= WAITING_BYTES / 64 || answer.valid_until + IDLE_POLL < answer.time {
+            source.rests_until = Duration::ZERO;
+        }
         source.waiting_bytes += bytes;
         source.waiting.extend(messages);
         source.began.get_or_insert(answer.time);
@@ -207,7 +280,7 @@ impl Feed {
         *self = Feed { polls: self.polls, ..Feed::default() };
     }
 
-    /// Runs the feed once every active shard has answered. If a shard is closed or removed meanwhile,
+    /// Runs the feed once every active shard has answered or is down. If a shard is closed or removed meanwhile,
     /// it starts over, so that it begins after that shard's last message.
     fn start(&mut self, now: Duration, shards: &mut Shards) {
         if self.phase == Phase::Stopped {
@@ -221,9 +294,21 @@ impl Feed {
         for shard in shards.map().shards().filter(|shard| !self.ended.contains(shard)) {
             self.sources.entry(shard).or_default();
         }
-        let beginnings: Option<Vec<Time>> = self.sources.values().map(|it| it.began).collect();
-        if let Some(since) = beginnings.into_iter().flatten().max() {
-            self.phase = Phase::Running { since };
+        self.pass_over(now, shards);
+        let awaited = self.sources.values().filter(|it| !it.is_passed_over || it.began.is_some());
+        let beginnings: Option<Vec<Time>> = awaited.map(|it| it.began).collect();
+        let Some(since) = beginnings.into_iter().flatten().max() else { return };
+        self.phase = Phase::Running { since };
+        for (&shard, source) in self.sources.iter_mut().filter(|(_, it)| it.began.is_none()) {
+            source.abandon(shard, shards);
+            source.after = Some(since);
+        }
+    }
+
+    fn pass_over(&mut self, now: Duration, shards: &Shards) {
+        let passed_over = passed_over(now, shards);
+        for (shard, source) in &mut self.sources {
+            source.is_passed_over = passed_over.contains(shard);
         }
     }
 
@@ -256,6 +341,13 @@ impl Feed {
         for (shard, mut source) in std::mem::take(&mut self.sources) {
             source.abandon(shard, shards);
         }
+    }
+}
+
+impl Open {
+    /// Whether its answer has all that is wanted under this filter.
+    fn fits(&self, filter: Option<Filter>) -> bool {
+        self.filter.is_none() || self.filter == filter
     }
 }
 

@@ -3,12 +3,13 @@
 //! Patterns are matched here, a little in each turn. So costly patterns delay only their own
 //! connection's messages, and a message that fits many patterns takes the memory of one.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keyspace::{Matching, Topic, TopicKind};
+use wire::Time;
 
 use super::census::Version;
 use super::notice::{
@@ -45,7 +46,8 @@ pub struct Allowance {
 /// The patterns that are in effect for the first notice.
 #[derive(Default)]
 struct Patterns {
-    all: BTreeSet<Bytes>,
+    /// With the times at which they began.
+    all: BTreeMap<Bytes, Time>,
     /// If a message has been tried on only some: the pattern to go on with.
     resume_at: Option<(Bytes, Matching)>,
 }
@@ -153,7 +155,7 @@ impl Patterns {
     ) -> Option<Pause> {
         let (first, mut matching) = self.resume_at.take().unwrap_or_default();
         let work = &mut allowance.work;
-        for pattern in self.all.range(first..) {
+        for (pattern, &since) in self.all.range(first..) {
             let fits = (*room > 0 && *work > 0).then(|| {
                 *work = work.saturating_sub(PATTERN_WORK);
                 matching.resume(
@@ -170,7 +172,7 @@ impl Patterns {
                 self.resume_at = Some((pattern.clone(), matching));
                 return Some(if *room == 0 { Pause::BatchIsFull } else { Pause::OutOfWork });
             };
-            if fits {
+            if fits && since < message.time {
                 *room = room.saturating_sub(message.deliver(Some(pattern), write));
             }
             matching = Matching::default();
@@ -181,12 +183,12 @@ impl Patterns {
 
 fn deliver_answer(
     answer: &Answer,
-    patterns: &mut BTreeSet<Bytes>,
+    patterns: &mut BTreeMap<Bytes, Time>,
     write: &mut impl FnMut(Delivery),
 ) {
     match &answer.effect {
         Some(Effect::Join(Topic { kind: TopicKind::Pattern, name })) => {
-            patterns.insert(name.clone());
+            patterns.insert(name.clone(), answer.time);
         }
         Some(Effect::Leave(Topic { kind: TopicKind::Pattern, name })) => _ = patterns.remove(name),
         _ => {}

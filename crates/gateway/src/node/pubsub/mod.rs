@@ -31,7 +31,7 @@ use keyspace::errors::CHANNEL_TOO_LONG;
 use keyspace::{Topic, TopicKind};
 use level::Level;
 use resp::Reply;
-use wire::Time;
+use wire::{Filter, Time};
 
 use crate::config::{Config, Rule};
 use crate::event::ClientId;
@@ -88,6 +88,10 @@ pub struct PubSub {
     routes: Routes,
     census: Census,
     subscription_bytes: usize,
+    /// How many subscriptions the census lacks.
+    left_out: usize,
+    /// The feed or the census may have something to do. Both look at every shard, so they are left alone otherwise.
+    is_stirred: bool,
     /// What is left of the subscribers that have gone. One can have too much to undo in a turn.
     remnants: VecDeque<(SubscriberId, Box<dyn Iterator<Item = Remnant> + Send>)>,
     has_work_left: bool,
@@ -103,6 +107,8 @@ impl PubSub {
             routes: Routes::default(),
             census: Census::default(),
             subscription_bytes: 0,
+            left_out: 0,
+            is_stirred: false,
             remnants: VecDeque::new(),
             has_work_left: false,
             vouched: Vouched::default(),
@@ -122,6 +128,17 @@ impl PubSub {
     #[inline]
     pub fn has_work_left(&self) -> bool {
         self.has_work_left || !self.remnants.is_empty() || self.subscribers.has_queue()
+    }
+
+    /// When it must be called again otherwise, unless something comes first.
+    #[inline]
+    pub fn next_wake(&self) -> Duration {
+        self.feed.next_poll()
+    }
+
+    /// Has the next [`PubSub::advance`] look for shards that are down or overdue.
+    pub fn tick(&mut self) {
+        self.is_stirred = true;
     }
 
     /// Present while the connection has subscriptions or notices.
@@ -169,6 +186,8 @@ impl PubSub {
                 self.subscription_bytes += topic.bytes();
                 if is_counted {
                     version = self.census.add(&topic);
+                } else {
+                    self.left_out += 1;
                 }
             }
             let content = subscriber.confirmation(kind, "subscribe", Some(topic.name.clone()));
@@ -232,8 +251,16 @@ impl PubSub {
         self.subscribers.take_woken()
     }
 
-    pub fn take_poll_result(&mut self, shard: ShardId, number: u64, result: ShardResult) {
-        self.feed.take_result(shard, number, result);
+    pub fn take_poll_result(
+        &mut self,
+        shard: ShardId,
+        number: u64,
+        result: ShardResult,
+        shards: &Shards,
+    ) {
+        let filters = filters(&self.census, self.may_filter(), shards.session());
+        self.feed.take_result(shard, number, result, &filters);
+        self.is_stirred = true;
     }
 
     pub fn take_census_result(
@@ -244,6 +271,7 @@ impl PubSub {
         shards: &mut Shards,
     ) {
         self.census.take_result(shard, number, result, shards);
+        self.is_stirred = true;
     }
 
     /// Sends the census. Call it after a change, so that a later `PUBLISH` of this node counts it.
@@ -257,7 +285,10 @@ impl PubSub {
     /// they are served again. They are no longer subscribers.
     pub fn advance(&mut self, now: Duration, shards: &mut Shards) -> Vec<(ClientId, Loss)> {
         let (mut losses, mut work) = (Vec::new(), TURN_WORK);
-        if !self.subscribers.is_empty() {
+        let is_stirred = std::mem::take(&mut self.is_stirred)
+            || !self.changes.is_empty()
+            || now >= self.feed.next_poll();
+        if is_stirred && !self.subscribers.is_empty() {
             match self.feed.review(now, shards).and_then(|()| self.ask_witnesses(now, shards)) {
                 Ok(()) => self.release(now, &mut work, shards),
                 Err(gap) => self.drop_all(gap, &mut losses),
@@ -270,10 +301,14 @@ impl PubSub {
             self.feed.stop(shards);
             self.changes = VecDeque::new();
             self.census.await_nothing();
-        } else {
-            self.feed.poll(now, self.changes.front().and_then(|change| change.time), shards);
+        } else if is_stirred {
+            let filters = filters(&self.census, self.may_filter(), shards.session());
+            self.feed.poll(now, self.changes.front().and_then(|it| it.time), &filters, shards);
+            self.is_stirred = self.feed.next_time().is_some_and(|it| it <= self.feed.reached());
         }
-        self.census.report(now, shards);
+        if is_stirred || self.census.is_behind() {
+            self.census.report(now, shards);
+        }
         self.subscribers.begin_turn(self.census.confirmed());
         losses
     }
@@ -302,9 +337,15 @@ impl PubSub {
 
     fn uncount(&mut self, topic: &Topic, listing: Listing) {
         self.subscription_bytes -= topic.bytes();
-        if matches!(listing, Listing::Counted) {
-            self.census.remove(topic);
+        match listing {
+            Listing::Counted => self.census.remove(topic),
+            Listing::LeftOut => self.left_out -= 1,
         }
+    }
+
+    /// Whether the census has every subscription that is in effect, or is about to be.
+    fn may_filter(&self) -> bool {
+        self.changes.is_empty() && self.left_out == 0 || !Rule::ChangesEndFilters.is_kept()
     }
 
     /// Has a second machine vouch for the times of the new changes.
@@ -355,8 +396,8 @@ impl PubSub {
                 // A read through this node then misses only what the subscription gets, with any clocks.
                 shards.raise_floor(time);
                 let id = self.changes.pop_front().expect("it gave the time").subscriber;
-                self.subscribers.release(id, |effect| match effect {
-                    Effect::Join(topic) => self.routes.add(topic, id),
+                self.subscribers.release(id, time, |effect| match effect {
+                    Effect::Join(topic) => self.routes.add(topic, id, time),
                     Effect::Leave(topic) => self.routes.remove(topic, id),
                 });
                 dealing + CHANGE_WORK
@@ -416,6 +457,10 @@ impl PubSub {
             }
         }
     }
+}
+
+fn filters(census: &Census, may_filter: bool, session: u64) -> impl Fn(ShardId) -> Option<Filter> {
+    move |shard| Some(Filter { session, since: census.whole_since(shard).filter(|_| may_filter)? })
 }
 
 /// The names are copied, or each would keep its whole request in memory.

@@ -51,6 +51,8 @@ pub struct Answer {
     pub content: Content,
     pub effect: Option<Effect>,
     pub counted: Counted,
+    /// The place of its effect in the order, once it has one.
+    pub time: Time,
 }
 
 pub enum Content {
@@ -169,7 +171,8 @@ impl Pool {
     }
 
     pub fn answer(&mut self, content: Content, effect: Option<Effect>, counted: Counted) -> Answer {
-        let answer = Answer { serial: self.next_serial(), content, effect, counted };
+        let answer =
+            Answer { serial: self.next_serial(), content, effect, counted, time: Time::ZERO };
         self.bytes += OVERHEAD_BYTES + answer.bytes();
         answer
     }

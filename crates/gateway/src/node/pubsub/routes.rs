@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use keyspace::{ByPrefix, Topic, TopicKind, Visit, prefix_of};
-use wire::Publication;
+use wire::{Publication, Time};
 
 use super::notice::{Mask, Part};
 use super::subscriber::SubscriberId;
@@ -15,10 +15,16 @@ use super::subscriber::SubscriberId;
 /// The subscriptions that are in effect. Those of a subscriber that has gone may linger a little.
 #[derive(Default)]
 pub struct Routes {
-    /// How many subscriptions each subscriber has in each group. A group is a channel, a shard
-    /// channel, or all the patterns with one prefix.
-    groups: BTreeMap<Topic, BTreeMap<SubscriberId, u32>>,
+    /// A group is a channel, a shard channel, or all the patterns with one prefix.
+    groups: BTreeMap<Topic, BTreeMap<SubscriberId, Member>>,
     prefixes: ByPrefix<Bytes>,
+}
+
+/// One subscriber's subscriptions in a group.
+struct Member {
+    count: u32,
+    /// When the first began. A message that comes late can be older.
+    since: Time,
 }
 
 /// The messages of a bundle that is being gathered, and those of them that each group gets.
@@ -41,15 +47,25 @@ impl Routed {
     pub fn messages(&self) -> &[Publication] {
         &self.messages
     }
+
+    fn after(&self, time: Time) -> Mask {
+        let later = self.messages.iter().enumerate().filter(|(_, it)| it.time > time);
+        later.map(|(index, _)| 1 << index).sum()
+    }
 }
 
 impl Routes {
-    pub fn add(&mut self, topic: &Topic, id: SubscriberId) {
+    pub fn add(&mut self, topic: &Topic, id: SubscriberId, since: Time) {
         let group = group_of(topic);
         if group.kind == TopicKind::Pattern {
             self.prefixes.set(&group.name, group.name.clone(), 1);
         }
-        *self.groups.entry(group).or_default().entry(id).or_default() += 1;
+        self.groups
+            .entry(group)
+            .or_default()
+            .entry(id)
+            .or_insert(Member { count: 0, since })
+            .count += 1;
     }
 
     /// For a subscriber that has gone, it does no harm to name a subscription that never began.
@@ -57,7 +73,7 @@ impl Routes {
         let group = group_of(topic);
         let Some(members) = self.groups.get_mut(&group) else { return };
         match members.get_mut(&id) {
-            Some(count @ 2..) => *count -= 1,
+            Some(Member { count: count @ 2.., .. }) => *count -= 1,
             _ => _ = members.remove(&id),
         }
         if members.is_empty() {
@@ -100,12 +116,16 @@ impl Routes {
     /// have changed since its first message.
     pub fn parts(&self, routed: &Routed) -> (Vec<(SubscriberId, Part)>, usize) {
         let mut parts = Vec::new();
+        let oldest = routed.messages.iter().map(|it| it.time).min();
         for (group, &mask) in &routed.masks {
-            let part = match group.kind {
+            let part = |mask| match group.kind {
                 TopicKind::Pattern => Part { by_name: 0, by_pattern: mask },
                 _ => Part { by_name: mask, by_pattern: 0 },
             };
-            parts.extend(self.groups[group].keys().map(|&id| (id, part)));
+            for (&id, &Member { since, .. }) in &self.groups[group] {
+                let mask = if Some(since) < oldest { mask } else { mask & routed.after(since) };
+                parts.extend((mask != 0).then(|| (id, part(mask))));
+            }
         }
         let subscriptions = parts.len();
         parts.sort_by_key(|&(id, _)| id);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use keyspace::{Topic, TopicKind};
 use resp::Reply;
+use wire::Time;
 
 use super::inbox::Inbox;
 use super::notice::{Answer, Content, Effect, Notice, Pool, Serial};
@@ -128,14 +129,14 @@ impl Subscriber {
 
     /// Lets the first pending change take effect: `apply` sees it, and its answer goes in the inbox.
     /// Returns whether that is the only notice that waits.
-    pub(super) fn release(&mut self, apply: impl FnMut(&Effect)) -> bool {
+    pub(super) fn release(&mut self, time: Time, apply: impl FnMut(&Effect)) -> bool {
         let answer = self.pending.pop_front().expect("each change has its answer");
         self.pending_bytes -= answer.bytes();
         if self.pending.is_empty() {
             self.pending.shrink_to(4);
         }
         answer.effect.iter().for_each(apply);
-        self.inbox.push(Notice::Answer(Box::new(answer)))
+        self.inbox.push(Notice::Answer(Box::new(Answer { time, ..answer })))
     }
 
     /// Frees its notices, and returns the rest for the caller to undo bit by bit.

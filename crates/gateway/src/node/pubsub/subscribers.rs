@@ -131,8 +131,8 @@ impl Subscribers {
     }
 
     /// See [`Subscriber::release`]. It does nothing if the subscriber has gone.
-    pub fn release(&mut self, id: SubscriberId, apply: impl FnMut(&Effect)) {
-        if find(&mut self.entries, id).is_some_and(|subscriber| subscriber.release(apply)) {
+    pub fn release(&mut self, id: SubscriberId, time: wire::Time, apply: impl FnMut(&Effect)) {
+        if find(&mut self.entries, id).is_some_and(|subscriber| subscriber.release(time, apply)) {
             self.woken.push(id.client);
         }
     }

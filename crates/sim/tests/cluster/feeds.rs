@@ -1,0 +1,125 @@
+//! What a subscriber's node asks of the shards: nothing of one that is down, and little of many.
+
+use waybill_sim::system::history::ConnectionId;
+use waybill_sim::system::{Crash, Plan};
+
+use super::events::plan;
+use super::script::Script;
+
+impl Script {
+    /// The payloads of the messages that come within so many milliseconds.
+    fn payloads(&mut self, line: ConnectionId, time: u64) -> Vec<String> {
+        let heard = self.heard_within(line, time);
+        heard.iter().map(|it| it.rsplit(' ').next().unwrap().into()).collect()
+    }
+}
+
+#[test]
+fn a_shard_without_a_majority_stops_no_subscriber_publisher_or_notification() {
+    let mut script = Script::new(plan());
+    let [dead, alive] = [0, 1].map(|shard| script.tag(shard));
+    script.call_at(3, "CONFIG SET notify-keyspace-events Ex");
+    let early = script.subscriber(3, "psubscribe", &["*".into()]);
+    (1..3).for_each(|node| script.crash(node, Crash::Kill));
+    script.wait(15_000);
+    let late = script.subscriber(4, "psubscribe", &["*".into()]);
+    assert_eq!(script.call_at(3, &format!("PUBLISH {dead} first")), "2");
+    assert_eq!(script.call_at(5, &format!("PUBLISH {dead} second")), "2");
+    assert_eq!(script.call_at(5, "PUBSUB NUMPAT"), "1");
+    script.call_at(5, &format!("SET {alive} 1 PX 300"));
+    for line in [early, late] {
+        assert_eq!(script.payloads(line, 600), ["first", "second", &alive]);
+    }
+    assert_eq!(script.call(late, "PUNSUBSCRIBE"), "punsubscribe * 0");
+
+    (1..3).for_each(|node| script.start(node));
+    script.wait(15_000);
+    script.call_at(5, &format!("PUBLISH {dead} back"));
+    assert_eq!(script.payloads(early, 100), ["back"]);
+}
+
+#[test]
+fn the_messages_of_a_shard_out_of_reach_come_late_and_only_to_those_that_had_subscribed() {
+    let mut script = Script::new(plan());
+    let channels @ [near, far] = &[0, 1].map(|shard| script.tag(shard));
+    let subscribe = |script: &mut Script| {
+        [
+            script.subscriber(0, "subscribe", channels),
+            script.subscriber(0, "psubscribe", &["{*".into()]),
+        ]
+    };
+    let early = subscribe(&mut script);
+    for node in 3..6 {
+        script.cut(0, node);
+        script.cut(node, 0);
+    }
+    script.call_at(1, &format!("PUBLISH {far} 1"));
+    let late = subscribe(&mut script);
+    script.call_at(1, &format!("PUBLISH {far} 2"));
+    script.call_at(1, &format!("PUBLISH {near} 3"));
+    early.iter().chain(&late).for_each(|&line| assert_eq!(script.payloads(line, 100), ["3"]));
+    script.heal();
+    early.into_iter().for_each(|line| assert_eq!(script.payloads(line, 4000), ["1", "2"]));
+    late.into_iter().for_each(|line| assert_eq!(script.payloads(line, 1), ["2"]));
+}
+
+#[test]
+fn a_shard_that_returns_without_its_last_messages_disconnects_those_that_went_on() {
+    let mut script = Script::new(plan());
+    let line = script.subscriber(0, "subscribe", &["news".into()]);
+    (3..6).for_each(|node| script.crash(node, Crash::Kill));
+    script.wait(15_000);
+    assert!(script.is_open(line));
+    (3..6).for_each(|node| script.start(node));
+    script.wait(20_000);
+    assert!(!script.is_open(line));
+}
+
+/// Subscribes on a node whose polls have a filter, while a message is on its way. Returns whether the message
+/// comes, given that a read after the subscription has missed the key that goes with it.
+pub fn gets_message_behind_filter(plan: Plan) -> bool {
+    let mut script = Script::new(plan);
+    let (key, [line, publisher]) = (script.tag(1), [0, 1].map(|node| script.connect_raw(node)));
+    script.subscriber(0, "subscribe", &["other".into()]);
+    script.wait(3000);
+    let publish = format!("MULTI;SET {key} 1;PUBLISH news m;EXEC");
+    script.send_raw(publisher, &Vec::from_iter(publish.split(';').map(String::from)));
+    script.wait(5);
+    script.send_raw(line, &["SUBSCRIBE news".into()]);
+    script.wait(5);
+    assert_eq!(script.call_at(0, &format!("GET {key}")), "Nil");
+    script.heard_within(line, 3000).contains(&"message news m".into())
+}
+
+#[test]
+fn a_new_subscription_gets_what_the_census_does_not_ask_for_yet() {
+    assert!(gets_message_behind_filter(Plan::new(2, 4)));
+}
+
+/// The messages a second on all links, while every node has a subscriber and one gets 200 messages a second.
+fn traffic_for_one_subscriber(shards: usize) -> u64 {
+    let mut script = Script::new(Plan::new(shards, 3));
+    let nodes = 0..script.plan().nodes();
+    let lines =
+        Vec::from_iter(nodes.map(|it| script.subscriber(it, "subscribe", &[format!("c{it}")])));
+    let publisher = script.connect_raw(0);
+    script.wait(2000);
+    let [idle, busy] = ["SET c0 m", "PUBLISH c0 m"].map(|command| {
+        let before = script.traffic.link;
+        for _ in 0..200 {
+            script.send_raw(publisher, &[command.into()]);
+            script.wait(5);
+        }
+        script.traffic.link - before
+    });
+    assert_eq!(script.payloads(lines[0], 500).len(), 200);
+    println!("{shards} shards: {idle} messages a second with writes, and {busy} with publications");
+    busy - idle
+}
+
+#[test]
+fn a_message_costs_only_the_node_that_wants_it_and_that_node_a_bounded_number_of_polls() {
+    // Each of 2,000 polls takes four messages, with the idle poll that it replaces and the one that follows.
+    let traffic = [8, 16].map(traffic_for_one_subscriber);
+    assert!(traffic.iter().all(|&it| it < 10_000), "{traffic:?}");
+}
