@@ -20,7 +20,9 @@ pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
     match call.profile.transaction.exec(call.profile.database) {
         Exec::Reply(reply) => Ok(reply.into()),
         Exec::Send { watches, mut commands, splice } => {
-            if watches.is_empty()
+            // Other connections may count on `MULTI` for a read that trusts no clock.
+            if call.profile.tracking.is_some()
+                && watches.is_empty()
                 && splice.is_empty()
                 && let Some(read) = call.planner().read_together(&commands)
             {
