@@ -105,7 +105,7 @@ const LARGE_TRANSACTION: u8 = 28;
 const NOTIFY: u8 = 47;
 const RETURN: u8 = 35;
 /// The kind of another op follows, then a [`Screen`], and then the rest of that op.
-const SCREENED: u8 = 47;
+const SCREENED: u8 = 39;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
