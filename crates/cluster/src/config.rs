@@ -66,6 +66,8 @@ pub struct Config {
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
     #[serde(default)]
+    pub cache: crate::Cache,
+    #[serde(default)]
     pub clients: crate::Clients,
     #[serde(default)]
     pub limits: Limits,

@@ -4,6 +4,7 @@
 //! placement is ever negotiated at run time.
 
 mod address;
+mod cache;
 mod config;
 mod database;
 mod directory;
@@ -24,6 +25,7 @@ mod stopped_scripts;
 mod validate;
 
 pub use address::Address;
+pub use cache::Cache;
 pub use config::{Config, Error, Node};
 pub use database::{DATABASES, Database, slot_of_qualified};
 pub use directory::{Directory, Home, Listing};

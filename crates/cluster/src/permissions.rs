@@ -53,13 +53,21 @@ pub(crate) fn check(index: usize, user: &User) -> Result<(), Mistake> {
         return mistake("role", message);
     }
     for (key, patterns) in [("keys", &user.keys), ("channels", &user.channels)] {
-        let patterns = patterns.as_deref().unwrap_or_default();
-        if patterns.len() > PATTERNS_MAX || patterns.iter().any(|it| it.len() > PATTERN_BYTES_MAX) {
-            return mistake(key, "give at most 64 patterns, of at most 256 bytes each");
-        }
+        check_patterns(patterns.as_deref().unwrap_or_default()).or_else(|it| mistake(key, it))?;
     }
-    if user.databases.iter().flatten().any(|&number| Database::new(number).is_none()) {
-        return mistake("databases", "the databases are numbered from 0 to 15");
+    check_databases(&user.databases).or_else(|it| mistake("databases", it))
+}
+
+pub(crate) fn check_patterns(patterns: &[String]) -> Result<(), &'static str> {
+    if patterns.len() > PATTERNS_MAX || patterns.iter().any(|it| it.len() > PATTERN_BYTES_MAX) {
+        return Err("give at most 64 patterns, of at most 256 bytes each");
+    }
+    Ok(())
+}
+
+pub(crate) fn check_databases(numbers: &Option<Vec<u8>>) -> Result<(), &'static str> {
+    if numbers.iter().flatten().any(|&number| Database::new(number).is_none()) {
+        return Err("the databases are numbered from 0 to 15");
     }
     Ok(())
 }

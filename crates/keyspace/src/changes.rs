@@ -30,6 +30,8 @@ pub enum How {
     FieldsExpired {
         were_last: bool,
     },
+    /// It was a cache key, and has made room for others.
+    Evicted(Kind),
     /// All the keys of the database are gone. The key itself is empty.
     Flushed,
 }
@@ -69,6 +71,7 @@ impl How {
                 kind == Kind::Stream || replaced == Some(Kind::Stream)
             }
             How::Edited(kind) | How::Removed(kind) | How::Expired(kind) => kind == Kind::Stream,
+            How::Evicted(_) => false,
             How::Appended | How::Flushed => true,
             How::FieldsExpired { .. } => false,
         }

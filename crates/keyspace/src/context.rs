@@ -3,6 +3,7 @@
 use cluster::Database;
 
 use crate::audience::{Audience, Published};
+use crate::cache::Candidate;
 use crate::changes::Changes;
 use crate::history::Recorder;
 use crate::meter::Meter;
@@ -50,6 +51,10 @@ pub struct Effects {
     pub published: Vec<Published>,
     /// The lives that commands have given a length, or passed on to another key. Those given as dates are left out.
     pub lives: Vec<Life>,
+    /// The keys that have become evictable, even if that was rolled back. Only this replica cares.
+    pub candidates: Vec<Candidate>,
+    /// How many expired keys have been freed.
+    pub expired: u64,
 }
 
 /// The parts of the shard that the caller lends to every request in turn.

@@ -43,6 +43,8 @@ pub mod format {
     /// How far, beyond an eighth, an envelope's memory limit exceeds `max_memory`. It leaves room for
     /// the writes that are in flight when a shard becomes full.
     pub const MEMORY_SLACK: usize = 32 << 20;
+    /// The keys that one envelope may evict.
+    pub const VICTIMS_MAX: usize = 1 << 15;
     /// A hash with more fields or bytes than this is kept as a table.
     pub const PACKED_FIELDS_MAX: usize = 128;
     pub const PACKED_BYTES_MAX: usize = 8 << 10;

@@ -31,6 +31,7 @@ pub fn sections(report: &Report, client_port: &str) -> Sections {
         "used_memory_rss": process.resident_bytes,
         "used_memory_dataset": sum(|it| it.data.used_bytes),
         "maxmemory": max_bytes,
+        "evictable_bytes": sum(|it| it.data.evictable_bytes),
         "mem_fragmentation_ratio": format!("{waste:.2}"),
         "mem_allocator": "jemalloc",
         "causal_metadata_bytes_per_key": report.replicas.first().map_or(0, |it| it.data.stamp_bytes),
@@ -51,6 +52,12 @@ pub fn sections(report: &Report, client_port: &str) -> Sections {
         "disk_full": sum(|it| it.disk.is_full.into()).min(1),
         "disk_repairs": sum(|it| it.disk.repairs),
     };
+    let stats = fields! {
+        "keyspace_hits": sum(|it| it.data.hits),
+        "keyspace_misses": sum(|it| it.data.misses),
+        "expired_keys": sum(|it| it.data.expired),
+        "evicted_keys": sum(|it| it.data.evicted),
+    };
     let mut replication = fields! {
         "writable_shards": report.gateway.writable_shards,
         "unclaimed": sum(|it| it.data.unclaimed),
@@ -68,6 +75,7 @@ pub fn sections(report: &Report, client_port: &str) -> Sections {
         ("Server", server),
         ("Memory", memory),
         ("Persistence", persistence),
+        ("Stats", stats),
         ("Replication", replication),
         ("CPU", cpu),
         ("Keyspace", (0..cluster::DATABASES).filter_map(|it| count_keys(report, it)).collect()),

@@ -26,6 +26,9 @@ pub struct Init {
     /// Give the HTTP port a password, in certs/http.password
     #[arg(long)]
     http_login: bool,
+    /// A pattern for the keys that may be evicted when memory is full, such as 'cache:*'; may be repeated
+    #[arg(long, value_name = "PATTERN")]
+    cache_keys: Vec<String>,
 }
 
 /// Where new shards go.
@@ -87,6 +90,7 @@ impl Init {
             shards,
             client_names: self.client_name,
             http_login: self.http_login,
+            cache_keys: self.cache_keys,
         };
         let (config, logins) = init::write(&plan, &self.dir)?;
         let (nodes, shards, dir) = (config.nodes.len(), config.shard_count(), self.dir.display());

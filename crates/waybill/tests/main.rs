@@ -3,6 +3,7 @@
 mod bad_input;
 mod bandwidth;
 mod bench;
+mod cache;
 mod check;
 mod cluster_address;
 mod command_line;

@@ -136,9 +136,10 @@ pub fn hmset(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hsetnx(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    match current(db, db.place(&args[1])?, &args[2])? {
+    let place = db.place(&args[1])?;
+    match current(db, place, &args[2])? {
         Some(_) => Ok(count(0)),
-        None => hset(db, args),
+        None => hset(db, args).inspect(|_| db.mark_as_lock(place)),
     }
 }
 

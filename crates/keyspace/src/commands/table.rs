@@ -579,7 +579,7 @@ pub static TABLE: &[Command] = &[
         .doc("key [BY NOSORT] [LIMIT offset count] [GET #] [ASC | DESC] [ALPHA]",
              "SORT without STORE, as a read."),
     read(Key, "touch", -2, keys::exists).each_key(Sum)
-        .doc("key [key ...]", "The same as EXISTS: nothing is evicted, so no use is recorded."),
+        .doc("key [key ...]", "The same as EXISTS, which also counts as a use of a cache key."),
     read(Key, "ttl", 2, |db, args| expiry::ttl(db, args, Seconds))
         .doc("key", "Returns the seconds that a key has left."),
     read(Key, "type", 2, keys::type_of)

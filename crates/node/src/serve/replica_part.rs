@@ -151,6 +151,7 @@ impl ReplicaPart {
         side.handle_inputs(&mut self.inputs, || self.clock.now());
         let settings = settings::of(&identity.config, identity.me);
         side.allow_pairs(settings.allows_pairs());
+        side.set_cache_keys(settings.cache_keys());
         let clock = settings.clock(rand::random());
         for Hosted { shard, .. } in side.revise(founded, &clock, self.clock.now()) {
             info!("shard {shard} has been removed, and its folder `shard-{shard}` may be deleted");

@@ -10,6 +10,7 @@ mod consumers;
 mod dates;
 mod due_keys;
 pub mod events;
+mod eviction;
 mod excuses;
 mod features;
 pub mod feeds;

@@ -34,6 +34,11 @@ pub fn shards(
     draining: &[ShardId],
 ) -> Result<Vec<balance::Shard>> {
     let load = Load::sum(answers);
+    // Cache keys make way, so only the rest of the data must fit. That is taken to be spread evenly over the slots.
+    let data = answers.iter().flatten().flat_map(|report| &report.replicas).map(|it| it.data);
+    let (used, kept) =
+        data.fold((1, 1), |sum, it| (sum.0 + it.used_bytes, sum.1 + it.kept_bytes()));
+    let stretch = (used as f64 / kept as f64).min(2.0 * config.shard_count() as f64);
     let describe = |(id, slots): (ShardId, SlotSet)| {
         let hosts = config.hosts(id);
         let replicas = hosts.iter().filter_map(|&node| answers[node].as_ref().ok()?.replica(id));
@@ -43,10 +48,11 @@ pub fn shards(
         // Every replica applies a write, and only one answers a read.
         let work = |rate: Rate| rate.writes + rate.reads / hosts.len() as f64;
         let hot = load.slots.iter().filter(|hot| slots.contains(hot.slot));
+        let limit = replicas.map(|it| it.data.max_bytes).min().unwrap_or_default();
         Ok(balance::Shard {
             id,
             is_draining: draining.contains(&id),
-            max_bytes: replicas.map(|it| it.data.max_bytes).min().unwrap_or_default(),
+            max_bytes: (limit as f64 * stretch) as u64,
             used_bytes: freshest.data.used_bytes,
             slot_bytes: freshest.slot_bytes.clone().unwrap_or_default(),
             load: load.shards.get(&id).copied().map_or(0.0, work),

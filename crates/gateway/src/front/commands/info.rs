@@ -75,7 +75,9 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("unread_reply_bytes", &stats.usage.output_bytes),
         ],
         "Memory" => &[
+            // Queue libraries ask this to learn whether their jobs are safe, as they are beside cache keys.
             ("maxmemory_policy", &"noeviction"),
+            ("evicts_cache_keys", &u8::from(!call.server.config.cache_keys.is_empty())),
             ("number_of_cached_scripts", &call.shards.scripts().count()),
         ],
         "Persistence" => &[("loading", &0), ("aof_enabled", &1)],
@@ -83,6 +85,9 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("total_connections_received", &stats.connections),
             ("total_commands_processed", &stats.commands),
             ("total_error_replies", &call.server.errors.total()),
+            ("keyspace_hits", &0),
+            ("keyspace_misses", &0),
+            ("expired_keys", &0),
             ("evicted_keys", &0),
             ("tracking_total_keys", &tracked_keys),
             ("tracking_total_prefixes", &tracked_prefixes),

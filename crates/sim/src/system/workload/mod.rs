@@ -7,6 +7,7 @@
 pub mod broadcast;
 mod cache;
 mod consumers;
+pub mod hoard;
 pub mod large;
 pub mod leasers;
 mod line;
@@ -96,6 +97,7 @@ pub struct Workload {
     streamer: Option<Streamer>,
     loners: Vec<Loner>,
     cache: Option<Cache>,
+    hoard: Option<hoard::Hoard>,
     consumers: Vec<Consumer>,
     /// Those of the client whose turn it is.
     keys: Keys,
@@ -157,6 +159,7 @@ impl Workload {
             consumers: (0..4 * usize::from(has(Feature::Groups)))
                 .map(|name| Consumer::new(name, Dice::new(dice.bits())))
                 .collect(),
+            hoard: has(Feature::Eviction).then(|| hoard::Hoard::new(Dice::new(dice.bits()))),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
@@ -217,6 +220,10 @@ impl Workload {
         if let Some(mut cache) = self.cache.take() {
             self.use_cache(&mut cache, world);
             self.cache = Some(cache);
+        }
+        if let Some(mut hoard) = self.hoard.take() {
+            hoard.act(self, world);
+            self.hoard = Some(hoard);
         }
         let mut routers = std::mem::take(&mut self.routers);
         self.swap_keys();

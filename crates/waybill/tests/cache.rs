@@ -1,0 +1,48 @@
+//! Cache keys, on real processes.
+
+use std::fs;
+
+use lab::Client;
+use lab::local::REGIONS;
+use resp::Reply;
+use rustix::process::{Signal, kill_process};
+
+use crate::common::watching::status;
+use crate::common::{TestCluster, call, eventually, text};
+
+fn info(client: &mut Client, field: &str) -> u64 {
+    let all = text(&call(client, "info"));
+    all.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':')?.parse().ok()).unwrap()
+}
+
+#[test]
+fn a_full_shard_says_how_to_evict_and_does_after_a_reload() {
+    let cluster =
+        TestCluster::start_with(1, |it| it.settings = "limits.max_memory = '2 MiB'".into());
+    let client = &mut cluster.client("eu");
+    let page = |number| format!("set cache:{number} {}", "x".repeat(50_000));
+    for line in ["hset job:1 state new", "rpush cache:queue job:1", "set cache:lock me nx"] {
+        call(client, line);
+    }
+    let refusal = (0..).map(|it| call(client, &page(it))).find(Reply::is_error).unwrap();
+    assert!(
+        matches!(&refusal, Reply::Error(it) if it.starts_with("OOM ") && it.contains("cache.keys"))
+    );
+    eventually("advice", || status(&cluster, &[]).1.contains("cache.keys").then_some(()));
+
+    let file = fs::read_to_string(cluster.config_path()).unwrap();
+    fs::write(cluster.config_path(), cluster::Cache::line(&["cache:*".into()]) + &file).unwrap();
+    for region in REGIONS {
+        kill_process(cluster.pid(&format!("{region}-0")), Signal::HUP).unwrap();
+    }
+    eventually("room", || (call(client, &page(0)) == Reply::OK).then_some(()));
+    (100..200).for_each(|number| assert_eq!(call(client, &page(number)), Reply::OK));
+    assert_eq!(call(client, "exists job:1 cache:queue cache:lock absent"), Reply::Integer(3));
+
+    let counts = |it: &mut Client| ["keyspace_hits", "keyspace_misses"].map(|name| info(it, name));
+    eventually("counts", || {
+        (info(client, "evicted_keys") >= 100 && counts(client) == [3, 1]).then_some(())
+    });
+    eventually("no finding", || (!status(&cluster, &[]).1.contains("Memory is")).then_some(()));
+    cluster.assert_replicas_agree();
+}
