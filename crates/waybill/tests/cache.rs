@@ -46,3 +46,25 @@ fn a_full_shard_says_how_to_evict_and_does_after_a_reload() {
     eventually("no finding", || (!status(&cluster, &[]).1.contains("Memory is")).then_some(()));
     cluster.assert_replicas_agree();
 }
+
+#[test]
+fn writes_of_cache_keys_span_shards() {
+    let cluster = TestCluster::start_with(2, |it| it.settings = "cache.keys = ['c:*']".into());
+    let (writer, reader) = (&mut cluster.client("eu"), &mut cluster.client("ap"));
+    let keys = String::from_iter((0..20).map(|it| format!(" c:{it}")));
+    let pairs = String::from_iter((0..20).map(|it| format!(" c:{it} {it}")));
+    let values = Reply::Array((0..20).map(|it| Reply::bulk(it.to_string())).collect());
+    for line in ["multi", &format!("mset{pairs}"), "ping", "expire c:3 99", "hget c:4 a", "ttl c:3"]
+    {
+        call(writer, line);
+    }
+    let wrong_type = keyspace::errors::WRONG_TYPE;
+    let replies =
+        [Reply::OK, Reply::simple("PONG"), Reply::Integer(1), wrong_type, Reply::Integer(99)];
+    assert_eq!(call(writer, "exec"), Reply::Array(replies.into()));
+    assert_eq!(call(reader, &format!("mget{keys}")), values);
+    assert_eq!(call(writer, &format!("unlink{keys} c:0 c:absent")), Reply::Integer(20));
+    assert_eq!(call(reader, &format!("exists{keys}")), Reply::Integer(0));
+    assert_eq!(call(writer, &format!("mset c:0 first{pairs}")), Reply::OK);
+    assert_eq!(call(reader, &format!("mget{keys}")), values);
+}

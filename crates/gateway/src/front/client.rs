@@ -881,6 +881,14 @@ impl Client {
             }
             return;
         }
+        if let Some(split) = plan.work.split_write() {
+            let whole = split.gather(parts.replies(), protocol);
+            match whole.map(|whole| plan.splice(&whole, protocol).unwrap_or(whole)) {
+                Some(whole) => _ = self.output.push(&whole, None),
+                None => self.output.push_reply(&Reply::error(MALFORMED), protocol),
+            }
+            return;
+        }
         if let Some(merge) = plan.work.merge() {
             let replies = parts.answers().map(|(_, answer)| decode(&answer.reply));
             if let Work::Split(split) = &plan.work
@@ -923,10 +931,7 @@ impl Client {
             let late_after = Timing { sent, hold, blocking, followed }.late_after(self.patience);
             Popped { shard, receipt, sent, late_after, reached: now }
         });
-        let spliced = match plan.finish.as_deref() {
-            Some(Finish::Splice(splice)) => splice.apply(&answer.reply, protocol),
-            _ => None,
-        };
+        let spliced = plan.splice(&answer.reply, protocol);
         let Node { follow_ups, shards, .. } = node;
         let is_wanted = !self.output.is_muted && !self.output.skips_reply;
         if self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped) {

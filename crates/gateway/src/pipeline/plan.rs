@@ -17,6 +17,7 @@ use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in}
 use super::splice::Splice;
 pub use super::split::Piece;
 use super::split::Split;
+use super::split_write::SplitWrite;
 use crate::shards::Spreading;
 use crate::shards::WitnessQuestion;
 
@@ -128,6 +129,11 @@ impl Work {
     #[inline]
     pub fn grouped(&self) -> Option<&Split> {
         if let Work::Split(split) = self { split.grouped_in().and(Some(split)) } else { None }
+    }
+
+    #[inline]
+    pub fn split_write(&self) -> Option<&SplitWrite> {
+        if let Work::Split(split) = self { split.write.as_ref() } else { None }
     }
 
     fn bytes(&self) -> usize {
@@ -361,6 +367,13 @@ impl Plan {
         }
     }
 
+    /// The reply to `EXEC` with the gateway's own among the shards' `replies`, if it has any and has run.
+    #[inline]
+    pub fn splice(&self, replies: &[u8], protocol: Protocol) -> Option<Vec<u8>> {
+        let Finish::Splice(splice) = self.finish.as_deref()? else { return None };
+        splice.apply(replies, protocol)
+    }
+
     /// Turns the fingerprints of the keys that it writes into those of their database.
     pub fn locate_keys(&mut self, database: Database) {
         let keys = self.change.iter_mut().flat_map(|change| &mut change.keys);
@@ -465,7 +478,7 @@ impl DataCommand {
     }
 
     #[inline]
-    fn keys(&self) -> SmallVec<[&Bytes; 2]> {
+    pub(super) fn keys(&self) -> SmallVec<[&Bytes; 2]> {
         match self.spec {
             Some(spec) => spec.keys(&self.args),
             None => self.args.get(1).into_iter().collect(),
@@ -497,7 +510,7 @@ impl DataCommand {
         self.spec.is_some_and(|spec| spec.spans_databases)
     }
 
-    fn growth(&self) -> Growth {
+    pub(super) fn growth(&self) -> Growth {
         if self.spec.is_some_and(|spec| spec.grows) { Growth::Likely } else { Growth::None }
     }
 }
@@ -513,6 +526,7 @@ pub enum Planned {
 
 pub struct Planner<'a> {
     pub map: &'a SlotMap,
+    pub cache_keys: &'a keyspace::CacheKeys,
     pub database: Database,
     pub protocol: Protocol,
 }
@@ -523,7 +537,8 @@ impl Planner<'_> {
         let slot = match command.scope() {
             Scope::AllShards(merge) => return Ok(Planned::Other(self.everywhere(command, merge))),
             _ if command.is_write => {
-                return self.write(command, None).map(Planned::Other);
+                let split = self.split_write(std::slice::from_ref(&command), false);
+                return split.map_or_else(|| self.write(command, None), Ok).map(Planned::Other);
             }
             Scope::Keys if command.channel().is_some() => {
                 let work = Work::One(
@@ -603,6 +618,15 @@ impl Planner<'_> {
         commands: Vec<DataCommand>,
         splice: Splice,
     ) -> Result<Plan, Reply> {
+        if watches.is_empty()
+            && let Some(plan) = self.split_write(&commands, true)
+        {
+            return Ok(if splice.is_empty() {
+                plan
+            } else {
+                plan.finishing(Finish::Splice(splice))
+            });
+        }
         let is_confined = commands.iter().all(|command| self.is_confined(command));
         if !is_confined && self.map.shard_count() > 1 {
             return Err(Reply::error(CROSS_SLOT));

@@ -105,7 +105,12 @@ mod tests {
         for key in &missing {
             assert_eq!(run(slot_of(key), &["SET".into(), key.clone(), "1".into()]), Reply::OK);
         }
-        let planner = Planner { map: &map, database: Database::ZERO, protocol: Default::default() };
+        let planner = Planner {
+            map: &map,
+            cache_keys: &Default::default(),
+            database: Database::ZERO,
+            protocol: Default::default(),
+        };
         let (mut cursor, mut pages) = (Bytes::from("0"), 0);
         while pages == 0 || cursor != "0" {
             let args = Args::from_iter(["SCAN".into(), cursor]);

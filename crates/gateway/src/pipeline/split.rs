@@ -10,6 +10,8 @@ use resp::{Args, Protocol};
 use smallvec::smallvec;
 use wire::Op;
 
+use super::split_write::SplitWrite;
+
 /// An op reads no more keys than this, so that it is seldom too costly.
 const KEYS_IN_OP_MAX: usize = 256;
 
@@ -31,6 +33,8 @@ pub struct Split {
     epoch: u32,
     /// The memory that it holds once it is scattered.
     pub bytes: usize,
+    /// Present if it is a write instead, which is scattered from the start.
+    pub write: Option<SplitWrite>,
     /// If the pieces are pages of a `SCAN`, the slot at which each should end.
     pub run_ends: Vec<u16>,
 }
@@ -38,7 +42,19 @@ pub struct Split {
 impl Split {
     pub fn scattered(pieces: Vec<Piece>, merge: Merge) -> Split {
         let bytes = pieces.iter().map(|it| it.op.len() + PART_BYTES).sum();
-        Split { pieces, merge, piece_of_key: Vec::new(), epoch: 0, bytes, run_ends: Vec::new() }
+        Split {
+            pieces,
+            merge,
+            piece_of_key: Vec::new(),
+            epoch: 0,
+            bytes,
+            run_ends: Vec::new(),
+            write: None,
+        }
+    }
+
+    pub fn of_write(pieces: Vec<Piece>, write: SplitWrite) -> Split {
+        Split { write: Some(write), ..Split::scattered(pieces, Merge::Ok) }
     }
 
     /// `args` are a name and keys of database 0.
@@ -62,7 +78,15 @@ impl Split {
         };
         let piece_of_key = keys.map(place).collect();
         let pieces = groups.into_iter().map(|(slot, args)| piece(slot, args, protocol)).collect();
-        Split { pieces, merge, piece_of_key, epoch: map.epoch(), bytes, run_ends: Vec::new() }
+        Split {
+            pieces,
+            merge,
+            piece_of_key,
+            epoch: map.epoch(),
+            bytes,
+            run_ends: Vec::new(),
+            write: None,
+        }
     }
 
     /// The epoch of the map on which it rests, unless it is scattered.
@@ -113,7 +137,7 @@ fn piece(slot: u16, args: Args, protocol: Protocol) -> Piece {
     Piece { slot, op: Op::Command(args).encode_in(Database::ZERO, protocol) }
 }
 
-fn split_line(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(super) fn split_line(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let end = bytes.iter().position(|&it| it == b'\r')?;
     Some((&bytes[..end], bytes.get(end + 2..)?))
 }

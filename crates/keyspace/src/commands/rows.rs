@@ -60,6 +60,7 @@ pub(super) const fn row(
         claims: false,
         pushes: None,
         idle: None,
+        divides: None,
         is_routed_by_channel: false,
         stores: Stores::Nothing,
         derives: Derives::Nothing,
@@ -141,6 +142,10 @@ impl Command {
     /// With arguments that pass the test, it often changes nothing.
     pub(super) const fn idle(self, test: ArgsTest, reply: ReadFn) -> Self {
         Command { idle: Some((test, reply)), ..self }
+    }
+
+    pub(super) const fn divides(self, merge: Merge) -> Self {
+        Command { divides: Some(merge), ..self }
     }
 
     pub(super) const fn routed_by_channel(self) -> Self {

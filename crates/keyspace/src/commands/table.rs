@@ -71,7 +71,8 @@ pub static TABLE: &[Command] = &[
              "Finds the longest common subsequence of two strings."),
     read(String, "mget", -2, strings::mget).each_key(Concat)
         .doc("key [key ...]", "Returns several strings."),
-    write(String, "mset", -3, strings::mset).grows().at(PAIRS).stores(SecondOfPairs).notifies(&["set"])
+    write(String, "mset", -3, strings::mset).grows().at(PAIRS).divides(Merge::Ok).stores(SecondOfPairs)
+        .notifies(&["set"])
         .doc("key value [key value ...]", "Sets several strings."),
     write(String, "msetex", -4, strings::msetex).since(SECOND).grows().at(KeySpec::CountedPairs)
         .sets_ttl(ALWAYS).notifying(events::msetex)
@@ -526,7 +527,7 @@ pub static TABLE: &[Command] = &[
         .doc("source destination [DB 0] [REPLACE]", "Copies a key within its database."),
     read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum)).reveals(Count)
         .doc("", "Counts the keys of the selected database."),
-    write(Key, "del", -2, keys::del).at(ALL)
+    write(Key, "del", -2, keys::del).at(ALL).divides(Sum)
         .doc("key [key ...]", "Deletes keys."),
     read(Key, "dump", 2, dumps::dump).since(SECOND)
         .doc("key", "Returns a value in the form that RESTORE takes, here or in Redis."),
@@ -584,7 +585,7 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns the seconds that a key has left."),
     read(Key, "type", 2, keys::type_of)
         .doc("key", "Returns a key's type."),
-    write(Key, "unlink", -2, keys::del).at(ALL)
+    write(Key, "unlink", -2, keys::del).at(ALL).divides(Sum)
         .doc("key [key ...]", "The same as DEL, which also frees large values in the background."),
 
     write(Group::PubSub, "publish", 3, |db, args| super::pubsub::publish(db, args, Channel))

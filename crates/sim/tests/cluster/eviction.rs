@@ -3,8 +3,10 @@
 use replica::{Step, StepKind};
 use resp::Reply;
 use waybill_sim::system::adversary::{self, Weather};
+use waybill_sim::system::history::Answer;
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::workload::hoard;
+use waybill_sim::system::workload::splitters::SplitCall;
 use waybill_sim::system::{Feature, Features, Plan};
 
 use super::script::{Script, millis, read, write};
@@ -128,6 +130,24 @@ fn the_eviction_of_anything_else_is_named() {
         let verdict = judge_history(&history, script.plan()).map(drop);
         assert!(format!("{verdict:?}").contains(complaint), "{key}: {verdict:?}");
     }
+}
+
+#[test]
+fn a_split_write_that_is_torn_and_does_not_say_so_is_named() {
+    let alter = |plan: &mut Plan| {
+        plan.shards = 2;
+        Features::from([Feature::Eviction]).add_to(plan);
+    };
+    let world = adversary::play_altered(1, Some(Weather::Calm), false, alter).unwrap();
+    let verdict = |plant: fn(&mut SplitCall)| {
+        let mut history = world.history.clone();
+        plant(&mut history.splits[0]);
+        format!("{:?}", judge_history(&history, world.plan()).map(drop))
+    };
+    assert_eq!(verdict(|_| {}), "Ok(())");
+    assert!(verdict(|it| it.keys += 1).contains("split writes"));
+    let refuse = |it: &mut SplitCall| it.answer = Some((it.sent, Answer::Error("TRYAGAIN".into())));
+    assert!(verdict(refuse).contains("split writes"));
 }
 
 #[cfg(feature = "mutations")]

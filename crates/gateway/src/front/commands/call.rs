@@ -22,7 +22,8 @@ pub struct Call<'a> {
 impl Call<'_> {
     pub fn planner(&self) -> Planner<'_> {
         let Profile { database, protocol, .. } = *self.profile;
-        Planner { map: self.shards.map(), database, protocol }
+        let cache_keys = &self.server.config.cache_keys;
+        Planner { map: self.shards.map(), cache_keys, database, protocol }
     }
 }
 

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::members::{SET, SORTED_SET};
+use super::splitters::PART;
 use super::streams::STREAM;
 use super::{LISTS, Workload};
 use crate::dice::Dice;
@@ -19,7 +20,7 @@ const PAGES_PER_SLOT: usize = 12;
 const UNANSWERED_MAX: usize = 8;
 
 /// What follows the tag in the names of cache keys begins with one of these.
-const NAMED: [&str; 7] = [PAGE, LOCK, LISTS[0], LISTS[1], SET, SORTED_SET, STREAM];
+const NAMED: [&str; 8] = [PAGE, LOCK, PART, LISTS[0], LISTS[1], SET, SORTED_SET, STREAM];
 
 /// Whether the plan makes this a cache key.
 pub fn is_named(plan: &Plan, key: &str) -> bool {

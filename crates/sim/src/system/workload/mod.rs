@@ -17,6 +17,7 @@ mod routers;
 pub mod schedulers;
 pub mod scripted;
 pub mod sessions;
+pub mod splitters;
 mod streamers;
 pub mod streams;
 pub mod trackers;
