@@ -16,8 +16,7 @@ use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in}
 
 use super::splice::Splice;
 pub use super::split::Piece;
-use super::split::Split;
-use super::split_write::SplitWrite;
+use super::split::{Split, SplitWrite};
 use crate::shards::Spreading;
 use crate::shards::WitnessQuestion;
 

@@ -1,16 +1,15 @@
-//! A read of keys in several slots, such as `MGET`.
+//! The pieces of a command on keys in several slots, and how their replies make one.
 //!
-//! At first each shard gets one op for all its keys. That rests on the slot map as it was when the command came. If there
+//! For a read such as `MGET`, each shard at first gets one op for all its keys.
+//! That rests on the slot map as it was when the command came. If there
 //! is any doubt of it, or an op gets an error, the read is *scattered* into one op for each key, which follows its slot.
 
 use bytes::Bytes;
 use cluster::{Database, ShardId, SlotMap, slot_of};
 use keyspace::Merge;
-use resp::{Args, Protocol};
-use smallvec::smallvec;
+use resp::{Args, Protocol, Reply};
+use smallvec::{SmallVec, smallvec};
 use wire::Op;
-
-use super::split_write::SplitWrite;
 
 /// An op reads no more keys than this, so that it is seldom too costly.
 const KEYS_IN_OP_MAX: usize = 256;
@@ -133,11 +132,66 @@ impl Split {
     }
 }
 
+/// How a write has been split. Each of its commands has become one *step* for each of its keys.
+pub struct SplitWrite {
+    /// A lone command has a piece for each step. A transaction has one for each slot, which is a transaction too.
+    pub(super) is_transaction: bool,
+    /// For each command, the number of its steps, and how their replies make one if there can be several.
+    pub(super) commands: Vec<(usize, Option<Merge>)>,
+    pub(super) piece_of_step: Vec<u32>,
+    /// For each piece, the fingerprints of the keys that it writes.
+    pub(super) keys: Vec<SmallVec<[u32; 2]>>,
+}
+
+impl SplitWrite {
+    pub fn keys_of(&self, piece: usize) -> &[u32] {
+        &self.keys[piece]
+    }
+
+    /// Whether some pieces have run and others never will, given all the replies that they will have.
+    pub fn is_torn<'a>(&self, replies: impl Iterator<Item = &'a [u8]>) -> bool {
+        (1..self.keys.len()).contains(&replies.filter(|reply| !reply.starts_with(b"-")).count())
+    }
+
+    /// Makes one reply of those of all pieces, unless the write is torn. Absent if any is malformed.
+    pub fn gather<'a>(
+        &self,
+        replies: impl Iterator<Item = &'a [u8]>,
+        protocol: Protocol,
+    ) -> Option<Vec<u8>> {
+        let mut rests = Vec::from_iter(replies);
+        let mut whole = Vec::new();
+        if rests.first()?.starts_with(b"-") {
+            return Some(rests[0].to_vec());
+        } else if self.is_transaction {
+            whole = format!("*{}\r\n", self.commands.len()).into_bytes();
+            for rest in &mut rests {
+                *rest = split_line(rest)?.1;
+            }
+        }
+        let mut pieces = self.piece_of_step.iter();
+        let mut next_step = || {
+            let rest = rests.get_mut(*pieces.next()? as usize)?;
+            let (reply, length) = Reply::decode(rest).ok()??;
+            Some((reply, rest.split_off(..length)?))
+        };
+        for &(steps, merge) in &self.commands {
+            let Some(merge) = merge else {
+                whole.extend_from_slice(next_step()?.1);
+                continue;
+            };
+            let parts = (0..steps).map(|_| Some(next_step()?.0)).collect::<Option<_>>()?;
+            merge.merge(parts, 0).encode(protocol, &mut whole);
+        }
+        Some(whole)
+    }
+}
+
 fn piece(slot: u16, args: Args, protocol: Protocol) -> Piece {
     Piece { slot, op: Op::Command(args).encode_in(Database::ZERO, protocol) }
 }
 
-pub(super) fn split_line(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+fn split_line(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let end = bytes.iter().position(|&it| it == b'\r')?;
     Some((&bytes[..end], bytes.get(end + 2..)?))
 }

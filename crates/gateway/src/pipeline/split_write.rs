@@ -7,23 +7,12 @@ use std::collections::BTreeMap;
 
 use cluster::{Database, slot_of};
 use keyspace::{Access, Group, KeySpec, Merge, Scope};
-use resp::{Args, Protocol, Reply};
+use resp::{Args, Protocol};
 use smallvec::SmallVec;
 use wire::{Op, fingerprint};
 
 use super::plan::{Change, DataCommand, Plan, Planner, Work};
-use super::split::{Piece, Split};
-
-/// How a write has been split. Each of its commands has become one *step* for each of its keys.
-pub struct SplitWrite {
-    /// A lone command has a piece for each step. A transaction has one for each slot, which is a transaction too.
-    is_transaction: bool,
-    /// For each command, the number of its steps, and how their replies make one if there can be several.
-    commands: Vec<(usize, Option<Merge>)>,
-    piece_of_step: Vec<u32>,
-    /// For each piece, the fingerprints of the keys that it writes.
-    keys: Vec<SmallVec<[u32; 2]>>,
-}
+use super::split::{Piece, Split, SplitWrite};
 
 impl Planner<'_> {
     /// The plan for a lone command or a transaction, if that may be split and has to be.
@@ -130,48 +119,4 @@ fn plan(commands: &[DataCommand], is_transaction: bool, protocol: Protocol) -> P
     let growth = commands.iter().map(DataCommand::growth).max().unwrap_or_default();
     let change = Some(Change { growth, ..Change::default() });
     Plan { work: Work::Split(Box::new(split)), change, ..Plan::default() }
-}
-
-impl SplitWrite {
-    pub fn keys_of(&self, piece: usize) -> &[u32] {
-        &self.keys[piece]
-    }
-
-    /// Whether some pieces have run and others never will, given all the replies that they will have.
-    pub fn is_torn<'a>(&self, replies: impl Iterator<Item = &'a [u8]>) -> bool {
-        (1..self.keys.len()).contains(&replies.filter(|reply| !reply.starts_with(b"-")).count())
-    }
-
-    /// Makes one reply of those of all pieces, unless the write is torn. Absent if any is malformed.
-    pub fn gather<'a>(
-        &self,
-        replies: impl Iterator<Item = &'a [u8]>,
-        protocol: Protocol,
-    ) -> Option<Vec<u8>> {
-        let mut rests = Vec::from_iter(replies);
-        let mut whole = Vec::new();
-        if rests.first()?.starts_with(b"-") {
-            return Some(rests[0].to_vec());
-        } else if self.is_transaction {
-            whole = format!("*{}\r\n", self.commands.len()).into_bytes();
-            for rest in &mut rests {
-                *rest = super::split::split_line(rest)?.1;
-            }
-        }
-        let mut pieces = self.piece_of_step.iter();
-        let mut next_step = || {
-            let rest = rests.get_mut(*pieces.next()? as usize)?;
-            let (reply, length) = Reply::decode(rest).ok()??;
-            Some((reply, rest.split_off(..length)?))
-        };
-        for &(steps, merge) in &self.commands {
-            let Some(merge) = merge else {
-                whole.extend_from_slice(next_step()?.1);
-                continue;
-            };
-            let parts = (0..steps).map(|_| Some(next_step()?.0)).collect::<Option<_>>()?;
-            merge.merge(parts, 0).encode(protocol, &mut whole);
-        }
-        Some(whole)
-    }
 }
