@@ -15,6 +15,7 @@ impl EventClasses {
     pub(crate) const GENERIC: Self = Self::of(b"g");
     pub const LIST: Self = Self::of(b"l");
     pub(crate) const EXPIRED: Self = Self::of(b"x");
+    pub(crate) const EVICTED: Self = Self::of(b"e");
     pub(crate) const NEW: Self = Self::of(b"n");
     pub(crate) const OVERWRITTEN: Self = Self::of(b"o");
     pub(crate) const TYPE_CHANGED: Self = Self::of(b"c");

@@ -91,6 +91,7 @@ impl Notifier<'_> {
                 self.say(EventClasses::of_kind(Kind::Hash), "hexpired", key);
                 (EventClasses::GENERIC, "del")
             }
+            How::Evicted(_) => (EventClasses::EVICTED, "evicted"),
             _ => return false,
         };
         self.say(class, event, key);
