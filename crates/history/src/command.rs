@@ -82,7 +82,8 @@ impl<'a> Command<'a> {
             Effect::Append | Effect::Set | Effect::Push => arguments.get(1).copied(),
             _ => (effect == Effect::Remove).then_some(last),
         };
-        let has_life = matches!(verb, "PEXPIRE" | "HSETEX") || matches!(arguments, [_, _, .., "PX", _]);
+        let has_life =
+            matches!(verb, "PEXPIRE" | "HSETEX") || matches!(arguments, [_, _, .., "PX", _]);
         let millis =
             |scale: f64| Some(Duration::from_millis((last.parse::<f64>().ok()? * scale) as u64));
         (!keys.is_empty()).then(|| Command {
