@@ -56,11 +56,12 @@ pub use backlog::Backlog;
 pub use by_prefix::{ByPrefix, Visit, prefix_of};
 pub use cache::{CacheKeys, Candidate, Evictable, Sketch, Survey, Usage};
 pub use changes::{ChangedKey, Changes, How};
+pub use chunks::single::{Outline, Unpacked, Vacated};
 pub use chunks::{ChunkError, SlotBuilder};
 pub use collections::{End, position_of};
 pub use command::{
-    Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, commands, fits_arity, lookup,
-    lookup_at,
+    Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, Uses, commands, fits_arity,
+    lookup, lookup_at,
 };
 pub use commands::streams::Resumption;
 pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal, parse_database};

@@ -21,6 +21,8 @@ pub mod size {
     pub const UNSEEN_ENTRY_MIN: usize = 2 << 10;
     /// The most receipts that one message of outcomes carries to its gateway.
     pub const SENT_RECEIPTS_MAX: usize = 8 << 20;
+    pub const HELD_KEY: usize = 192;
+    pub const HOLD: usize = 32;
     pub const ONCE_RECORD: usize = 16;
     pub const ONCE_LARGE_REPLY: usize = 112;
     pub const SCRIPT: usize = 256;

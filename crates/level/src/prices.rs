@@ -42,6 +42,8 @@ table! {
     glob_step: usize = 4;
     /// Finding the record of a `WB.ONCE` id, and writing a new one.
     once_record: usize = 1500;
+    /// Holding a key for another shard, lodging it there, or releasing it.
+    held_key: usize = 0, from 2 = 1000;
     /// Adding an entry to the ledger, or removing one.
     ledger_entry: usize = 1200;
     /// Parking or removing a blocked pop: a fixed amount, and more for each of its keys.
@@ -50,6 +52,11 @@ table! {
 }
 
 impl Prices {
+    /// Building a key that takes so much memory, from another shard's bytes.
+    pub fn unpacking(self, weight: usize) -> usize {
+        2 * weight
+    }
+
     /// Hashing or comparing a string.
     #[inline]
     pub fn compare(self, bytes: usize) -> usize {

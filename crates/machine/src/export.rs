@@ -97,7 +97,9 @@ impl Exporter {
         let Departure { given_at, last_ledger_id, .. } = *departure;
         let take = (departure.phase() == Phase::Given).then(|| {
             let kept_places = state.tables.kept_places.lines_in(&departure.slots).collect();
-            Take { given_at, last_ledger_id, kept_places, resumed: state.tables.resumed }
+            let resumed = state.tables.resumed;
+            let holds = state.tables.holds.part(&departure.slots);
+            Take { given_at, last_ledger_id, kept_places, resumed, holds }
         });
         let snapshot = self.slots.iter().map(|slot| (slot, state.keyspace.clone_slot(slot)));
         let snapshot = Vec::from_iter(snapshot);

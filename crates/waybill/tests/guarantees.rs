@@ -258,14 +258,14 @@ fn watch_loses_no_update_between_regions() {
 }
 
 #[test]
-fn keys_of_several_slots_are_refused_whole() {
+fn collections_in_several_slots_are_refused_whole() {
     let cluster = TestCluster::start(2);
     let mut client = cluster.client("eu");
-    for line in ["mset a 1 b 2", "del a b", "lmove a b left left", "blpop a b 0", "rename a b"] {
+    for line in ["smove a b 1", "sunionstore a b", "lmove a b left left", "blpop a b 0"] {
         let reply = call(&mut client, line);
         assert!(is_error(&reply, "CROSSSLOT") && format!("{reply:?}").contains("{tag}"), "{line}");
     }
-    ["multi", "set a 1", "set b 2"].iter().for_each(|line| drop(call(&mut client, line)));
+    ["multi", "rpush a 1", "sadd b 2"].iter().for_each(|line| drop(call(&mut client, line)));
     assert!(is_error(&call(&mut client, "exec"), "CROSSSLOT"));
     assert_eq!(call(&mut client, "dbsize"), Reply::Integer(0));
 }

@@ -9,6 +9,7 @@ mod cluster_address;
 mod command_line;
 mod common;
 mod compatibility;
+mod crossings;
 mod databases;
 mod demo;
 mod deploying;

@@ -10,7 +10,7 @@ use level::fixed::format::{LARGE_TRANSACTION_ARGUMENTS_MAX, TRANSACTION_ARGUMENT
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use resp::{Args, Protocol, Reply};
 
-use crate::{Malformed, MoveCommand, Screen, Time};
+use crate::{Malformed, MoveCommand, Screen, Time, holds};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Op {
@@ -42,6 +42,10 @@ pub enum Op {
     Upgrade(level::Level),
     /// Puts this key's undelivered items back, as far as they are due to return. Only replicas make it.
     Return(Bytes),
+    /// A step of a request whose keys are in several shards.
+    Across(Box<holds::Step>),
+    /// Such a request itself, in the shard that decides it.
+    Decide(Box<holds::Decide>),
     Fragment(Box<crate::Fragment>),
     /// Stands for the op that has been sent in fragments.
     Uploaded(crate::UploadId),
@@ -106,6 +110,8 @@ const NOTIFY: u8 = 47;
 const RETURN: u8 = 35;
 /// The kind of another op follows, then a [`Screen`], and then the rest of that op.
 const SCREENED: u8 = 39;
+const ACROSS: u8 = 44;
+const DECIDE: u8 = 45;
 const HAS_DATABASE: u8 = 0x40;
 const RESP3: u8 = 0x80;
 const FLAGS: u8 = HAS_DATABASE | RESP3;
@@ -176,6 +182,12 @@ impl Op {
                 out.push(version | UPLOADED);
                 put_string(&prost::Message::encode_to_vec(reference), &mut out);
             }
+            Op::Across(step) => {
+                out.push(version | ACROSS);
+                put_varint(step.encoded_len(), &mut out);
+                step.encode(&mut out);
+            }
+            Op::Decide(it) => return Op::encode_decide(&it.terms, &it.encoded_request),
             Op::Return(key) => {
                 out.push(version | RETURN);
                 put_string(key, &mut out);
@@ -205,6 +217,28 @@ impl Op {
         out.into()
     }
 
+    /// Encodes an [`Op::Decide`] for a request of database 0 that is encoded already.
+    pub fn encode_decide(terms: &holds::Terms, request: &[u8]) -> Bytes {
+        let mut out = vec![request[0] & RESP3 | DECIDE];
+        prost::Message::encode_length_delimited(terms, &mut out).expect("a vector grows");
+        put_string(request, &mut out);
+        out.into()
+    }
+
+    #[inline(never)]
+    fn decode_decide(input: &mut Bytes) -> Result<Op, Malformed> {
+        let terms: holds::Terms = prost::Message::decode(get_string(input)?)?;
+        let encoded_request = get_string(input)?;
+        let kind = kind_of(&encoded_request).filter(|_| encoded_request[0] & HAS_DATABASE == 0);
+        if !matches!(kind, Some(COMMAND | TRANSACTION | LARGE_TRANSACTION | ONCE))
+            || !holds::is_slot(terms.attempt.anchor)
+        {
+            return Err(Malformed::Content("a request that cannot span shards"));
+        }
+        let request = Op::decode(encoded_request.clone())?.0;
+        Ok(Op::Decide(Box::new(holds::Decide { terms, request, encoded_request })))
+    }
+
     /// The database of an op that [`Op::decode`] accepts.
     #[inline]
     pub fn database_of(encoded: &[u8]) -> Database {
@@ -222,6 +256,7 @@ impl Op {
     pub fn is_compound(&self) -> bool {
         match self {
             Op::Transaction { .. } => true,
+            Op::Decide(it) => matches!(it.request, Op::Transaction { .. }),
             Op::Command(args) | Op::Once(_, args) => crate::ScriptCommand::may_write(&args[0]),
             _ => false,
         }
@@ -232,6 +267,7 @@ impl Op {
         match self {
             Op::Command(args) | Op::Once(_, args) => std::slice::from_ref(args),
             Op::Transaction { commands, .. } => commands,
+            Op::Decide(it) => it.request.commands(),
             _ => &[],
         }
     }
@@ -279,9 +315,9 @@ impl Op {
         kind_of(encoded) == Some(LARGE_TRANSACTION)
     }
 
-    /// Whether these bytes hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
+    /// Whether these bytes may hold an [`Op::Once`] or an [`Op::MoveStep`], without decoding them.
     pub fn may_end_waits(encoded: &[u8]) -> bool {
-        encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, ONCE | MOVE_STEP))
+        encoded.first().is_some_and(|tag| matches!(tag & !FLAGS, ONCE | MOVE_STEP | DECIDE))
     }
 
     /// The strings in the result are slices of `input`.
@@ -323,6 +359,8 @@ impl Op {
             }
             FRAGMENT => Op::Fragment(prost::Message::decode(get_string(input)?)?),
             UPLOADED => Op::Uploaded(prost::Message::decode(get_string(input)?)?),
+            ACROSS => Op::Across(Box::new(holds::Step::decode(get_string(input)?)?)),
+            DECIDE if tag & HAS_DATABASE == 0 => Op::decode_decide(input)?,
             RETURN => Op::Return(get_string(input)?),
             STAMP => Op::Stamp(get_string(input)?),
             CENSUS => Op::Census(prost::Message::decode(get_string(input)?)?),
@@ -540,6 +578,7 @@ mod tests {
             Op::MoveStep("step".into()),
             Op::Upgrade(level::Level(300)),
             Op::Return("key".into()),
+            Op::Across(Box::new(holds::Step::Forget(Default::default()))),
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),
             Op::Uploaded(crate::UploadId { client: 1, command: u64::MAX }),
             Op::Stamp("key".into()),

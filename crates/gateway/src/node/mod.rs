@@ -26,6 +26,7 @@ pub mod load;
 pub mod monitors;
 mod old_lists;
 pub mod pubsub;
+pub mod releaser;
 pub mod server;
 pub mod slowlog;
 pub mod topology;

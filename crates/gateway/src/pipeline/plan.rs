@@ -14,6 +14,7 @@ use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 use wire::{ANY_KEY, LedgerCommand, Once, Op, Watch, fingerprint, fingerprint_in};
 
+use super::crossing::Crossing;
 use super::splice::Splice;
 pub use super::split::Piece;
 use super::split::{Split, SplitWrite};
@@ -22,6 +23,8 @@ use crate::shards::WitnessQuestion;
 
 const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot; \
     give them a common {tag}, as in {jobs}:ready and {jobs}:active, or SELECT a database other than 0";
+
+const TOO_MANY_SLOTS: &str = "CROSSSLOT a request across slots may have 25000 keys; split it";
 
 const MAX_ONCE_ID_BYTES: usize = 256;
 
@@ -274,6 +277,8 @@ impl Finish {
 #[derive(Default)]
 pub struct Plan {
     pub setup: Option<Box<Setup>>,
+    /// Present if its keys may be in several shards. Its work is then for the one that decides.
+    pub crossing: Option<Box<Crossing>>,
     pub work: Work,
     /// Absent for a read.
     pub change: Option<Change>,
@@ -289,6 +294,13 @@ impl Plan {
 
     pub fn finishing(self, finish: Finish) -> Plan {
         Plan { finish: Some(Box::new(finish)), ..self }
+    }
+
+    fn across(self, mut crossing: Option<Box<Crossing>>) -> Plan {
+        if let Some((crossing, op)) = crossing.as_mut().zip(self.work.op(0)) {
+            crossing.request = op.clone();
+        }
+        Plan { crossing, ..self }
     }
 
     pub fn is_write(&self) -> bool {
@@ -320,7 +332,8 @@ impl Plan {
 
     /// Whether it is a transaction or a script that may write, and so may remove and return items.
     pub fn is_compound(&self) -> bool {
-        self.runs_script() || self.work.op(0).is_some_and(|op| Op::is_transaction(op))
+        let op = self.crossing.as_ref().map(|it| &it.request).or(self.work.op(0));
+        self.runs_script() || op.is_some_and(|op| Op::is_transaction(op))
     }
 
     pub fn may_begin_life(&self) -> bool {
@@ -389,7 +402,7 @@ impl Plan {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.setup.as_deref().map_or(0, Setup::bytes)
-            + self.work.bytes()
+            + self.crossing.as_ref().map_or_else(|| self.work.bytes(), |it| it.bytes())
             + self.finish.as_deref().map_or(0, Finish::bytes)
     }
 }
@@ -632,7 +645,8 @@ impl Planner<'_> {
         }
         let named = commands.iter().flat_map(DataCommand::keys);
         let all: Vec<_> = named.chain(watches.iter().map(|watch| &watch.key)).collect();
-        let slot = self.confine(&all)?.filter(|_| is_confined);
+        let (slot, crossing) = self.confine_write(&all, &commands, &watches)?;
+        let slot = slot.filter(|_| is_confined);
         let writes = commands.iter().filter(|command| command.is_write);
         let written = writes.flat_map(DataCommand::keys).map(|key| fingerprint(key));
         let keyless = commands.iter().filter(|it| it.is_write && !it.scope().is_keyed());
@@ -645,10 +659,12 @@ impl Planner<'_> {
         Ok(Plan {
             question: WitnessQuestion::default(),
             setup: None,
+            crossing: None,
             work: Work::One(self.piece(slot.unwrap_or(self.first_slot()), op)),
             change: Some(Change { slot, keys, growth, kind, ..Change::default() }),
             finish: (!splice.is_empty()).then(|| Box::new(Finish::Splice(splice))),
-        })
+        }
+        .across(crossing))
     }
 
     /// Has a read's reply filtered by its user's permissions.
@@ -672,13 +688,18 @@ impl Planner<'_> {
         let blocking = command.spec.filter(|spec| spec.blocking);
         let timeout = blocking.map(|spec| spec.timeout(&command.args)).transpose()?;
         let (keys, channel) = (command.keys(), command.channel());
+        let routed = channel.as_ref().map_or(&keys[..], std::slice::from_ref);
+        let (slot, mut crossing) =
+            self.confine_write(routed, std::slice::from_ref(&command), &[])?;
+        crossing.iter_mut().filter(|_| once.is_some()).for_each(|it| it.pin_to(keys[0]));
         let change = Change {
-            slot: self.confine(channel.as_ref().map_or(&keys, std::slice::from_ref))?,
+            slot,
             keys: keys.iter().map(|key| fingerprint(key)).collect(),
             growth: command.growth(),
             kind: command.write_kind(),
             is_once: once.is_some(),
-            may_be_idle: command.spec.is_some_and(|spec| spec.may_be_idle(&command.args)),
+            may_be_idle: crossing.is_none()
+                && command.spec.is_some_and(|spec| spec.may_be_idle(&command.args)),
             is_tried: false,
             may_set_ttl: command.spec.is_some_and(|spec| spec.may_set_ttl(&command.args)),
         };
@@ -690,7 +711,7 @@ impl Planner<'_> {
         let work = Work::One(self.piece(change.slot.unwrap_or(0), op));
         let timeout = timeout.map(|it| it.unwrap_or(Duration::MAX)).filter(|it| !it.is_zero());
         let finish = timeout.map(|it| Box::new(Finish::Block(it)));
-        Ok(Plan { work, change: Some(change), finish, ..Plan::default() })
+        Ok(Plan { work, change: Some(change), finish, ..Plan::default() }.across(crossing))
     }
 
     pub fn everywhere(&self, command: DataCommand, merge: Merge) -> Plan {
@@ -738,6 +759,22 @@ impl Planner<'_> {
         } else {
             Err(Reply::error(CROSS_SLOT))
         }
+    }
+
+    /// As [`Planner::confine`], for a write, which may span shards if its commands allow that.
+    #[inline]
+    fn confine_write(
+        &self,
+        keys: &[&Bytes],
+        commands: &[DataCommand],
+        watches: &[Watch],
+    ) -> Result<(Option<u16>, Option<Box<Crossing>>), Reply> {
+        self.confine(keys).map(|slot| (slot, None)).or_else(|refusal| {
+            let crossing =
+                Crossing::of(commands.iter().map(DataCommand::args), watches).ok_or(refusal)?;
+            let fits = crossing.key_count() <= level::Level::OF_THIS_BUILD.limits().keys();
+            if fits { Ok((None, Some(crossing))) } else { Err(Reply::error(TOO_MANY_SLOTS)) }
+        })
     }
 
     /// The slot by which a key is routed. The first slot of an undivided database stands for them

@@ -129,8 +129,8 @@ impl Pipeline {
     /// The op for one fragment of a command, unless the command has been answered.
     pub(super) fn fragment(&self, number: u64, index: usize) -> Option<Bytes> {
         let command = self.queue.get(number).filter(|it| !it.is_answered())?;
-        let whole = command.plan().work.op(0)?;
         let offset = index * self.sizes.fragment_bytes;
+        let whole = command.plan().work.op(0).filter(|op| offset < op.len())?;
         let fragment = Fragment {
             id: self.upload_id(number),
             total: whole.len() as u64,

@@ -34,7 +34,14 @@ impl Pipeline {
         match (command.stage(), command.plan()) {
             (
                 Stage::Queued,
-                Plan { work: Work::One(piece), change: None, finish: None, setup: None, question },
+                Plan {
+                    work: Work::One(piece),
+                    change: None,
+                    finish: None,
+                    setup: None,
+                    question,
+                    ..
+                },
             ) => Some((piece, *question)),
             _ => None,
         }

@@ -16,6 +16,8 @@ pub enum Ticket {
     Census(u64),
     /// The courier's errand with this number.
     Errand(u64),
+    /// The releaser's read or op with this number.
+    Releaser(u64),
     /// The courier's read, which only shows that a link is alive.
     Probe,
 }
@@ -29,6 +31,8 @@ pub enum Purpose {
     Setup(u32),
     /// A fragment of a large write's op.
     Fragment(u32),
+    /// One shard's hold, in an attempt at a request across shards.
+    Hold { attempt: u16, part: u16 },
 }
 
 /// Names a read or an op within its shard, so that its sender can give it up.
@@ -69,7 +73,7 @@ pub enum ShardResult {
     Void {
         time: Time,
     },
-    /// As `Void`, for a script that the shard is rehearsing.
+    /// As `Void`, for a script that the shard is rehearsing, or a write that waits for its turn at held keys.
     Deferred {
         time: Time,
     },

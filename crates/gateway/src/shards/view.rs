@@ -30,6 +30,8 @@ pub enum Order {
     KeepRemnant(Remnant, Duration),
     /// The upload of this op goes on from its remnant.
     TakeRemnant(ShardId, Bytes),
+    /// Has the keys of a request across shards released.
+    Release(wire::holds::Verdict),
 }
 
 struct ReadOrder {
@@ -128,6 +130,10 @@ impl View<'_> {
         self.floor = self.floor.max(time);
     }
 
+    pub fn next_attempt(&mut self) -> wire::holds::AttemptId {
+        wire::holds::AttemptId { session: self.shards.session, number: self.next_rank() }
+    }
+
     /// See [`wire::Rank`].
     pub fn next_rank(&mut self) -> u64 {
         self.last_rank += 1;
@@ -177,6 +183,7 @@ impl Shards {
                 Order::AwaitShowing(client, time, now) => {
                     self.witnesses.await_showing(now, time, Some(client))
                 }
+                Order::Release(verdict) => self.verdicts.push(verdict),
                 Order::KeepRemnant(remnant, now) => self.remnants.keep(now, remnant),
                 Order::TakeRemnant(id, op) => _ = self.remnants.take(id, &op),
             }

@@ -2,7 +2,7 @@
 
 use super::pops;
 use crate::command::{Access, ArgsTest, Command, Derives, Group, Handler, KeySpec, Merge, Scope};
-use crate::command::{NeedsFn, ReadFn, Reveals, Stores, TimeoutFn, WriteFn};
+use crate::command::{NeedsFn, ReadFn, Reveals, Stores, TimeoutFn, Uses, WriteFn};
 use crate::notifications::{Notifies, Run};
 use level::Level;
 
@@ -64,6 +64,7 @@ pub(super) const fn row(
         is_routed_by_channel: false,
         stores: Stores::Nothing,
         derives: Derives::Nothing,
+        uses: Uses::Value,
         reveals: Reveals::ByScope,
         notifies: Notifies::OwnName,
         shows_values: !matches!(group, Group::Key),
@@ -158,6 +159,10 @@ impl Command {
 
     pub(super) const fn derives(self, derives: Derives) -> Self {
         Command { derives, ..self }
+    }
+
+    pub(super) const fn using(self, uses: Uses) -> Self {
+        Command { uses, ..self }
     }
 
     pub(super) const fn reveals(self, reveals: Reveals) -> Self {

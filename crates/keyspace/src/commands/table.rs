@@ -22,7 +22,7 @@ use crate::command::Merge::{Any, Concat, Sum};
 use crate::command::Reveals::{Count, Names};
 use crate::command::Scope::AllShards;
 use crate::command::Stores::{AllAfterKey, FirstAfterKey, Last, SecondOfPairs};
-use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope};
+use crate::command::{Access, Command, Group, Handler, KeySpec, Merge, Scope, Uses};
 use crate::guard::Listing;
 use crate::notifications::special as events;
 use level::Level;
@@ -73,13 +73,15 @@ pub static TABLE: &[Command] = &[
         .doc("key [key ...]", "Returns several strings."),
     write(String, "mset", -3, strings::mset).grows().at(PAIRS).divides(Merge::Ok).stores(SecondOfPairs)
         .notifies(&["set"])
+        .using(Uses::Nothing)
         .doc("key value [key value ...]", "Sets several strings."),
     write(String, "msetex", -4, strings::msetex).since(SECOND).grows().at(KeySpec::CountedPairs)
-        .sets_ttl(ALWAYS).notifying(events::msetex)
+        .sets_ttl(ALWAYS).notifying(events::msetex).using(Uses::Presence)
         .doc("numkeys key value [key value ...] [NX | XX] \
               [EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms | KEEPTTL]",
              "Sets several strings, with one expiry."),
     write(String, "msetnx", -3, strings::msetnx).grows().at(PAIRS).stores(SecondOfPairs).notifies(&["set"])
+        .using(Uses::Presence)
         .doc("key value [key value ...]", "Sets several strings, if none of them exists."),
     write(String, "psetex", 4, |db, args| strings::setex(db, args, Millis)).grows().stores(Last)
         .overwriting(ALWAYS).sets_ttl(ALWAYS).notifies(&["set", "expire"])
@@ -527,7 +529,7 @@ pub static TABLE: &[Command] = &[
         .doc("source destination [DB 0] [REPLACE]", "Copies a key within its database."),
     read(Key, "dbsize", 1, keys::dbsize).keyless(AllShards(Sum)).reveals(Count)
         .doc("", "Counts the keys of the selected database."),
-    write(Key, "del", -2, keys::del).at(ALL).divides(Sum)
+    write(Key, "del", -2, keys::del).at(ALL).divides(Sum).using(Uses::Nothing)
         .doc("key [key ...]", "Deletes keys."),
     read(Key, "dump", 2, dumps::dump).since(SECOND)
         .doc("key", "Returns a value in the form that RESTORE takes, here or in Redis."),
@@ -585,7 +587,7 @@ pub static TABLE: &[Command] = &[
         .doc("key", "Returns the seconds that a key has left."),
     read(Key, "type", 2, keys::type_of)
         .doc("key", "Returns a key's type."),
-    write(Key, "unlink", -2, keys::del).at(ALL).divides(Sum)
+    write(Key, "unlink", -2, keys::del).at(ALL).divides(Sum).using(Uses::Nothing)
         .doc("key [key ...]", "The same as DEL, which also frees large values in the background."),
 
     write(Group::PubSub, "publish", 3, |db, args| super::pubsub::publish(db, args, Channel))

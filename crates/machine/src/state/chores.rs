@@ -59,6 +59,10 @@ const AT_INTERVALS: &[Chore] = &[
             while budget.has_time_to_spare() && tables.ledger.shed_unseen(budget) {}
         },
     },
+    Chore {
+        due: |state| state.tables.holds.next_chore(state.tables.next_chores),
+        run: State::review_holds,
+    },
     Chore { due: next_review_of_sessions, run: review_sessions },
     Chore {
         due: |state| state.tables.audience.next_lapse().map(|(time, _)| time),

@@ -54,7 +54,10 @@ impl State {
                 break;
             }
             self.budget.charge(self.prices().lookup() + self.prices().change());
-            if self.keyspace.evict(key, eviction.chosen, stamp, context) {
+            let (database, plain) = cluster::Database::of_qualified(key);
+            if !self.tables.holds.has(database, plain)
+                && self.keyspace.evict(key, eviction.chosen, stamp, context)
+            {
                 self.evicted += 1;
                 self.trail.record(stamp, &[], || StepKind::Evicted(key.to_vec().into()));
             }

@@ -39,6 +39,7 @@ mod rollback;
 pub mod scale;
 mod sockets;
 mod storage;
+pub mod tearing;
 mod timekeeping;
 pub mod troubles;
 mod upgrader;

@@ -50,6 +50,7 @@ impl Handed {
             screen.keys.dedup();
             screen.handed_back.sort_unstable();
             piece.op = Op::with_screen(&piece.op, &screen);
+            plan.crossing.iter_mut().for_each(|it| it.request = piece.op.clone());
         }
     }
 

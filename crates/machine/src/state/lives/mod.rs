@@ -267,7 +267,8 @@ impl Tables {
 }
 
 impl State {
-    /// Whether anything here can end by age. Slots that were given away may come back, and a copy may be taken.
+    /// Whether anything here can end by age. Slots that were given away may come back, a copy may be taken, and a
+    /// held key may be given a life.
     pub fn has_lives(&self) -> bool {
         self.keyspace.next_end().is_some()
             || self.tables.once.next_expiry().is_some()
@@ -275,7 +276,9 @@ impl State {
     }
 
     fn is_moving_lives(&self) -> bool {
-        self.tables.moves.is_handing_over() || self.tables.moves.is_receiving()
+        self.tables.moves.is_handing_over()
+            || self.tables.moves.is_receiving()
+            || self.tables.holds.has_any()
     }
 
     /// An order time before which no key ends.

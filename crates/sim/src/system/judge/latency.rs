@@ -126,7 +126,11 @@ impl<'a> Judge<'a> {
             ahead.reads_end = returns.min(call.answered());
         }
         ahead.is_strict |= call.ask.begins_strict_pipeline();
-        if !self.is_bounded(call) || !is_write(call) && !matches!(call.ask, Ask::Read(_)) {
+        let is_flush = matches!(call.ask, Ask::Flush { .. }) && self.plan.all_shards() > 1;
+        if is_flush
+            || !self.is_bounded(call)
+            || !is_write(call) && !matches!(call.ask, Ask::Read(_))
+        {
             ahead.barrier = call.answered();
         }
         Schedule { call, leaves, returns }
@@ -139,6 +143,7 @@ impl<'a> Judge<'a> {
             && call.ask.timeout().is_none()
             && !matches!(call.ask, Ask::Setting(_))
             && !is_long(call)
+            && !super::crossings::may_await_release(&call.ask, self.plan)
             && !is_paced
             && !self.unsettled.touch(call.sent..call.answered())
     }

@@ -109,7 +109,7 @@ fn raises_no_fence(history: &History, model: &Model, refused: CallId) -> bool {
 
 /// Whether it may write to any slot.
 fn is_unconfined(model: &Model, call: &Call) -> bool {
-    call.ask.key().is_none() || model.is_script(&call.ask)
+    call.ask.key().is_none() || model.is_script(&call.ask) || model.is_crossing(&call.ask)
 }
 
 /// The id of a `WB.ONCE` may be in any slot too.

@@ -48,7 +48,12 @@ pub fn check(history: &History, plan: &Plan) -> Verdict {
                     || is_cut && anywhere.touch(span)
                     || plan.max_queued_bytes < usize::MAX && (is_cut || text.contains("overloaded"))
             }
-            _ => may_queue || here.longest_calm(span) <= ANSWER_WITHIN,
+            _ => {
+                may_queue
+                    || here.longest_calm(
+                        span.start.max(super::contract::end_of_turns(history, call))..span.end,
+                    ) <= ANSWER_WITHIN
+            }
         };
         promise!("service after a heal", is_served, "{}", history.describe(id));
     }

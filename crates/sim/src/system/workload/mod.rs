@@ -7,6 +7,7 @@
 pub mod broadcast;
 mod cache;
 mod consumers;
+pub mod crossers;
 pub mod hoard;
 pub mod large;
 pub mod leasers;
@@ -27,6 +28,7 @@ use std::time::Duration;
 
 use self::cache::Cache;
 use self::consumers::Consumer;
+use self::crossers::Crosser;
 use self::large::LargeValues;
 use self::loners::Loner;
 use self::routers::Router;
@@ -100,6 +102,7 @@ pub struct Workload {
     cache: Option<Cache>,
     hoard: Option<hoard::Hoard>,
     consumers: Vec<Consumer>,
+    crossers: Vec<Crosser>,
     /// Those of the client whose turn it is.
     keys: Keys,
     /// Those of the other kind of client, if plain and cluster clients are in different databases.
@@ -161,6 +164,9 @@ impl Workload {
                 .map(|name| Consumer::new(name, Dice::new(dice.bits())))
                 .collect(),
             hoard: has(Feature::Eviction).then(|| hoard::Hoard::new(Dice::new(dice.bits()))),
+            crossers: (0..5 * usize::from(has(Feature::Crossings)))
+                .map(|_| Crosser::new(Dice::new(dice.bits())))
+                .collect(),
             stream_ids: has(Feature::Streams).then(Default::default),
             dice,
             apps,
@@ -218,6 +224,9 @@ impl Workload {
         let mut consumers = std::mem::take(&mut self.consumers);
         consumers.iter_mut().for_each(|consumer| consumer.act(self, world));
         self.consumers = consumers;
+        let mut crossers = std::mem::take(&mut self.crossers);
+        crossers.iter_mut().for_each(|crosser| crosser.act(self, world));
+        self.crossers = crossers;
         if let Some(mut cache) = self.cache.take() {
             self.use_cache(&mut cache, world);
             self.cache = Some(cache);

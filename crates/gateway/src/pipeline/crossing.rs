@@ -1,0 +1,227 @@
+//! A write whose keys are in several slots: what it needs of each key, and which shard decides it.
+//!
+//! An *attempt* holds the keys of all other shards, and then sends the request to that one as an ordinary write.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cluster::{ShardId, SlotMap, slot_of};
+use keyspace::{Group, Uses};
+use resp::Protocol;
+use wire::holds::{Attempt, Fate, Form, Hold, Loan, Need, Seniority, Step, Terms, Verdict, Wanted};
+use wire::{Op, Time, Watch, fingerprint};
+
+use crate::shards::Shards;
+
+/// The values that go to the deciding shard may have this many bytes.
+const LOANS_BYTES_MAX: usize = 8 << 20;
+
+/// What the gateway keeps for each key, beside the copies of its name.
+const KEY_BYTES: usize = 256;
+
+struct Key {
+    name: Bytes,
+    slot: u16,
+    need: Need,
+}
+
+pub struct Crossing {
+    keys: Vec<Key>,
+    watches: Vec<Watch>,
+    /// The slot that has the request's collections, whose shard must therefore decide.
+    pinned: Option<u16>,
+    /// The op that its client asked for.
+    pub request: Bytes,
+    pub seniority: Option<Seniority>,
+    /// Counts its attempts, to tell their results apart.
+    pub attempts: u16,
+    holding: Option<Holding>,
+}
+
+struct Holding {
+    attempt: Attempt,
+    holds: Vec<SentHold>,
+}
+
+pub struct SentHold {
+    pub shard: ShardId,
+    pub op: Bytes,
+    keys: Vec<Bytes>,
+    loan: Option<Loan>,
+}
+
+impl SentHold {
+    pub fn fingerprints(&self) -> Vec<u32> {
+        self.keys.iter().map(|key| fingerprint(key)).collect()
+    }
+}
+
+/// What follows from a hold that has been granted.
+pub enum Progress {
+    Waiting,
+    /// It must begin again, with another deciding shard.
+    Misplaced,
+    TooLarge,
+    /// This op decides it, and must be ordered above this time.
+    Ready(Bytes, Time),
+}
+
+impl Crossing {
+    /// Absent if the request cannot span shards. The caller must set [`Crossing::request`].
+    pub fn of<'a>(
+        commands: impl Iterator<Item = &'a [Bytes]>,
+        watches: &'a [Watch],
+    ) -> Option<Box<Crossing>> {
+        let (mut needs, mut pinned) = (BTreeMap::new(), None);
+        for args in commands {
+            let spec = keyspace::lookup(&args[0]);
+            let keys = match spec {
+                Some(it) if it.group == Group::Scripting || !it.scope.is_keyed() => return None,
+                Some(it) => it.keys(args),
+                // It is a command on the ledger.
+                None => [args.get(1)?].into_iter().collect(),
+            };
+            let travels = |it: &&keyspace::Command| {
+                matches!(
+                    it.group,
+                    Group::String | Group::Bitmap | Group::HyperLogLog | Group::Hash | Group::Key
+                )
+            };
+            for (index, key) in keys.into_iter().enumerate() {
+                let need = match spec.filter(travels).map(|it| it.uses(args, index)) {
+                    Some(Uses::Nothing) => Need::Nothing,
+                    Some(Uses::Presence) => Need::Presence,
+                    None if *pinned.get_or_insert(slot_of(key)) != slot_of(key) => return None,
+                    Some(Uses::Value) | None => Need::Value,
+                };
+                // Once a key has been replaced, later commands see only its new value.
+                let known = needs.entry(key).or_insert(need);
+                *known = if *known == Need::Nothing { Need::Nothing } else { need.max(*known) };
+            }
+        }
+        for watch in watches {
+            let known = needs.entry(&watch.key).or_insert(Need::Stamp);
+            *known = Need::Presence.max(*known);
+        }
+        let key = |(name, need): (&Bytes, Need)| Key {
+            name: Bytes::copy_from_slice(name),
+            slot: slot_of(name),
+            need,
+        };
+        Some(Box::new(Crossing {
+            keys: needs.into_iter().map(key).collect(),
+            watches: watches.to_vec(),
+            pinned,
+            request: Bytes::new(),
+            seniority: None,
+            attempts: 0,
+            holding: None,
+        }))
+    }
+
+    /// Has it decided in this key's slot, where a repeat under `WB.ONCE` looks for its reply.
+    pub fn pin_to(&mut self, key: &[u8]) {
+        self.pinned = Some(slot_of(key));
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// The memory that it holds, but for the values on their way.
+    pub fn bytes(&self) -> usize {
+        2 * self.request.len() + KEY_BYTES * self.keys.len()
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = u16> {
+        self.keys.iter().map(|it| it.slot)
+    }
+
+    /// The slot by which to name its deciding shard. Requests that agree on that can hold a key together, so
+    /// each chooses the first slot of its lowest shard. Once it has met a rival, any shard's will do.
+    pub fn anchor(&self, has_met_rival: bool, shards: &Shards) -> u16 {
+        let map = shards.map();
+        if has_met_rival && self.pinned.is_none() && shards.get(map.owner(0)).is_open() {
+            return 0;
+        }
+        let slot =
+            self.pinned.or_else(|| self.slots().min_by_key(|&it| map.owner(it))).unwrap_or(0);
+        map.slots(map.owner(slot)).first().unwrap_or(slot).min(slot)
+    }
+
+    pub fn may_be_decided_at(&self, anchor: u16, map: &SlotMap) -> bool {
+        self.pinned.is_none_or(|slot| map.owner(slot) == map.owner(anchor))
+    }
+
+    pub fn attempt(&self) -> Option<&Attempt> {
+        self.holding.as_ref().map(|it| &it.attempt)
+    }
+
+    pub fn holds(&self) -> &[SentHold] {
+        self.holding.as_ref().map_or(&[], |it| &it.holds)
+    }
+
+    /// Whether an attempt has all its holds.
+    pub fn is_ready(&self) -> bool {
+        self.holding.as_ref().is_some_and(|it| it.holds.iter().all(|hold| hold.loan.is_some()))
+    }
+
+    /// Makes the [`Crossing::holds`] of a new attempt. It needs none if one shard has all its keys.
+    pub fn begin(&mut self, attempt: Attempt, grows: bool, map: &SlotMap) -> Progress {
+        let mut by_shard = BTreeMap::<ShardId, (Vec<Wanted>, Vec<Watch>)>::new();
+        for Key { name, slot, need } in &self.keys {
+            let wanted = Wanted { key: name.clone(), need: *need as i32 };
+            by_shard.entry(map.owner(*slot)).or_default().0.push(wanted);
+        }
+        for watch in &self.watches {
+            by_shard.entry(map.owner(slot_of(&watch.key))).or_default().1.push(watch.clone());
+        }
+        by_shard.remove(&map.owner(attempt.anchor as u16));
+        let holds = by_shard.into_iter().map(|(shard, (wanted, watches))| {
+            let keys = wanted.iter().map(|it| it.key.clone()).collect();
+            let watches = match watches.is_empty() {
+                true => Bytes::new(),
+                false => Op::Transaction { watches, commands: Vec::new() }.encode(Protocol::Resp2),
+            };
+            let op = Step::Hold(Hold { attempt, keys: wanted, watches, grows }).into_op();
+            SentHold { shard, op, keys, loan: None }
+        });
+        self.attempts = self.attempts.wrapping_add(1);
+        self.holding = Some(Holding { attempt, holds: holds.collect() });
+        self.progress()
+    }
+
+    pub fn take_loan(&mut self, part: usize, loan: Loan) -> Progress {
+        let withheld = loan.guests.iter().find(|it| it.form() == Form::Withheld);
+        if let Some(guest) = withheld.filter(|_| self.pinned.is_none()) {
+            self.pinned = Some(slot_of(&guest.wanted.key));
+            return Progress::Misplaced;
+        }
+        self.holding.as_mut().expect("it has asked").holds[part].loan = Some(loan);
+        self.progress()
+    }
+
+    fn progress(&mut self) -> Progress {
+        if !self.is_ready() {
+            return Progress::Waiting;
+        }
+        let Holding { attempt, holds } = self.holding.as_mut().expect("it is ready");
+        let loans = holds.iter_mut().filter_map(|it| it.loan.as_mut().map(std::mem::take));
+        let terms = Terms { attempt: *attempt, loans: loans.collect() };
+        let guests = terms.loans.iter().flat_map(|it| &it.guests);
+        if guests.map(|it| it.packed.len()).sum::<usize>() > LOANS_BYTES_MAX {
+            return Progress::TooLarge;
+        }
+        let floor = terms.loans.iter().map(|it| it.since).max().unwrap_or_default();
+        Progress::Ready(Op::encode_decide(&terms, &self.request), floor)
+    }
+
+    /// Ends its attempt. Returns the verdict for all the held keys, given the deciding shard's for those that changed.
+    pub fn end(&mut self, decided: Verdict) -> Option<Verdict> {
+        let Holding { attempt: Attempt { id, anchor, .. }, holds } = self.holding.take()?;
+        let mut values = BTreeMap::from_iter(decided.keys.into_iter().map(|it| (it.key, it.value)));
+        let held = holds.into_iter().flat_map(|it| it.keys);
+        let keys = held.map(|key| Fate { value: values.remove(&key).flatten(), key }).collect();
+        Some(Verdict { id, anchor, as_of: decided.as_of, keys })
+    }
+}

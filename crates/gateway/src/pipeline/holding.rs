@@ -1,0 +1,298 @@
+//! Takes the holds for a connection's [requests across shards](super::crossing), and keeps those in its order.
+//!
+//! Such a request may have to begin again, which is harmless only while nothing behind it has taken effect. So it
+//! overlaps only with others of its kind that one shard decides, since that shard voids all behind a void one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use resp::Reply;
+use wire::holds::{Attempt, Seniority, Verdict, from_reply};
+use wire::{Time, UploadId};
+
+use super::Pipeline;
+use super::command::{Command, Stage};
+use super::crossing::{Crossing, Progress};
+use super::dispatch::Wait;
+use super::failure::Failure;
+use super::plan::{Growth, Work};
+use crate::shards::{Order, Purpose, ShardResult, Shards, View, Write};
+
+/// Holds are taken for no more commands than this ahead of the next to be sent, nor for more bytes of requests.
+const AHEAD_COMMANDS: u64 = 2048;
+const AHEAD_BYTES: usize = 256 << 10;
+
+const TOO_LARGE: &str = "CROSSSLOT a request across slots may use 8 MiB of existing values; give the \
+    keys a common {tag}, or split the request";
+
+/// Each number is that of a command.
+#[derive(Default)]
+pub struct Crossings {
+    /// One past the last request across shards that was pushed, and that was sent.
+    end: u64,
+    sent_end: u64,
+    /// One past the last command of another kind that was sent.
+    others_end: u64,
+    /// All below this one have taken their holds.
+    next: u64,
+    /// The size of those among them that have not been sent.
+    ahead_bytes: usize,
+    anchor: u16,
+    /// The last that has had to begin again. None behind it takes holds until it has been sent.
+    troubled: Option<u64>,
+    /// The time of the latest hold.
+    floor: Time,
+}
+
+/// Whether it is a write to all keys, which any hold puts off. So nothing goes ahead behind it either.
+#[inline]
+pub fn awaits_all_holds(command: &Command, shards: &Shards) -> bool {
+    let plan = command.plan();
+    matches!(plan.work, Work::Everywhere { .. })
+        && plan.is_write()
+        && shards.map().shard_count() > 1
+}
+
+impl Crossings {
+    pub fn note_pushed(&mut self, number: u64) {
+        self.end = number + 1;
+    }
+
+    #[inline]
+    pub fn note_sent(&mut self, number: u64, command: &Command, shards: &Shards) {
+        if awaits_all_holds(command, shards) {
+            self.sent_end = number + 1;
+        }
+        match &command.plan().crossing {
+            None => self.others_end = number + 1,
+            Some(crossing) => {
+                self.sent_end = number + 1;
+                self.ahead_bytes = self.ahead_bytes.saturating_sub(crossing.bytes());
+            }
+        }
+    }
+
+    #[inline]
+    pub fn floor(&self) -> Time {
+        self.floor
+    }
+}
+
+impl Pipeline {
+    /// Begins the next attempt, if it can. Returns whether it has.
+    #[inline]
+    pub(super) fn send_holds(&mut self, now: Duration, shards: &mut View) -> bool {
+        if self.queue.cursor() >= self.crossings.end {
+            return false;
+        }
+        let next =
+            self.next_to_hold(shards).filter(|&it| self.await_holders(now, it, shards).is_ok());
+        next.map(|number| self.begin_attempt(now, number, shards)).is_some()
+    }
+
+    /// Succeeds unless the next command must wait for its holds, or for commands that it cannot overlap with.
+    #[inline]
+    pub(super) fn await_holds(&self, now: Duration, shards: &Shards) -> Result<(), Wait> {
+        let (head, number) = (self.queue.head(), self.queue.cursor());
+        match &self.queue.at(number).plan().crossing {
+            None if self.crossings.sent_end <= head => Ok(()),
+            Some(crossing) if crossing.is_ready() => Ok(()),
+            Some(crossing) if crossing.attempt().is_none() => {
+                self.await_holders(now, number, shards).and(Err(Wait::Results))
+            }
+            _ => Err(Wait::Results),
+        }
+    }
+
+    /// Finds the next request whose turn it is to take holds, and chooses its anchor.
+    fn next_to_hold(&mut self, shards: &Shards) -> Option<u64> {
+        let (head, cursor, state) = (self.queue.head(), self.queue.cursor(), &mut self.crossings);
+        if state.next <= cursor {
+            (state.next, state.ahead_bytes) = (cursor, 0);
+        }
+        while self.queue.get(state.next)?.is_answered() {
+            state.next += 1;
+        }
+        let (number, map) = (state.next, shards.map());
+        let crossing = self.queue.at(number).plan().crossing.as_ref()?;
+        let overlaps = state.sent_end > head || state.ahead_bytes > 0;
+        let is_far = number >= cursor + AHEAD_COMMANDS || state.ahead_bytes >= AHEAD_BYTES;
+        if state.others_end > head
+            || is_far
+            || state.troubled.is_some_and(|it| (cursor..number).contains(&it))
+            || overlaps && !crossing.may_be_decided_at(state.anchor, map)
+        {
+            return None;
+        }
+        let anchor =
+            if overlaps { state.anchor } else { crossing.anchor(crossing.attempts > 0, shards) };
+        state.anchor = anchor;
+        self.queue.update(number, |command| command.route_to(anchor));
+        self.cut_of(number).is_none().then_some(number)
+    }
+
+    /// Succeeds if all the request's shards take writes. So nothing is held for a deciding shard that is known to be down.
+    fn await_holders(&self, now: Duration, number: u64, shards: &Shards) -> Result<(), Wait> {
+        let plan = self.queue.at(number).plan();
+        let slots = plan.crossing.iter().flat_map(|it| it.slots());
+        for slot in plan.work.pieces().iter().map(|it| it.slot).chain(slots) {
+            let shard = shards.map().owner(slot);
+            if shards.would_bounce(now, slot, Some(Time::ZERO)) || shards.brake_on(slot) == Some(0)
+            {
+                return Err(Wait::Move);
+            } else if !shards.get(shard).is_ready() {
+                return Err(Wait::Shard(shard));
+            }
+        }
+        if self.is_late(now, self.queue.at(number)) { Err(Wait::Results) } else { Ok(()) }
+    }
+
+    fn begin_attempt(&mut self, now: Duration, number: u64, shards: &mut View) {
+        let (id, anchor) = (shards.next_attempt(), self.crossings.anchor);
+        let born = shards.get(shards.map().owner(anchor)).next_time(now);
+        let change = self.queue.at(number).plan().change.as_ref();
+        let grows = change.is_some_and(|it| it.growth == Growth::Likely);
+        let progress = self.update_crossing(number, |crossing| {
+            let next_anchor = crossing.anchor(true, shards).into();
+            let seniority = *crossing.seniority.get_or_insert(Seniority { born, first: id });
+            crossing.begin(
+                Attempt { id, seniority, anchor: anchor.into(), next_anchor },
+                grows,
+                shards.map(),
+            )
+        });
+        let crossing = self.crossing(number).expect("it was just begun");
+        for (part, hold) in (0..).zip(crossing.holds()) {
+            let ticket = self.ticket(number, Purpose::Hold { attempt: crossing.attempts, part });
+            let keys = &hold.fingerprints();
+            shards.write(now, hold.shard, Write { keys, ..Write::keyless(ticket, &hold.op) });
+        }
+        self.crossings.ahead_bytes += crossing.bytes();
+        self.crossings.next = number + 1;
+        self.go_on(number, progress, shards);
+    }
+
+    pub(super) fn take_hold_result(
+        &mut self,
+        now: Duration,
+        (number, attempt, part): (u64, u16, u16),
+        result: ShardResult,
+        shards: &mut View,
+    ) {
+        if self.hold_to_resend(number, attempt, part).is_none() {
+            return;
+        }
+        if matches!(result, ShardResult::Deferred { .. }) {
+            self.extension.note_deferral(now);
+        }
+        let reply = if let ShardResult::Answered(it) = result { it.reply } else { Bytes::new() };
+        if wire::is_oom(&reply) {
+            self.fail(now, number, Failure::Full, shards);
+        } else if let Some(loan) = from_reply(&reply) {
+            let progress = self.update_crossing(number, |it| it.take_loan(part.into(), loan));
+            self.go_on(number, progress, shards);
+        } else {
+            self.hold_again_from(number, shards);
+        }
+    }
+
+    /// Whether the command has failed for its rivals, and not for a shard that takes no writes.
+    pub(super) fn was_turned_away(command: &Command, shards: &Shards) -> bool {
+        let is_open = |slot| shards.get(shards.map().owner(slot)).is_open();
+        command
+            .plan()
+            .crossing
+            .as_ref()
+            .is_some_and(|it| it.attempts > 2 && it.slots().all(is_open))
+    }
+
+    /// Absent unless that attempt still goes on.
+    pub(super) fn hold_to_resend(&self, number: u64, attempt: u16, part: u16) -> Option<&Bytes> {
+        let crossing = self.crossing(number).filter(|it| it.attempts == attempt)?;
+        crossing.holds().get(usize::from(part)).map(|it| &it.op)
+    }
+
+    fn go_on(&mut self, number: u64, progress: Progress, shards: &mut View) {
+        match progress {
+            Progress::Waiting => {}
+            Progress::Misplaced => self.hold_again_from(number, shards),
+            Progress::TooLarge => {
+                self.abandon(number, shards);
+                self.queue.update(number, |command| command.reply(Reply::error(TOO_LARGE)));
+            }
+            Progress::Ready(op, floor) => {
+                self.crossings.floor = self.crossings.floor.max(floor);
+                let is_large = op.len() > self.sizes.whole_bytes_max;
+                if let Some(it) =
+                    self.crossing(number).and_then(Crossing::attempt).filter(|_| is_large)
+                {
+                    // Each attempt has other bytes, so its upload needs a name of its own.
+                    let id = UploadId { client: self.client, command: !it.id.number };
+                    self.resumed.insert(number, id);
+                }
+                self.queue.update(number, |command| command.set_op(op, is_large));
+            }
+        }
+    }
+
+    /// Takes the verdict off the deciding shard's reply, and has the keys released. A reply without one is an error
+    /// from before the request could run.
+    pub(super) fn take_verdict(
+        &mut self,
+        number: u64,
+        result: &mut ShardResult,
+        shards: &mut View,
+    ) {
+        let verdict = match result {
+            ShardResult::Answered(answer) => {
+                Verdict::split_off_trailer(&mut answer.reply).unwrap_or_default()
+            }
+            ShardResult::Void { .. } | ShardResult::Deferred { .. } => Verdict::default(),
+            _ => return,
+        };
+        self.end_attempt(number, Some(verdict), shards);
+    }
+
+    /// Releases the command's holds, unless it may yet be decided. Its holders' replicas find that out in the end.
+    #[inline]
+    pub(super) fn give_up_holds(&mut self, number: u64, shards: &mut View) {
+        if self.crossing(number).is_some_and(|it| it.attempt().is_some()) {
+            let is_undecided = !matches!(self.queue.at(number).stage(), Stage::Logged(_));
+            self.end_attempt(number, is_undecided.then(Verdict::default), shards);
+        }
+    }
+
+    /// Makes this unsent command begin again. So do those behind it, whose keys its rival may be waiting for.
+    pub(super) fn hold_again_from(&mut self, number: u64, shards: &mut View) {
+        for later in number..self.crossings.next {
+            let bytes = self.crossing(later).map_or(0, Crossing::bytes);
+            self.crossings.ahead_bytes = self.crossings.ahead_bytes.saturating_sub(bytes);
+            self.give_up_holds(later, shards);
+        }
+        let state = &mut self.crossings;
+        (state.next, state.troubled) = (number, Some(number));
+        (state.sent_end, state.others_end) =
+            (state.sent_end.min(number), state.others_end.min(number));
+    }
+
+    fn end_attempt(&mut self, number: u64, decided: Option<Verdict>, shards: &mut View) {
+        let is_known = decided.is_some();
+        let (verdict, request) = self.update_crossing(number, |it| {
+            (it.end(decided.unwrap_or_default()), it.request.clone())
+        });
+        verdict.filter(|_| is_known).into_iter().for_each(|it| shards.order(Order::Release(it)));
+        self.queue.update(number, |command| command.set_op(request, command.is_large()));
+        if number == self.queue.cursor() {
+            self.upload = None;
+        }
+    }
+
+    #[inline]
+    fn crossing(&self, number: u64) -> Option<&Crossing> {
+        self.queue.get(number)?.plan().crossing.as_deref()
+    }
+
+    fn update_crossing<R>(&mut self, number: u64, change: impl FnOnce(&mut Crossing) -> R) -> R {
+        self.queue.update(number, |it| change(it.crossing_mut().expect("it spans slots")))
+    }
+}

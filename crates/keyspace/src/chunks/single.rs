@@ -1,0 +1,147 @@
+//! One key of database 0 on its way between shards, for a request that has keys in several.
+
+use bytes::Bytes;
+use cluster::{SlotSet, slot_of};
+use timestamp::Time;
+
+use super::{SlotBuilder, put_key};
+use crate::access::{Place, Writer};
+use crate::collections::position_of;
+use crate::context::Context;
+use crate::keyspace::Keyspace;
+use crate::slot::Slot;
+use crate::value::{Entry, Kind, Label};
+
+/// All about a key but its contents.
+#[derive(Clone, Copy)]
+pub struct Outline {
+    pub kind: Kind,
+    pub weight: usize,
+    pub stamp: Time,
+    pub expiry: Option<u64>,
+    /// Its last millisecond, which comes sooner if it is a hash whose fields all expire.
+    pub last: Option<u64>,
+}
+
+/// A key that has come from another shard.
+pub struct Unpacked(Entry);
+
+impl Unpacked {
+    /// Stands in for a key whose value no command will look at.
+    pub fn stub(key: &[u8], expiry: Option<u64>) -> Unpacked {
+        let expiry = expiry.map(|it| it.min(i64::MAX as u64));
+        Unpacked(Entry::of_string(Label { key, stamp: 0, expiry }, b""))
+    }
+
+    pub fn expiry(&self) -> Option<u64> {
+        self.0.label().expiry
+    }
+
+    pub fn weight(&self) -> usize {
+        self.0.weight()
+    }
+
+    /// If it has an expiry, makes that no earlier than this one.
+    pub fn outlive(&mut self, expiry: Option<u64>) {
+        if self.expiry().is_some() && self.expiry() < expiry {
+            self.0.set_expiry(expiry);
+        }
+    }
+}
+
+/// What a keyspace has put aside to make room for other shards' keys.
+#[must_use]
+pub struct Vacated {
+    owned: SlotSet,
+    slots: Vec<(u16, Slot)>,
+}
+
+fn place(key: &[u8]) -> Place<'_> {
+    Place { key, slot: slot_of(key), position: position_of(key) }
+}
+
+impl Keyspace {
+    fn stored(&self, key: &[u8]) -> Option<&Entry> {
+        self.slot(slot_of(key)).entries.get(position_of(key), key)
+    }
+
+    /// Absent unless the key is alive at `time`.
+    pub fn outline(&self, key: &[u8], time: Time) -> Option<Outline> {
+        let age = self.ageing().measured_at(time.nanos());
+        let entry = self.stored(key).filter(|it| it.is_alive(age))?;
+        let Label { stamp, expiry, .. } = entry.label();
+        let stamp = Time::from_nanos(stamp);
+        let last = entry.end().map(|end| end / 1_000_000 - 1);
+        Some(Outline { kind: entry.kind(), weight: entry.weight(), stamp, expiry, last })
+    }
+
+    /// The key as a chunk would have it. That is nothing if it is absent.
+    pub fn pack(&self, key: &[u8]) -> Bytes {
+        let mut packed = Vec::new();
+        if let Some(entry) = self.stored(key) {
+            let mut put_element = put_key(entry, 0, None, &mut packed);
+            while put_element(&mut packed) {}
+        }
+        packed.into_boxed_slice().into()
+    }
+
+    /// The inverse of [`Keyspace::pack`], which adds `shift` milliseconds to each expiry.
+    pub fn unpack(&self, key: &[u8], packed: &[u8], shift: i64) -> Option<Unpacked> {
+        if packed.is_empty() {
+            return None;
+        }
+        let mut builder = SlotBuilder::new(self, slot_of(key)).shifted(shift);
+        builder.keys = Some(1);
+        builder.add(packed).ok()?;
+        builder.finish().ok()?.entries.get(position_of(key), key).cloned().map(Unpacked)
+    }
+
+    /// Lets commands see these slots, which it does not own, as empty ones. [`Keyspace::reoccupy`] must follow.
+    pub fn vacate(&mut self, slots: &SlotSet) -> Vacated {
+        let owned = self.owned().clone();
+        let all = owned.union(slots);
+        let slots = slots.iter().map(|it| (it, self.change_slot(it, std::mem::take))).collect();
+        self.set_owned(all, Time::ZERO);
+        Vacated { owned, slots }
+    }
+
+    /// Leaves no trace of what has been in those slots. `time` is the present.
+    pub fn reoccupy(&mut self, Vacated { owned, slots }: Vacated, time: Time) {
+        self.set_owned(owned, Time::ZERO);
+        slots.into_iter().for_each(|(number, slot)| self.set_slot(number, slot));
+        self.restore_changed(self.changed().min(time.nanos()));
+    }
+
+    /// Sets or removes a key without telling anyone, so the slot must be vacated or the keyspace a snapshot.
+    pub fn lodge(&mut self, key: &[u8], unpacked: Option<Unpacked>, stamp: Time) {
+        let (Place { slot, position, .. }, stamp) = (place(key), stamp.nanos());
+        self.change_slot(slot, |slot| match unpacked {
+            Some(Unpacked(mut entry)) => {
+                entry.set_stamp(stamp);
+                slot.put(position, key, entry);
+            }
+            None if slot.entries.get(position, key).is_some() => slot.remove(position, key, stamp),
+            None => slot.removed = slot.removed.max(stamp),
+        });
+    }
+
+    /// Sets or removes an owned key as a command would, though nothing can refuse it.
+    pub fn store_decided(
+        &mut self,
+        key: &[u8],
+        unpacked: Option<Unpacked>,
+        time: Time,
+        context: &mut Context,
+    ) {
+        context.meter.commit();
+        context.carried.history.begin_command(if unpacked.is_some() { "set" } else { "del" });
+        let mut writer = Writer::new(self, time.nanos(), context);
+        match unpacked {
+            Some(Unpacked(mut entry)) => {
+                entry.set_stamp(time.nanos());
+                writer.put(place(key), entry);
+            }
+            None => _ = writer.remove(place(key)),
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The deciding side: it runs the whole request, with the held keys as *guests* in slots that it does not own.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cluster::{Database, SlotSet, slot_of};
+use keyspace::errors::error;
+use keyspace::{Change, Command, Context, Meter, Unpacked, Uses};
+use resp::{Protocol, Reply};
+use timestamp::Time;
+use wire::holds::{Decide, Fate, Forget, Form, Guest, Loan, Need, Terms, Value, Verdict};
+use wire::{LedgerCommand, Op};
+
+use super::{CHEAP_BYTES_MAX, deadline};
+use crate::Rule;
+use crate::state::State;
+use crate::state::blocking::Parking;
+use crate::state::execute::NotRun;
+use crate::state::outcomes::OutcomesBuilder;
+
+const NOT_HERE: Reply = error(
+    "CROSSSLOT a request across slots may use lists, sets, sorted sets, streams and values of over \
+     2 MiB in only one of its slots; give the keys a common {tag}",
+);
+const TOO_LARGE: Reply = error(
+    "CROSSSLOT a request across slots may write 2 MiB to a key and 8 MiB in all; give the keys a \
+     common {tag}, or split the request",
+);
+const TAKES_GUEST: Reply = error(
+    "CROSSSLOT a transaction across slots cannot return what it removes from a string or hash; \
+     give the keys a common {tag}",
+);
+
+/// The guests of the request that is running.
+#[derive(Default)]
+pub struct Visit {
+    guests: BTreeMap<Bytes, Lodged>,
+    /// What the request has made of them, once it has finished.
+    changes: Vec<Fate>,
+}
+
+/// A guest as the request found it.
+struct Lodged {
+    form: Form,
+    expiry: Option<u64>,
+    /// A decision that its holder had not stored has changed it.
+    is_newer: bool,
+    /// As in [`Value`].
+    shift: i64,
+    keeps_life: bool,
+}
+
+fn keys_of(request: &Op) -> impl Iterator<Item = &Bytes> {
+    let watches = if let Op::Transaction { watches, .. } = request { &watches[..] } else { &[] };
+    let named = request.commands().iter().flat_map(|args| match keyspace::lookup(&args[0]) {
+        Some(command) => command.keys(args),
+        None => LedgerCommand::parse(args).and(args.get(1)).into_iter().collect(),
+    });
+    named.chain(watches.iter().map(|it| &it.key))
+}
+
+impl State {
+    /// As [`State::run_op`]. If the op is not run, its attempt never will be.
+    #[inline(never)]
+    pub(in crate::state) fn decide(
+        &mut self,
+        session: u64,
+        (Decide { terms, request, encoded_request }, protocol): (&Decide, Protocol),
+        parking: &Parking,
+        context: &mut Context,
+        out: &mut OutcomesBuilder,
+    ) -> Result<(), NotRun> {
+        let (attempt, time) = (&terms.attempt, self.tables.stamp);
+        let guests = || terms.loans.iter().flat_map(|it| &it.guests);
+        let slots =
+            SlotSet::from_iter(guests().map(|it| slot_of(&it.wanted.key)).map(|it| it..it + 1));
+        if !self.keyspace.owns(attempt.anchor as u16) {
+            return Err(NotRun::Elsewhere);
+        } else if !self.accepts(terms) || !slots.is_disjoint(self.keyspace.owned()) {
+            return Err(NotRun::PutOff);
+        }
+        let own = Vec::from_iter(keys_of(request).filter(|key| !slots.contains(slot_of(key))));
+        self.budget.charge(own.len() * self.prices().argument());
+        if !own.iter().all(|key| self.owns(Database::ZERO, key)) {
+            return Err(NotRun::PutOff);
+        } else if own.iter().any(|key| self.tables.holds.has(Database::ZERO, key)) {
+            self.claim(own.into_iter(), attempt);
+            return Err(NotRun::PutOff);
+        }
+        own.iter().for_each(|key| self.tables.holds.turns.note_admitted(key, attempt));
+
+        let (vacated, lives) = (self.keyspace.vacate(&slots), context.effects.lives.len());
+        let result = self.lodge_all(&terms.loans).ok_or(NotRun::PutOff).and_then(|visit| {
+            let (request, change) = visit.without_watches_on_guests(request, &terms.loans);
+            self.visit = Some((Box::new(visit), change));
+            self.run_op(session, encoded_request, &Ok((request, protocol)), parking, context, out)
+        });
+        self.keyspace.reoccupy(vacated, time);
+        context.effects.lives.extract_if(lives.., |it| slots.contains(it.slot())).for_each(drop);
+
+        let keys = self.visit.take().map(|(visit, _)| visit.changes).unwrap_or_default();
+        result?;
+        let verdict = Verdict { id: attempt.id, anchor: attempt.anchor, as_of: time, keys };
+        out.extend_last_reply(&verdict.trailer());
+        if !verdict.keys.is_empty() {
+            self.tables.holds.decisions.record(verdict);
+        }
+        Ok(())
+    }
+
+    /// Whether the holds still stand, and this shard can take the decision now.
+    fn accepts(&self, Terms { loans, .. }: &Terms) -> bool {
+        let (time, holds) = (self.tables.stamp, &self.tables.holds);
+        let stands = |&Loan { since, .. }: &Loan| {
+            (since < time || !Rule::DecisionAboveHolds.is_kept())
+                && (time <= deadline(since, self.lifetimes())
+                    || !Rule::DecisionByDeadline.is_kept())
+                && (holds.flushed < since && !holds.turns.is_barred(time)
+                    || !Rule::FlushVoidsDecisions.is_kept())
+                && !self.is_from_another_past(since)
+                && self.has_room()
+        };
+        let bytes = || loans.iter().map(prost::Message::encoded_len).sum::<usize>();
+        self.level().reaches(level::Level::SECOND)
+            && loans.iter().all(stands)
+            && (!self.budget.is_spent() || bytes() <= CHEAP_BYTES_MAX)
+    }
+
+    /// Absent if the request must begin again.
+    fn lodge_all(&mut self, loans: &[Loan]) -> Option<Visit> {
+        let millis = |time: Time| (time.nanos() / 1_000_000) as i64;
+        let behind = millis(self.tables.stamp) - millis(self.tables.age());
+        let guests = loans.iter().flat_map(|loan| loan.guests.iter().map(move |it| (loan, it)));
+        let lodge = |(loan, guest): (&Loan, &Guest)| {
+            let lodged = self.lodge(guest, loan.written_off.saturating_sub(behind))?;
+            Some((guest.wanted.key.clone(), lodged))
+        };
+        Some(Visit { guests: guests.map(lodge).collect::<Option<_>>()?, changes: Vec::new() })
+    }
+
+    /// `shift` turns the holder's expiries into this shard's.
+    fn lodge(&mut self, guest: &Guest, shift: i64) -> Option<Lodged> {
+        let (key, time) = (&guest.wanted.key, self.tables.stamp);
+        let drifted = shift.saturating_add(guest.drift);
+        let newer = self.tables.holds.decisions.value_at(key, guest.version, time);
+        let newer = newer.filter(|_| {
+            guest.form() != Form::Withheld && Rule::DecisionsBuildOnEachOther.is_kept()
+        });
+        let unpacked = match newer {
+            Some(it) => self.keyspace.unpack(key, &it.packed, it.shift.saturating_add(drifted)),
+            None if guest.form() == Form::Stub => {
+                Some(Unpacked::stub(key, guest.expiry.map(|it| it.saturating_add_signed(shift))))
+            }
+            None => self.keyspace.unpack(key, &guest.packed, shift),
+        };
+        let whole = if unpacked.is_some() { Form::Whole } else { Form::Absent };
+        let lodged = Lodged {
+            form: if newer.is_some() { whole } else { guest.form() },
+            expiry: unpacked.as_ref().and_then(Unpacked::expiry),
+            is_newer: newer.is_some(),
+            shift: drifted.saturating_neg(),
+            keeps_life: newer.is_none_or(|it| it.keeps_life),
+        };
+        let work = self.prices().unpacking(unpacked.as_ref().map_or(0, Unpacked::weight));
+        self.budget.charge(self.prices().held_key() + work);
+        // No write has this stamp yet, so the request's own stand out, and keep no old versions.
+        self.keyspace.lodge(key, unpacked, time.next());
+        // Only its holder can say that a life is over, unless the request ends it anyway.
+        let may_be_over = whole == Form::Whole && self.keyspace.outline(key, time).is_none();
+        let matters = guest.wanted.need() != Need::Nothing && Rule::OnlyHoldersEndLives.is_kept();
+        self.is_taking_turns |= may_be_over && matters;
+        (!(may_be_over && matters)).then_some(lodged)
+    }
+
+    /// What has become of the watched keys that other shards hold.
+    pub(in crate::state) fn change_of_guests(&self) -> Change {
+        self.visit.as_ref().map_or(Change::Untouched, |(_, change)| *change)
+    }
+
+    /// Stops the request if the command needs more of a guest than has come.
+    pub(super) fn check_guests_are_whole(
+        &self,
+        command: &Command,
+        args: &[Bytes],
+        meter: &Meter,
+    ) -> Result<(), Reply> {
+        let Some((visit, _)) = &self.visit else { return Ok(()) };
+        let time = self.tables.stamp;
+        let is_lacking = |(index, key): (usize, &Bytes)| match visit.guests.get(key) {
+            Some(Lodged { form: Form::Stub, .. }) => {
+                command.uses(args, index) == Uses::Value
+                    && self.keyspace.outline(key, time).is_some_and(|it| it.stamp != time)
+            }
+            Some(lodged) => lodged.form == Form::Withheld,
+            None => !self.tables.moves.owned().contains(slot_of(key)),
+        };
+        let lacks = command.keys(args).into_iter().enumerate().any(is_lacking);
+        if lacks { Err(meter.refuse(NOT_HERE)) } else { Ok(()) }
+    }
+
+    /// Notes what the request has made of its guests, or stops it. It can still be rolled back.
+    #[cold]
+    pub(in crate::state) fn see_guests_off(&mut self, context: &Context) {
+        let (time, limits, meter) = (self.tables.stamp, self.limits(), &context.meter);
+        let State { visit: Some((visit, _)), keyspace, tables, .. } = self else { return };
+        if visit.guests.values().any(|it| it.form == Form::Withheld) {
+            meter.refuse(NOT_HERE);
+        }
+        // Its receipt would be in this shard, and so would its entry in the ledger, where nobody looks for it.
+        if context.effects.taken.iter().any(|(key, ..)| visit.guests.contains_key(key)) {
+            meter.refuse(TAKES_GUEST);
+        }
+        let (version, mut bytes) = (tables.holds.decisions.next_version(time), 0);
+        for (key, lodged) in &visit.guests {
+            let found = keyspace.outline(key, time);
+            if found.map_or(lodged.form == Form::Absent, |it| it.stamp != time) {
+                continue;
+            }
+            let weight = found.map_or(0, |it| it.weight);
+            bytes += weight;
+            if weight > limits.guest_bytes() || bytes > limits.decided_bytes() {
+                meter.refuse(TOO_LARGE);
+            }
+            if meter.check().is_err() {
+                return visit.changes.clear();
+            }
+            let packed = found.map(|_| keyspace.pack(key)).unwrap_or_default();
+            let keeps_life =
+                lodged.keeps_life && found.is_some_and(|it| it.expiry == lodged.expiry);
+            let value = Value { packed, shift: lodged.shift, keeps_life, version };
+            visit.changes.push(Fate { key: key.clone(), value: Some(value) });
+        }
+        self.budget.charge(bytes);
+    }
+
+    pub(super) fn forget(&mut self, forget: &Forget, meter: &Meter) -> Reply {
+        meter.charge_request(forget.ids.len() * self.prices().held_key());
+        if self.is_from_another_past(forget.as_of) {
+            return Reply::error("ERR the shard has restarted since these releases");
+        }
+        let fades = Rule::DecisionsOutlastHolds.is_kept();
+        let end = if fades { deadline(self.tables.stamp, self.lifetimes()) } else { Time::ZERO };
+        forget.ids.iter().for_each(|&id| self.tables.holds.decisions.fade(id, end));
+        Reply::OK
+    }
+}
+
+impl Visit {
+    /// Also returns what has become of those guests. Their holders have checked the watches up to the holds.
+    fn without_watches_on_guests(&self, request: &Op, loans: &[Loan]) -> (Op, Change) {
+        let at_holder = |loan: &Loan| match loan.has_changed {
+            Some(true) => Change::Changed,
+            Some(false) => Change::Untouched,
+            None => Change::Unknown,
+        };
+        let mut change = loans.iter().map(at_holder).fold(Change::Untouched, Change::max);
+        let mut request = request.clone();
+        if let Op::Transaction { watches, .. } = &mut request {
+            watches.retain(|watch| {
+                let guest = self.guests.get(&watch.key);
+                if guest.is_some_and(|it| it.is_newer) && Rule::DecisionsBreakWatches.is_kept() {
+                    change = Change::Changed;
+                }
+                guest.is_none()
+            });
+        }
+        (request, change)
+    }
+}

@@ -1,0 +1,155 @@
+//! The keys that a shard holds for requests which other shards decide.
+//!
+//! Any number of attempts may hold one key, if they have one anchor. That shard puts them in order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cluster::{SlotSet, slot_of};
+use imbl::OrdMap;
+use level::fixed::size;
+use prost::Message;
+use timestamp::Time;
+use wire::holds::{Attempt, AttemptId, Fate, Verdict, Version};
+
+use super::detached;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Held {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(uint32, tag = "2")]
+    pub anchor: u32,
+    /// The stored key has the effect of every decision up to this one.
+    #[prost(message, required, tag = "3")]
+    pub version: Version,
+    /// See [`wire::holds::Value::shift`].
+    #[prost(sint64, tag = "4")]
+    pub drift: i64,
+    /// Oldest first. There is at least one.
+    #[prost(message, repeated, tag = "5")]
+    members: Vec<Member>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Member {
+    #[prost(message, required, tag = "1")]
+    id: AttemptId,
+    #[prost(message, required, tag = "2")]
+    since: Time,
+}
+
+impl Held {
+    pub fn slot(&self) -> u16 {
+        slot_of(&self.key)
+    }
+
+    /// The time of its oldest hold.
+    pub fn oldest(&self) -> Time {
+        self.members[0].since
+    }
+
+    fn bytes(&self) -> usize {
+        size::HELD_KEY + self.key.len() + size::HOLD * self.members.len()
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct HeldKeys {
+    keys: OrdMap<Bytes, Arc<Held>>,
+    bytes: usize,
+}
+
+impl HeldKeys {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Held> {
+        self.keys.get(key).map(Arc::as_ref)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Held> {
+        self.keys.values().map(Arc::as_ref)
+    }
+
+    /// The key must be free, or held for the attempt's anchor. Returns its version and its drift.
+    pub fn join(&mut self, key: &[u8], attempt: &Attempt, since: Time) -> (Version, i64) {
+        let member = Member { id: attempt.id, since };
+        if let Some(held) = self.keys.get_mut(key) {
+            Arc::make_mut(held).members.push(member);
+            self.bytes += size::HOLD;
+            return (held.version, held.drift);
+        }
+        let (anchor, version) = (attempt.anchor, Version { time: since, index: 0 });
+        self.insert(Held { key: detached(key), anchor, version, drift: 0, members: vec![member] });
+        (version, 0)
+    }
+
+    /// Ends the attempt's hold, if it has one, and raises the key's version. Returns the version and the drift
+    /// that the key had.
+    pub fn leave(&mut self, key: &[u8], id: AttemptId, version: Version) -> Option<(Version, i64)> {
+        let held = self.keys.get_mut(key)?;
+        let (position, before) =
+            (held.members.iter().position(|it| it.id == id)?, (held.version, held.drift));
+        if held.members.len() == 1 {
+            self.remove(key);
+        } else {
+            let held = Arc::make_mut(held);
+            held.members.remove(position);
+            held.version = held.version.max(version);
+            self.bytes -= size::HOLD;
+        }
+        Some(before)
+    }
+
+    pub fn restore(&mut self, held: Held, shift: i64) {
+        if !held.members.is_empty() {
+            let (key, drift) = (detached(&held.key), held.drift.saturating_add(shift));
+            self.insert(Held { key, drift, ..held });
+        }
+    }
+
+    pub fn keep_only(&mut self, slots: &SlotSet) {
+        let all = self.keys.clone();
+        all.keys().filter(|key| !slots.contains(slot_of(key))).for_each(|key| self.remove(key));
+    }
+
+    /// The attempts whose holds in these slots are old enough, each with its keys.
+    pub fn attempts(&self, slots: &SlotSet, is_old: impl Fn(Time) -> bool) -> Vec<Verdict> {
+        let mut attempts = BTreeMap::new();
+        for held in self.iter().filter(|it| is_old(it.oldest()) && slots.contains(it.slot())) {
+            for &Member { id, .. } in held.members.iter().take_while(|it| is_old(it.since)) {
+                let new = || Verdict { id, anchor: held.anchor, ..Verdict::default() };
+                let fate = Fate { key: held.key.clone(), value: None };
+                attempts.entry(id).or_insert_with(new).keys.push(fate);
+            }
+        }
+        attempts.into_values().collect()
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.iter().map(Held::bytes).sum());
+        assert!(self.iter().all(|it| it.members.is_sorted_by_key(|member| member.since)));
+    }
+
+    fn insert(&mut self, held: Held) {
+        self.bytes += held.bytes();
+        self.bytes -= self.keys.insert(held.key.clone(), Arc::new(held)).map_or(0, |it| it.bytes());
+    }
+
+    fn remove(&mut self, key: &[u8]) {
+        self.bytes -= self.keys.remove(key).map_or(0, |it| it.bytes());
+    }
+}

@@ -1,0 +1,214 @@
+//! The holder's side: it holds keys, keeps other commands off them, and stores what was decided.
+
+use bytes::Bytes;
+use cluster::Database;
+use keyspace::errors::NO_ROOM;
+use keyspace::{Access, Change, Command, Context, Excess, Kind, Meter};
+use level::Level;
+use resp::Reply;
+use timestamp::Time;
+use wire::Op;
+use wire::holds::{Attempt, Fate, Form, Guest, Hold, Loan, Need, Verdict, Wanted, to_reply};
+
+use crate::Rule;
+use crate::state::State;
+
+/// Whether a request that is turned away at `time` gets more time: the holds that it has waited for have been followed
+/// by others, or are so new that it could not outlast them. Neither stays true once their deciding shard is down.
+fn is_line_moving(waiting_since: Time, oldest_hold: Time, time: Time, level: Level) -> bool {
+    let life = level.lifetimes().hold();
+    waiting_since.clamp(time - life, time - life / 4) < oldest_hold
+}
+
+impl State {
+    /// Runs one of the keyspace's commands, unless it needs a key that is held. Its request is then put off.
+    #[inline(always)]
+    pub(in crate::state) fn execute_unless_held(
+        &mut self,
+        command: &Command,
+        args: &[Bytes],
+        context: &mut Context,
+    ) -> Reply {
+        let holds = &self.tables.holds;
+        let is_plain = !holds.has_any() && holds.turns.is_empty() && self.visit.is_none();
+        if !(is_plain && command.scope.is_keyed())
+            && let Err(reply) = self.admit_command(command, args, context)
+        {
+            return reply;
+        }
+        self.keyspace.execute(command, args, self.tables.stamp, context)
+    }
+
+    #[inline(never)]
+    fn admit_command(
+        &mut self,
+        command: &Command,
+        args: &[Bytes],
+        context: &Context,
+    ) -> Result<(), Reply> {
+        if context.database != Database::ZERO && !command.spans_databases {
+            return Ok(());
+        }
+        self.check_guests_are_whole(command, args, &context.meter)?;
+        let is_free = match command.scope.is_keyed() {
+            true => self.admit_keys(command.keys(args).into_iter()),
+            false => self.admit_keyless(command),
+        };
+        if is_free {
+            return Ok(());
+        }
+        context.meter.stop(Excess::DueKey);
+        Err(Excess::DueKey.reply())
+    }
+
+    /// Whether an ordinary command may use these keys of database 0. It claims those that are held.
+    pub(in crate::state) fn admit_keys<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a Bytes>,
+    ) -> bool {
+        let (time, life, may_claim) =
+            (self.tables.stamp, self.lifetimes().claim(), self.has_room());
+        let level = self.level();
+        let (holds, mut is_free) = (&mut self.tables.holds, true);
+        for key in keys {
+            let Some(held) = holds.held.get(key) else {
+                holds.turns.note_command_admitted(key, time);
+                continue;
+            };
+            is_free = false;
+            if may_claim {
+                let since = holds.turns.note_command_refused(key, time, life);
+                self.is_taking_turns |= is_line_moving(since, held.oldest(), time, level);
+            }
+        }
+        is_free || !Rule::HeldKeysStopCommands.is_kept()
+    }
+
+    fn admit_keyless(&mut self, command: &Command) -> bool {
+        let (time, level, holds) = (self.tables.stamp, self.level(), &mut self.tables.holds);
+        let is_free = !holds.has_any() || !Rule::KeylessAwaitsReleases.is_kept();
+        holds.turns.bar((!is_free).then(|| time + level.lifetimes().claim()));
+        let oldest = holds.held.iter().map(|it| it.oldest()).min();
+        self.is_taking_turns = oldest.is_some_and(|it| is_line_moving(Time::ZERO, it, time, level));
+        if is_free && command.access == Access::Write && level.reaches(Level::SECOND) {
+            holds.flushed = time;
+        }
+        is_free
+    }
+
+    /// Whether the tables of holds, claims and decisions may grow.
+    pub(super) fn has_room(&self) -> bool {
+        self.tables.holds.bytes() < self.limits().holds_bytes()
+    }
+
+    /// The attempt is being turned away.
+    pub(super) fn claim<'a>(&mut self, keys: impl Iterator<Item = &'a Bytes>, attempt: &Attempt) {
+        let (time, life) = (self.tables.stamp, self.lifetimes().claim());
+        let (may_claim, holds, mut oldest) = (self.has_room(), &mut self.tables.holds, time);
+        for key in keys {
+            oldest = holds.held.get(key).map_or(oldest, |it| it.oldest().min(oldest));
+            if may_claim {
+                holds.turns.note_refused(key, attempt, time, life);
+            }
+        }
+        self.is_taking_turns = is_line_moving(attempt.seniority.born, oldest, time, self.level());
+    }
+
+    pub(super) fn hold(&mut self, hold: &Hold, context: &mut Context) -> Reply {
+        let (Hold { attempt, .. }, time) = (hold, self.tables.stamp);
+        let keys = || hold.keys.iter().map(|it| &it.key);
+        context.meter.commit();
+        context.meter.charge(hold.keys.len() * self.prices().held_key());
+        let holds = &self.tables.holds;
+        let is_free = |key: &Bytes| {
+            let is_shared = |anchor| anchor == attempt.anchor || !Rule::OneAnchorAtATime.is_kept();
+            holds.held.get(key).is_none_or(|it| is_shared(it.anchor))
+                && holds.turns.admit(key, attempt, time)
+        };
+        if !keys().all(|key| self.owns(Database::ZERO, key)) || !self.has_room() {
+            return Reply::Nil;
+        } else if hold.grows && self.is_full() {
+            return NO_ROOM;
+        } else if !keys().all(is_free) || holds.turns.is_barred(time) {
+            self.claim(keys(), attempt);
+            context.meter.stop(Excess::DueKey);
+            return Reply::Nil;
+        }
+        let has_changed = match Op::decode(hold.watches.clone()) {
+            Ok((Op::Transaction { watches, .. }, _)) => self.change_since(&watches, context),
+            _ => Change::Untouched,
+        };
+        let has_changed =
+            (has_changed != Change::Unknown).then_some(has_changed == Change::Changed);
+        let mut room = self.limits().guest_bytes();
+        let lend = |wanted| self.lend_key(wanted, attempt, &mut room, &context.meter);
+        let guests = hold.keys.iter().map(lend).collect();
+        let written_off = self.tables.written_off() as i64;
+        to_reply(&Loan { since: time, written_off, guests, has_changed })
+    }
+
+    /// A collection is held only for a request that may replace it, since its pops would have to wait.
+    fn lend_key(
+        &mut self,
+        wanted: &Wanted,
+        attempt: &Attempt,
+        room: &mut usize,
+        meter: &Meter,
+    ) -> Guest {
+        let (key, time) = (&wanted.key, self.tables.stamp);
+        let mut guest = Guest { wanted: wanted.clone(), ..Guest::default() };
+        if let Some(found) = self.keyspace.outline(key, time) {
+            guest.expiry = found.last;
+            guest.set_form(match wanted.need() {
+                Need::Nothing | Need::Presence => Form::Stub,
+                _ if !matches!(found.kind, Kind::String | Kind::Hash) => Form::Withheld,
+                Need::Stamp => Form::Stub,
+                Need::Value if found.weight > *room => Form::Withheld,
+                Need::Value => Form::Whole,
+            });
+            if guest.form() == Form::Whole {
+                *room -= found.weight;
+                meter.charge(found.weight);
+                guest.packed = self.keyspace.pack(key);
+            }
+        }
+        if guest.form() != Form::Withheld {
+            (guest.version, guest.drift) = self.tables.holds.held.join(key, attempt, time);
+        }
+        guest
+    }
+
+    pub(super) fn release(&mut self, verdict: &Verdict, context: &mut Context) -> Reply {
+        let time = self.tables.stamp;
+        context.meter.commit();
+        context.meter.charge(verdict.keys.len() * self.prices().held_key());
+        if !verdict.keys.iter().all(|it| self.owns(Database::ZERO, &it.key)) {
+            return Reply::Nil;
+        } else if time <= verdict.as_of && Rule::ReleaseAboveDecision.is_kept() {
+            // Its floor leaves this only to a stamp that has run ahead of its envelope's time.
+            return Reply::NilArray;
+        } else if verdict.as_of > Time::ZERO && self.is_from_another_past(verdict.as_of) {
+            return Reply::error("ERR the shard has restarted since this verdict");
+        }
+        // The old value ended at the decision, and a version would say that it lasted until now.
+        let versions = context.carried.versions.take_if(|_| Rule::ReleaseKeepsNoVersion.is_kept());
+        for Fate { key, value } in &verdict.keys {
+            let version = value.as_ref().map(|it| it.version).unwrap_or_default();
+            if let Some((stored, drift)) = self.tables.holds.held.leave(key, verdict.id, version)
+                && let Some(value) = value
+                && (version > stored || !Rule::LatestDecisionStays.is_kept())
+            {
+                let shift = value.shift.saturating_add(drift);
+                let mut unpacked = self.keyspace.unpack(key, &value.packed, shift);
+                if let Some(unpacked) = &mut unpacked {
+                    context.meter.charge(self.prices().unpacking(unpacked.weight()));
+                    let present = self.keyspace.outline(key, time).filter(|_| value.keeps_life);
+                    unpacked.outlive(present.and_then(|it| it.expiry));
+                }
+                self.keyspace.store_decided(key, unpacked, time, context);
+            }
+        }
+        context.carried.versions = versions.or(context.carried.versions.take());
+        Reply::OK
+    }
+}

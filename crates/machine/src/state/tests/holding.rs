@@ -1,0 +1,354 @@
+//! Requests across two shards. The holder has the keys `{b}…`, and the decider `{a}…`.
+
+use wire::Watch;
+use wire::holds::{
+    Attempt, AttemptId, Decide, Fate, Forget, Hold, Loan, Need, Seniority, Step, Terms, Verdict,
+    Wanted,
+};
+
+use super::*;
+use crate::Rule;
+
+const ANCHOR: u32 = 8192;
+const LIFE: Duration = Level::SECOND.lifetimes().kept_place();
+
+struct Pair {
+    holder: Rig,
+    decider: Rig,
+    attempts: u64,
+}
+
+#[derive(Clone)]
+struct Holding(Attempt, Loan);
+
+fn unbulk<M: Message + Default>(reply: Reply) -> Option<M> {
+    if let Reply::Bulk(bytes) = reply { M::decode(bytes).ok() } else { None }
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let [holder, decider] = [0..8192, 8192..16384].map(|slots| Rig {
+            state: State::new(slots.clone(), Keyspace::new(slots), Tables::default()),
+            ..Rig::new()
+        });
+        Pair { holder, decider, attempts: 0 }
+    }
+
+    /// Whatever comes next is ordered after all so far, and finds both shards as their checkpoints have them.
+    fn wait(&mut self, time: Duration) {
+        let now = self.holder.time.max(self.decider.time) + time;
+        for rig in [&mut self.holder, &mut self.decider] {
+            rig.time = now;
+            rig.restart();
+        }
+    }
+
+    fn attempt(&mut self, anchor: u32) -> Attempt {
+        self.attempts += 1;
+        self.wait(Duration::from_micros(1));
+        let id = AttemptId { session: 1, number: self.attempts };
+        Attempt {
+            id,
+            seniority: Seniority { born: self.holder.time, first: id },
+            anchor,
+            next_anchor: anchor,
+        }
+    }
+
+    fn hold_as(&mut self, attempt: Attempt, key: &'static str, need: Need) -> Option<Holding> {
+        let keys = vec![Wanted { key: key.into(), need: need as i32 }];
+        let reply = self
+            .holder
+            .send(1, &[Op::Across(Step::Hold(Hold { attempt, keys, ..Hold::default() }).into())])
+            .remove(0)
+            .1;
+        self.wait(Duration::ZERO);
+        Some(Holding(attempt, unbulk(reply)?))
+    }
+
+    fn hold(&mut self, key: &'static str, need: Need) -> Holding {
+        let attempt = self.attempt(ANCHOR);
+        self.hold_as(attempt, key, need).unwrap()
+    }
+
+    /// Absent if it is void.
+    fn decide(
+        &mut self,
+        Holding(attempt, loan): &Holding,
+        request: Op,
+    ) -> Option<(Reply, Verdict)> {
+        let (terms, encoded_request) = (
+            Terms { attempt: *attempt, loans: vec![loan.clone()] },
+            request.encode(Protocol::Resp2),
+        );
+        let (op, before) = (
+            Op::Decide(Decide { terms, request, encoded_request }.into()),
+            self.decider.received(1),
+        );
+        let reply = self.decider.send(1, &[op]).remove(0).1;
+        let mut whole = self.decider.state.tables.outcomes_after(1, before).next()?.replies.clone();
+        let mut verdict = Verdict::split_off_trailer(&mut whole)?;
+        if verdict.keys.is_empty() {
+            verdict.keys.push(Fate { key: loan.guests[0].wanted.key.clone(), value: None });
+        }
+        self.wait(Duration::ZERO);
+        Some((reply, verdict))
+    }
+
+    fn release(&mut self, verdict: &Verdict) -> Reply {
+        let reply = self.holder.run_op(Op::Across(Step::Release(verdict.clone()).into()));
+        self.wait(Duration::ZERO);
+        reply
+    }
+
+    fn forget(&mut self, verdict: &Verdict) {
+        let forget = Forget { anchor: ANCHOR, as_of: self.holder.time, ids: vec![verdict.id] };
+        self.decider.run_op(Op::Across(Step::Forget(forget).into()));
+    }
+
+    fn run(&mut self, key: &'static str, need: Need, request: Op) -> Reply {
+        let holding = self.hold(key, need);
+        let (reply, verdict) = self.decide(&holding, request).unwrap();
+        assert_eq!(self.release(&verdict), Reply::OK);
+        reply
+    }
+
+    /// Holds `{b}n` and adds one to it, but does not release it.
+    fn count(&mut self) -> (Reply, Verdict) {
+        let holding = self.hold("{b}n", Need::Value);
+        self.decide(&holding, command("incr {b}n")).unwrap()
+    }
+
+    /// Reads in the holder, as its replica does.
+    fn read(&self, line: &str) -> Reply {
+        let (Rig { state, time, .. }, op) = (&self.holder, command(line));
+        if !state.meets_hold(Database::ZERO, &op, *time) {
+            return self.holder.read(line);
+        }
+        let (mut sight, peeks) = state.sight(&op, *time);
+        for peek in peeks {
+            assert!(
+                sight.learn(
+                    &unbulk(self.decider.state.read_step(&Step::Peek(peek), *time)).unwrap()
+                )
+            );
+        }
+        sight.read(state, &op, 0).reply
+    }
+}
+
+/// The story ends well, but not without the rule.
+#[track_caller]
+fn needs(rule: Rule, story: impl Fn(&mut Pair) -> bool) {
+    assert!(story(&mut Pair::new()), "it fails with {rule:?}");
+    switch::set(rule, false);
+    assert!(!story(&mut Pair::new()), "it does without {rule:?}");
+    switch::set(rule, true);
+}
+
+#[test]
+fn a_stale_token_books_nothing() {
+    let mut pair = Pair::new();
+    pair.decider.run("rpush {a}jobs 17");
+    let Reply::Array(jobs) = pair.decider.run("wb.take {a}jobs {a}taken 9000") else { panic!() };
+    let Reply::Array(job) = &jobs[0] else { panic!() };
+    let token = match &job[0] {
+        Reply::Bulk(token) => String::from_utf8_lossy(token).into(),
+        Reply::Integer(token) => token.to_string(),
+        other => panic!("{other:?}"),
+    };
+    let done = format!("wb.done {{a}}taken {token}");
+    let book = || multi(["hincrby {b}job bookings 1", &done]);
+    assert_eq!(
+        pair.run("{b}job", Need::Value, book()),
+        Reply::Array(vec![Reply::Integer(1), Reply::OK])
+    );
+    assert_error(pair.run("{b}job", Need::Value, book()), "EXECABORT");
+    assert_eq!(pair.read("hget {b}job bookings"), Reply::bulk("1"));
+    assert_eq!(pair.decider.state.keyspace.slot_bytes(3300), 0);
+}
+
+#[test]
+fn a_queue_is_held_only_to_be_replaced_and_a_renamed_one_wakes_its_pops() {
+    let mut pair = Pair::new();
+    pair.holder.fill_list("{b}q", 1_000_000);
+    let holding = pair.hold("{b}q", Need::Value);
+    assert_eq!(pair.holder.run("lpop {b}q"), Reply::bulk("job"));
+    assert_error(pair.decide(&holding, command("rename {b}q {a}q")).unwrap().0, "CROSSSLOT");
+    assert_error(
+        pair.run("{b}q", Need::Nothing, multi(["set {b}q 1 ex -1", "persist {b}q"])),
+        "EXECABORT",
+    );
+    assert_eq!(pair.read("llen {b}q"), Reply::Integer(999_999));
+    assert_eq!(pair.run("{b}q", Need::Nothing, command("del {a}q {b}q")), Reply::Integer(1));
+    assert_eq!(pair.holder.send(2, &[command("blpop {b}q 0")])[0].0, Outcome::Parked);
+    pair.decider.run("rpush {a}q 1 2");
+    assert_eq!(pair.run("{b}q", Need::Presence, command("rename {a}q {b}q")), Reply::OK);
+    assert_eq!((pair.read("llen {b}q"), pair.holder.state.stats().waiters), (Reply::Integer(1), 0));
+}
+
+#[test]
+fn what_cannot_span_shards_changes_nothing() {
+    let mut pair = Pair::new();
+    pair.holder.run("hset {b}job load a-load-that-is-worth-a-receipt");
+    for lines in [["hgetall {b}job", "del {b}job"], ["del {b}job", "setrange {b}job 3000000 x"]] {
+        let request = multi(["rpush {a}q 1"].into_iter().chain(lines));
+        assert_error(
+            pair.run("{b}job", Need::Value, request),
+            "EXECABORT Transaction discarded because of: CROSSSLOT",
+        );
+        assert_eq!(
+            (pair.read("hlen {b}job"), pair.decider.read("dbsize")),
+            (Reply::Integer(1), Reply::Integer(0))
+        );
+    }
+}
+
+#[test]
+fn a_held_key_is_neither_read_nor_written_as_stored() {
+    needs(Rule::HeldKeysStopReads, |pair| {
+        pair.count();
+        (pair.read("get {b}n"), pair.read("dbsize")) == (Reply::bulk("1"), Reply::Integer(1))
+    });
+    for (rule, line) in
+        [(Rule::HeldKeysStopCommands, "incr {b}n"), (Rule::KeylessAwaitsReleases, "flushall")]
+    {
+        needs(rule, |pair| {
+            pair.count();
+            pair.holder.send(2, &[command(line)])[0].0 == Outcome::Void
+        });
+    }
+}
+
+#[test]
+fn requests_that_share_a_hold_build_on_each_other() {
+    for rule in [Rule::DecisionsBuildOnEachOther, Rule::LatestDecisionStays] {
+        needs(rule, |pair| {
+            for (_, verdict) in [(); 3].map(|()| pair.count()).iter().rev() {
+                pair.release(verdict);
+            }
+            pair.holder.run("incr {b}n") == Reply::Integer(4)
+        });
+    }
+    needs(Rule::DecisionsOutlastHolds, |pair| {
+        let (verdict, second) = (pair.count().1, pair.hold("{b}n", Need::Value));
+        pair.release(&verdict);
+        pair.forget(&verdict);
+        pair.wait(LIFE / 2);
+        pair.decide(&second, command("incr {b}n")).unwrap().0 == Reply::Integer(2)
+    });
+    needs(Rule::DecisionsBreakWatches, |pair| {
+        let time = pair.holder.time;
+        let watches = vec![Watch { key: "{b}n".into(), stamp: None, began: time, read_at: time }];
+        let (holding, _) = (pair.hold("{b}n", Need::Stamp), pair.count());
+        let request = Op::Transaction { watches, commands: vec![words("incr {a}n")] };
+        pair.decide(&holding, request).unwrap().0 == Reply::NilArray
+    });
+}
+
+#[test]
+fn rivals_take_turns_by_age() {
+    needs(Rule::OneAnchorAtATime, |pair| {
+        let (_, rival) = (pair.count(), pair.attempt(ANCHOR + 1));
+        pair.hold_as(rival, "{b}n", Need::Value).is_none()
+    });
+    for is_plain in [false, true] {
+        needs(Rule::OldestRequestGoesFirst, |pair| {
+            let (verdict, rival) = (pair.count().1, pair.attempt(ANCHOR + 1));
+            let come = |pair: &mut Pair| match is_plain {
+                true => pair.holder.send(2, &[command("incr {b}n")])[0].0 != Outcome::Void,
+                false => pair.hold_as(rival, "{b}n", Need::Value).is_some(),
+            };
+            assert!(!come(pair));
+            let younger = pair.attempt(ANCHOR);
+            pair.hold_as(younger, "{b}n", Need::Value);
+            pair.release(&verdict);
+            come(pair)
+        });
+    }
+}
+
+#[test]
+fn a_decision_is_void_once_its_holds_may_not_stand() {
+    type Event = fn(&mut Pair);
+    let meanwhile: [(Rule, Event); 5] = [
+        (Rule::DecisionAboveHolds, |pair| pair.decider.time = Time::ZERO + SECOND / 2),
+        (Rule::DecisionByDeadline, |pair| pair.wait(LIFE)),
+        (Rule::FlushVoidsDecisions, |pair| _ = pair.decider.run("flushall")),
+        (Rule::OnlyHoldersEndLives, |pair| pair.wait(LIFE / 2)),
+        (Rule::RestoresVoidVerdicts, |pair| pair.decider.state.tables.end_sessions()),
+    ];
+    for (rule, event) in meanwhile {
+        needs(rule, |pair| {
+            pair.holder.run(if rule == Rule::OnlyHoldersEndLives {
+                "set {b}n 1 px 300"
+            } else {
+                "set {b}n 1"
+            });
+            let holding = pair.hold("{b}n", Need::Value);
+            event(pair);
+            pair.decide(&holding, command("incr {b}n")).is_none()
+        });
+    }
+}
+
+#[test]
+fn a_release_shows_nothing_at_the_wrong_time() {
+    needs(Rule::ReleaseAboveDecision, |pair| {
+        let verdict = pair.count().1;
+        pair.holder.time = pair.holder.state.tables.stamp;
+        pair.release(&verdict) != Reply::OK
+    });
+    needs(Rule::ReleaseKeepsNoVersion, |pair| {
+        let read = |pair: &Pair, time| {
+            pair.holder.state.read_as_of(Database::ZERO, &command("get {b}n"), time, 0)
+        };
+        read(pair, pair.holder.time);
+        let verdict = pair.count().1;
+        pair.release(&verdict);
+        read(pair, verdict.as_of).is_none_or(|it| it.reply == Reply::bulk("1"))
+    });
+}
+
+#[test]
+fn a_request_whose_gateway_has_died_ends_as_it_was_decided() {
+    needs(Rule::InquiryAfterDeadline, |pair| {
+        let inquire = |pair: &mut Pair| {
+            for step in pair.holder.state.overdue_steps(pair.holder.time) {
+                pair.release(
+                    &unbulk(pair.decider.state.read_step(&step, pair.holder.time)).unwrap(),
+                );
+            }
+        };
+        let [decided, _never] = [(); 2].map(|()| pair.hold("{b}n", Need::Value));
+        inquire(pair);
+        let verdict = pair.decide(&decided, command("incr {b}n")).unwrap().1;
+        pair.wait(LIFE * 2);
+        inquire(pair);
+        assert!(matches!(
+            &pair.decider.state.overdue_steps(pair.decider.time)[..],
+            [Step::Release(_)]
+        ));
+        pair.forget(&verdict);
+        pair.decider.wait(1, LIFE * 2);
+        assert_eq!([&pair.holder, &pair.decider].map(|it| it.state.stats().holds.bytes), [0, 0]);
+        pair.read("get {b}n") == Reply::bulk("1")
+    });
+}
+
+#[test]
+fn holds_and_decisions_go_with_their_slots_and_into_an_export() {
+    for rule in [Rule::HoldsMove, Rule::DecisionsMove] {
+        needs(rule, |pair| {
+            pair.count();
+            for State { tables, .. } in [&mut pair.holder.state, &mut pair.decider.state] {
+                let part = std::mem::take(&mut tables.holds).part(tables.moves.owned());
+                part.into_iter().for_each(|part| tables.holds.absorb(part, 0));
+            }
+            let (State { tables, keyspace, .. }, decider) =
+                (&mut pair.holder.state, &pair.decider.state.tables);
+            tables.holds.complete(keyspace, &[(decider.moves.owned(), &decider.holds)]);
+            pair.holder.read("get {b}n") == Reply::bulk("1")
+        });
+    }
+}

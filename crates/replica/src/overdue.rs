@@ -1,0 +1,43 @@
+//! Has the requests across shards ended that their gateways have left unfinished.
+//!
+//! Every replica does so, of the holder and of the decider, and all but the first find nothing to do.
+
+use std::time::Duration;
+
+use order::Now;
+use wire::Response;
+
+use crate::held_reads::errand;
+use crate::{Replica, Rule};
+
+/// The most steps that one look sends.
+const STEPS_MAX: usize = 8192;
+
+impl Replica {
+    /// Its heartbeats give it a turn often enough, so this needs no timer. A gateway ignores a step that it is busy with.
+    pub(crate) fn end_overdue_holds(&mut self, now: Now) {
+        if self.state.tables.holds.bytes() == 0 || now.mono < self.next_look_at_holds {
+            return;
+        }
+        self.next_look_at_holds = now.mono + self.state.lifetimes().chore_interval();
+        let link = self.link_for_errands().filter(|_| Rule::ReplicasEndOverdueHolds.is_kept());
+        let Some(link) = link else { return };
+        let time = self.order.applied_time().min(self.reached).max(self.state.tables.stamp);
+        for step in self.state.overdue_steps(time).into_iter().take(STEPS_MAX) {
+            self.links.send(link, Response::Errand(errand(0, step)));
+        }
+    }
+
+    /// The anchor of each key that has been held for longer than this.
+    pub fn anchors_awaited_for(&self, long: Duration) -> impl Iterator<Item = u16> {
+        self.state.tables.holds.anchors_awaited_since(self.state.tables.stamp - long)
+    }
+
+    pub(crate) fn send_peeks(&mut self) {
+        for errand in self.reads.take_errands() {
+            if let Some(link) = self.links.open_or_any(self.moving.own_link()) {
+                self.links.send(link, Response::Errand(errand));
+            }
+        }
+    }
+}

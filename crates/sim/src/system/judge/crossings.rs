@@ -1,0 +1,70 @@
+//! What the model must know of requests across shards.
+//!
+//! It runs such a request whole, at the time of its decision, and knows nothing of holds and releases. So one that is
+//! half applied or half seen shows as a wrong answer, or as a cycle in the serial order.
+
+use history::Command;
+use history::model::Keys;
+use order::Time;
+use replica::Step;
+use wire::Op;
+use wire::holds::Loan;
+
+use super::model::WriteId;
+use crate::system::Plan;
+use crate::system::history::Ask;
+use crate::system::workload::crossers;
+
+/// Whether it may have keys in several slots, of which a watched one can be any.
+pub fn is_crossing(ask: &Ask, plan: &Plan) -> bool {
+    let keys = ask.writes().iter().filter_map(|it| Command::parse(it)).flat_map(|it| it.keys);
+    let mut slots = keys.map(|key| plan.slot_of(key));
+    may_meet_hold(ask)
+        && (matches!(ask, Ask::Transaction { guard: Some(_), .. })
+            || slots.next().is_some_and(|first| slots.any(|it| it != first)))
+}
+
+/// Whether it needs one of the keys that requests across shards hold.
+pub fn may_meet_hold(ask: &Ask) -> bool {
+    ask.commands().iter().flat_map(|it| it.split(' ')).any(crossers::is_shared)
+        || matches!(ask, Ask::Watch(key) if crossers::is_shared(key))
+        || matches!(ask, Ask::Flush { .. })
+}
+
+/// Whether it may have to wait for a release. Of the reads, only `WATCH` does, and one that finds a new life over.
+pub fn may_await_release(ask: &Ask, plan: &Plan) -> bool {
+    match ask {
+        Ask::Read(command) => command.split(' ').any(crossers::is_mortal),
+        Ask::Flush { .. } => plan.features.contains(crate::system::Feature::Crossings),
+        _ => may_meet_hold(ask),
+    }
+}
+
+pub fn loans(step: &Step) -> Vec<Loan> {
+    match Op::decode(step.op.clone()) {
+        Ok((Op::Decide(decide), _)) => decide.terms.loans,
+        _ => Vec::new(),
+    }
+}
+
+pub fn lender<'a>(loans: &'a [Loan], key: &str) -> Option<&'a Loan> {
+    loans.iter().find(|loan| loan.guests.iter().any(|it| it.wanted.key == key))
+}
+
+/// A life that the write has given to a guest goes on by the ages of its holder. The deciding shard had this `age`.
+pub fn send_lives_home(
+    keys: &mut Keys,
+    write: WriteId,
+    loans: &[Loan],
+    (stamp, age): (Time, Time),
+) {
+    let millis = |time: Time| (time.nanos() / 1_000_000) as i64;
+    for loan in loans {
+        for guest in loan.guests.iter().map(|it| String::from_utf8_lossy(&it.wanted.key)) {
+            if keys.has_life_from(&guest, write) {
+                let shift = millis(stamp) - millis(age) - loan.written_off;
+                keys.put_off_expiries(shift, |key, _| key == guest);
+            }
+        }
+    }
+}

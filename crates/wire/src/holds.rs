@@ -1,0 +1,296 @@
+//! The steps of a request whose keys are in several shards. docs/internals/transactions.md explains them.
+//!
+//! All its keys are in database 0, since no other is divided among shards.
+
+use bytes::Bytes;
+use prost::{Enumeration, Message, Oneof};
+use resp::{Protocol, Reply};
+
+use crate::{Malformed, Op, Time};
+
+/// Names one attempt at a request. No two attempts share a name.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct AttemptId {
+    #[prost(fixed64, tag = "1")]
+    pub session: u64,
+    #[prost(uint64, tag = "2")]
+    pub number: u64,
+}
+
+/// Of two rivals, the lesser goes first. All attempts at a request have the same.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Seniority {
+    #[prost(message, required, tag = "1")]
+    pub born: Time,
+    #[prost(message, required, tag = "2")]
+    pub first: AttemptId,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Attempt {
+    #[prost(message, required, tag = "1")]
+    pub id: AttemptId,
+    #[prost(message, required, tag = "2")]
+    pub seniority: Seniority,
+    /// The slot whose shard decides.
+    #[prost(uint32, tag = "3")]
+    pub anchor: u32,
+    /// That of the next attempt, should this one be turned away.
+    #[prost(uint32, tag = "4")]
+    pub next_anchor: u32,
+}
+
+/// What a request needs of a key. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enumeration)]
+pub enum Need {
+    /// It replaces or removes whatever is there.
+    Nothing = 0,
+    /// It may replace what is there, or only find that there is something.
+    Presence = 1,
+    /// It only watches the key.
+    Stamp = 2,
+    Value = 3,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Wanted {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(enumeration = "Need", tag = "2")]
+    pub need: i32,
+}
+
+/// Asks a shard to hold all these keys, or none. The reply is a [`Loan`], or nil if it is worth asking again.
+#[derive(Clone, PartialEq, Message)]
+pub struct Hold {
+    #[prost(message, required, tag = "1")]
+    pub attempt: Attempt,
+    #[prost(message, repeated, tag = "2")]
+    pub keys: Vec<Wanted>,
+    /// An encoded [`Op::Transaction`] with the watches on these keys, if there are any.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub watches: Bytes,
+    /// The request may add data.
+    #[prost(bool, tag = "4")]
+    pub grows: bool,
+}
+
+/// A place among the decisions of one anchor.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Version {
+    #[prost(message, required, tag = "1")]
+    pub time: Time,
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
+}
+
+/// How much of a key goes to the deciding shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum Form {
+    Absent = 0,
+    /// Only that it is there, and its expiry.
+    Stub = 1,
+    Whole = 2,
+    /// It is a collection or too large, and is not held.
+    Withheld = 3,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Guest {
+    #[prost(message, required, tag = "1")]
+    pub wanted: Wanted,
+    #[prost(enumeration = "Form", tag = "2")]
+    pub form: i32,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub packed: Bytes,
+    #[prost(uint64, optional, tag = "4")]
+    pub expiry: Option<u64>,
+    /// It has the effect of every decision up to this one.
+    #[prost(message, required, tag = "5")]
+    pub version: Version,
+    /// See [`Value::shift`].
+    #[prost(sint64, tag = "6")]
+    pub drift: i64,
+}
+
+/// The keys that one shard holds for an attempt.
+#[derive(Clone, PartialEq, Message)]
+pub struct Loan {
+    #[prost(message, required, tag = "1")]
+    pub since: Time,
+    /// The milliseconds by which its expiries are behind order time.
+    #[prost(sint64, tag = "2")]
+    pub written_off: i64,
+    #[prost(message, repeated, tag = "3")]
+    pub guests: Vec<Guest>,
+    /// Whether a watched key has changed. Absent if the shard cannot tell.
+    #[prost(bool, optional, tag = "4")]
+    pub has_changed: Option<bool>,
+}
+
+/// The terms on which the deciding shard runs a request.
+#[derive(Clone, PartialEq, Message)]
+pub struct Terms {
+    #[prost(message, required, tag = "1")]
+    pub attempt: Attempt,
+    #[prost(message, repeated, tag = "2")]
+    pub loans: Vec<Loan>,
+}
+
+/// Its reply is the request's, with a [`Verdict::trailer`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Decide {
+    pub terms: Terms,
+    pub request: Op,
+    pub encoded_request: Bytes,
+}
+
+/// What a decision has made of a held key.
+#[derive(Clone, PartialEq, Message)]
+pub struct Value {
+    /// Empty if the key is gone.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub packed: Bytes,
+    /// Added to its expiries, this gives them as the holder counted when the key was first held. Moves and
+    /// restores have added the key's *drift* since.
+    #[prost(sint64, tag = "2")]
+    pub shift: i64,
+    /// It has the life that it came with, which its holder may have made longer meanwhile.
+    #[prost(bool, tag = "3")]
+    pub keeps_life: bool,
+    #[prost(message, required, tag = "4")]
+    pub version: Version,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Fate {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    /// Absent if the key is unchanged.
+    #[prost(message, optional, tag = "2")]
+    pub value: Option<Value>,
+}
+
+/// How an attempt has ended for some of its keys.
+#[derive(Clone, PartialEq, Message)]
+pub struct Verdict {
+    #[prost(message, required, tag = "1")]
+    pub id: AttemptId,
+    #[prost(uint32, tag = "2")]
+    pub anchor: u32,
+    /// The order time at which this was so. It is zero if the attempt's own gateway has given it up.
+    #[prost(message, required, tag = "3")]
+    pub as_of: Time,
+    #[prost(message, repeated, tag = "4")]
+    pub keys: Vec<Fate>,
+}
+
+impl Verdict {
+    /// What follows the request's own reply in that of a [`Decide`].
+    pub fn trailer(&self) -> Vec<u8> {
+        let mut trailer = self.encode_to_vec();
+        trailer.extend((trailer.len() as u32).to_le_bytes());
+        trailer
+    }
+
+    pub fn split_off_trailer(reply: &mut Bytes) -> Option<Verdict> {
+        let (rest, length) = reply.split_last_chunk()?;
+        let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?;
+        let verdict = Verdict::decode(reply.slice(start..rest.len())).ok()?;
+        reply.truncate(start);
+        Some(verdict)
+    }
+}
+
+/// The holders have stored all that these attempts changed.
+#[derive(Clone, PartialEq, Message)]
+pub struct Forget {
+    #[prost(uint32, tag = "1")]
+    pub anchor: u32,
+    /// The time of the earliest of their releases.
+    #[prost(message, required, tag = "2")]
+    pub as_of: Time,
+    #[prost(message, repeated, tag = "3")]
+    pub ids: Vec<AttemptId>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Known {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(message, required, tag = "2")]
+    pub version: Version,
+}
+
+/// Asks what held keys had become by `time`. The reply is a [`Verdict`] of those with later versions.
+#[derive(Clone, PartialEq, Message)]
+pub struct Peek {
+    #[prost(uint32, tag = "1")]
+    pub anchor: u32,
+    #[prost(message, required, tag = "2")]
+    pub time: Time,
+    #[prost(message, repeated, tag = "3")]
+    pub keys: Vec<Known>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Step {
+    #[prost(message, tag = "1")]
+    Hold(Hold),
+    /// The reply is nil, and nothing is done, unless the shard has all the keys.
+    #[prost(message, tag = "2")]
+    Release(Verdict),
+    #[prost(message, tag = "3")]
+    Forget(Forget),
+    /// A read.
+    #[prost(message, tag = "4")]
+    Peek(Peek),
+    /// A read about an attempt that can no longer be decided. The reply is the same verdict, with any values.
+    #[prost(message, tag = "5")]
+    Inquire(Verdict),
+}
+
+#[derive(Message)]
+struct StepFrame {
+    #[prost(oneof = "Step", tags = "1, 2, 3, 4, 5")]
+    step: Option<Step>,
+}
+
+impl Step {
+    pub(crate) fn decode(bytes: Bytes) -> Result<Step, Malformed> {
+        let step = StepFrame::decode(bytes)?.step.filter(|it| is_slot(it.anchor()));
+        step.ok_or(Malformed::Content("an unknown step of a request across shards"))
+    }
+
+    pub fn anchor(&self) -> u32 {
+        match self {
+            Step::Hold(it) => it.attempt.anchor,
+            Step::Release(it) | Step::Inquire(it) => it.anchor,
+            Step::Forget(it) => it.anchor,
+            Step::Peek(it) => it.anchor,
+        }
+    }
+
+    /// The slot by which it is routed, unless it goes to the shard of its keys.
+    pub fn slot(&self) -> Option<u16> {
+        (!matches!(self, Step::Hold(_) | Step::Release(_))).then(|| self.anchor() as u16)
+    }
+
+    pub fn into_op(self) -> Bytes {
+        Op::Across(Box::new(self)).encode(Protocol::Resp2)
+    }
+}
+
+pub(crate) fn is_slot(anchor: u32) -> bool {
+    (anchor as usize) < cluster::SLOTS
+}
+
+pub fn to_reply(message: &impl Message) -> Reply {
+    Reply::Bulk(message.encode_to_vec().into())
+}
+
+/// The inverse of [`to_reply`], once that is encoded.
+pub fn from_reply<M: Message + Default>(reply: &[u8]) -> Option<M> {
+    let Reply::Bulk(bytes) = Reply::decode(reply).ok()??.0 else { return None };
+    M::decode(bytes).ok()
+}
