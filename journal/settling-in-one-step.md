@@ -1,5 +1,7 @@
 # Settling in one step
 
+Its reprieves, and most of what it left open, have since been [replaced](ending-on-time.md).
+
 ## The problem
 
 [Lives by stopwatch](lives-by-stopwatch.md) took two rounds for a late write. A repayment was logged, the replicas credited it to their words, and only then could a quorum be free of debts and settle.

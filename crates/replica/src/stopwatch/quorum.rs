@@ -4,7 +4,7 @@ use machine::Rule;
 use machine::state::{Arrival, Finding};
 use order::{Calendar, MAX_REPLICAS, Time};
 
-use super::word::{Word, compact, merged, span};
+use super::word::{Word, compact, span};
 use super::{GRACE, WORD_LIFE};
 
 /// Some words of a shard with so many lanes.
@@ -92,11 +92,11 @@ impl<'a> Words<'a> {
     pub fn verdict(self, lane: u32, time: Time, written_off: u64) -> Option<Verdict> {
         let by = |words: Words, count: usize| {
             let arrivals = words.iter().filter_map(|it| it.arrival(lane, time, written_off));
-            let last = nth_lowest(arrivals.clone().map(|it| (it.of(time), it.late)), count)?;
-            let first = arrivals.filter(|it| (it.of(time), it.late) <= last);
-            let up_to_time =
-                |it: Arrival| Arrival { through: time, last: span(time, it.of(time)), ..it };
-            first.map(up_to_time).reduce(merged)
+            // Each bound holds by itself, for the envelopes before this one too. So each may rest on other replicas.
+            let late = nth_lowest(arrivals.clone().map(|it| it.late), count)?;
+            let ends = arrivals.map(|it| (it.late > 0).then(|| span(time, it.of(time))));
+            let last = nth_lowest(ends, count)?.unwrap_or(0);
+            Some(Arrival { lane, through: time, late, last, excess: 0 })
         };
         let Some(arrival) = by(self, self.quorum()) else {
             return Some(Verdict { arrival: by(self, self.half())?, is_final: false });
@@ -151,4 +151,30 @@ fn nth_lowest<T: Copy + Ord>(values: impl Iterator<Item = T>, nth: usize) -> Opt
     }
     sorted[..count].sort_unstable();
     sorted[nth - 1]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One replica has got a second's envelopes at once, and the last of them 90 ms before its time.
+    #[test]
+    fn a_replica_that_catches_up_puts_off_only_what_needed_it_and_only_until_then() {
+        let millis = |count: u64| Time::from_nanos(count * 1_000_000);
+        let word = |late: i64| {
+            let arrival =
+                Arrival { through: millis(2000), late, last: -90_000_000, ..Arrival::default() };
+            Word {
+                at: millis(2100),
+                timed: millis(2100),
+                arrivals: vec![arrival],
+                ..Word::default()
+            }
+        };
+        let words = [1_000_000_000, 0, 0, 0].map(word);
+        for (lanes, start) in [(4, 1000), (3, 1000), (2, 1910)] {
+            let arrivals = Words::new(words[..lanes].iter(), lanes).arrivals(0, true);
+            assert_eq!(arrivals[0].of(millis(1000)), millis(start), "of {lanes}");
+        }
+    }
 }

@@ -132,7 +132,7 @@ fn shifted(arrival: Arrival, nanos: i64) -> Arrival {
 }
 
 /// Bounds that hold for both, up to the end of the second.
-pub fn merged(a: Arrival, b: Arrival) -> Arrival {
+fn merged(a: Arrival, b: Arrival) -> Arrival {
     let last = a.last.saturating_sub(span(a.through, b.through)).max(b.last);
     Arrival { late: a.late.max(b.late), last, excess: a.excess.max(b.excess), ..b }
 }

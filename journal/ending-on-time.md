@@ -1,0 +1,41 @@
+# Ending lives on time
+
+## The problem
+
+After [settling in one step](settling-in-one-step.md), five wrong answers about expiry were left. A key could end 25 ms early with local reads. Keys were found up to 0.2 s after their
+length had passed since their reply, under jitter or after a restart, and once 4 s after it under `commit = "nearest"`. And slow links moved all dates by 0.5 s.
+The simulator saw almost none of it, since its judge allowed 3 s of lateness, and any put-off that a fault could explain.
+
+The judge now demands that, with right clocks, no life begins after its write was first applied, and no write runs beside a life that is only kept for its settling. That found the last two causes below.
+
+## The causes, and what cured each
+
+| Symptom | Cause | Cure |
+|---|---|---|
+| 25 ms early | An envelope that is under 25 ms late counts as punctual, on the strength of a witness. Local reads and clusters of two have none. | There the tolerance is zero. Freezes of 10 to 130 ms over 2 ms links now take at most 1 ms. |
+| Late under jitter | An unsettled life got 50 ms more at a time, and clients saw that. | It ends with the first envelope past its end. The gate holds that envelope if the life came late, as it did for brief lives. Only a gap keeps such a life, and no command runs in one. |
+| 4 s late | After a cut, three words made a verdict final, and the fourth was one of the pair that had the write in time. | The second's grace after a cold start now follows any loss of a majority, and a verdict of lateness awaits all who are heard. A scene gave 4,129 ms, and now under 5. |
+| 50 to 120 ms late under load | A word merged its arrivals by the cost of each step. A slowly growing delay was then swallowed by one, step by step. | Each remembers what merging has cost it. There are 16 for a lane in place of 8, and those that cost nothing merge at once. |
+| Late after a restart or a stall | A verdict on a range of envelopes ranked the replicas by the last of them. One that had just got them all at once came first, and the early ones got its time. | The verdict takes each of its two bounds by itself. That is also less code. |
+| Dates moved | A stall between clocks leapt to the top of a vote, which late answers alone can raise. | It leaps to the furthest time that a clock has really had. This is reasoned from the old trace, since that seed no longer replays. |
+
+The first cure of the 4 s failed its own scene. A paused replica woke and sent a word from before the heal, so all four seemed heard. Only recent words count now.
+
+## Options not taken
+
+None of these was run.
+
+| Option | Why not |
+|---|---|
+| No tolerance anywhere, and no witness for writes with a TTL | It is the simplest rule, and also covers a node that is frozen with its witness. But over links of a millisecond, any busy turn would put lives off, and `WATCH` takes that for a change. |
+| Witnesses for such writes under local reads | A cluster of two would stay exposed, and so would a region that is frozen whole. |
+| Begin every life 25 ms after its stamp | Every key would be late, and `PTTL` would exceed the length that was set. |
+| Reject a batch that touches a life in doubt | That is the old design of due keys, whose rejections held up whole gateways. |
+| Keep the extra 50 ms, and make reads of such keys wait | Writes would still find them. |
+
+## What it costs, and what is left
+
+- A life that came late and ends unsettled holds its shard for up to its lateness, and at most 2 s. Only lives under 250 ms did so before. The tests of service after outages and under 300 ms of jitter pass unchanged.
+- Without witnesses, short links put many lives off by a millisecond. A lane writes the settling envelope at once, so that a `TTL` does not wait 50 ms for it. How often that happens was not measured.
+- Wrong clocks can still lengthen a life. A leap of order time, and a freeze of the replicas that time it, leave the same readings.
+- Merged arrivals are still only bounds, so a long overload can in principle begin a life after its reply.
