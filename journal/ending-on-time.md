@@ -39,3 +39,5 @@ None of these was run.
 - Without witnesses, short links put many lives off by a millisecond. A lane writes the settling envelope at once, so that a `TTL` does not wait 50 ms for it. How often that happens was not measured.
 - Wrong clocks can still lengthen a life. A leap of order time, and a freeze of the replicas that time it, leave the same readings.
 - Merged arrivals are still only bounds, so a long overload can in principle begin a life after its reply.
+- A replica forgets a peer's word after half a second. In seed 51001130 one of three was cut off as another came back, so the shard waited 0.75 s at the gate and began lives 0.3 s after their commit.
+  That is the case that the promises assume away, but the lost word may have shown that the write came in time. Counting old words for arrivals is the likely cure, and was not tried.

@@ -18,8 +18,20 @@ A field must end as a key does, at its place in the order and never early, and n
 | How does a late write's life follow `RENAME`? | The command leaves one mark, and the shard names the fields that are unsettled. | Listing all would put a million lives in the state. |
 | Small hashes? | One becomes a table when a field gets an expiry. | A packed form with expiries would keep the order of fields and save about 200 bytes. It is not built. |
 
+## Measured
+
+`cargo run -p waybill-keyspace --example measure -- drivers 1000000`, once each, in the test profile on a busy machine. The plain hash has values of 100 bytes, and the other of 24.
+
+| | 100 fields | A million | A million with no expiries |
+|---|---|---|---|
+| Set a random field again, in µs | 1.2 | 3.8 | 1.6 |
+| Read a random field, in µs | 0.24 | 1.2 | 1.8 |
+| Resident bytes beyond a field's name and value | | 87 | 47 |
+
+On a real node, `HLEN` fell from a million to one on time while the sweep was still far behind. Redis and Valkey were not timed.
+
 ## What is left
 
-- The sweep frees 512 keys or fields for each envelope. An idle shard needs about 20 s for a million, and meanwhile `HGETALL` pays to pass them.
+- The sweep frees 512 keys or fields for each envelope. An idle node took about 27 s for a million, and meanwhile `HGETALL` pays to pass them. Writers who keep letting more than that expire for each envelope outrun it, as with keys.
 - Freeing a field stamps its hash, so `WATCH` can fail for a field that ended just before it.
 - `RENAME` and `COPY` are charged 200 ns for each expiring field, so by default they are refused above about six million.
