@@ -318,7 +318,7 @@ fn the_expiries_of_fields_are_copied_and_back_and_end_in_every_region() {
     }
     assert_says(import(&cluster, redis.port, ""), 0, &["Copied 2 keys"]);
     run(&mut source, "HPERSIST one-page FIELDS 1 f2");
-    assert_says(import(&cluster, redis.port, ""), 3, &["Different: 1"]);
+    assert_says(import(&cluster, redis.port, ""), 1, &["Different: 1"]);
     let keys = ["one-page", "many-pages"];
     for key in keys {
         call(&mut cluster.client("eu"), &format!("HPEXPIRE {key} 50 FIELDS 1 f0"));
