@@ -31,10 +31,10 @@ const MODULES: &[&str] =
 /// New options of commands that a shard has. Each is the command's name, and the option's words.
 const OPTIONS: &[&str] = &["zscan noscores"];
 
-// These begin as Redis 7.0's errors do.
+// These have the words of Redis 7.0's errors.
 const FORBIDDEN: &str =
     "ERR This Redis command is not allowed from script, so the request changed nothing";
-const XREAD_BLOCK: &str = "ERR xread command is not allowed with BLOCK option from scripts, so the request changed nothing";
+const XREAD_BLOCK: &str = "ERR the request changed nothing, since the xread command is not allowed with BLOCK option from scripts";
 
 /// Stops the request if this call has got `error` for being one that only newer servers run.
 #[cold]

@@ -39,10 +39,10 @@ fn union<'a>(
 }
 
 /// Keeps the key's expiry.
-fn replace(db: &mut Writer, place: Place, marks: &[Mark], must_be_dense: bool) {
-    db.charge_request(4 * marks.len());
+fn replace(db: &mut Writer, place: Place, string: &[u8]) {
+    db.charge_request(string.len());
     let expiry = db.get(place).and_then(|entry| entry.label().expiry);
-    strings::store(db, place, &sketch::encode(marks, must_be_dense), expiry);
+    strings::store(db, place, string, expiry);
 }
 
 pub fn pfadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
@@ -73,7 +73,7 @@ pub fn pfadd(db: &mut Writer, args: &[Bytes]) -> Outcome {
     marks.extend(given);
     marks.sort_by_key(|&(index, value)| (index, Reverse(value)));
     marks.dedup_by_key(|(index, _)| *index);
-    replace(db, place, &marks, false);
+    replace(db, place, &sketch::encode(&marks));
     Ok(flag(true))
 }
 
@@ -95,7 +95,10 @@ pub fn pfcount(db: &mut Reader, args: &[Bytes]) -> Outcome {
 pub fn pfmerge(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let strings = args[1..].iter().map(|key| strings::current(db, db.place(key)?));
     let (values, is_dense) = union(strings, db.meter())?;
-    let marks = Vec::from_iter((0..).zip(values).filter(|(_, value)| *value > 0));
-    replace(db, db.place(&args[1])?, &marks, is_dense);
+    let string = match is_dense {
+        true => sketch::encode_dense(&values),
+        false => sketch::encode(&Vec::from_iter((0..).zip(values).filter(|(_, value)| *value > 0))),
+    };
+    replace(db, db.place(&args[1])?, &string);
     Ok(Reply::OK)
 }

@@ -12,7 +12,6 @@ pub const INDEX_BITS: u32 = 14;
 
 const HEADER_BYTES: usize = 16;
 const DENSE_BYTES: usize = REGISTERS * 6 / 8;
-const FORM_AT: usize = 4;
 /// The top bit here says that the count in the header is out of date. Ours always is, since reads write nothing.
 const STALE_AT: usize = 15;
 
@@ -86,6 +85,16 @@ fn unpack([a, b, c]: [u8; 3]) -> [u8; 4] {
     [0, 6, 12, 18].map(|shift| (u32::from_le_bytes([a, b, c, 0]) >> shift) as u8 & 0x3F)
 }
 
+fn pack([a, b, c, d]: [u8; 4]) -> [u8; 3] {
+    [a | b << 6, b >> 2 | c << 4, c >> 4 | d << 2]
+}
+
+/// The string of a dense sketch, given all its registers.
+pub fn encode_dense(values: &[u8]) -> Vec<u8> {
+    let groups = Vec::from_iter(values.as_chunks().0.iter().map(|it| pack(*it)));
+    [b"HYLL\0\0\0\0\0\0\0\0\0\0\0\x80", groups.as_flattened()].concat()
+}
+
 /// Whether a mark is above its register, given the body of a dense sketch.
 pub fn would_raise(body: &[u8], (index, value): Mark) -> bool {
     unpack(body.as_chunks().0[usize::from(index / 4)])[usize::from(index % 4)] < value
@@ -99,15 +108,14 @@ pub fn raise(string: &mut [u8], marks: &[Mark]) {
         let (group, at) = (&mut groups[usize::from(index / 4)], usize::from(index % 4));
         let mut values = unpack(*group);
         values[at] = values[at].max(value);
-        let bits = values.iter().rfold(0, |bits: u32, &value| bits << 6 | u32::from(value));
-        group.copy_from_slice(&bits.to_le_bytes()[..3]);
+        *group = pack(values);
     }
 }
 
 /// The string for these registers, which must be in order, distinct and above zero.
-pub fn encode(marks: &[Mark], must_be_dense: bool) -> Vec<u8> {
+pub fn encode(marks: &[Mark]) -> Vec<u8> {
     let mut string = b"HYLL\x01\0\0\0\0\0\0\0\0\0\0\x80".to_vec();
-    if !must_be_dense && marks.iter().all(|(_, value)| *value <= SPARSE_VALUE_MAX) {
+    if marks.iter().all(|(_, value)| *value <= SPARSE_VALUE_MAX) {
         let put_zeros = |count: usize, string: &mut Vec<u8>| match count {
             0 => {}
             1..=64 => string.push(count as u8 - 1),
@@ -126,9 +134,7 @@ pub fn encode(marks: &[Mark], must_be_dense: bool) -> Vec<u8> {
             return string;
         }
     }
-    string.truncate(HEADER_BYTES);
-    string[FORM_AT] = 0;
-    string.resize(HEADER_BYTES + DENSE_BYTES, 0);
+    let mut string = encode_dense(&[0; REGISTERS]);
     raise(&mut string, marks);
     string
 }
