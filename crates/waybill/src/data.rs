@@ -140,16 +140,23 @@ impl Command {
                 println!("{name} is a founding member. Start it with `waybill node`.");
             }
             Command::Backup { node: Node { config, name }, to } => {
-                let backup::Backup { date: time, bytes, forgotten } =
+                let backup::Backup { date: time, bytes, lacking, missed } =
                     backup::take(&Config::load(&config)?, &name, &to)?;
+                if let Some(problem) = missed.values().next() {
+                    anyhow::bail!(
+                        "the backup in {} lacks {}, and so slots {lacking}. It has the other shards; keep your last whole backup too\n  {problem:#}",
+                        to.display(),
+                        monitor::words::shards(&Vec::from_iter(missed.keys().copied()))
+                    );
+                }
                 println!(
                     "Saved the cluster as of {} in {} ({bytes} bytes).",
                     date(time.nanos()),
                     to.display()
                 );
-                if !forgotten.is_empty() {
+                if !lacking.is_empty() {
                     println!(
-                        "It lacks slots {forgotten}, which have no owner. See `waybill status`."
+                        "It lacks slots {lacking}, which have no owner. See `waybill status`."
                     );
                 }
             }

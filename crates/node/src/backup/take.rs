@@ -1,9 +1,10 @@
 //! A backup of a running cluster, at one point of the serial order.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
-use cluster::{Config, SlotSet};
+use cluster::{Config, ShardId, SlotSet};
 use order::Time;
 use replica::Layout;
 
@@ -14,11 +15,13 @@ use crate::transfer::message::{self, Ask};
 pub struct Backup {
     pub date: Time,
     pub bytes: u64,
-    /// The slots that it lacks, because their owners have forgotten them.
-    pub forgotten: SlotSet,
+    /// The slots that it lacks, because their owners have forgotten them or were missed.
+    pub lacking: SlotSet,
+    /// The shards that were down, and how that showed.
+    pub missed: BTreeMap<ShardId, anyhow::Error>,
 }
 
-/// Saves every shard into the new folder `to`, from the replicas nearest to node `name`, whose
+/// Saves every running shard into the new folder `to`, from the replicas nearest to node `name`, whose
 /// certificate it uses.
 pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
     let (near, shards) = (config.node_id(name)?, Vec::from_iter(config.shard_ids()));
@@ -34,11 +37,11 @@ pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
         })?;
         let bytes = saved.values().map(|(bytes, _)| bytes).sum();
         let claims = saved.into_iter().map(|(shard, (_, claims))| (shard, claims)).collect();
-        running.check_silent(config, &claims)?;
+        let missed = running.missed(config, &claims);
         let layout = Layout::new(claims);
-        let whole = layout.check_whole();
+        let whole = if missed.is_empty() { layout.check_whole() } else { Ok(()) };
         whole.map_err(|problem| anyhow!("{problem}; does the cluster file list every shard?"))?;
-        anyhow::Ok(Backup { date: calendar.date(time), bytes, forgotten: layout.missing() })
+        anyhow::Ok(Backup { date: calendar.date(time), bytes, lacking: layout.missing(), missed })
     };
     write_folder(to, |folder| save(folder).context("cannot back up the cluster"))
 }

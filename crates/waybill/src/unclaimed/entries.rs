@@ -2,11 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use client::Client;
-use cluster::Database;
+use cluster::{Database, ShardId};
 use resp::Reply;
 use serde_json::{Value, json};
 
@@ -38,15 +38,57 @@ pub fn select(client: &mut Client, database: Database) -> Result<()> {
     client.call_ok(&["SELECT", &database.to_string()]).map(drop)
 }
 
-/// The lists that have entries, with how many, in the one database or in all that the user may see.
-pub fn lists(client: &mut Client, only: Option<Database>) -> Result<Vec<(List, i64)>> {
+/// The shards whose lists can be named, and those that have turned out to be down.
+pub struct Ledgers {
+    up: Vec<ShardId>,
+    pub down: Vec<ShardId>,
+}
+
+impl Ledgers {
+    pub fn new(shards: impl Iterator<Item = ShardId>) -> Ledgers {
+        Ledgers { up: shards.collect(), down: Vec::new() }
+    }
+
+    /// The lists that have entries, with how many, in the one database or in all that the user may see.
+    /// It fails if most shards seem down, since the node is then the one that is cut off.
+    pub fn lists(
+        &mut self,
+        client: &mut Client,
+        only: Option<Database>,
+    ) -> Result<Vec<(List, i64)>> {
+        let is_outage = |error: &anyhow::Error| error.to_string().starts_with("TRYAGAIN");
+        if self.down.is_empty() {
+            match lists(client, only, &["WB.UNCLAIMED"]) {
+                Err(error) if is_outage(&error) && self.up.len() > 1 => {}
+                all => return all,
+            }
+        }
+        let (mut all, half) = (Vec::new(), (self.up.len() + self.down.len()) / 2);
+        for shard in std::mem::take(&mut self.up) {
+            match lists(client, only, &["WB.LEDGER", &shard.to_string()]) {
+                Err(error) if is_outage(&error) && self.down.len() < half => self.down.push(shard),
+                some => {
+                    all.extend(some.with_context(|| format!("shard {shard}"))?);
+                    self.up.push(shard);
+                }
+            }
+        }
+        all.sort();
+        Ok(all)
+    }
+}
+
+fn lists(
+    client: &mut Client,
+    only: Option<Database>,
+    command: &[&str],
+) -> Result<Vec<(List, i64)>> {
     let mut lists = Vec::new();
     for database in Database::all().filter(|&it| only.is_none_or(|only| it == only)) {
-        let listing =
-            match select(client, database).and_then(|()| client.call_ok(&["WB.UNCLAIMED"])) {
-                Err(error) if only.is_none() && error.to_string().starts_with("NOPERM") => continue,
-                listing => listing?,
-            };
+        let listing = match select(client, database).and_then(|()| client.call_ok(command)) {
+            Err(error) if only.is_none() && error.to_string().starts_with("NOPERM") => continue,
+            listing => listing?,
+        };
         for entry in elements(&listing)? {
             let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
                 bail!("unexpected entry {entry:?}");

@@ -17,7 +17,7 @@ use cluster::{Config, Database};
 use node::redis_client;
 
 pub use self::entries::{Entry, entries};
-use self::entries::{List, lists, select};
+use self::entries::{Ledgers, List, select};
 use self::settle::{Outcome, Verb};
 use crate::login::{LoginArgs, nodes_to_try};
 use crate::status::ClusterFile;
@@ -69,23 +69,42 @@ pub struct Args {
     login: LoginArgs,
 }
 
+/// A node that can read the ledgers, and the lists that are asked about.
+struct Opening {
+    client: Client,
+    ledgers: Ledgers,
+    lists: Vec<(List, i64)>,
+}
+
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (mut client, lists) = self.connect()?;
+        let Opening { mut client, mut ledgers, lists } = self.connect()?;
         if self.list.is_none() && !self.has_condition() {
-            self.print_lists(&lists);
-            return Ok(());
+            self.print_lists(&lists, ledgers.down.is_empty());
+        } else {
+            self.handle_all(&mut client, &mut ledgers, lists)?;
         }
+        let down = monitor::words::shards(&ledgers.down);
+        ensure!(ledgers.down.is_empty(), "no answer came from {down}, whose jobs are left out");
+        Ok(())
+    }
+
+    fn handle_all(
+        &self,
+        client: &mut Client,
+        ledgers: &mut Ledgers,
+        lists: Vec<(List, i64)>,
+    ) -> Result<()> {
         let (mut outcomes, mut done) = (Vec::new(), BTreeSet::new());
         let mut lists = Vec::from_iter(lists.into_iter().map(|(list, _)| list));
         while !lists.is_empty() {
             for list in lists {
-                outcomes.extend(self.handle(&mut client, &list)?);
+                outcomes.extend(self.handle(client, &list)?);
                 done.insert(list);
             }
             // A shard names only so many, so others may show now.
             let more =
-                if self.list.is_none() { self::lists(&mut client, self.db)? } else { Vec::new() };
+                if self.list.is_none() { ledgers.lists(client, self.db)? } else { Vec::new() };
             lists =
                 more.into_iter().map(|(list, _)| list).filter(|it| !done.contains(it)).collect();
         }
@@ -97,15 +116,15 @@ impl Args {
         Ok(())
     }
 
-    /// The first node that can read the ledgers, with the lists that are asked about.
-    fn connect(&self) -> Result<(Client, Vec<(List, i64)>)> {
+    fn connect(&self) -> Result<Opening> {
         let config = Config::load(&self.cluster.path())?;
         let (credentials, mut problems) = (self.login.credentials(), Vec::new());
         for node in nodes_to_try(&config, self.node.as_deref())? {
             let asked =
                 redis_client::connect(&config, node, &credentials).and_then(|mut client| {
-                    let lists = self.find_lists(&mut client)?;
-                    Ok((client, lists))
+                    let mut ledgers = Ledgers::new(config.shard_ids());
+                    let lists = self.find_lists(&mut client, &mut ledgers)?;
+                    Ok(Opening { client, ledgers, lists })
                 });
             match asked {
                 Err(problem) => problems.push(format!("{}: {problem:#}", config.nodes[node].name)),
@@ -115,8 +134,8 @@ impl Args {
         bail!("no node could list the unclaimed jobs\n  {}", problems.join("\n  "))
     }
 
-    fn find_lists(&self, client: &mut Client) -> Result<Vec<(List, i64)>> {
-        let Some(key) = &self.list else { return lists(client, self.db) };
+    fn find_lists(&self, client: &mut Client, ledgers: &mut Ledgers) -> Result<Vec<(List, i64)>> {
+        let Some(key) = &self.list else { return ledgers.lists(client, self.db) };
         let list = List {
             database: self.db.unwrap_or_default(),
             key: Bytes::copy_from_slice(key.as_bytes()),
@@ -170,9 +189,10 @@ impl Args {
         Ok(outcomes)
     }
 
-    fn print_lists(&self, lists: &[(List, i64)]) {
+    fn print_lists(&self, lists: &[(List, i64)], is_whole: bool) {
         match lists {
             _ if self.json => {}
+            [] if !is_whole => {}
             [] => println!("No job is unclaimed."),
             _ => println!("{:>8}  list", "jobs"),
         }

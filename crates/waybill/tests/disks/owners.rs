@@ -59,6 +59,30 @@ fn assert_unavailable(client: &mut Client, command: &str) {
 }
 
 #[test]
+fn the_tools_and_once_go_on_without_a_shard_that_is_down() {
+    let cluster = start(3, "");
+    let [dead, jobs] = [0, 2].map(|shard| lab::local::key_in_shard("key", shard, 3));
+    let mut client = patient(&cluster, "eu-1");
+    await_reply(&mut client, &format!("WB.ONCE {dead} RPUSH {jobs} 1"), 1);
+    kill_shard(&cluster, 0);
+    let repeat = ["WB.ONCE", &dead, "RPUSH", &jobs, "1"];
+    let mut impatient = cluster.client("eu-1");
+    let reply = eventually("a reply", || impatient.call(&repeat).ok().filter(|it| !it.is_error()));
+    assert_eq!(reply, Reply::Integer(1));
+    is_refused(tool(&cluster, "unclaimed"), "no answer came from shard 0,");
+
+    let backup = cluster.dir().join("backup");
+    let back_up = tool(&cluster, &format!("backup --name eu-1 --to {}", backup.display()));
+    is_refused(back_up, "lacks shard 0,");
+
+    let (lone, from) = (Lone::new(), format!("--from {}", backup.display()));
+    is_refused(lone.waybill("restore", &from), "--accept-loss");
+    succeeds(lone.waybill("restore", &format!("{from} --accept-loss")));
+    let (_process, mut client) = lone.run();
+    await_reply(&mut client, &format!("LLEN {jobs}"), 1);
+}
+
+#[test]
 fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     let cluster = start(2, "");
     let mut admin = patient(&cluster, "eu-1");

@@ -12,6 +12,7 @@ mod guarantees;
 mod handshake;
 mod history;
 mod info;
+mod ledger;
 mod login;
 mod moves;
 mod notifications;

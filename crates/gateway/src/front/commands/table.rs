@@ -136,6 +136,8 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(OURS, "wb.hotkeys", 1, Refused, hot_keys).needs(Some(Role::Admin))
         .doc("", "Lists the keys that this node's clients name most, each with its database, its \
              slot, and its reads and writes a second."),
+    row(OURS, "wb.ledger", 2, Refused, super::ledger::keys_of_shard).alone()
+        .doc("shard", "Is `WB.UNCLAIMED` with no key, for one shard."),
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
         .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | OWNERS>",
              "Moves slots from one shard to another."),
