@@ -30,5 +30,11 @@ pub fn discard(value: impl Send + 'static, bytes: usize) {
 /// Drops a value that holds about `bytes`, in about so many `allocations`.
 #[inline]
 pub fn discard_value(value: impl Send + 'static, bytes: usize, allocations: usize) {
-    discard(value, if allocations > INLINE_ALLOCATIONS_MAX { usize::MAX } else { bytes });
+    discard(value, if is_cheap(bytes, allocations) { 0 } else { usize::MAX });
+}
+
+/// Whether freeing such a value costs less than waking the thread would.
+#[inline]
+pub fn is_cheap(bytes: usize, allocations: usize) -> bool {
+    bytes <= INLINE_BYTES_MAX && allocations <= INLINE_ALLOCATIONS_MAX
 }

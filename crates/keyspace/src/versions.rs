@@ -145,10 +145,14 @@ impl Versions {
                 self.by_key.remove(&address);
             }
             self.bytes -= version.bytes();
-            dropped.push(version);
+            // It may be the last reference to a huge collection.
+            if version.entry().is_some_and(|it| !reaper::is_cheap(it.weight(), it.allocations())) {
+                dropped.push(version);
+            }
         }
-        // Any of them may be the last reference to a huge collection.
-        reaper::discard(dropped, usize::MAX);
+        if !dropped.is_empty() {
+            reaper::discard(dropped, usize::MAX);
+        }
     }
 }
 

@@ -39,12 +39,15 @@ pub fn load(
 }
 
 pub fn of(config: &Config, me: NodeId) -> Settings<'_> {
-    Settings::new(config, me, cores())
+    Settings::new(config, me, cores()).on_machine_of(all_cores())
 }
 
 /// `WAYBILL_CORES` tells a node its share of a machine that it does not have to itself.
 pub fn cores() -> f64 {
     let share = env::var("WAYBILL_CORES").ok().and_then(|cores| cores.parse().ok());
-    let all = || thread::available_parallelism().map_or(1, usize::from) as f64;
-    share.filter(|&share| share >= 0.001).unwrap_or_else(all)
+    share.filter(|&share| share >= 0.001).unwrap_or_else(all_cores)
+}
+
+fn all_cores() -> f64 {
+    thread::available_parallelism().map_or(1, usize::from) as f64
 }

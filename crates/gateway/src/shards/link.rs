@@ -314,7 +314,7 @@ impl Link {
         }
         let waited = self.pong_awaited_since.map(|since| now - since).unwrap_or_default();
         self.ping_time = waited.max(self.least_rtt.unwrap_or(MAX_RTT) + self.recent_delay(now));
-        let slowness = self.rtt() + self.slack();
+        let slowness = self.rtt() + self.slack().max(usual_delay);
         match normal_silence {
             None => self.quiet_since = now,
             Some(silence) if now >= self.quiet_since + silence + slowness => self.ping(now, outbox),

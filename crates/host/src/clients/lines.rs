@@ -22,35 +22,45 @@ const CATCH_UP_MAX: Duration = Duration::from_millis(10);
 
 /// Each socket comes with the time at which it joined its line.
 #[derive(Default)]
-pub struct Lines([VecDeque<(ClientId, Duration)>; Priority::ALL.len()]);
+pub struct Lines {
+    lines: [VecDeque<(ClientId, Duration)>; Priority::ALL.len()],
+    /// What each slice is longer by, on a node that rests between its turns.
+    stretch: Duration,
+}
 
 impl Lines {
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(VecDeque::is_empty)
+        self.lines.iter().all(VecDeque::is_empty)
+    }
+
+    /// A turn that follows a rest should take all that has come meanwhile, since each turn sends its own packets.
+    pub fn set_rest(&mut self, rest: Duration) {
+        self.stretch = rest / 4;
     }
 
     pub fn of(&mut self, priority: Priority) -> &mut VecDeque<(ClientId, Duration)> {
-        &mut self.0[priority as usize]
+        &mut self.lines[priority as usize]
     }
 
     /// For how long a turn may read, and after how many bytes it goes on to no other socket.
     pub fn read_slice(&self, priority: Priority, now: Duration) -> (Duration, usize) {
         let catch_up = (self.waited(priority, now) / 2).min(CATCH_UP_MAX);
-        let more = match priority {
-            Priority::Pops => catch_up / 2,
-            Priority::Writes => catch_up / 4,
-            Priority::Reads => Duration::ZERO,
-        };
+        let more = self.stretch
+            + match priority {
+                Priority::Pops => catch_up / 2,
+                Priority::Writes => catch_up / 4,
+                Priority::Reads => Duration::ZERO,
+            };
         (READ_SLICE + more, READ_BYTES + (more.as_nanos() / BYTE_WORK.as_nanos()) as usize)
     }
 
     /// A reply finishes work that has been paid for, so all kinds catch up alike.
     pub fn write_slice(&self, priority: Priority, now: Duration) -> Duration {
-        WRITE_SLICE + self.waited(priority, now).min(CATCH_UP_MAX)
+        WRITE_SLICE + self.stretch + self.waited(priority, now).min(CATCH_UP_MAX)
     }
 
     fn waited(&self, priority: Priority, now: Duration) -> Duration {
-        let oldest = self.0[priority as usize].front();
+        let oldest = self.lines[priority as usize].front();
         oldest.map_or(Duration::ZERO, |&(_, since)| now.saturating_sub(since))
     }
 }

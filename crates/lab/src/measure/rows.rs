@@ -96,6 +96,7 @@ fn rows() -> BTreeMap<String, (&'static str, Option<String>, Beside)> {
         ("heal", "", READS, HEAL, Nothing),
         ("small-keys", "", "mixed", "--small-keys --keys 4000000 --rate 20000", Nothing),
         ("load-240", "--shards 60", FLEET, "", Nothing),
+        ("open-1000", "--shards 250", "hot-queue", "", Nothing),
         ("kill-240", "--shards 60", FLEET, KILL, Nothing),
     ];
     let mut rows = BTreeMap::from([("idle-240".into(), ("--shards 60", None, Nothing))]);

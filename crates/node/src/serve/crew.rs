@@ -15,8 +15,9 @@ use anyhow::{Result, anyhow};
 use rustix::time::ClockId;
 use tracing::debug;
 
+use super::pace::Pace;
 use super::part::Part;
-use super::shift::{Pace, Shift};
+use super::shift::Shift;
 use super::staffing::{Sample, Staffing, is_long};
 use crate::clock::{Clock, read};
 
@@ -51,6 +52,9 @@ impl Crew {
             crew.spawn(part.name, move || crew.work(std::slice::from_ref(part), true))?;
         }
         crew.spawn("watch", || crew.watch())?;
+        if !pace.interval.is_zero() {
+            stand_back();
+        }
         crew.work(&crew.parts, false);
         crew.lock().replace(Ok(())).expect("the work has ended")
     }
@@ -121,6 +125,7 @@ impl Crew {
                 worked_long: take(&self.worked_long),
                 process_worked: used.saturating_sub(used_then),
                 in_turn: in_turn.unwrap_or_default(),
+                is_hot: self.parts.iter().any(Part::is_hot),
             });
             if self.hand_overs.load(SeqCst) % 2 != u64::from(is_apart) {
                 self.hand_over(self.lock());
@@ -142,6 +147,18 @@ impl Crew {
 
     fn lock(&self) -> MutexGuard<'_, Option<Result<()>>> {
         self.outcome.lock().expect("no holder panics")
+    }
+}
+
+/// Lets the threads of hot shards and of logs go first, on a core that nodes share. This thread then also leaves another
+/// to finish its round, which would otherwise lose its caches.
+#[allow(unsafe_code, reason = "no safe wrapper offers this call")]
+fn stand_back() {
+    crate::replay::lower_priority(5);
+    // SAFETY: the call only reads its parameters, which may be all zeros. Failing costs only latency.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_BATCH, &std::mem::zeroed());
     }
 }
 

@@ -10,6 +10,7 @@ use host::{Clients, GatewayOutput, GatewaySide, Link, ReplicaInput, ToGateway, T
 use tracing::{debug, info, warn};
 use wire::{Request, Response};
 
+use super::pace::Circumstances;
 use super::part::Handler;
 use super::replica_part::Mail;
 use super::{Gathering, SharedReplicas};
@@ -63,6 +64,12 @@ pub struct GatewayPart {
 }
 
 impl Handler for GatewayPart {
+    fn set_circumstances(&mut self, Circumstances { rest, readers_gather, .. }: Circumstances) {
+        // A few readers would share nothing, and only be slowed.
+        let worthwhile = rest * (self.clients.count() / 8) as u32;
+        self.clients.set_pace(rest, readers_gather.min(worthwhile));
+    }
+
     fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
         if let Source::Link(id) = source {
             self.links.handle_ready(id, event);

@@ -10,6 +10,7 @@
 //! replica_part  the peer port, the links that lead to this node's replicas, and their disks
 //! shared        the lock on the replicas, by which the gateway reads a local key
 //! shift         the loop in which one thread gives turns to some parts, and sleeps between them
+//! pace          how long it rests, on a machine that it shares
 //! gathering     how long it lets input gather
 //! crew          the threads, and the one that watches them
 //! staffing      whether the parts share a thread
@@ -18,6 +19,7 @@
 mod crew;
 mod gateway_part;
 mod gathering;
+mod pace;
 mod part;
 mod replica_part;
 mod shared;
@@ -28,7 +30,8 @@ pub use crew::Crew;
 pub(crate) use crew::STACK_BYTES;
 pub use gateway_part::{Command, GatewayPart};
 pub use gathering::Gathering;
+pub use pace::Pace;
 pub use part::{BusyTime, Handler, Part};
 pub use replica_part::{ReplicaPart, Retired};
 pub use shared::SharedReplicas;
-pub use shift::{Pace, Shift};
+pub use shift::Shift;

@@ -7,7 +7,7 @@
 
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,11 +15,12 @@ use anyhow::Result;
 use mio::Registry;
 use mio::event::Event;
 
+use super::pace::Circumstances;
 use crate::clock::Clock;
 use crate::poller::{Bell, PAUSE, Poller, Source};
 use crate::slow::Slowness;
 
-/// How often sockets are checked for their deadlines. All parts tick at the same instants.
+/// How often sockets are checked for their deadlines, unless the thread rests for long. All parts tick at the same instants.
 const TICK: Duration = Duration::from_millis(50);
 const NOT_IN_TURN: u64 = u64::MAX;
 
@@ -29,8 +30,8 @@ const NOT_IN_TURN: u64 = u64::MAX;
 /// at that time and no later, or a pause of this process would look like silence from the other
 /// end.
 pub trait Handler: Send {
-    /// Says whether the part needs a thread of its own, before each turn.
-    fn set_busy(&mut self, _is_busy: bool) {}
+    /// Called before each turn.
+    fn set_circumstances(&mut self, _: Circumstances) {}
     fn handle_ready(&mut self, source: Source, event: &Event);
     fn read(&mut self, polled: Duration);
     /// Advances the state machines. Returns `Break` when the node has left, and an error when it
@@ -53,6 +54,10 @@ pub trait Handler: Send {
     }
     /// Whether it has lately forwarded a read to another node. Only such reads repay a spin.
     fn is_forwarding(&self) -> bool {
+        false
+    }
+    /// Whether it has a hot shard.
+    fn is_hot(&self) -> bool {
         false
     }
 }
@@ -87,6 +92,7 @@ pub struct Part {
     busy: BusyTime,
     /// In nanoseconds.
     turn_began: AtomicU64,
+    is_hot: AtomicBool,
     inner: Mutex<Inner>,
 }
 
@@ -105,10 +111,10 @@ impl Part {
         handler: impl Handler + 'static,
     ) -> io::Result<Part> {
         let (urgent, patient) = (Some(poller.registry().try_clone()?), None);
-        let (next_tick, slowness, busy) = Default::default();
+        let (next_tick, slowness, busy, is_hot) = Default::default();
         let inner = Mutex::new(Inner { poller, handler: Box::new(handler), next_tick, slowness });
         let turn_began = AtomicU64::new(NOT_IN_TURN);
-        Ok(Part { name, bell, urgent, patient, clock, busy, turn_began, inner })
+        Ok(Part { name, bell, urgent, patient, clock, busy, turn_began, is_hot, inner })
     }
 
     /// Lets all its input gather while another part's does.
@@ -125,6 +131,11 @@ impl Part {
         Part { busy, ..self }
     }
 
+    /// See [`Handler::is_hot`].
+    pub fn is_hot(&self) -> bool {
+        self.is_hot.load(Relaxed)
+    }
+
     /// For how long its present turn has lasted.
     pub fn time_in_turn(&self, now: Duration) -> Duration {
         now.saturating_sub(Duration::from_nanos(self.turn_began.load(Relaxed)))
@@ -134,7 +145,7 @@ impl Part {
     /// has left.
     pub fn turn(
         &self,
-        is_alone: bool,
+        circumstances: Circumstances,
         is_mine: impl Fn() -> bool,
     ) -> Result<ControlFlow<(), Wish>> {
         let inner = &mut *self.inner.lock().expect("no holder panics");
@@ -144,7 +155,7 @@ impl Part {
         let began = self.clock.mono();
         self.turn_began.store(began.as_nanos() as u64, Relaxed);
         self.bell.reset();
-        inner.handler.set_busy(is_alone);
+        inner.handler.set_circumstances(circumstances);
         let mut polled = began;
         inner.read(polled);
         let mut now = self.clock.mono();
@@ -159,8 +170,9 @@ impl Part {
             return Ok(ControlFlow::Break(()));
         }
         if polled >= *next_tick {
+            let tick = TICK.max(circumstances.rest * 4).min(TICK * 3);
             *next_tick = Duration::from_nanos(
-                (polled.as_nanos() as u64 + 1).next_multiple_of(TICK.as_nanos() as u64),
+                (polled.as_nanos() as u64 + 1).next_multiple_of(tick.as_nanos() as u64),
             );
             handler.tick(polled, now);
         }
@@ -168,6 +180,7 @@ impl Part {
         let took = self.clock.mono() - began;
         self.turn_began.store(NOT_IN_TURN, Relaxed);
         self.busy.0.fetch_add(took.as_nanos() as u64, Relaxed);
+        self.is_hot.store(handler.is_hot(), Relaxed);
         slowness.note("turn", took);
         Ok(ControlFlow::Continue(Wish {
             due: handler.next_wake().min(*next_tick),

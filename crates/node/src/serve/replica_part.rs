@@ -11,6 +11,7 @@ use tracing::{error, info, warn};
 use wire::Request;
 
 use super::SharedReplicas;
+use super::pace::Circumstances;
 use super::part::Handler;
 use crate::clock::Clock;
 use crate::hosted::Hosted;
@@ -43,7 +44,8 @@ pub struct ReplicaPart {
     outbox: Sender<(Link, ToGateway)>,
     /// When the replicas must advance next. It is kept here so that asking needs no lock.
     next_wake: Duration,
-    is_busy: bool,
+    circumstances: Circumstances,
+    is_hot: bool,
     last_active: Duration,
     /// Scratch space, empty between turns.
     mail: Vec<Mail>,
@@ -68,7 +70,8 @@ impl ReplicaPart {
             inbox,
             outbox,
             next_wake: Duration::ZERO,
-            is_busy: false,
+            circumstances: Circumstances::default(),
+            is_hot: false,
             last_active: Duration::ZERO,
             mail: Vec::new(),
             inputs: Vec::new(),
@@ -208,8 +211,12 @@ impl ReplicaPart {
 }
 
 impl Handler for ReplicaPart {
-    fn set_busy(&mut self, is_busy: bool) {
-        self.is_busy = is_busy;
+    fn set_circumstances(&mut self, circumstances: Circumstances) {
+        self.circumstances = circumstances;
+    }
+
+    fn is_hot(&self) -> bool {
+        self.is_hot
     }
 
     fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
@@ -238,8 +245,9 @@ impl Handler for ReplicaPart {
         let replicas = self.replicas.clone();
         let mut side = replicas.lock();
         let now = side.now(now);
-        side.is_busy = self.is_busy;
+        side.is_busy = self.circumstances.is_busy;
         for hosted in side.hosted_mut() {
+            hosted.replica.order_mut().set_starved(self.circumstances.is_starved);
             hosted.collect(now)?;
         }
         side.advance(now.mono);
@@ -250,6 +258,7 @@ impl Handler for ReplicaPart {
             self.carry_out(now.mono, output);
         }
         self.next_wake = side.next_wake();
+        self.is_hot = side.hosted().iter().any(|it| it.replica.order().is_hot());
         if side
             .hosted()
             .iter()

@@ -5,35 +5,15 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Result;
-use host::Settings;
 use mio::Registry;
 use rustix::event::{PollFd, PollFlags};
 
+use super::pace::Pace;
 use super::part::{Part, Wish};
 use crate::clock::Clock;
 
 /// A thread that has had no work for any client for this long is idle.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Default)]
-pub struct Pace {
-    /// The least time between two rounds of turns. It does not shrink under load, so the turns grow.
-    pub interval: Duration,
-    /// The same while the thread is idle. Heartbeats and pings then share its few wake-ups.
-    idle_interval: Duration,
-    /// How long a thread that forwards reads polls before it sleeps.
-    spin: Duration,
-}
-
-impl Pace {
-    pub fn of(settings: Settings) -> Pace {
-        Pace {
-            interval: settings.turn_interval(),
-            idle_interval: settings.idle_turn_interval(),
-            spin: settings.spin(),
-        }
-    }
-}
 
 pub struct Shift<'a> {
     clock: Clock,
@@ -74,13 +54,15 @@ impl<'a> Shift<'a> {
         let is_alone = self.posts.len() == 1;
         while is_mine() {
             let (now, has_seen_all) = self.wait();
+            let circumstances = self.pace.circumstances(is_alone, false);
             // What a part has left for an earlier one should not wait for all the later ones.
             for position in 0..self.posts.len() {
                 for index in [Some(position), position.checked_sub(1)].into_iter().flatten() {
                     let Post { part, wish, is_ready } = &mut self.posts[index];
                     let is_due = index == position && (std::mem::take(is_ready) || wish.due <= now);
                     if is_due || part.bell.has_rung() {
-                        let ControlFlow::Continue(next) = part.turn(is_alone, &is_mine)? else {
+                        let ControlFlow::Continue(next) = part.turn(circumstances, &is_mine)?
+                        else {
                             return Ok(ControlFlow::Break(()));
                         };
                         *wish = next;
@@ -90,8 +72,7 @@ impl<'a> Shift<'a> {
             if has_seen_all {
                 let is_idle =
                     self.posts.iter().all(|post| now >= post.wish.last_active + IDLE_AFTER);
-                self.rests_until =
-                    now + if is_idle { self.pace.idle_interval } else { self.pace.interval };
+                self.rests_until = now + self.pace.circumstances(is_alone, is_idle).rest;
             }
             if is_done(now) {
                 break;
@@ -125,6 +106,9 @@ impl<'a> Shift<'a> {
                 watch == Watch::All || watch == Watch::Urgent && self.posts.len() == 1;
             let has_input = self.poll(watch, hears_bells, if has_work { now } else { until }, now);
             now = self.clock.mono();
+            if watch == Watch::Nothing && now >= until {
+                self.pace.note_rest(now - until);
+            }
             if has_work || has_input || watch == Watch::All && now >= due {
                 return (now, watch == Watch::All);
             }

@@ -1,6 +1,7 @@
 //! Decides whether the parts share one thread, or have one each.
 //!
 //! It goes by CPU time. A node that only waits for a core gains nothing from more threads, and they would cost it more.
+//! But one that shares a core and has a hot shard gets them anyway, since they rest less and have the higher priority.
 
 use std::time::Duration;
 
@@ -37,9 +38,12 @@ pub struct Sample {
     pub process_worked: Duration,
     /// For how long the oldest turn that is under way has lasted.
     pub in_turn: Duration,
+    /// The node has a hot shard.
+    pub is_hot: bool,
 }
 
 pub struct Staffing {
+    shares_core: bool,
     stuck_after: Duration,
     load: f64,
     long_share: f64,
@@ -51,12 +55,18 @@ impl Staffing {
     /// `rest` is the least time between two rounds.
     pub fn new(rest: Duration) -> Staffing {
         let stuck_after = STUCK_WORKING + rest * 2;
-        Staffing { stuck_after, load: 0.0, long_share: 0.0, apart_for: Duration::ZERO }
+        Staffing {
+            shares_core: !rest.is_zero(),
+            stuck_after,
+            load: 0.0,
+            long_share: 0.0,
+            apart_for: Duration::ZERO,
+        }
     }
 
     /// Returns whether each part should have its own thread.
     pub fn review(&mut self, sample: Sample) -> bool {
-        let Sample { period, worked, worked_long, process_worked, in_turn } = sample;
+        let Sample { period, worked, worked_long, process_worked, in_turn, is_hot } = sample;
         let span = MEMORY.max(period);
         let average = |old: f64, new: Duration| {
             old * (1.0 - period.div_duration_f64(span)) + new.div_duration_f64(span)
@@ -69,8 +79,13 @@ impl Staffing {
         };
         let unfinished = process_worked.saturating_sub(worked);
         let is_working = unfinished + unfinished / 4 >= in_turn.min(period);
-        let is_stuck = in_turn >= self.stuck_after * if is_working { 1 } else { STUCK_FACTOR };
-        let needs_more = is_stuck || self.load > load_max || self.long_share > long_share_max;
+        // Where cores are shared, a turn that does not work is waiting for one.
+        let is_blocked = in_turn >= self.stuck_after * STUCK_FACTOR && !self.shares_core;
+        let is_stuck = is_working && in_turn >= self.stuck_after || is_blocked;
+        let needs_more = is_stuck
+            || is_hot && self.shares_core
+            || self.load > load_max
+            || self.long_share > long_share_max;
         self.apart_for = if needs_more { CALM } else { self.apart_for.saturating_sub(period) };
         !self.apart_for.is_zero()
     }

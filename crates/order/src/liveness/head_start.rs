@@ -11,7 +11,8 @@
 
 use std::time::Duration;
 
-use super::jitter_margin::JitterMargin;
+use super::jitter_margin::{JitterMargin, MARGIN_MAX};
+use super::tick::Tick;
 use super::view::{Delays, View};
 use crate::MAX_REPLICAS;
 
@@ -47,7 +48,7 @@ impl HeadStart {
     }
 
     /// Works the head start out afresh, unless no majority is in reach.
-    pub fn review(&mut self, view: &View, is_left_behind: bool) -> Option<Duration> {
+    pub fn review(&mut self, view: &View, tick: &Tick, is_left_behind: bool) -> Option<Duration> {
         let (config, delays) = (view.config, &view.delays());
         let has_contended_reads = self.has_contended_reads(view.now.mono);
         let saved = time_to_save(view, delays, has_contended_reads)?;
@@ -63,7 +64,9 @@ impl HeadStart {
         let share = saved.min(FULL_MARGIN_FROM).div_duration_f64(FULL_MARGIN_FROM);
         let overdue = has_contended_reads.then(|| overdue(view, delays, saved)).flatten();
         let jitter = self.jitter_margin.review(view.now.mono, overdue.unwrap_or_default());
-        let margin = (config.commit_margin + jitter).mul_f64(share);
+        // A hot shard's writes far outnumber the reads that meet them.
+        let jitter = if tick.is_hot { jitter.min(MARGIN_MAX / 3) } else { jitter };
+        let margin = (tick.margin(view.core) + jitter).mul_f64(share);
         // The queues of a replica that is left behind can stand long enough to pass for routes. Its
         // vouches raise every peer's clock, so its head start would become theirs.
         let present = view.core.head_start();

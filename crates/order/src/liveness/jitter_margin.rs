@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// Every write pays the margin, so it has a limit. A delay that is longer still does not count.
-const MARGIN_MAX: Duration = Duration::from_millis(25);
+pub(super) const MARGIN_MAX: Duration = Duration::from_millis(25);
 
 /// The margin changes by the time that passes, divided by one of these.
 const GROWTH: u32 = 10;

@@ -11,8 +11,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
 use crate::safety::Core;
+use crate::{Config, Time};
 
 /// Between distant replicas a tick is at least this long, since a shorter one would not be felt.
 pub const WIDE_TICK_MIN: Duration = Duration::from_millis(2);
@@ -24,6 +24,8 @@ const NEAR_GAP: Duration = Duration::from_micros(250);
 pub(crate) struct Tick {
     is_wide: bool,
     are_links_full: bool,
+    pub is_hot: bool,
+    pub is_starved: bool,
     /// Until when the last of each has used its turn.
     appended_until: Duration,
     synced_until: Duration,
@@ -83,8 +85,20 @@ impl Tick {
         Time::from_nanos(time.nanos().next_multiple_of(length))
     }
 
+    /// See [`Config::commit_margin`].
+    pub fn margin(&self, core: &Core) -> Duration {
+        self.tick_and_margin(core.config()).1
+    }
+
+    fn tick_and_margin(&self, config: &Config) -> (Duration, Duration) {
+        let more = if self.is_starved { config.tick } else { Duration::ZERO };
+        let usual = (config.tick + more, config.commit_margin + more);
+        config.when_hot.filter(|_| self.is_hot).unwrap_or(usual)
+    }
+
     fn length(&self, core: &Core) -> Duration {
-        core.config().tick.max(if self.is_wide { WIDE_TICK_MIN } else { Duration::from_nanos(1) })
+        let tick = self.tick_and_margin(core.config()).0;
+        tick.max(if self.is_wide { WIDE_TICK_MIN } else { Duration::from_nanos(1) })
     }
 
     /// When the present tick ends.

@@ -67,7 +67,9 @@ impl Runner {
     /// if either part has been held up, this one reads the socket itself.
     pub fn read(&mut self, polled: Duration) {
         let last_read = std::mem::replace(&mut self.last_read, polled);
-        if polled > self.shared.seen_until().min(last_read) + PAUSE {
+        // A thread that has rested gives the worker its turn first.
+        let stale_after = if polled > last_read + PAUSE { PAUSE / 20 } else { PAUSE };
+        if polled > self.shared.seen_until() + stale_after {
             self.catch_up();
         } else {
             self.write();
