@@ -17,7 +17,7 @@ The judge now demands that, with right clocks, no life begins after its write wa
 | 4 s late | After a cut, three words made a verdict final, and the fourth was one of the pair that had the write in time. | The second's grace after a cold start now follows any loss of a majority, and a verdict of lateness awaits all who are heard. A scene gave 4,129 ms, and now under 5. |
 | 50 to 120 ms late under load | A word merged its arrivals by the cost of each step. A slowly growing delay was then swallowed by one, step by step. | Each remembers what merging has cost it. There are 16 for a lane in place of 8, and those that cost nothing merge at once. |
 | Late after a restart or a stall | A verdict on a range of envelopes ranked the replicas by the last of them. One that had just got them all at once came first, and the early ones got its time. | The verdict takes each of its two bounds by itself. That is also less code. |
-| Dates moved | A stall between clocks leapt to the top of a vote, which late answers alone can raise. | It leaps to the furthest time that a clock has really had. This is reasoned from the old trace, since that seed no longer replays. |
+| Dates moved | A stall between clocks leapt to the top of a vote, which late answers alone can raise. | It leaps to the furthest time that a clock has really had. A scene of restarts under lags of 600 ms moved the dates by 675 ms, and now moves none. |
 
 The first cure of the 4 s failed its own scene. A paused replica woke and sent a word from before the heal, so all four seemed heard. Only recent words count now.
 
@@ -38,6 +38,6 @@ None of these was run.
 - A life that came late and ends unsettled holds its shard for up to its lateness, and at most 2 s. Only lives under 250 ms did so before. The tests of service after outages and under 300 ms of jitter pass unchanged.
 - Without witnesses, short links put many lives off by a millisecond. A lane writes the settling envelope at once, so that a `TTL` does not wait 50 ms for it. How often that happens was not measured.
 - Wrong clocks can still lengthen a life. A leap of order time, and a freeze of the replicas that time it, leave the same readings.
-- Merged arrivals are still only bounds, so a long overload can in principle begin a life after its reply.
+- Merged arrivals are still only bounds, so a long overload can begin a life after its reply. Seed 51001140, with two replicas and stalled disks, does so by 0.56 s. It was not traced.
 - A replica forgets a peer's word after half a second. In seed 51001130 one of three was cut off as another came back, so the shard waited 0.75 s at the gate and began lives 0.3 s after their commit.
   That is the case that the promises assume away, but the lost word may have shown that the write came in time. Counting old words for arrivals is the likely cure, and was not tried.
