@@ -53,7 +53,8 @@ impl Session {
 
     fn replies(&mut self, now: Duration) -> String {
         self.gateway.advance(now, &mut |_, _| None);
-        let replies = String::from_utf8(self.gateway.output(self.client).to_vec()).unwrap();
+        let replies =
+            String::from_utf8(Vec::from_iter(self.gateway.outputs(self.client)).concat()).unwrap();
         self.gateway.handle_written(now, self.client, replies.len());
         replies
     }

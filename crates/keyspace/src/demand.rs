@@ -1,6 +1,7 @@
 //! Which keys have lately been read as of a time, and so are worth keeping versions of.
 
-use std::cell::{Cell, OnceCell};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use timestamp::Time;
@@ -12,22 +13,24 @@ const WORDS: usize = 1 << 14;
 /// A bit for each key, by its position. Keys that share a bit only cost needless versions.
 #[derive(Default)]
 pub(crate) struct Demand {
-    recent: OnceCell<Box<[Cell<u64>]>>,
-    earlier: OnceCell<Box<[Cell<u64>]>>,
+    recent: OnceLock<Box<[AtomicU64]>>,
+    earlier: OnceLock<Box<[AtomicU64]>>,
     period_ends: Time,
 }
 
 impl Demand {
     pub fn note(&self, position: u64) {
         let (word, bit) = address(position);
-        self.recent.get_or_init(|| vec![Cell::new(0); WORDS].into())[word].update(|it| it | bit);
+        let words = self.recent.get_or_init(|| (0..WORDS).map(|_| AtomicU64::new(0)).collect());
+        // Only the replica's own thread reads as of a time.
+        words[word].store(words[word].load(Relaxed) | bit, Relaxed);
     }
 
     #[inline]
     pub fn has(&self, position: u64) -> bool {
         let (word, bit) = address(position);
-        let mut periods = [&self.recent, &self.earlier].into_iter().filter_map(OnceCell::get);
-        periods.any(|bits| bits[word].get() & bit != 0)
+        let mut periods = [&self.recent, &self.earlier].into_iter().filter_map(OnceLock::get);
+        periods.any(|bits| bits[word].load(Relaxed) & bit != 0)
     }
 
     pub fn advance(&mut self, time: Time) {

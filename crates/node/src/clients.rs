@@ -4,7 +4,7 @@ use std::io::{self, IoSlice, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gateway::{Entrance, Gateway};
+use gateway::{Entrance, Gateway, Hands};
 use host::{ClientSocket, Clients, Connection};
 use mio::Registry;
 use mio::net::TcpStream;
@@ -86,7 +86,19 @@ impl ClientSocket for Socket {
         self.has_unread_bytes()
     }
 
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        Socket::write(self, &[IoSlice::new(bytes)]).map(drop)
+    fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()> {
+        Socket::write(self, pieces).map(drop)
+    }
+
+    fn begin_read(&mut self) {
+        Socket::begin_read(self);
+    }
+
+    fn share<T: Send>(
+        hands: &(dyn Hands + 'static),
+        jobs: &mut [(&mut Self, T)],
+        work: fn(&mut Self, &mut T),
+    ) {
+        hands.share(jobs, 1, |jobs| jobs.iter_mut().for_each(|(socket, job)| work(socket, job)));
     }
 }

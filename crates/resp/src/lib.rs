@@ -10,8 +10,11 @@ mod parser;
 mod reply;
 
 pub use decode::DEPTH_MAX;
-pub use parser::{Args, Limits, Parser};
-pub use reply::{Protocol, Reply, encode_bulk, encode_command, encode_length, encode_push_start};
+pub use parser::{Args, Limits, Parser, Words};
+pub use reply::{
+    Protocol, Reply, encode_bulk, encode_bulk_start, encode_command, encode_length,
+    encode_push_start,
+};
 
 /// Input that is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

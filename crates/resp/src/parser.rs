@@ -71,6 +71,11 @@ impl Parser {
         }
     }
 
+    /// Whether the input begins inside a request that is being skipped.
+    pub fn is_skipping(&self) -> bool {
+        self.skipping.is_some()
+    }
+
     /// The memory that it holds for the unfinished request, beside the input itself.
     pub fn index_bytes(&self) -> usize {
         self.spans.len() * size_of::<Range<usize>>()
@@ -178,8 +183,51 @@ impl Parser {
     }
 }
 
+/// Where a request's words are, for a caller that only looks at it. It ends early wherever a [`Parser`] is needed.
+pub struct Words<'a> {
+    input: &'a [u8],
+    position: usize,
+    missing: usize,
+}
+
+impl<'a> Words<'a> {
+    /// For the request that begins at `start`, if that is an array.
+    #[inline]
+    pub fn at(input: &'a [u8], start: usize) -> Option<Words<'a>> {
+        let line = input.get(start..).filter(|it| it.starts_with(b"*"))?;
+        let (count, used) = header(line, "").ok()??;
+        Some(Words { input, position: start + used, missing: count.try_into().ok()? })
+    }
+
+    /// How many words are still to come.
+    #[inline]
+    pub fn missing(&self) -> usize {
+        self.missing
+    }
+
+    /// Where the request ends, if it is whole.
+    #[inline]
+    pub fn end(mut self) -> Option<usize> {
+        self.by_ref().for_each(drop);
+        (self.missing == 0).then_some(self.position)
+    }
+}
+
+impl Iterator for Words<'_> {
+    type Item = Range<usize>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Range<usize>> {
+        let missing = self.missing.checked_sub(1)?;
+        let span = bulk_header(self.input, self.position).ok()??;
+        self.input.get(span.end..span.end + 2).filter(|it| it == b"\r\n")?;
+        (self.position, self.missing) = (span.end + 2, missing);
+        Some(span)
+    }
+}
+
 /// Where the body of the bulk string that starts at `at` will be, once its header has arrived.
-#[inline]
+#[inline(always)]
 fn bulk_header(input: &[u8], at: usize) -> Result<Option<Range<usize>>, ProtocolError> {
     const INVALID: &str = "invalid bulk length";
     match input.get(at) {
@@ -196,11 +244,18 @@ fn bulk_header(input: &[u8], at: usize) -> Result<Option<Range<usize>>, Protocol
 }
 
 /// Reads a line such as `$12`, and returns its number and its size.
-#[inline]
+#[inline(always)]
 fn header(input: &[u8], invalid: &'static str) -> Result<Option<(i64, usize)>, ProtocolError> {
-    if let [_, digit @ b'0'..=b'9', b'\r', b'\n', ..] = input {
-        return Ok(Some(((digit - b'0').into(), 4)));
+    match *input {
+        [_, digit @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some(((digit - b'0').into(), 4))),
+        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((((tens - b'0') * 10 + (ones - b'0')).into(), 5)))
+        }
+        _ => long_header(input, invalid),
     }
+}
+
+fn long_header(input: &[u8], invalid: &'static str) -> Result<Option<(i64, usize)>, ProtocolError> {
     match input.iter().take(HEADER_BYTES_MAX).position(|byte| *byte == b'\n') {
         None if input.len() < HEADER_BYTES_MAX => Ok(None),
         Some(end)

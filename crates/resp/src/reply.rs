@@ -69,6 +69,13 @@ impl Reply {
         Reply::Bulk(Bytes::copy_from_slice(bytes.as_ref()))
     }
 
+    /// Bulk strings holding copies of these, which share one allocation.
+    pub fn bulks<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Vec<Reply> {
+        let strings = smallvec::SmallVec::<[_; 32]>::from_iter(strings);
+        let mut all = Bytes::from(strings.concat());
+        strings.iter().map(|it| Reply::Bulk(all.split_to(it.len()))).collect()
+    }
+
     pub fn is_error(&self) -> bool {
         matches!(self, Reply::Error(_))
     }
@@ -197,11 +204,23 @@ pub fn encode_length(length: usize, out: &mut Vec<u8>) {
     write_header(b':', length, out);
 }
 
+/// Appends what comes before a string of this length. The caller adds the string and a line break.
+pub fn encode_bulk_start(length: usize, out: &mut Vec<u8>) {
+    write_header(b'$', length, out);
+}
+
 /// Encodes a string as [`Reply::Bulk`] does.
 #[inline]
 pub fn encode_bulk(bytes: &[u8], out: &mut Vec<u8>) {
     out.reserve(bytes.len() + 16);
-    write_header(b'$', bytes.len(), out);
+    let digit = |number: usize| b'0' + number as u8;
+    match bytes.len() {
+        length @ ..10 => out.extend_from_slice(&[b'$', digit(length), b'\r', b'\n']),
+        length @ ..100 => {
+            out.extend_from_slice(&[b'$', digit(length / 10), digit(length % 10), b'\r', b'\n']);
+        }
+        length => encode_bulk_start(length, out),
+    }
     out.extend_from_slice(bytes);
     out.extend_from_slice(b"\r\n");
 }

@@ -1,7 +1,7 @@
 use arbtest::arbitrary::{Result as Drawn, Unstructured};
 use arbtest::arbtest;
 use bytes::BytesMut;
-use waybill_resp::{Args, Limits, Parser, Protocol, Reply, encode_command, parse_integer};
+use waybill_resp::{Args, Limits, Parser, Protocol, Reply, Words, encode_command, parse_integer};
 
 const LIMITS: Limits = Limits { max_args: 8, max_bulk_bytes: 32, max_request_bytes: 100 };
 
@@ -156,4 +156,27 @@ fn an_error_cannot_forge_a_second_reply() {
 #[test]
 fn deep_nesting_is_an_error() {
     assert!(Reply::decode("*1\r\n".repeat(100_000).as_bytes()).is_err());
+}
+
+#[test]
+fn a_look_at_a_request_finds_what_the_parser_does() {
+    arbtest(|draw| {
+        let mut stream = Vec::new();
+        encode_command(&draw.arbitrary::<[Vec<u8>; 3]>()?, &mut stream);
+        let at = draw.choose_index(stream.len())?;
+        match draw.choose_index(3)? {
+            0 => stream.truncate(at),
+            1 => stream[at.max(1)] = *draw.choose(b"0129$*-\r\n")?,
+            _ => {}
+        }
+        let seen = Words::at(&stream, 0).and_then(|mut words| {
+            let args = Args::from_iter(words.by_ref().map(|it| stream[it].to_vec().into()));
+            words.end().map(|_| args)
+        });
+        if !seen.as_ref().is_some_and(Args::is_empty) {
+            let parsed = Parser::default().parse(&mut stream[..].into(), Limits::default());
+            assert_eq!(seen, parsed.ok().flatten());
+        }
+        Ok(())
+    });
 }

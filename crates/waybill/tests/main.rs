@@ -33,6 +33,7 @@ mod nearest;
 mod packets;
 mod pubsub;
 mod queues;
+mod reads;
 #[path = "../../keyspace/tests/support/redis.rs"]
 mod redis;
 mod resizing;

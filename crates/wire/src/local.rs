@@ -6,12 +6,46 @@ use resp::{Protocol, Reply};
 
 use crate::{Answer, Op, Time};
 
+/// A replica that holds still, so that any number of threads can read it.
+pub trait StillReplica: Sync {
+    /// Loads what these keys hold into the processor's cache.
+    fn warm(&self, keys: &[(cluster::Database, &[u8])]);
+
+    /// Returns `None` if the read would have to wait.
+    fn answer(&self, question: Question, outlay: &mut Outlay) -> Option<Found>;
+
+    /// Whether it has work of its own, so that the visit should end.
+    fn is_wanted(&self) -> bool {
+        false
+    }
+}
+
+/// A gateway's request to read its own node's replica.
+pub struct Visit<'a> {
+    /// No question of this visit has a higher floor, or arrived later.
+    pub floor: Time,
+    pub arrived: Duration,
+    pub visitor: &'a mut dyn FnMut(&dyn StillReplica) -> Outlay,
+}
+
+/// What some reads have taken.
+#[derive(Clone, Copy, Default)]
+pub struct Outlay {
+    pub answered: u64,
+    /// Those that were answered as of a time which the applied state had passed.
+    pub looked_back: u64,
+    /// In estimated nanoseconds.
+    pub work: u64,
+}
+
 /// A local read: what [`crate::Read`] is on a link.
 #[derive(Clone, Copy)]
 pub struct Question<'a> {
     pub op: &'a Op,
     pub database: cluster::Database,
     pub floor: Time,
+    /// Varies the answers of commands that pick at random.
+    pub salt: u64,
     /// A reading of the node's monotonic clock that was taken after the request had arrived.
     pub arrived: Duration,
 }

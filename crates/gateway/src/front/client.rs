@@ -1,11 +1,14 @@
 //! One client: joins its connection's bytes to its pipeline of commands.
 
+mod bunch;
+pub mod local;
+
 use std::time::Duration;
 
 use cluster::{Patience, ShardId};
 use keyspace::{Guard, Listing, Merge, Meter};
 use resp::{Args, ProtocolError, Reply};
-use wire::{Found, Op, Question, Watch};
+use wire::{Op, Question, Visit, Watch};
 
 use crate::conduct::Conduct;
 use crate::config::Config;
@@ -16,8 +19,9 @@ use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
 use crate::front::commands::{self, Action, Call, STRANGER_LIMITS};
 use crate::front::connection::{
-    Enrolment, Handed, Input, Login, Output, PasswordCheck, Profile, Timing, Vouching,
+    Enrolment, Handed, Input, Login, Mark, Output, PasswordCheck, Profile, Timing, Vouching,
 };
+use crate::front::quick::Stop;
 use crate::grace::Departure;
 use crate::node::Node;
 use crate::node::latency::Kind;
@@ -29,6 +33,7 @@ use crate::pipeline::{
     are_committing, scan,
 };
 use crate::shards::{Shards, WitnessQuestion, Write};
+use crate::timing::OUTAGE;
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
 /// that the gateway makes itself counts as one more command for every so many bytes.
@@ -64,8 +69,8 @@ const PENDING_CHANGES_MAX: usize = 4096;
 
 const MALFORMED: &str = "ERR a replica sent a malformed reply";
 
-/// Asks this node's replica of a shard. Returns `None` if there is none, or it cannot answer at once.
-pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Question) -> Option<Found>;
+/// Visits this node's replica of a shard. Returns `None` if there is none, or it cannot be read at once.
+pub type ReadLocal<'a> = &'a mut dyn FnMut(ShardId, Visit) -> Option<()>;
 
 /// When a client that has been served must be served again.
 pub struct Served {
@@ -107,6 +112,12 @@ pub struct Client {
     priority: (Priority, u8),
     vouching: Vouching,
     handed: Handed,
+    bunching: bunch::Bunching,
+    /// Its next command is left in the input until this is vouched for.
+    awaited: Option<Mark>,
+    /// Where the quick route has left it in this turn, and whether that began its output.
+    stop: Stop,
+    has_new_output: bool,
     /// Its share of the node's totals, as last counted.
     usage: Usage,
 }
@@ -133,6 +144,10 @@ impl Client {
             priority: (Priority::default(), 0),
             vouching: Vouching::default(),
             handed: Handed::default(),
+            bunching: Default::default(),
+            awaited: None,
+            stop: Stop::Other,
+            has_new_output: false,
             usage: Usage::default(),
         };
         client.apply_profile(config);
@@ -188,9 +203,10 @@ impl Client {
 
     /// Moves every command as far as it can go. `now` must have been read after the input arrived.
     pub fn serve(&mut self, now: Duration, node: &mut Node, local: ReadLocal) -> Served {
-        let had_output = !self.output.is_empty();
+        let had_output = !self.has_new_output && !self.output.is_empty();
+        self.vouching.note_input(now, &self.input, &node.shards);
         let deliveries = self.output.deliveries();
-        let mut budget = TURN_COMMANDS;
+        let mut budget = if self.stop == Stop::Yielded { 0 } else { TURN_COMMANDS };
         let mut survey = None;
         let mut notices_due = Duration::MAX;
         if self.is_open() {
@@ -202,6 +218,7 @@ impl Client {
         if self.input.is_socket_paused() {
             self.pipeline.note_behind(now);
         }
+        self.review_bunch(now, node);
         node.shards.show(|view| self.pipeline.expire(now, view));
         self.write_replies(now, node);
         loop {
@@ -218,12 +235,25 @@ impl Client {
                 break;
             }
         }
+        self.stop = Stop::Other;
+        let awaited = self.awaited.take();
+        if let Some(mark) = awaited {
+            self.wait = Wait::Witness;
+            node.shards.witnesses_mut().await_answer(self.profile.id, mark.question);
+            // What has come behind it need not wait for its turn to ask.
+            let last = self.vouching.mark_at(self.input.received());
+            node.shards.witnesses_mut().want(last.question);
+        }
+        let awaited_since = awaited.map(|mark| mark.arrived);
         if !node.follow_ups.is_empty() {
-            self.conduct.report_waiting(self.pipeline.oldest_arrival(), &mut node.follow_ups);
+            let oldest = self.pipeline.oldest_arrival().or(awaited_since);
+            self.conduct.report_waiting(oldest, &mut node.follow_ups);
         }
         node.server.errors.absorb(&mut self.output.errors);
         let id = self.profile.id;
-        if !had_output && !self.output.is_empty() {
+        // Quick replies leave together with those of the bunch behind them.
+        self.has_new_output &= self.bunching.is_open();
+        if !had_output && !self.output.is_empty() && !self.has_new_output {
             node.events.push_back(Event::Output(id));
         }
         if self.output.deliveries() > deliveries {
@@ -238,6 +268,8 @@ impl Client {
             .next_timeout(now, &node.shards)
             .min(self.login_deadline())
             .min(notices_due);
+        timeout = timeout.min(self.bunching.next_timeout());
+        timeout = awaited_since.map_or(timeout, |since| timeout.min(since + OUTAGE));
         if std::mem::take(&mut self.awaits_homes) {
             timeout = timeout.min(now + PONG_TAKES);
         }
@@ -267,6 +299,9 @@ impl Client {
         if self.is_open() {
             if self.pipeline.is_empty() && self.input.is_empty() && self.output.is_empty() {
                 self.unread.note_request(self.input.received(), self.output.written());
+            }
+            if !self.pipeline.is_empty() {
+                self.bunching.note_overlap();
             }
             let since = self.input.receive(now, bytes);
             if since < now {
@@ -467,7 +502,7 @@ impl Client {
         node: &mut Node,
         local: ReadLocal,
     ) -> Option<Args> {
-        if self.wait == Wait::Witness {
+        if self.wait == Wait::Witness && !self.bunching.is_open() {
             *budget = budget
                 .saturating_sub(self.resume_local_read(now, node, local) / REPLY_BYTES_PER_COMMAND);
         }
@@ -475,7 +510,14 @@ impl Client {
             if *budget == 0 || !self.has_room(node) || self.departure.is_due(now) {
                 self.input.stall();
                 return None;
-            } else if self.crowds_node(&node.server) || self.awaits_local_read(&node.shards) {
+            }
+            self.awaited = self.awaited_mark(now, node);
+            if self.awaited.is_some()
+                || self.crowds_node(&node.server)
+                || self.bunching.is_open()
+                || self.awaits_local_read(&node.shards)
+                || self.begin_bunch(now, node)
+            {
                 self.input.hold_back();
                 return None;
             }
@@ -534,15 +576,16 @@ impl Client {
         (slot, op): (u16, &Op),
         to_witness: WitnessQuestion,
         arrived: Duration,
-        Node { server, shards, .. }: &mut Node,
+        Node { server, shards, local_work, .. }: &mut Node,
         local: ReadLocal,
     ) -> Option<usize> {
-        if !self.pipeline.is_vouched_for(to_witness, shards) {
+        if self.stop == Stop::Declined || !self.pipeline.is_vouched_for(to_witness, shards) {
             return None;
         }
         let (shard, database) = (shards.map().owner(slot), self.profile.database);
         let floor = shards.floor().max(self.pipeline.vouched_floor());
-        let found = local(shard, Question { op, database, floor, arrived })?;
+        let question = Question { op, database, floor, salt: server.stats.commands, arrived };
+        let found = local::ask(shard, question, local_work, local)?;
         if !shards.witnesses().may_show(shard, found.stamp) || found.valid_until < found.stamp {
             return None;
         }
@@ -720,10 +763,7 @@ impl Client {
             Planned::Other(plan) if plan.is_write() => Priority::Writes,
             _ => Priority::Reads,
         };
-        self.priority = match self.priority {
-            (held, left @ 1..) if held < priority => (held, left - 1),
-            _ => (priority, PRIORITY_LASTS),
-        };
+        self.note_priority(priority);
         let mut plan = match planned {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => {
@@ -766,6 +806,14 @@ impl Client {
             self.stop_parsing();
         }
         0
+    }
+
+    #[inline]
+    fn note_priority(&mut self, priority: Priority) {
+        self.priority = match self.priority {
+            (held, left @ 1..) if held < priority => (held, left - 1),
+            _ => (priority, PRIORITY_LASTS),
+        };
     }
 
     /// Returns false if a stopping node does not run the command. A pipeline that has begun is not cut
@@ -825,6 +873,10 @@ impl Client {
     fn write_replies(&mut self, now: Duration, node: &mut Node) -> bool {
         let before = self.pipeline.progress();
         while let Some(command) = node.shards.show(|view| self.pipeline.pop_answered(now, view)) {
+            if self.bunching.is_open() {
+                self.end_bunch(now, &command, node);
+                continue;
+            }
             if command.plan().setup.is_some() || command.plan().finish.is_some() {
                 self.record_watches(&command);
                 record_scripts(&command, &mut node.shards);
@@ -934,7 +986,11 @@ impl Client {
         let spliced = plan.splice(&answer.reply, protocol);
         let Node { follow_ups, shards, .. } = node;
         let is_wanted = !self.output.is_muted && !self.output.skips_reply;
-        if self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped) {
+        let is_pushed = match (command.stage(), &spliced) {
+            (Stage::Read(_), None) => self.output.push_whole(&answer.reply),
+            _ => self.output.push(spliced.as_deref().unwrap_or(&answer.reply), popped),
+        };
+        if is_pushed {
             self.conduct.report_answer(now, (command, answer, popped), follow_ups, shards);
         } else if let Some(Popped { receipt, .. }) = popped {
             let deliveries = shards.get_mut(shard).deliveries();

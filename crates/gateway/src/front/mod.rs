@@ -5,6 +5,7 @@
 //! connection  its input, its output, and what it has chosen
 //! commands    checks each command, and runs those that need no shard
 //! pushes      writes invalidations, and the lines of `MONITOR`
+//! quick       answers plain reads from this node's replica, with no plan
 //! share       confines a cluster client's keyless command to this node's slots
 //! scheduler   which connections to serve, and when
 //! ```
@@ -13,10 +14,12 @@ pub mod client;
 pub mod commands;
 pub mod connection;
 mod pushes;
+mod quick;
 pub mod scheduler;
 mod share;
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use cluster::ShardId;
@@ -27,6 +30,7 @@ use crate::event::ClientId;
 use crate::node::Node;
 use crate::pipeline::{Interruption, Rank, Wait};
 use crate::shards::Shards;
+use client::local::{Ready, answer_quickly};
 use client::{Client, ReadLocal, Served};
 use commands::clients::{self, Intervention};
 use scheduler::Scheduler;
@@ -48,7 +52,18 @@ impl Front {
     }
 
     pub fn serve_ready(&mut self, now: Duration, node: &mut Node, local: ReadLocal) {
-        for id in self.scheduler.take_ready() {
+        let (ready, mut quick) = (self.scheduler.take_ready(), Vec::new());
+        for &id in &ready {
+            if let Entry::Occupied(mut client) = self.clients.entry(id)
+                && let Some(start) = client.get_mut().quick_start(now, node)
+            {
+                quick.push(Ready::new(client.remove(), start));
+                self.scheduler.wake(id);
+            }
+        }
+        answer_quickly(now, &mut quick, node, local);
+        self.clients.extend(quick.into_iter().map(|it| (it.client.profile.id, it.client)));
+        for id in ready {
             if self.scheduler.is_ready(id) {
                 self.serve(now, id, node, local);
             }

@@ -74,6 +74,15 @@ impl Sampler {
         }
     }
 
+    /// For a read that has no plan.
+    #[inline]
+    pub(crate) fn note_read(&mut self, key: impl FnOnce() -> Option<Bytes>, database: Database) {
+        self.commands += 1;
+        if self.commands > self.next_sample {
+            self.keep(key(), false, database);
+        }
+    }
+
     #[cold]
     fn sample(&mut self, command: &Planned, database: Database) {
         let (name, is_write) = match command {
@@ -83,6 +92,11 @@ impl Sampler {
                 (op.and_then(|(op, _)| first_key(&op)), plan.is_write())
             }
         };
+        self.keep(name, is_write, database);
+    }
+
+    #[cold]
+    fn keep(&mut self, name: Option<Bytes>, is_write: bool, database: Database) {
         let sample = name.map(|name| {
             let is_whole = database.is_undivided();
             let slot = if is_whole { database.slots().start } else { database.slot_of(&name) };

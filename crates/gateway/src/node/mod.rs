@@ -34,6 +34,7 @@ pub mod tracking;
 mod unfinished;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::ShardId;
@@ -42,6 +43,7 @@ use crate::config::Config;
 use crate::delivery::confirmations::Confirmations;
 use crate::event::{Attempt, Event};
 use crate::follow_ups::FollowUps;
+use crate::hands::{Hands, OneThread};
 use crate::pipeline::Pacer;
 use crate::shards::Shards;
 use calls::CallCounts;
@@ -65,6 +67,9 @@ pub struct Node {
     pub attempts: VecDeque<Attempt>,
     /// When links and sessions are next looked at.
     pub next_tick: Duration,
+    pub hands: Arc<dyn Hands>,
+    /// What this turn's local reads have cost, in estimated nanoseconds.
+    pub local_work: u64,
 }
 
 impl Node {
@@ -81,6 +86,8 @@ impl Node {
             events: VecDeque::new(),
             attempts: VecDeque::new(),
             next_tick: Duration::ZERO,
+            hands: Arc::new(OneThread(1)),
+            local_work: 0,
             server: Server::new(config, calls),
         }
     }

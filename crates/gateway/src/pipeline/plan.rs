@@ -292,6 +292,14 @@ impl Plan {
         Plan { work: Work::One(Piece { slot, op }), ..Plan::default() }
     }
 
+    pub fn reads(mut pieces: Vec<Piece>, merge: Merge) -> Plan {
+        let work = match pieces.len() {
+            1 => Work::One(pieces.remove(0)),
+            _ => Work::Split(Box::new(Split::scattered(pieces, merge))),
+        };
+        Plan { work, ..Plan::default() }
+    }
+
     pub fn finishing(self, finish: Finish) -> Plan {
         Plan { finish: Some(Box::new(finish)), ..self }
     }

@@ -1,5 +1,6 @@
 //! A gateway's pipelines, with the replicas played by hand.
 
+mod bunches;
 mod cuts;
 mod fences;
 mod flow;

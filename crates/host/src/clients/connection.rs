@@ -1,6 +1,8 @@
 //! What [`super::Clients`] needs of a connection.
 
-use std::io;
+use std::io::{self, IoSlice};
+
+use gateway::Hands;
 
 /// A non-blocking TCP connection, with or without TLS, that remembers its own readiness.
 /// All positions count the plain bytes of output since it opened.
@@ -38,7 +40,7 @@ pub trait Connection {
 }
 
 /// A connection that a client has opened.
-pub trait ClientSocket: Connection {
+pub trait ClientSocket: Connection + Sized {
     /// What all sockets share for reading, so that an idle connection needs no buffer.
     type Reader;
 
@@ -53,5 +55,17 @@ pub trait ClientSocket: Connection {
     fn has_input(&self) -> bool;
     /// Writes once. [`Connection::written`] shows how much was taken, even after an error: TLS can
     /// send several records before one fails.
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()>;
+
+    /// Does the part of a read that needs nothing but the socket. [`ClientSocket::read`] must follow before the next poll.
+    fn begin_read(&mut self) {}
+
+    /// Has `work` done for each socket, on several threads if sockets of this kind can be used so.
+    fn share<T: Send>(
+        _: &(dyn Hands + 'static),
+        jobs: &mut [(&mut Self, T)],
+        work: fn(&mut Self, &mut T),
+    ) {
+        jobs.iter_mut().for_each(|(socket, job)| work(socket, job));
+    }
 }

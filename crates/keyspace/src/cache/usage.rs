@@ -10,6 +10,12 @@ use super::{CacheKeys, Sketch, hash_of};
 /// How many of the latest rises it keeps for the replica to tell its peers.
 const NEWS_MAX: usize = 8192;
 
+const STRIPES: usize = 8;
+static THREADS: AtomicU32 = AtomicU32::new(0);
+thread_local! {
+    static STRIPE: usize = THREADS.fetch_add(1, Relaxed) as usize % STRIPES;
+}
+
 /// A keyspace and all its clones share one, on any thread.
 #[derive(Default)]
 pub struct Usage {
@@ -17,28 +23,31 @@ pub struct Usage {
     pub sketch: Sketch,
     /// A ring of the hashes whose counts have risen. It is empty if there are no cache keys.
     news: Box<[AtomicU32]>,
-    counts: Counts,
+    rises: Count,
+    /// Hits and misses. Threads that read at once would otherwise fight for them.
+    lookups: [[Count; 2]; STRIPES],
 }
 
-/// Every read writes these, so they share no cache line with what it only reads.
+/// Reads write it, so it shares no cache line with what they only read.
 #[derive(Default)]
 #[repr(align(64))]
-struct Counts {
-    hits: AtomicU64,
-    misses: AtomicU64,
-    rises: AtomicU64,
+struct Count(AtomicU64);
+
+impl Clone for Count {
+    fn clone(&self) -> Count {
+        Count(self.0.load(Relaxed).into())
+    }
 }
 
 impl Usage {
     /// Goes on from this one, for these cache keys, with a sketch that has room for so many.
     pub fn successor(&self, keys: CacheKeys, room: usize) -> Usage {
-        let copy = |count: &AtomicU64| count.load(Relaxed).into();
-        let Counts { hits, misses, rises } = &self.counts;
         let news = |index| self.news.get(index).map_or(0, |it: &AtomicU32| it.load(Relaxed)).into();
         Usage {
             sketch: self.sketch.grown_for(room),
             news: (0..if keys.is_empty() { 0 } else { NEWS_MAX }).map(news).collect(),
-            counts: Counts { hits: copy(hits), misses: copy(misses), rises: copy(rises) },
+            rises: self.rises.clone(),
+            lookups: self.lookups.clone(),
             keys,
         }
     }
@@ -47,7 +56,7 @@ impl Usage {
     #[inline]
     pub fn note_read(&self, database: Database, key: &[u8], position: u64) {
         if self.keys.contains(database, key) && self.sketch.note(hash_of(position)) {
-            let rise = self.counts.rises.fetch_add(1, Relaxed);
+            let rise = self.rises.0.fetch_add(1, Relaxed);
             self.news[rise as usize % NEWS_MAX].store(hash_of(position), Relaxed);
         }
     }
@@ -55,24 +64,24 @@ impl Usage {
     /// Reads have found so many keys, and have looked for so many in vain.
     #[inline]
     pub fn count_lookups(&self, hits: u64, misses: u64) {
-        for (count, more) in [(&self.counts.hits, hits), (&self.counts.misses, misses)] {
+        for (count, more) in self.lookups[STRIPE.with(|it| *it)].iter().zip([hits, misses]) {
             if more > 0 {
-                count.fetch_add(more, Relaxed);
+                count.0.fetch_add(more, Relaxed);
             }
         }
     }
 
     pub fn hits(&self) -> u64 {
-        self.counts.hits.load(Relaxed)
+        self.lookups.iter().map(|[hits, _]| hits.0.load(Relaxed)).sum()
     }
 
     pub fn misses(&self) -> u64 {
-        self.counts.misses.load(Relaxed)
+        self.lookups.iter().map(|[_, misses]| misses.0.load(Relaxed)).sum()
     }
 
     /// How many reads have raised their key's count.
     pub fn rises(&self) -> u64 {
-        self.counts.rises.load(Relaxed)
+        self.rises.0.load(Relaxed)
     }
 
     /// The hashes of those reads' keys, as far as they are still known, from the rise with the number `next` on.

@@ -268,7 +268,7 @@ pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 fn names<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Reply {
-    Reply::Array(fields.map(|(name, _)| Reply::bulk(name)).collect())
+    Reply::Array(Reply::bulks(fields.map(|(name, _)| name)))
 }
 
 fn pairs<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Vec<(Reply, Reply)> {

@@ -74,6 +74,28 @@ impl Score {
         if let Some(whole) = self.whole() {
             return Bytes::copy_from_slice(itoa::Buffer::new().format(whole).as_bytes());
         }
+        self.fraction_text().unwrap_or_else(|| self.any_text())
+    }
+
+    /// The text of a fraction of ordinary size, for which 128 bits are exact.
+    fn fraction_text(self) -> Option<Bytes> {
+        let size = Some(self.0.abs()).filter(|size| (1e-3..1e15).contains(size))?;
+        let mantissa = u128::from(size.to_bits() & ((1 << 52) - 1) | 1 << 52);
+        let shift = 1075 - (size.to_bits() >> 52);
+        let decimals = DIGITS as u32 + 3 - (((mantissa * 10_000) >> shift) as u64).ilog10();
+        let scaled = mantissa * u128::from(10u64.pow(decimals));
+        // A tie goes to the even digit.
+        let rounded = (scaled + (1 << (shift - 1)) - 1 + (scaled >> shift & 1)) >> shift;
+        let (mut buffer, mut padded) = (itoa::Buffer::new(), [b'0'; 21]);
+        let digits = buffer.format(rounded as u64).as_bytes();
+        let (start, point) = (padded.len() - digits.len(), padded.len() - decimals as usize);
+        padded[start..].copy_from_slice(digits);
+        let end = padded.iter().rposition(|&it| it != b'0').map_or(0, |it| it + 1).max(point);
+        let (sign, dot) = (&b"-"[..usize::from(self.0 < 0.0)], &b"."[..usize::from(end > point)]);
+        Some([sign, &padded[start.min(point - 1)..point], dot, &padded[point..end]].concat().into())
+    }
+
+    fn any_text(self) -> Bytes {
         let scientific = format!("{:.*e}", DIGITS as usize - 1, self.0.abs());
         let sign = if self.0.is_sign_negative() { "-" } else { "" };
         let Some((mantissa, exponent)) = scientific.split_once('e') else {
@@ -137,6 +159,11 @@ mod tests {
             let number = if rng.random() { f64::from_bits(rng.random()) } else { scaled };
             let Some(score) = Score::new(number) else { continue };
             assert_eq!(Score::parse(&score.text(), &Meter::default()), Some(score));
+            let dyadic =
+                Score((rng.random::<i64>() >> 11) as f64 / f64::from(1 << rng.random_range(0..30)));
+            for score in [score, dyadic, Score(10f64.powi(rng.random_range(-5..17)).next_down())] {
+                assert_eq!(score.text(), score.any_text());
+            }
             assert_eq!(Score::at(score.position()), Some(score));
             assert_eq!(previous < score, previous.position() < score.position());
             previous = score;

@@ -18,6 +18,8 @@ use socket2::{SockRef, TcpKeepalive};
 use super::Stream;
 
 const READ_BYTES: usize = 64 << 10;
+/// Many sockets are read together in this way, and must not bring much more than one other read may.
+const BEGUN_BYTES: usize = 4 << 10;
 
 /// The read buffer that all sockets of one loop share, so that an idle connection needs none.
 pub struct ReadBuffer {
@@ -43,6 +45,8 @@ pub struct Socket {
     failed: bool,
     /// Bytes that the caller has written.
     written: u64,
+    /// What [`Socket::begin_read`] has got.
+    begun: Option<io::Result<Vec<u8>>>,
 }
 
 struct Session {
@@ -90,6 +94,7 @@ impl Socket {
             ended: false,
             failed: false,
             written: 0,
+            begun: None,
         })
     }
 
@@ -116,9 +121,19 @@ impl Socket {
         self.tls.as_ref().map(|session| &session.connection)
     }
 
+    /// Makes the system call of the next [`Socket::read`], which must come before the next event.
+    pub fn begin_read(&mut self) {
+        let mut bytes = [0; BEGUN_BYTES];
+        self.begun = Some(self.stream.read(&mut bytes).map(|count| bytes[..count].to_vec()));
+    }
+
     /// Reads once. The result may be empty, and more may follow while it is readable.
     pub fn read<'a>(&mut self, buffer: &'a mut ReadBuffer) -> io::Result<&'a [u8]> {
-        let count = match self.stream.read(&mut buffer.wire) {
+        let (result, asked) = match self.begun.take() {
+            Some(begun) => (begun.and_then(|it| it.as_slice().read(&mut buffer.wire)), BEGUN_BYTES),
+            None => (self.stream.read(&mut buffer.wire), READ_BYTES),
+        };
+        let count = match result {
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(&[]),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -131,7 +146,7 @@ impl Socket {
             }
         };
         self.ended = count == 0;
-        self.readable = count == buffer.wire.len() || self.hung_up;
+        self.readable = count == asked || self.hung_up;
         let Some(session) = &mut self.tls else { return Ok(&buffer.wire[..count]) };
         buffer.plain.clear();
         match session.open(&buffer.wire[..count], &mut buffer.plain) {

@@ -13,7 +13,7 @@ use wire::{Request, Response};
 use super::pace::Circumstances;
 use super::part::Handler;
 use super::replica_part::Mail;
-use super::{Gathering, SharedReplicas};
+use super::{Gathering, Readers, SharedReplicas};
 use crate::clients::Reception;
 use crate::clock::Clock;
 use crate::history::Searches;
@@ -46,6 +46,7 @@ pub struct GatewayPart {
     /// The listeners and the clients have their own, so that their input can gather while the links are heard.
     pub client_poller: Poller,
     pub gathering: Gathering,
+    pub readers: Readers,
     pub reception: Reception,
     pub clients: Clients<Socket>,
     pub passwords: Passwords,
@@ -64,10 +65,14 @@ pub struct GatewayPart {
 }
 
 impl Handler for GatewayPart {
-    fn set_circumstances(&mut self, Circumstances { rest, readers_gather, .. }: Circumstances) {
+    fn set_circumstances(
+        &mut self,
+        Circumstances { rest, readers_gather, is_busy, .. }: Circumstances,
+    ) {
         // A few readers would share nothing, and only be slowed.
         let worthwhile = rest * (self.clients.count() / 8) as u32;
         self.clients.set_pace(rest, readers_gather.min(worthwhile));
+        self.readers.is_gateway_apart = is_busy;
     }
 
     fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
@@ -112,6 +117,7 @@ impl Handler for GatewayPart {
         self.listeners.iter_mut().for_each(|(_, it)| it.retry());
         self.links.tick(polled);
         self.has_forwarded = false;
+        self.readers.review(now);
         if let Some(sample) = self.probe.tick(now, &self.identity.config, &mut self.side) {
             self.outbox.push(Mail::Sample(Box::new(sample)));
         }

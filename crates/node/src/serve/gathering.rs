@@ -10,6 +10,8 @@ use std::time::Duration;
 const PER_CLIENT: Duration = Duration::from_micros(6);
 /// Gathering costs a wake-up of its own, so it follows only a poll that has found so many clients ready.
 const READY_MIN: usize = 2;
+/// Nor does it follow one that has found so many, and one in so many of all. Such clients wait for their replies.
+const ENOUGH: usize = 8;
 
 #[derive(Default)]
 pub struct Gathering {
@@ -35,7 +37,7 @@ impl Gathering {
         if ready > 0 {
             self.last_input = polled;
         }
-        if ready >= READY_MIN {
+        if (READY_MIN..ENOUGH.max(connected / ENOUGH)).contains(&ready) {
             self.ends = polled + self.longest.min(PER_CLIENT * connected as u32);
         }
     }
@@ -53,5 +55,6 @@ mod tests {
             gathering.ends().as_micros()
         };
         assert_eq!([(1, 1000), (5, 5), (2, 50), (2, 1000)].map(micros), [0, 30, 300, 500]);
+        assert_eq!([(20, 50), (20, 1000)].map(micros), [0, 500]);
     }
 }

@@ -9,6 +9,7 @@
 //! gateway_part  clients' sockets, and the links that this node's gateway dials
 //! replica_part  the peer port, the links that lead to this node's replicas, and their disks
 //! shared        the lock on the replicas, by which the gateway reads a local key
+//! readers       the threads that share a busy gateway's reads
 //! shift         the loop in which one thread gives turns to some parts, and sleeps between them
 //! pace          how long it rests, on a machine that it shares
 //! gathering     how long it lets input gather
@@ -21,6 +22,7 @@ mod gateway_part;
 mod gathering;
 mod pace;
 mod part;
+mod readers;
 mod replica_part;
 mod shared;
 mod shift;
@@ -32,6 +34,7 @@ pub use gateway_part::{Command, GatewayPart};
 pub use gathering::Gathering;
 pub use pace::Pace;
 pub use part::{BusyTime, Handler, Part};
+pub use readers::Readers;
 pub use replica_part::{ReplicaPart, Retired};
 pub use shared::SharedReplicas;
 pub use shift::Shift;

@@ -129,7 +129,8 @@ impl ClientSocket for Socket {
         self.has_unpolled || !self.unread.is_empty()
     }
 
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn write(&mut self, pieces: &[io::IoSlice]) -> io::Result<()> {
+        let bytes = Vec::from_iter(pieces.iter().map(|it| &it[..])).concat();
         if self.is_full || bytes.is_empty() {
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use resp::{Args, Limits, Parser, ProtocolError};
 
 use super::lateness::Arrivals;
@@ -146,6 +146,22 @@ impl Input {
         let arrived = self.arrivals.oldest(self.buffer.len())?;
         self.last_start = self.taken_up();
         Some((self.parser.parse(&mut self.buffer, limits).transpose()?, arrived))
+    }
+
+    /// The unparsed bytes, if the next command begins with them.
+    #[inline]
+    pub fn ahead(&self) -> &[u8] {
+        if self.has_deferred() || self.parser.is_skipping() { &[] } else { &self.buffer }
+    }
+
+    /// Drops whole commands from [`Input::ahead`], which have been answered.
+    pub fn skip(&mut self, now: Duration, bytes: usize) {
+        self.buffer.advance(bytes);
+        self.parser = Parser::default();
+        self.arrivals.oldest(self.buffer.len());
+        if self.is_empty() {
+            self.was_held_back(now, now);
+        }
     }
 
     /// Puts a command back, to be returned by the next call to [`Input::next`].

@@ -25,4 +25,4 @@ pub use output::Output;
 pub use profile::{Login, PasswordCheck, Profile, SearchState, Verdict};
 pub use tracker::{Enrolment, TrackingMode};
 pub use transaction::{Exec, Transaction};
-pub use vouching::Vouching;
+pub use vouching::{Mark, Vouching};

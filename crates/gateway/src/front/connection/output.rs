@@ -76,6 +76,11 @@ impl Output {
         self.ahead.front().map_or(&self.buffer[self.consumed..], |piece| &piece.bytes)
     }
 
+    /// All that is unwritten, in order.
+    pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        self.ahead.iter().map(|piece| &piece.bytes[..]).chain([&self.buffer[self.consumed..]])
+    }
+
     /// How many bytes are unwritten.
     pub fn len(&self) -> usize {
         self.ahead_bytes + self.buffer.len() - self.consumed
@@ -108,10 +113,38 @@ impl Output {
         if let Reply::Error(text) = reply {
             self.errors.note(text.as_bytes());
         }
-        if !self.drops_reply() {
-            reply.encode(protocol, &mut self.buffer);
-            self.review_buffer();
+        if self.drops_reply() {
+            return;
         }
+        match reply {
+            Reply::Bulk(value) if value.len() > IDLE_BUFFER_BYTES => {
+                resp::encode_bulk_start(value.len(), &mut self.buffer);
+                self.push_uncopied(value);
+                self.buffer.extend_from_slice(b"\r\n");
+            }
+            _ => reply.encode(protocol, &mut self.buffer),
+        }
+        self.review_buffer();
+    }
+
+    fn push_uncopied(&mut self, bytes: &Bytes) {
+        if !self.buffer.is_empty() {
+            self.set_buffer_aside();
+        }
+        self.ahead_bytes += bytes.len();
+        self.ahead.push_back(Piece { bytes: bytes.clone(), own_bytes: bytes.len() });
+    }
+
+    /// As [`Output::push`], for a reply that has its memory to itself. A large one is not copied.
+    pub fn push_whole(&mut self, reply: &Bytes) -> bool {
+        if reply.len() <= IDLE_BUFFER_BYTES || reply.starts_with(b"-") {
+            return self.push(reply, None);
+        }
+        let is_wanted = !self.drops_reply();
+        if is_wanted {
+            self.push_uncopied(reply);
+        }
+        is_wanted
     }
 
     /// Adds an array that RESP3 marks as a push.
@@ -192,19 +225,22 @@ impl Output {
     }
 
     /// The socket has taken this many more bytes.
-    pub fn consume(&mut self, now: Duration, bytes: usize) {
+    pub fn consume(&mut self, now: Duration, mut bytes: usize) {
         if self.is_closed {
             return;
         }
-        assert!(bytes <= self.next_bytes().len(), "only what was offered can be written");
+        assert!(bytes <= self.len(), "only what was offered can be written");
         self.written += bytes as u64;
         self.note_progress(now, self.written - bytes as u64);
-        if let Some(first) = self.ahead.front_mut() {
-            first.advance(bytes);
-            self.ahead_bytes -= bytes;
-            self.shared_bytes -= if first.is_shared() { bytes } else { 0 };
-            self.ahead.pop_front_if(|first| first.bytes.is_empty());
-            return;
+        while let Some(first) = self.ahead.front_mut() {
+            let count = bytes.min(first.bytes.len());
+            first.advance(count);
+            bytes -= count;
+            self.ahead_bytes -= count;
+            self.shared_bytes -= if first.is_shared() { count } else { 0 };
+            if self.ahead.pop_front_if(|first| first.bytes.is_empty()).is_none() {
+                return;
+            }
         }
         self.consumed += bytes;
         if self.consumed * 2 >= self.buffer.len() {

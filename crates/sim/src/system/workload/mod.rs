@@ -97,7 +97,7 @@ pub struct Workload {
     hoppers: Vec<Hopper>,
     routers: Vec<Router>,
     schedulers: Vec<Scheduler>,
-    streamer: Option<Streamer>,
+    streamers: Vec<Streamer>,
     loners: Vec<Loner>,
     cache: Option<Cache>,
     hoard: Option<hoard::Hoard>,
@@ -147,7 +147,11 @@ impl Workload {
             schedulers,
             large_values: has(Feature::LargeValues)
                 .then(|| LargeValues::new(Dice::new(dice.bits()))),
-            streamer: has(Feature::StreamedReads).then(|| Streamer::new(Dice::new(dice.bits()))),
+            streamers: [(Feature::StreamedReads, false), (Feature::PipelinedReads, true)]
+                .into_iter()
+                .filter(|it| has(it.0))
+                .map(|(_, waits)| Streamer::new(waits, Dice::new(dice.bits())))
+                .collect(),
             loners: [
                 has(Feature::Refusals)
                     .then(|| Loner::new(loners::get_refused, Dice::new(dice.bits()))),
@@ -214,10 +218,9 @@ impl Workload {
         let mut schedulers = std::mem::take(&mut self.schedulers);
         schedulers.iter_mut().for_each(|scheduler| self.schedule(scheduler, world));
         self.schedulers = schedulers;
-        if let Some(mut streamer) = self.streamer.take() {
-            self.stream(&mut streamer, world);
-            self.streamer = Some(streamer);
-        }
+        let mut streamers = std::mem::take(&mut self.streamers);
+        streamers.iter_mut().for_each(|streamer| self.stream(streamer, world));
+        self.streamers = streamers;
         let mut loners = std::mem::take(&mut self.loners);
         loners.iter_mut().for_each(|loner| loner.act(self, world));
         self.loners = loners;

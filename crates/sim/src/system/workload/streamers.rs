@@ -16,6 +16,8 @@ const READING: Duration = Duration::from_millis(400);
 const UNANSWERED_MAX: usize = 100;
 
 pub(super) struct Streamer {
+    /// It sends long pipelines, and waits for the replies to each.
+    waits: bool,
     dice: Dice,
     began: Duration,
     /// The writer's and the reader's, for this period.
@@ -24,8 +26,8 @@ pub(super) struct Streamer {
 }
 
 impl Streamer {
-    pub fn new(dice: Dice) -> Streamer {
-        Streamer { dice, began: Duration::ZERO, connections: None, slow_node: 0 }
+    pub fn new(waits: bool, dice: Dice) -> Streamer {
+        Streamer { waits, dice, began: Duration::ZERO, connections: None, slow_node: 0 }
     }
 
     fn begin_period(&mut self, world: &mut World) {
@@ -70,8 +72,15 @@ impl Workload {
             };
             world.send(writer, vec![Ask::Write(write)]);
         }
-        if age < READING && has_room(world, reader) && streamer.dice.chance(0.5) {
-            let reads = (0..streamer.dice.pick(&[1, 1, 3])).map(|_| self.read()).collect();
+        let is_waiting = streamer.waits && world.is_open(reader) && world.unanswered(reader) > 0;
+        if age < READING && has_room(world, reader) && !is_waiting && streamer.dice.chance(0.5) {
+            let count = streamer.dice.pick(if streamer.waits { &[8, 9, 14] } else { &[1, 1, 3] });
+            // An `MGET` of several shards would end a bunch.
+            let read = |index| match streamer.waits && index < 8 {
+                true => Ask::Read(format!("GET {}", self.string())),
+                false => self.read(),
+            };
+            let reads = (0..count).map(read).collect();
             world.send(reader, reads);
         }
     }

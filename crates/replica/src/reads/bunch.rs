@@ -1,0 +1,62 @@
+//! Answers a [bunch](wire::bunch) of reads, each by the usual rule.
+
+use order::Time;
+use resp::Reply;
+use wire::{Found, Op, Outlay, bunch};
+
+use super::{Decoded, Obstacle, Reads, TURN_WORK, View, Wishes};
+
+/// Larger replies are left to reads of their own, which a connection's window paces.
+const REPLY_BYTES_MAX: usize = 256 << 10;
+/// So many reads have their keys loaded together.
+const BATCH: usize = 64;
+
+impl Reads {
+    /// The bunch waits for the horizon and for writes. It ends before a read that meets anything else.
+    pub(super) fn evaluate_bunch(
+        &mut self,
+        ops: impl Iterator<Item = Op>,
+        &Decoded { database, protocol, .. }: &Decoded,
+        floor: Time,
+        wishes: Wishes,
+        view: &mut View,
+    ) -> Result<Found, Obstacle> {
+        let ground = self.ground_for(floor, wishes, view.bounds(), view)?;
+        let mut ops = ops.take(self.full_budget.reads);
+        let (mut stamp, mut valid_until, mut last_write) = (Time::ZERO, Time::MAX, None);
+        let (mut batch, mut outlay) = (Vec::with_capacity(BATCH), Outlay::default());
+        let mut replies = Vec::with_capacity(BATCH * 64);
+        'all: loop {
+            batch.clear();
+            batch.extend(ops.by_ref().take(BATCH));
+            self.budget.reads = self.budget.reads.saturating_sub(batch.len());
+            let keys = batch.iter().flat_map(Op::commands).filter_map(|args| args.get(1));
+            ground.state.keyspace.warm(keys.map(|key| (database, &key[..])));
+            for op in &batch {
+                let salt = self.waits.answered + outlay.answered;
+                match self.look((database, op), floor, wishes, salt, &ground, &mut outlay) {
+                    Ok(found) if replies.len() + found.reply.weight() <= REPLY_BYTES_MAX => {
+                        bunch::push_reply(&found.reply, protocol, &mut replies);
+                        (stamp, valid_until) =
+                            (stamp.max(found.stamp), valid_until.min(found.valid_until));
+                    }
+                    Err(Obstacle::Write(time)) => last_write = last_write.max(Some(time)),
+                    _ => break 'all,
+                }
+                if outlay.work > TURN_WORK {
+                    break 'all;
+                }
+            }
+            if batch.len() < BATCH {
+                break;
+            }
+        }
+        if let Some(time) = last_write {
+            self.waits.work += outlay.work;
+            return Err(Obstacle::Write(time));
+        }
+        self.count(outlay);
+        self.waits.bunches += 1;
+        Ok(Found { reply: Reply::Bulk(replies.into()), stamp, valid_until })
+    }
+}
