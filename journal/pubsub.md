@@ -1,6 +1,6 @@
 # Messages come from a tail that is not replicated, and only the counts are replicated
 
-[subscribers.md](subscribers.md) amends this entry: how messages reach connections, what counting costs, and which shards are polled.
+[subscribers.md](subscribers.md) amends this entry: how messages reach connections, what counting costs, and which shards are polled. So does [dead-shards.md](dead-shards.md), which adds a filter.
 
 A gateway polls every shard's replicas for their recent messages, and merges those by order time. A subscription exists
 only on its gateway. A separate census tells the shards how many subscribers there are, and no delivery depends on it.

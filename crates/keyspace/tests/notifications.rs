@@ -88,6 +88,10 @@ fn compare(redis: &Redis, letters: &str, steps: u64) -> BTreeSet<String> {
             // No other command must edit its bytes, which Redis may lay out differently.
             args[1] = format!("sketch{}", step % 3).into();
         }
+        if command.name.starts_with("geo") && args.len() > 2 {
+            // Redis's searches miss members whose scores are no geohashes.
+            args[1 + usize::from(command.name == "geosearchstore")] = "places".into();
+        }
         if command.access == Access::Read
             || matches!(command.group, Group::Scripting | Group::PubSub)
             || command.name.starts_with("wb.")

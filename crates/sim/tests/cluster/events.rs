@@ -195,3 +195,39 @@ fn the_judge_finds_each_flaw() {
     expect("repeated", &|it| it.sessions.listeners[0].events.extend_from_within(..1));
     expect("too early", &|it| it.sessions.sessions.iter_mut().for_each(|it| it.life *= 10));
 }
+
+#[test]
+fn a_write_across_shards_invalidates_each_key_and_has_each_event_once() {
+    let mut script = Script::new(plan());
+    let [a, b] = [0, 1].map(|shard| script.tag(shard));
+    script.call_at(2, "CONFIG SET notify-keyspace-events KAn");
+    let (line, listener) =
+        (script.tracker(0, ""), script.subscriber(4, "psubscribe", &["*".into()]));
+    for (command, events) in [
+        (format!("MSET {a} 1 {b} 2"), vec![(&a, "new"), (&a, "set"), (&b, "new"), (&b, "set")]),
+        (format!("RENAME {a} {b}"), vec![(&a, "rename_from"), (&b, "new"), (&b, "rename_to")]),
+        (format!("RENAME {b} {a}"), vec![(&b, "rename_from"), (&a, "new"), (&a, "rename_to")]),
+    ] {
+        script.call(line, &format!("MGET {a} {b}"));
+        assert_eq!(script.call_at(2, &command), "OK");
+        let told = Vec::from_iter([&a, &b].map(|key| format!("invalidate {key}")));
+        let events =
+            events.iter().map(|(key, name)| format!("pmessage * __keyspace@0__:{key} {name}"));
+        for (line, mut wanted) in [(line, told), (listener, events.collect())] {
+            let mut heard = script.heard_within(line, 300);
+            [&mut heard, &mut wanted].into_iter().for_each(|it| it.sort());
+            assert_eq!(heard, wanted, "{command}");
+        }
+    }
+}
+
+#[test]
+fn a_reader_of_a_hash_is_told_when_a_field_expires() {
+    let mut script = Script::new(plan());
+    let line = script.tracker(0, "");
+    script.call_at(2, "HSET h stays 1");
+    script.call_at(2, "HSETEX h PX 1000 FIELDS 1 ends 2");
+    assert_eq!(script.call(line, "HGET h ends"), "2");
+    assert_eq!(script.heard_within(line, 800), [""; 0]);
+    assert_eq!(script.heard_within(line, 400), ["invalidate h"]);
+}

@@ -168,6 +168,9 @@ impl Trackers {
         match self.dice.below(8) {
             0 => format!("DEL {key}"),
             1 | 2 => format!("SET {key} {} PX {}", self.written, self.dice.pick(&[300, 900])),
+            3 | 4 if world.plan().features.contains(Feature::Crossings) => {
+                format!("MSET {key} {0} {1} {0}", { self.written }, self.key(0, world))
+            }
             _ => format!("SET {key} {}", self.written),
         }
     }
