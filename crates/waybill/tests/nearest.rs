@@ -85,6 +85,8 @@ fn a_node_restarts_while_a_region_is_down_even_with_an_empty_disk() {
             cluster.wipe("us-west").unwrap();
         }
         cluster.start("us-west").unwrap();
+        // Until it has started, two of four are down, and a write may rightly get `UNKNOWN`.
+        cluster.wait_ready("us-west").unwrap();
         write(&cluster, "us-west", round);
     }
 }

@@ -58,7 +58,8 @@ fn many_loaders_at_one_gateway_take_turns() {
 /// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
-    let mut scene = Scene::new(Plan::finite(2, 4));
+    // A checkpoint slows such a disk at any load. So one falls in the overload, and none in the two spans that are compared.
+    let mut scene = Scene::new(Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) });
     let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
     (0..4).for_each(|node| scene.set_capacity(node, capacity));
     for node in 0..8 {
