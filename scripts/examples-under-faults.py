@@ -1,4 +1,4 @@
-"""Runs both recipes of docs/job-queue.md with each stock client, while nodes are paused and killed.
+"""Runs both recipes of docs/job-queue.md with each stock client, while workers and nodes fail.
 
 scripts/examples calls it with a running local cluster of three shards:
     examples-under-faults.py WAYBILL CLUSTER_FOLDER <plain | cluster> CLIENT=COMMAND...
@@ -63,10 +63,11 @@ class Example:
         self.jobs = {f"job:{number}" for number in range(PLAIN_JOBS)}
         once(database, "RPUSH", self.list, *self.jobs)
         self.printed = Path(cleanup.enter_context(tempfile.TemporaryDirectory())) / "printed"
+        self.leasing = command.split() + addresses
         self.workers = addresses * PLAIN_WORKERS_PER_REGION
         with self.printed.open("w") as printed:
             self.processes = [
-                self.start(command.split() + addresses, None, cleanup),
+                self.start(self.leasing, None, cleanup),
                 self.start(command.split() + ["--plain"] + self.workers, printed, cleanup),
             ]
 
@@ -172,7 +173,11 @@ def main(waybill, folder, route, *arguments):
         for example in examples:
             assert wait_for(example.has_begun, PATIENCE), f"{example.name} did not begin"
         for action, targets, seconds, undo in faults:
+            # These share the examples' queues, and die with the jobs that they hold.
+            victims = [it.start(it.leasing, None, cleanup) for it in examples]
             time.sleep(SECONDS_BETWEEN_FAULTS)
+            for victim in victims:
+                victim.kill()
             print(f"{action} {' and '.join(targets)} for {seconds} s", flush=True)
             inject(action, targets)
             time.sleep(seconds)

@@ -86,7 +86,11 @@ func once(client redis.UniversalClient, command ...any) any {
 }
 
 func produce(client redis.UniversalClient) string {
-	job := tag + ":" + rand.Text()
+	job := "job:" + rand.Text()
+	// A transaction may span shards, but a cluster client would refuse to send it.
+	if _, isCluster := client.(*redis.ClusterClient); isCluster {
+		job = tag + job
+	}
 	once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
 	// The push waits for that reply. A cluster client would send a pipeline's parts side by side.
 	once(client, "RPUSH", ready, job)

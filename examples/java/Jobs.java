@@ -110,7 +110,7 @@ public class Jobs {
   }
 
   static String produce(UnifiedJedis client) throws InterruptedException {
-    String job = TAG + ":" + UUID.randomUUID();
+    String job = "job:" + UUID.randomUUID();
     once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
     // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
     once(client, "RPUSH", READY, job);

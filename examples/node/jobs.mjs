@@ -73,7 +73,8 @@ async function repeat(request) {
 const once = (client, ...command) => retry(client, "WB.ONCE", TAG + randomUUID(), ...command);
 
 async function produce(client) {
-  const job = `${TAG}:${randomUUID()}`;
+  // A transaction may span shards, but a cluster client would refuse to send it.
+  const job = `${client.isCluster ? TAG : "job"}:${randomUUID()}`;
   await once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
   // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
   await once(client, "RPUSH", READY, job);

@@ -88,7 +88,8 @@ def once(client, *command):
 
 
 def produce(client):
-    job = f"{TAG}:{uuid.uuid4()}"
+    # A transaction may span shards, but a cluster client would refuse to send it.
+    job = f"{TAG if isinstance(client, redis.RedisCluster) else 'job'}:{uuid.uuid4()}"
     once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
     # The push waits for that reply. A cluster client would send a pipeline's parts side by side.
     once(client, "RPUSH", READY, job)

@@ -11,7 +11,7 @@ use resp::Reply;
 #[test]
 fn a_push_that_is_sent_again_after_its_node_is_killed_queues_nothing() {
     let cluster =
-        TestCluster::start_with(1, |it| it.settings = "clients.unique_pushes = ['q*']".into());
+        TestCluster::start_with(3, |it| it.settings = "clients.unique_pushes = ['q*']".into());
     let (mut first, mut second) = (cluster.client("eu"), cluster.client("ap"));
     let lines = ["rpush q a", "rpush q b", "rpush log a"];
     lines.iter().for_each(|line| drop(call(&mut first, line)));
@@ -28,6 +28,11 @@ fn a_push_that_is_sent_again_after_its_node_is_killed_queues_nothing() {
     assert_eq!([text(&entry[1]), text(&entry[4])], ["a", "repeated"]);
 
     assert_eq!(call(&mut worker, "rpush q a"), Reply::Integer(2));
+
+    // These hashes are in three shards.
+    let across = ["multi", "hset a f v", "hset b f v", "hset c f v", "rpush q c", "exec"];
+    across.repeat(2).iter().for_each(|line| assert!(!call(&mut second, line).is_error()));
+    assert_eq!(call(&mut second, "llen q"), Reply::Integer(3));
     cluster.assert_replicas_agree();
 }
 

@@ -211,6 +211,20 @@ impl<Op> Pool<Op> {
         }
     }
 
+    /// Sends all of the commands or none, as a transaction needs.
+    pub fn send_together(&mut self, key: &[u8], commands: Vec<(Request<Op>, Vec<&[u8]>)>) {
+        self.outstanding += commands.len();
+        let endpoint = commands[0].0.connection;
+        let server = self.endpoint(endpoint).map.as_ref().map_or(0, |map| map.owner_of(key));
+        let commands = commands.into_iter();
+        match self.usable(endpoint, server) {
+            Some(connection) => {
+                commands.for_each(|(request, args)| connection.send(request, &args))
+            }
+            None => self.inbox.answers.extend(commands.map(|it| (it.0, Err(Failure::Unsent)))),
+        }
+    }
+
     fn redirect(&mut self, sent: Sent<Op>, redirect: &str) {
         let endpoint = sent.request.connection;
         let map = self.endpoint(endpoint).map.as_ref().expect("only routed requests are moved");

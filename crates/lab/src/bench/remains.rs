@@ -9,7 +9,7 @@ use resp::Reply;
 use super::jobs::{Account, Job, JobSet, Remains};
 use super::loads::Setting;
 use super::route::Pipeline;
-use super::taking::{Taking, bookings_of, leases_of, token_and_item};
+use super::taking::{Taking, all_bookings_of, leases_of, token_and_item};
 use crate::Node;
 use crate::system::Interrupt;
 
@@ -85,19 +85,38 @@ fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) ->
             }
         }
         if setting.taking_of(&list) == Taking::Booking {
-            let JobSet(booked) = remains.booked.get_or_insert_default();
-            for item in read_list(client, &bookings_of(&list), bytes)? {
-                match item {
-                    Some(id) if booked.insert(id) => {}
-                    Some(id) => _ = remains.booked_again.0.insert(id),
-                    None => remains.garbled += 1,
-                }
-            }
+            read_bookings(client, &list, remains)?;
         }
         remains.in_progress.0.extend(taken.into_iter().flatten());
         if let Some(items) = read_ledger(client, &list)? {
             let JobSet(unclaimed) = remains.unclaimed.get_or_insert_default();
             unclaimed.extend(items.iter().filter_map(|item| id_of(item, bytes)));
+        }
+    }
+    Ok(())
+}
+
+fn read_bookings(client: &mut Pipeline, list: &str, remains: &mut Remains) -> Result<()> {
+    let number = |reply: &Reply| match reply {
+        Reply::Bulk(text) => str::from_utf8(text).ok()?.parse::<u64>().ok(),
+        _ => None,
+    };
+    let JobSet(booked) = remains.booked.get_or_insert_default();
+    let hashes = Vec::from_iter(all_bookings_of(list));
+    for some in hashes.chunks(1024) {
+        some.iter().for_each(|hash| client.queue(&["HGETALL", hash]));
+        for hash in some {
+            let reply = client.receive()?;
+            let Reply::Array(fields) = reply else { bail!("HGETALL {hash} got {reply:?}") };
+            for pair in fields.as_chunks().0 {
+                match pair.each_ref().map(number) {
+                    [Some(id), Some(count)] => {
+                        booked.insert(id);
+                        remains.booked_again.0.extend((count != 1).then_some(id));
+                    }
+                    _ => remains.garbled += 1,
+                }
+            }
         }
     }
     Ok(())
@@ -182,7 +201,10 @@ fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
 pub(super) fn delete_lists(setting: &Setting, nodes: &[Node]) {
     let mut lists = all_lists(setting);
     if matches!(setting.plan.take, Taking::Lease | Taking::Booking) {
-        lists.extend([leases_of, bookings_of].map(|name| name(&setting.hot_list())));
+        lists.push(leases_of(&setting.hot_list()));
+    }
+    if setting.plan.take == Taking::Booking {
+        lists.extend(all_bookings_of(&setting.hot_list()));
     }
     let delete = |node: &Node| -> Result<bool> {
         let mut client = setting.pipeline(node)?;

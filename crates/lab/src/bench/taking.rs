@@ -12,8 +12,7 @@ const LEASE: &[u8] = b"86400000";
 /// Long enough for a worker whose node is well, and short enough to see the jobs of a dead one come back.
 const SHORT_LEASE: &[u8] = b"3000";
 
-const BOOK: &[u8] =
-    b"redis.call('RPUSH', KEYS[2], ARGV[2]) return redis.call('WB.DONE', KEYS[1], ARGV[1])";
+const BOOKING_HASHES: u64 = 8192;
 
 const FILL_STREAM: &[u8] = b"redis.pcall('XGROUP', 'CREATE', KEYS[1], 'workers', 0, 'MKSTREAM') \
     for _, job in ipairs(ARGV) do redis.call('XADD', KEYS[1], '*', 'job', job) end return #ARGV";
@@ -26,7 +25,7 @@ pub enum Taking {
     Group,
     /// RPUSH and WB.TAKE, and then WB.DONE
     Lease,
-    /// The same with short leases, and WB.DONE in a script that books the job
+    /// The same with short leases, and WB.DONE in a transaction that books the job
     Booking,
 }
 
@@ -35,8 +34,13 @@ pub(super) fn leases_of(list: &str) -> String {
     if list.contains('{') { format!("{list}:taken") } else { format!("{{{list}}}:taken") }
 }
 
-pub(super) fn bookings_of(list: &str) -> String {
-    leases_of(list) + ":booked"
+/// The hash in which a job's bookings are counted. It is in any slot, and so usually in another shard than the list.
+pub(super) fn bookings_of(list: &str, job: u64) -> String {
+    format!("{{{}}}:{list}:booked", job % BOOKING_HASHES)
+}
+
+pub(super) fn all_bookings_of(list: &str) -> impl Iterator<Item = String> {
+    (0..BOOKING_HASHES).map(|job| bookings_of(list, job))
 }
 
 impl Taking {
@@ -57,7 +61,7 @@ impl Taking {
 
     pub(super) fn take<'a>(
         self,
-        [queue, leases, _]: [&'a [u8]; 3],
+        [queue, leases]: [&'a [u8]; 2],
         worker: &'a [u8],
     ) -> Vec<&'a [u8]> {
         match self {
@@ -78,22 +82,26 @@ impl Taking {
         }
     }
 
-    /// The command that says that a job is done.
+    /// The commands that say that a job is done.
     pub(super) fn finish<'a>(
         self,
-        [queue, leases, bookings]: [&'a [u8]; 3],
+        [queue, leases]: [&'a [u8]; 2],
         token: &'a [u8],
-        job: &'a [u8],
-    ) -> Vec<&'a [u8]> {
+        [bookings, job]: [&'a [u8]; 2],
+    ) -> Vec<Vec<&'a [u8]>> {
+        let done = || vec![b"WB.DONE", leases, token];
         match self {
-            Taking::Group => vec![b"XACKDEL", queue, GROUP, b"IDS", b"1", token],
-            Taking::Booking => vec![b"EVAL", BOOK, b"2", leases, bookings, token, job],
-            _ => vec![b"WB.DONE", leases, token],
+            Taking::Group => vec![vec![b"XACKDEL", queue, GROUP, b"IDS", b"1", token]],
+            Taking::Booking => {
+                vec![vec![b"MULTI"], done(), vec![b"HINCRBY", bookings, job, b"1"], vec![b"EXEC"]]
+            }
+            _ => vec![done()],
         }
     }
 
     pub(super) fn is_finished(reply: &Reply) -> bool {
-        *reply == Reply::OK || *reply == Reply::Array(vec![Reply::Integer(1)])
+        let Reply::Array(parts) = reply else { return *reply == Reply::OK };
+        matches!(parts[..], [Reply::Integer(1)] | [Reply::Simple(_), Reply::Integer(1..)])
     }
 }
 

@@ -13,9 +13,13 @@ use crate::bench::tally::{Class, Micros};
 
 #[derive(Debug)]
 pub enum Op {
-    Pop { ends_batch: bool },
+    Pop {
+        ends_batch: bool,
+    },
     Push(u64),
     Finish(u64),
+    /// A part of a transaction, which is judged by its `EXEC`.
+    Queued,
 }
 
 enum Pace {
@@ -33,7 +37,6 @@ enum Pace {
 pub struct HotQueue {
     list: String,
     leases: String,
-    bookings: String,
     taking: Taking,
     /// The number of this thread's first worker.
     first_worker: u64,
@@ -77,7 +80,6 @@ impl HotQueue {
         let (leases, taking) = (leases_of(&list), plan.take);
         (
             HotQueue {
-                bookings: bookings_of(&list),
                 list,
                 leases,
                 taking,
@@ -105,14 +107,14 @@ impl HotQueue {
         }
     }
 
-    fn keys(&self) -> [&[u8]; 3] {
-        [&self.list, &self.leases, &self.bookings].map(String::as_bytes)
+    fn keys(&self) -> [&[u8]; 2] {
+        [&self.list, &self.leases].map(String::as_bytes)
     }
 
     /// With bookings, a job is its worker's only once it is booked. Another may have got it meanwhile.
     fn judge_finish(&self, id: u64, answer: &Answer<Op>, pool: &mut Pool<Op>) {
         let books = self.taking == Taking::Booking;
-        if books && matches!(&answer.1, Err(Failure::Unexpected(it)) if it.starts_with("STALE")) {
+        if books && matches!(&answer.1, Err(Failure::Unexpected(it)) if it.contains("STALE")) {
             return pool.count_failure(Class::Write, &answer.0, &Failure::Refused);
         }
         let finished = pool.judge(Class::Write, answer, |it| Taking::is_finished(it).then_some(()));
@@ -156,6 +158,7 @@ impl Load for HotQueue {
         let ends_batch = match answer.0.op {
             Op::Push(id) => return pool.judge_push(Class::Push, &answer, id),
             Op::Finish(id) => return self.judge_finish(id, &answer, pool),
+            Op::Queued => return,
             Op::Pop { ends_batch } => ends_batch,
         };
         let job = match self.taking {
@@ -164,16 +167,20 @@ impl Load for HotQueue {
         };
         let (worker, now) = (answer.0.connection, pool.now);
         if let (Some(job), Ok(reply)) = (job, &answer.1)
-            && let Some((token, item)) = token_and_item(reply)
+            && let Some((token, _)) = token_and_item(reply)
         {
             pool.account.retaken += u64::from(is_retaken(reply));
             let request =
-                Request { connection: worker, due: now, kind: Kind::Write, op: Op::Finish(job.id) };
-            pool.send_for(
-                self.list.as_bytes(),
-                request,
-                &self.taking.finish(self.keys(), &token, item),
-            );
+                || Request { connection: worker, due: now, kind: Kind::Write, op: Op::Queued };
+            let booking = match self.taking {
+                Taking::Booking => [bookings_of(&self.list, job.id), job.id.to_string()],
+                _ => Default::default(),
+            };
+            let booking = booking.each_ref().map(String::as_bytes);
+            let commands = self.taking.finish(self.keys(), &token, booking).into_iter();
+            let mut commands = Vec::from_iter(commands.map(|args| (request(), args)));
+            commands.last_mut().expect("it takes a command").0.op = Op::Finish(job.id);
+            pool.send_together(self.list.as_bytes(), commands);
         }
         let Pace::Closed { resting, producers_by_region } = &mut self.pace else { return };
         let near = &producers_by_region[pool.endpoint(worker).region];
