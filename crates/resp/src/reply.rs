@@ -1,6 +1,6 @@
 //! Replies as values, and how they are written.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use std::borrow::Cow;
 
 /// The version that a connection chose with `HELLO`.
@@ -67,13 +67,6 @@ impl Reply {
     /// A bulk string holding a copy of `bytes`.
     pub fn bulk(bytes: impl AsRef<[u8]>) -> Reply {
         Reply::Bulk(Bytes::copy_from_slice(bytes.as_ref()))
-    }
-
-    /// Bulk strings holding copies of these, which share one allocation.
-    pub fn bulks<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Vec<Reply> {
-        let strings = smallvec::SmallVec::<[_; 32]>::from_iter(strings);
-        let mut all = Bytes::from(strings.concat());
-        strings.iter().map(|it| Reply::Bulk(all.split_to(it.len()))).collect()
     }
 
     pub fn is_error(&self) -> bool {
@@ -169,6 +162,30 @@ impl Reply {
                 out.extend_from_slice(b"\r\n");
             }
         }
+    }
+}
+
+/// Copies the strings of one reply into a few allocations, which they share.
+#[derive(Default)]
+pub struct Copies {
+    spare: BytesMut,
+    made: usize,
+}
+
+impl Copies {
+    #[inline]
+    pub fn of(&mut self, bytes: &[u8]) -> Bytes {
+        if self.spare.capacity() < bytes.len() {
+            self.spare = BytesMut::with_capacity(self.made.clamp(256, 8 << 10).max(bytes.len()));
+        }
+        self.made += bytes.len();
+        self.spare.extend_from_slice(bytes);
+        self.spare.split().freeze()
+    }
+
+    #[inline]
+    pub fn bulk(&mut self, bytes: &[u8]) -> Reply {
+        Reply::Bulk(self.of(bytes))
     }
 }
 

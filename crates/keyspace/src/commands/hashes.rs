@@ -268,11 +268,17 @@ pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 fn names<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Reply {
-    Reply::Array(Reply::bulks(fields.map(|(name, _)| name)))
+    let mut copies = resp::Copies::default();
+    Reply::Array(fields.map(|(name, _)| copies.bulk(name)).collect())
 }
 
 fn pairs<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Vec<(Reply, Reply)> {
-    fields.map(|(name, value)| (Reply::bulk(name), value.to_reply())).collect()
+    let mut copies = resp::Copies::default();
+    let pair = |(name, value)| match value {
+        Blob::Packed(value) => (copies.bulk(name), copies.bulk(value)),
+        shared => (copies.bulk(name), shared.to_reply()),
+    };
+    fields.map(pair).collect()
 }
 
 pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {

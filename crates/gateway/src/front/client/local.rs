@@ -133,6 +133,7 @@ impl Ready {
         }
         client.skip_answered(now, (reads, *bytes), Duration::ZERO, server);
         shards.show(|view| client.pipeline.raise_floor(*stamp, view));
+        client.pipeline.note_reply(now);
         if client.output.len() == self.progress.output_bytes {
             client.pipeline.note_idle();
             client.has_new_output = true;
