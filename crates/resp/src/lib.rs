@@ -12,7 +12,7 @@ mod reply;
 pub use decode::DEPTH_MAX;
 pub use parser::{Args, Limits, Parser, Words};
 pub use reply::{
-    Copies, Protocol, Reply, encode_bulk, encode_bulk_start, encode_command, encode_length,
+    Protocol, Reply, encode_bulk, encode_bulk_start, encode_command, encode_length,
     encode_push_start,
 };
 

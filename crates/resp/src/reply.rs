@@ -1,6 +1,6 @@
 //! Replies as values, and how they are written.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use std::borrow::Cow;
 
 /// The version that a connection chose with `HELLO`.
@@ -162,30 +162,6 @@ impl Reply {
                 out.extend_from_slice(b"\r\n");
             }
         }
-    }
-}
-
-/// Copies the strings of one reply into a few allocations, which they share.
-#[derive(Default)]
-pub struct Copies {
-    spare: BytesMut,
-    made: usize,
-}
-
-impl Copies {
-    #[inline]
-    pub fn of(&mut self, bytes: &[u8]) -> Bytes {
-        if self.spare.capacity() < bytes.len() {
-            self.spare = BytesMut::with_capacity(self.made.clamp(256, 8 << 10).max(bytes.len()));
-        }
-        self.made += bytes.len();
-        self.spare.extend_from_slice(bytes);
-        self.spare.split().freeze()
-    }
-
-    #[inline]
-    pub fn bulk(&mut self, bytes: &[u8]) -> Reply {
-        Reply::Bulk(self.of(bytes))
     }
 }
 

@@ -268,17 +268,11 @@ pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 fn names<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Reply {
-    let mut copies = resp::Copies::default();
-    Reply::Array(fields.map(|(name, _)| copies.bulk(name)).collect())
+    Reply::Array(fields.map(|(name, _)| Reply::bulk(name)).collect())
 }
 
 fn pairs<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Vec<(Reply, Reply)> {
-    let mut copies = resp::Copies::default();
-    let pair = |(name, value)| match value {
-        Blob::Packed(value) => (copies.bulk(name), copies.bulk(value)),
-        shared => (copies.bulk(name), shared.to_reply()),
-    };
-    fields.map(pair).collect()
+    fields.map(|(name, value)| (Reply::bulk(name), value.to_reply())).collect()
 }
 
 pub fn hrandfield(db: &mut Reader, args: &[Bytes]) -> Outcome {

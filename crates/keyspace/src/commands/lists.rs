@@ -83,8 +83,7 @@ pub fn lrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let range = resolve_range(start, stop, list.len());
     db.meter.expect(Excess::Reply, range.len() * (prices.copy(0) + prices.reply(&Reply::Nil)));
     let items = list.items_from(range.start, db.meter).take(range.len());
-    let mut copies = resp::Copies::default();
-    Ok(Reply::Array(items.map(|item| copies.bulk(item)).collect()))
+    Ok(Reply::Array(items.map(Reply::bulk).collect()))
 }
 
 pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {

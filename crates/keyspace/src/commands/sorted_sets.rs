@@ -23,20 +23,11 @@ pub fn listing<'a>(
     with_scores: bool,
     meter: &Meter,
 ) -> Reply {
-    let (members, copies) = (members.into_iter(), &mut resp::Copies::default());
-    let name_reply = |name: &[u8], copies: &mut resp::Copies| {
-        if meter.charge_copy(name.len()) { copies.bulk(name) } else { Reply::Nil }
-    };
+    let members = members.into_iter().map(|(name, score)| (name_reply(name, meter), score));
     if with_scores {
-        Reply::Pairs(
-            members
-                .map(|(name, score)| {
-                    (name_reply(name, copies), score.to_reply_by(meter, |it| copies.of(it)))
-                })
-                .collect(),
-        )
+        Reply::Pairs(members.map(|(name, score)| (name, score.to_reply(meter))).collect())
     } else {
-        Reply::Array(members.map(|(name, _)| name_reply(name, copies)).collect())
+        Reply::Array(members.map(|(name, _)| name).collect())
     }
 }
 

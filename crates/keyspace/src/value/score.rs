@@ -71,18 +71,14 @@ impl Score {
 
     /// As C's `%.17g`.
     pub fn text(self) -> Bytes {
-        self.text_by(Bytes::copy_from_slice)
-    }
-
-    fn text_by(self, copy: impl FnOnce(&[u8]) -> Bytes) -> Bytes {
         if let Some(whole) = self.whole() {
-            return copy(itoa::Buffer::new().format(whole).as_bytes());
+            return Bytes::copy_from_slice(itoa::Buffer::new().format(whole).as_bytes());
         }
-        self.fraction_text(copy).unwrap_or_else(|| self.any_text())
+        self.fraction_text().unwrap_or_else(|| self.any_text())
     }
 
     /// The text of a fraction of ordinary size, for which 128 bits are exact.
-    fn fraction_text(self, copy: impl FnOnce(&[u8]) -> Bytes) -> Option<Bytes> {
+    fn fraction_text(self) -> Option<Bytes> {
         let size = Some(self.0.abs()).filter(|size| (1e-3..1e15).contains(size))?;
         let mantissa = u128::from(size.to_bits() & ((1 << 52) - 1) | 1 << 52);
         let shift = 1075 - (size.to_bits() >> 52);
@@ -98,7 +94,8 @@ impl Score {
         let first = start.min(point - 1);
         padded.copy_within(first..point, first - 1);
         (padded[first - 2], padded[point - 1]) = (b'-', b'.');
-        Some(copy(&padded[first - 1 - usize::from(self.0 < 0.0)..end - usize::from(end == point)]))
+        let text = &padded[first - 1 - usize::from(self.0 < 0.0)..end - usize::from(end == point)];
+        Some(Bytes::copy_from_slice(text))
     }
 
     fn any_text(self) -> Bytes {
@@ -134,12 +131,8 @@ impl Score {
 
     /// The score for a reply. Once the meter is exhausted, nobody will see that reply.
     pub(crate) fn to_reply(self, meter: &Meter) -> Reply {
-        self.to_reply_by(meter, Bytes::copy_from_slice)
-    }
-
-    pub(crate) fn to_reply_by(self, meter: &Meter, copy: impl FnOnce(&[u8]) -> Bytes) -> Reply {
         let is_allowed = meter.charge_as(Excess::Reply, self.text_cost(meter.prices()));
-        if is_allowed { Reply::Double(self.text_by(copy)) } else { Reply::Nil }
+        if is_allowed { Reply::Double(self.text()) } else { Reply::Nil }
     }
 
     /// The score as an integer, if that is how it is written.

@@ -14,7 +14,7 @@ use super::BusyTime;
 use super::shared::SPIN_MAX;
 
 /// They join a gateway that has its own thread, and spends this much of that in its turns. Each read then costs more CPU.
-const BUSY_SHARE: f64 = 0.7;
+const BUSY_SHARE: f64 = 0.9;
 /// With more, the parts of a turn that are not shared would be most of it.
 const THREADS_MAX: usize = 4;
 

@@ -4,7 +4,7 @@ use order::Time;
 use resp::Reply;
 use wire::{Found, Op, Outlay, bunch};
 
-use super::{Decoded, Obstacle, Reads, TURN_WORK, View, Wishes};
+use super::{Decoded, Obstacle, Reads, TURN_WORK, View, Wishes, is_scattered};
 
 /// Larger replies are left to reads of their own, which a connection's window paces.
 const REPLY_BYTES_MAX: usize = 256 << 10;
@@ -35,6 +35,7 @@ impl Reads {
             for op in &batch {
                 let salt = self.waits.answered + outlay.answered;
                 match self.look((database, op), floor, wishes, salt, &ground, &mut outlay) {
+                    Ok(found) if is_scattered(&found) => break 'all,
                     Ok(found) if replies.len() + found.reply.weight() <= REPLY_BYTES_MAX => {
                         bunch::push_reply(&found.reply, protocol, &mut replies);
                         (stamp, valid_until) =

@@ -6,7 +6,7 @@ use clock::Proof;
 use cluster::Database;
 use wire::{Found, Op, Outlay, Question, StillReplica, Visit};
 
-use super::{Ground, Obstacle, Reads, View, Wishes, hurry_horizon};
+use super::{Ground, Obstacle, Reads, View, Wishes, hurry_horizon, is_scattered};
 
 struct Still<'a> {
     reads: &'a Reads,
@@ -51,6 +51,6 @@ impl StillReplica for Still<'_> {
         if let Err(Obstacle::Length(_)) = found {
             self.long.get_or_init(|| op.clone());
         }
-        found.ok()
+        found.ok().filter(|it| !is_scattered(it))
     }
 }

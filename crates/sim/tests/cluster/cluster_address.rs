@@ -209,6 +209,23 @@ fn a_client_is_served_throughout_a_move() {
     script.end();
 }
 
+/// By its gateway's map one shard has both keys, until the taker has said otherwise.
+#[test]
+fn so_is_an_mget_of_a_key_that_moves_and_one_that_stays_on_each_route() {
+    let (mut script, _, [moving, staying]) = before_a_move();
+    let (own, other) = (script.client(0), script.client(4));
+    hand_overs::start(&mut script, &moving);
+    for _ in 0..150 {
+        let mget = read(format!("MGET {staying}a {moving}a"));
+        for calls in [own, other].map(|client| script.send(client, vec![mget.clone(); 8])) {
+            script.finish(calls.clone());
+            assert!(script.all_succeeded(calls));
+        }
+        script.wait(20);
+    }
+    script.end();
+}
+
 /// A list of masters from between the two moves relies on the second shard's home for this slot.
 #[test]
 fn a_shard_remembers_a_slot_that_has_passed_through_it() {
