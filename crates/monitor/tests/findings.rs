@@ -332,6 +332,13 @@ fn a_shard_that_refuses_pops_for_its_open_receipts_is_named() {
 }
 
 #[test]
+fn keys_that_wait_for_a_deciding_shard_are_counted() {
+    let mut fleet = Fleet::new();
+    (0..4).for_each(|region| fleet.replica(region, 2).data.stuck_keys = 7);
+    fleet.expect(&[(Kind::KeysHeld, "shard 2: 7 keys, for the shard that has slot 0")]);
+}
+
+#[test]
 fn a_ledger_that_fills_its_shard_is_named_before_the_memory() {
     let mut fleet = Fleet::new();
     for region in 0..4 {

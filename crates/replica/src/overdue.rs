@@ -2,8 +2,6 @@
 //!
 //! Every replica does so, of the holder and of the decider, and all but the first find nothing to do.
 
-use std::time::Duration;
-
 use order::Now;
 use wire::Response;
 
@@ -28,9 +26,9 @@ impl Replica {
         }
     }
 
-    /// The anchor of each key that has been held for longer than this.
-    pub fn anchors_awaited_for(&self, long: Duration) -> impl Iterator<Item = u16> {
-        self.state.tables.holds.anchors_awaited_since(self.state.tables.stamp - long)
+    /// The anchor of each key that has been held for longer than a dead gateway can explain.
+    pub fn anchors_of_stuck_keys(&self) -> impl Iterator<Item = u16> {
+        self.state.tables.holds.anchors_awaited_since(self.state.tables.stamp - wire::ERRAND_LIFE)
     }
 
     pub(crate) fn send_peeks(&mut self) {

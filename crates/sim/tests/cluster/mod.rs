@@ -7,6 +7,7 @@ mod backlogs;
 mod clocks;
 mod cluster_address;
 mod consumers;
+mod crossings;
 mod dates;
 mod due_keys;
 pub mod events;

@@ -215,7 +215,7 @@ fn a_held_key_is_neither_read_nor_written_as_stored() {
     {
         needs(rule, |pair| {
             pair.count();
-            pair.holder.send(2, &[command(line)])[0].0 == Outcome::Void
+            pair.holder.send(2, &[command(line)])[0].0 != Outcome::Replied
         });
     }
 }
@@ -256,7 +256,7 @@ fn rivals_take_turns_by_age() {
         needs(Rule::OldestRequestGoesFirst, |pair| {
             let (verdict, rival) = (pair.count().1, pair.attempt(ANCHOR + 1));
             let come = |pair: &mut Pair| match is_plain {
-                true => pair.holder.send(2, &[command("incr {b}n")])[0].0 != Outcome::Void,
+                true => pair.holder.send(2, &[command("incr {b}n")])[0].0 == Outcome::Replied,
                 false => pair.hold_as(rival, "{b}n", Need::Value).is_some(),
             };
             assert!(!come(pair));

@@ -1,0 +1,159 @@
+//! Requests across shards: what they cost, what a failure does to them, and that the judge can say no.
+
+use waybill_sim::system::history::{Answer, Ask, CallId};
+use waybill_sim::system::judge::{judge, judge_history};
+use waybill_sim::system::{Crash, History, Plan, World};
+
+use super::script::{Script, millis, read, write};
+
+/// Three shards in three regions, each replica on a node of its own, and a key in each shard.
+fn start() -> (Script, [String; 3]) {
+    let script = Script::new(Plan::new(3, 3));
+    let keys = [0, 1, 2].map(|shard| script.tag(shard) + "shared");
+    (script, keys)
+}
+
+fn append(keys: &[String], value: usize) -> Ask {
+    let commands = keys.iter().map(|key| format!("APPEND {key} {value},")).collect();
+    Ask::Transaction { guard: None, commands }
+}
+
+fn held_keys(world: &World) -> usize {
+    world.replicas().map(|(_, it)| it.stats().holds.keys).max().unwrap_or(0)
+}
+
+fn until(script: &mut Script, test: impl Fn(&World) -> bool) {
+    assert!(script.run_until(millis(20_000), test).unwrap());
+}
+
+fn is_decided(world: &World) -> bool {
+    world.replicas().any(|(_, it)| it.stats().holds.decisions > 0)
+}
+
+#[test]
+fn rivals_on_the_same_keys_each_take_two_commits_and_a_read_takes_none() {
+    let (mut script, keys) = start();
+    let clients = Vec::from_iter((0..45).map(|it| script.client(it % 9)));
+    let mut slowest = |ask: &dyn Fn(usize) -> Ask| {
+        let calls =
+            clients.iter().enumerate().map(|(it, &client)| script.send(client, vec![ask(it)]));
+        Vec::from_iter(calls).into_iter().map(|calls| script.finish(calls)).max().unwrap()
+    };
+    let commit = slowest(&|it| write(format!("APPEND {} {it},", keys[0])));
+    let crossing = slowest(&|it| append(&keys, 100 + it));
+    assert!(crossing < commit * 9 / 4, "{crossing:?}, where a commit takes {commit:?}");
+    script.ask(clients[0], append(&keys, 200));
+    let calls = script.send(clients[0], vec![read(format!("GET {}", keys[2]))]);
+    assert!(script.finish(calls) < commit / 8 && held_keys(&script) > 0);
+    let near = Vec::from_iter(script.plan().tags(1).map(|tag| tag + "shared"));
+    let calls = script.send(clients[0], vec![append(&near, 201)]);
+    assert!(near.len() > 1 && script.finish(calls) < commit * 9 / 8);
+    script.end();
+}
+
+/// Returns the promise that is broken, if any.
+fn lose_gateway(moment: fn(&World) -> bool) -> Option<&'static str> {
+    let (mut script, keys) = start();
+    let [doomed, other] = [0, 1].map(|region| script.file().hosts(1)[region]);
+    let [first, second] = [doomed, other].map(|node| script.client(node));
+    script.send(first, vec![append(&keys, 1)]);
+    until(&mut script, moment);
+    script.crash(doomed, Crash::Kill);
+    if script.ask(second, write(format!("APPEND {} 2,", keys[2]))) == "TRYAGAIN" {
+        return Some("no errors");
+    }
+    script.start(doomed);
+    script.ask(second, read(format!("MGET {}", keys.join(" "))));
+    script.wind_down().and_then(|()| judge(&script)).err().map(|it| it.promise)
+}
+
+#[test]
+fn replicas_end_what_a_dead_gateway_has_left_and_no_other_write_fails() {
+    assert_eq!(lose_gateway(|world| held_keys(world) > 0), None);
+    assert_eq!(lose_gateway(is_decided), None);
+}
+
+#[test]
+fn held_keys_wait_for_a_dead_deciding_shard_and_others_do_not() {
+    let (mut script, keys) = start();
+    let [doomed, other] = [1, 2].map(|shard| script.file().hosts(shard)[shard]);
+    let [first, second] = [doomed, other].map(|node| script.client(node));
+    script.send(first, vec![append(&keys, 1)]);
+    until(&mut script, is_decided);
+    script.stop_shard(0);
+    script.crash(doomed, Crash::Kill);
+    script.start(doomed);
+    script.wait(3000);
+    assert_eq!(script.freshest(2).unwrap().anchors_of_stuck_keys().collect::<Vec<_>>(), [0]);
+    assert_eq!(script.ask(second, read(format!("GET {}", keys[2]))), "TRYAGAIN");
+    let free = script.tag(2) + "other-shared";
+    assert_eq!(script.ask(second, append(&[keys[0].clone(), free.clone()], 2)), "TRYAGAIN");
+    script.wait(200);
+    assert_eq!(script.ask(second, write(format!("APPEND {free} 3,"))), "2");
+    script.start_shard(0);
+    until(&mut script, |world| held_keys(world) == 0);
+    script.wait_until_whole().unwrap();
+    assert_eq!(script.ask(second, read(format!("MGET {}", keys.join(" ")))), "[1, 1, 1,]");
+    script.end();
+}
+
+#[test]
+fn the_judge_names_a_request_that_is_half_applied_or_half_seen() {
+    let (mut script, keys) = start();
+    let [writer, reader] = [0, 4].map(|node| script.client(node));
+    script.ask(writer, append(&keys, 1));
+    let second = script.send(writer, vec![append(&keys, 2)]);
+    until(&mut script, is_decided);
+    let seen = script.send(reader, vec![read(format!("MGET {}", keys.join(" ")))]);
+    script.finish(second.clone());
+    script.finish(seen.clone());
+    script.wind_down().unwrap();
+    let judged = |call: CallId, last: Option<Answer>| {
+        let mut history: History = script.history.clone();
+        if let (Some((_, Answer::List(each))), Some(last)) = (&mut history.calls[call].answer, last)
+        {
+            each[2] = last;
+        }
+        judge_history(&history, script.plan()).err().map(|it| it.promise)
+    };
+    assert_eq!(judged(seen.start, None), None);
+    assert_eq!(judged(seen.start, Some(Answer::Text("1,".into()))), Some("serial order"));
+    assert_eq!(judged(second.start, Some(Answer::Number(2))), Some("answers"));
+}
+
+#[cfg(feature = "mutations")]
+#[test]
+fn the_judge_notices_a_hold_that_is_never_released() {
+    switch::take_out([replica::Rule::ReplicasEndOverdueHolds]);
+    let (mut script, keys) = start();
+    let client = script.client(0);
+    script.send(client, vec![append(&keys, 1)]);
+    until(&mut script, |world| held_keys(world) > 0);
+    script.crash(0, Crash::Kill);
+    script.start(0);
+    let broken = script.wind_down().unwrap_err().to_string();
+    assert!(broken.contains("keys: 1,") || broken.contains("shared"), "{broken}");
+}
+
+/// One holder is down for longer than the gateway tries, and must then get the value from the deciding shard.
+#[cfg(feature = "mutations")]
+#[test]
+fn a_decision_is_kept_until_every_holder_has_stored_it() {
+    let values = || {
+        let (mut script, keys) = start();
+        let node = script.file().hosts(0)[0];
+        let client = script.client(node);
+        script.send(client, vec![append(&keys, 1)]);
+        until(&mut script, is_decided);
+        script.stop_shard(2);
+        script.wait(5000);
+        script.start_shard(2);
+        script.wait_until_whole().unwrap();
+        until(&mut script, |world| held_keys(world) == 0);
+        script.wait(1000);
+        script.ask(client, read(format!("MGET {}", keys.join(" "))))
+    };
+    assert_eq!(values(), "[1, 1, 1,]");
+    switch::take_out([gateway::Rule::ForgetAfterAllReleases]);
+    assert_eq!(values(), "[1, 1, nil]");
+}
