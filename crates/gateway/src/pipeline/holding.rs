@@ -1,7 +1,8 @@
 //! Takes the holds for a connection's [requests across shards](super::crossing), and keeps those in its order.
 //!
 //! Such a request may have to begin again, which is harmless only while nothing behind it has taken effect. So it
-//! overlaps only with others of its kind that one shard decides, since that shard voids all behind a void one.
+//! is followed only by writes to its deciding shard, and by requests that the same shard decides, since that shard
+//! voids all behind a void one.
 
 use std::time::Duration;
 
@@ -94,8 +95,16 @@ impl Pipeline {
     #[inline]
     pub(super) fn await_holds(&self, now: Duration, shards: &Shards) -> Result<(), Wait> {
         let (head, number) = (self.queue.head(), self.queue.cursor());
-        match &self.queue.at(number).plan().crossing {
-            None if self.crossings.sent_end <= head => Ok(()),
+        let plan = self.queue.at(number).plan();
+        let follows_in_shard = || {
+            plan.is_write()
+                && self
+                    .writes
+                    .last_shard()
+                    .is_some_and(|it| plan.work.only_shard(shards.map()) == Some(it))
+        };
+        match &plan.crossing {
+            None if self.crossings.sent_end <= head || follows_in_shard() => Ok(()),
             Some(crossing) if crossing.is_ready() => Ok(()),
             Some(crossing) if crossing.attempt().is_none() => {
                 self.await_holders(now, number, shards).and(Err(Wait::Results))

@@ -9,7 +9,7 @@ use super::script::{Script, millis, read, write};
 /// Three shards in three regions, each replica on a node of its own, and a key in each shard.
 fn start() -> (Script, [String; 3]) {
     let script = Script::new(Plan::new(3, 3));
-    let keys = [0, 1, 2].map(|shard| script.tag(shard) + "shared");
+    let keys = [0, 1, 2].map(|shard| script.tag(shard) + "joint");
     (script, keys)
 }
 
@@ -45,7 +45,7 @@ fn rivals_on_the_same_keys_each_take_two_commits_and_a_read_takes_none() {
     script.ask(clients[0], append(&keys, 200));
     let calls = script.send(clients[0], vec![read(format!("GET {}", keys[2]))]);
     assert!(script.finish(calls) < commit / 8 && held_keys(&script) > 0);
-    let near = Vec::from_iter(script.plan().tags(1).map(|tag| tag + "shared"));
+    let near = Vec::from_iter(script.plan().tags(1).take(2).map(|tag| tag + "joint"));
     let calls = script.send(clients[0], vec![append(&near, 201)]);
     assert!(near.len() > 1 && script.finish(calls) < commit * 9 / 8);
     script.end();
@@ -86,7 +86,7 @@ fn held_keys_wait_for_a_dead_deciding_shard_and_others_do_not() {
     script.wait(3000);
     assert_eq!(script.freshest(2).unwrap().anchors_of_stuck_keys().collect::<Vec<_>>(), [0]);
     assert_eq!(script.ask(second, read(format!("GET {}", keys[2]))), "TRYAGAIN");
-    let free = script.tag(2) + "other-shared";
+    let free = script.tag(2) + "other-joint";
     assert_eq!(script.ask(second, append(&[keys[0].clone(), free.clone()], 2)), "TRYAGAIN");
     script.wait(200);
     assert_eq!(script.ask(second, write(format!("APPEND {free} 3,"))), "2");
@@ -132,7 +132,7 @@ fn the_judge_notices_a_hold_that_is_never_released() {
     script.crash(0, Crash::Kill);
     script.start(0);
     let broken = script.wind_down().unwrap_err().to_string();
-    assert!(broken.contains("keys: 1,") || broken.contains("shared"), "{broken}");
+    assert!(broken.contains("keys: 1,") || broken.contains("joint"), "{broken}");
 }
 
 /// One holder is down for longer than the gateway tries, and must then get the value from the deciding shard.

@@ -10,8 +10,8 @@ use crate::system::World;
 use crate::system::history::{Ask, CallId, ConnectionId, Reads};
 
 /// Each slot has these strings. Only the second is given lives.
-const STRING: &str = "shared";
-const MORTAL: &str = "shared-mortal";
+const STRING: &str = "joint";
+const MORTAL: &str = "joint-mortal";
 
 pub fn is_shared(key: &str) -> bool {
     key.ends_with(STRING) || is_mortal(key)

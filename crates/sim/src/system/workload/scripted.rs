@@ -111,6 +111,8 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
         ["APPEND", key, _] if key.ends_with(TOUR_KEY) => Some(&TOUR),
         ["DOOMED", _, "LONG", _] => Some(&ENDLESS),
         ["DOOMED", _, _] => Some(&DOOMED),
+        // No script has keys in several slots.
+        ["DEL", key, ..] if super::crossers::is_shared(key) => return words,
         _ if !may_wrap_any => return words,
         _ => None,
     };
