@@ -30,6 +30,13 @@ fn is_decided(world: &World) -> bool {
     world.replicas().any(|(_, it)| it.stats().holds.decisions > 0)
 }
 
+/// Runs until the request that was just sent has its holds, and is on its way to being decided.
+fn await_holds(script: &mut Script) {
+    until(script, |world| held_keys(world) > 0);
+    script.wait(20);
+    assert!(!is_decided(script));
+}
+
 #[test]
 fn rivals_on_the_same_keys_each_take_two_commits_and_a_read_takes_none() {
     let (mut script, keys) = start();
@@ -52,12 +59,12 @@ fn rivals_on_the_same_keys_each_take_two_commits_and_a_read_takes_none() {
 }
 
 /// Returns the promise that is broken, if any.
-fn lose_gateway(moment: fn(&World) -> bool) -> Option<&'static str> {
+fn lose_gateway(moment: fn(&mut Script)) -> Option<&'static str> {
     let (mut script, keys) = start();
     let [doomed, other] = [0, 1].map(|region| script.file().hosts(1)[region]);
     let [first, second] = [doomed, other].map(|node| script.client(node));
     script.send(first, vec![append(&keys, 1)]);
-    until(&mut script, moment);
+    moment(&mut script);
     script.crash(doomed, Crash::Kill);
     if script.ask(second, write(format!("APPEND {} 2,", keys[2]))) == "TRYAGAIN" {
         return Some("no errors");
@@ -69,8 +76,8 @@ fn lose_gateway(moment: fn(&World) -> bool) -> Option<&'static str> {
 
 #[test]
 fn replicas_end_what_a_dead_gateway_has_left_and_no_other_write_fails() {
-    assert_eq!(lose_gateway(|world| held_keys(world) > 0), None);
-    assert_eq!(lose_gateway(is_decided), None);
+    assert_eq!(lose_gateway(|script| script.wait(20)), None);
+    assert_eq!(lose_gateway(await_holds), None);
 }
 
 #[test]
@@ -79,9 +86,10 @@ fn held_keys_wait_for_a_dead_deciding_shard_and_others_do_not() {
     let [doomed, other] = [1, 2].map(|shard| script.file().hosts(shard)[shard]);
     let [first, second] = [doomed, other].map(|node| script.client(node));
     script.send(first, vec![append(&keys, 1)]);
+    await_holds(&mut script);
+    script.crash(doomed, Crash::Kill);
     until(&mut script, is_decided);
     script.stop_shard(0);
-    script.crash(doomed, Crash::Kill);
     script.start(doomed);
     script.wait(3000);
     assert_eq!(script.freshest(2).unwrap().anchors_of_stuck_keys().collect::<Vec<_>>(), [0]);
@@ -102,6 +110,7 @@ fn the_judge_names_a_request_that_is_half_applied_or_half_seen() {
     let (mut script, keys) = start();
     let [writer, reader] = [0, 4].map(|node| script.client(node));
     script.ask(writer, append(&keys, 1));
+    script.wait(1000);
     let second = script.send(writer, vec![append(&keys, 2)]);
     until(&mut script, is_decided);
     let seen = script.send(reader, vec![read(format!("MGET {}", keys.join(" ")))]);
@@ -128,9 +137,11 @@ fn the_judge_notices_a_hold_that_is_never_released() {
     let (mut script, keys) = start();
     let client = script.client(0);
     script.send(client, vec![append(&keys, 1)]);
-    until(&mut script, |world| held_keys(world) > 0);
+    script.wait(20);
     script.crash(0, Crash::Kill);
     script.start(0);
+    script.wait(3000);
+    assert_eq!(held_keys(&script), 1);
     let broken = script.wind_down().unwrap_err().to_string();
     assert!(broken.contains("keys: 1,") || broken.contains("joint"), "{broken}");
 }
@@ -144,7 +155,7 @@ fn a_decision_is_kept_until_every_holder_has_stored_it() {
         let node = script.file().hosts(0)[0];
         let client = script.client(node);
         script.send(client, vec![append(&keys, 1)]);
-        until(&mut script, is_decided);
+        await_holds(&mut script);
         script.stop_shard(2);
         script.wait(5000);
         script.start_shard(2);

@@ -13,6 +13,7 @@ use crate::system::history::{Ask, CallId, ConnectionId, Reads};
 const STRING: &str = "joint";
 const MORTAL: &str = "joint-mortal";
 
+/// It is true of their queues' items too.
 pub fn is_shared(key: &str) -> bool {
     key.ends_with(STRING) || is_mortal(key)
 }
@@ -93,12 +94,14 @@ impl Crosser {
 
     fn transaction(&mut self, guard: Option<CallId>, workload: &mut Workload) -> Ask {
         let mut commands = vec![self.append(workload), self.append(workload)];
-        while commands[0].split('}').next() == commands[1].split('}').next() {
+        while workload.keys.tags.len() > 1
+            && commands[0].split('}').next() == commands[1].split('}').next()
+        {
             commands[1] = self.append(workload);
         }
         let (tag, number) = (self.tag(workload), workload.next_number());
         commands.push(match self.dice.below(6) {
-            0 => format!("RPUSH {tag}q i{number}"),
+            0 => format!("RPUSH {tag}q i{number}{STRING}"),
             1 => format!("SET {tag}{MORTAL} {number} PX {}", self.dice.pick(&[50, 400, 2000])),
             2 => format!("GET {}", self.key(workload)),
             _ => self.append(workload),

@@ -112,7 +112,7 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
         ["DOOMED", _, "LONG", _] => Some(&ENDLESS),
         ["DOOMED", _, _] => Some(&DOOMED),
         // No script has keys in several slots.
-        ["DEL", key, ..] if super::crossers::is_shared(key) => return words,
+        _ if words.iter().any(|it| super::crossers::is_shared(it)) => return words,
         _ if !may_wrap_any => return words,
         _ => None,
     };
