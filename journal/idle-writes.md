@@ -13,7 +13,7 @@ A list that has given a job in the last 1.5 s is never tried. Its pollers would 
 
 A tried script gives up at its first write, and at any key that it has not declared. So it waits only for writes to its keys.
 
-The simulator judges a nil pop that is in no log as a read of its keys, which may never be stale.
+The simulator judges a nil pop or `SET NX` that is in no log as a read of its keys, which may never be stale. One whose answer was lost is no hole in its pipeline, if nil would have been right.
 
 Medians in ms from us-east, us-west, eu and ap, on two local shards with other writes going on:
 

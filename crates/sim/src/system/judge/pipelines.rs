@@ -84,6 +84,7 @@ fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallI
     let is_fine = !is_pipelined(earlier, call)
         || is_unsure
         || may_pass
+        || model.may_have_idled(history, earlier_id, id)
         || raises_no_fence(history, model, earlier_id);
     promise!("no holes", is_fine, "{} was skipped, but not {}", first(), second());
     Ok(())
@@ -120,18 +121,21 @@ pub fn only_slot(model: &Model, call: &Call) -> Option<u16> {
 
 /// After a write that did not apply, no later one of a strict pipeline does, in any shard.
 fn check_strict_pipelines(history: &History, model: &Model) -> Verdict {
-    let mut first_missing: HashMap<usize, Option<CallId>> = HashMap::new();
+    let mut all_missing: HashMap<usize, Vec<CallId>> = HashMap::new();
     for (id, call) in history.calls.iter().enumerate() {
         if call.ask.begins_strict_pipeline() {
-            first_missing.insert(call.connection, None);
+            all_missing.insert(call.connection, Vec::new());
         }
-        let Some(missing) = first_missing.get_mut(&call.connection) else { continue };
+        let Some(missing) = all_missing.get_mut(&call.connection) else { continue };
         if model.effect_of(id).is_none() {
             let is_missing = !call.ask.writes().is_empty()
                 && call.success().is_none()
                 && !model.is_left_out(history, id);
-            *missing = missing.or(is_missing.then_some(id));
-        } else if let Some(missing) = missing.filter(|_| model.is_sole(id)) {
+            missing.extend(is_missing.then_some(id));
+        } else if model.is_sole(id)
+            && let Some(missing) =
+                missing.drain(..).find(|&it| !model.may_have_idled(history, it, id))
+        {
             let (first, second) = (history.describe(missing), history.describe(id));
             promise!("strict pipelines", false, "{first} was skipped, but not {second}");
         }

@@ -7,7 +7,7 @@ use history::Command;
 use history::model::{Cause, Version, fingerprint};
 use history::stream::{Part, Stream};
 
-use super::model::{Model, WriteId};
+use super::model::{Model, WriteId, is_idle_on};
 use crate::system::history::{Answer, Ask, CallId};
 use crate::system::{History, Verdict, promise};
 
@@ -50,17 +50,23 @@ pub fn sightings<'a>(history: &'a History, model: &'a Model) -> Verdict<Vec<Sigh
         let Some((answered, answer)) = call.success() else { continue };
         let written = model.effect_of(id).and_then(|(write, _)| made.get(&write));
         let mut seen = written.cloned().unwrap_or_default();
-        let values = match model.idle_pop(history, id) {
-            Some(pop) => Some(pop.sources().iter().map(|&key| (key, answer)).collect()),
+        let idle = model.idle_write(history, id);
+        let lock = idle.as_ref().filter(|it| it.effect == history::Effect::Set);
+        let values = match &idle {
+            Some(write) => Some(write.sources().iter().map(|&key| (key, answer)).collect()),
             None => values_read(&call.ask, answer),
         };
         promise!("answers", values.is_some(), "misshapen: {}", history.describe(id));
         for (key, value) in values.into_iter().flatten().map(|(key, it)| (key, fingerprint(it))) {
             let is_nothing = value == fingerprint(&Answer::Nil) || *answer == Answer::Number(0);
-            if !model.keys.versions.contains_key(key) && is_nothing {
+            if !model.keys.versions.contains_key(key) && is_nothing && lock.is_none() {
                 continue;
             }
-            let partial = places_of_part(&call.ask, answer, key, model, &sendings);
+            let partial = places_of_part(&call.ask, answer, key, model, &sendings).or_else(|| {
+                let (lock, all) =
+                    (lock?, sendings.get(key).into_iter().flatten().copied().enumerate());
+                Some(all.filter(|it| is_idle_on(lock, &model.keys.versions[key][it.0])).collect())
+            });
             let whole = || places.get(&(key, value)).map_or(&[][..], Vec::as_slice);
             let places = partial.as_deref().unwrap_or_else(whole);
             let places = &places[..places.partition_point(|&(_, sent)| sent < answered)];
