@@ -49,4 +49,15 @@ A small map of lines, each with its own waiters, would spare most of that. It ha
 | `lease` | 23,436 | 321 | 1.88 |
 | `booking` | 11,876 | 1,286 | not noted |
 
-With `booking`, each take is pipelined behind the script that books the last job, and the median doubles. The cause has not been traced. The demo books in this way, but its workers pause between jobs.
+`booking` then ran a script for each job, which filled the replica's thread. It is now a transaction across slots. These are medians of three later runs of
+`waybill measure local closed --bench '--duration 6 --take KIND'`, on 32 quiet cores:
+
+| Kind | Jobs a second | p99, ms | The replica's thread is busy |
+|---|---|---|---|
+| `pop` | 36,812 | 127/128/153/162 | 34% |
+| `lease` | 36,054 | 131/130/163/171 | 56% |
+| `group` | 35,186 | 140/141/174/175 | 60% |
+| `booking` in a script | 28,422 | 241/194/249/227 | 90% |
+| `booking` in a transaction | 31,664 | 167/166/198/204 | 77% |
+
+A quarter of the last figure is for copying the parts of `taken` that a transaction changes, so that it can be undone. A group's profile is flat.

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{BLOCK_BYTES, Block, End, GROUP_BLOCKS_MAX, Group, List};
+use super::{Address, BLOCK_BYTES, Block, End, GROUP_BLOCKS_MAX, Group, List};
 
 /// Neighbours are joined if they fit in this. It is half a block, so that a join is not soon split again.
 const JOINED_BYTES_MAX: usize = BLOCK_BYTES / 2;
@@ -35,6 +35,14 @@ impl List {
         if let Some(at) = self.edge(end) {
             self.edit_block(at, Block::shrink);
         }
+    }
+
+    /// Whether a block that shrinks to this size may need [`List::mend`].
+    pub(super) fn may_join(&self, Address { group, block }: Address, size: usize) -> bool {
+        let blocks = &self.groups[group];
+        let before = blocks[..block].last().or_else(|| self.groups[..group].last()?.last());
+        let after = blocks.get(block + 1).or_else(|| self.groups.get(group + 1)?.first());
+        size == 0 || before.into_iter().chain(after).any(|it| size + it.size() <= JOINED_BYTES_MAX)
     }
 
     /// Call this after an edit in these groups. It joins small neighbours in and beside them, both

@@ -160,11 +160,13 @@ impl ConsumerGroup {
 
     /// Makes the consumer if it is new, and lets `change` set its times.
     pub fn visit(&mut self, name: &[u8], change: impl FnOnce(&mut ConsumerTimes)) {
-        if self.consumers.get(name).is_none() {
-            self.consumers.insert(name.into(), Consumer::default());
-            self.weight += self.consumer_weight(name);
+        if let Some((_, consumer)) = self.consumers.get_mut(name) {
+            return change(&mut consumer.times);
         }
-        change(&mut self.consumers.get_mut(name).expect("it has been made").1.times);
+        let mut consumer = Consumer::default();
+        change(&mut consumer.times);
+        self.consumers.insert(name.into(), consumer);
+        self.weight += self.consumer_weight(name);
     }
 
     /// Its pending entries go with it.
