@@ -21,6 +21,12 @@ The judge now demands that, with right clocks, no life begins after its write wa
 
 The first cure of the 4 s failed its own scene. A paused replica woke and sent a word from before the heal, so all four seemed heard. Only recent words count now.
 
+## Late starts that were not
+
+Stormy seeds then seemed to begin lives up to 1.2 s after their commit, and forgotten words were the first guess. Printing the words showed that every verdict was right.
+The envelope lay in a gap: its stamp was 5.375 s, the age stood at 3.491 s, and a second replica had it at 5.632 s. A put-off counts from the age, so it was 2.141 s.
+The judge added that to the stamp and got 7.516 s, against a commit at 6.466 s. It now takes off what the age later made up, and judges all other envelopes as before.
+
 ## Options not taken
 
 None of these was run.
