@@ -19,17 +19,19 @@ pub const LOCK: &str = "lock";
 const PAGES_PER_SLOT: usize = 12;
 const UNANSWERED_MAX: usize = 8;
 
-/// What follows the tag in the names of cache keys begins with one of these.
+/// What follows the tag in the names of cache keys is one of these, with no further letter behind it.
 const NAMED: [&str; 8] = [PAGE, LOCK, PART, LISTS[0], LISTS[1], SET, SORTED_SET, STREAM];
 
 /// Whether the plan makes this a cache key.
 pub fn is_named(plan: &Plan, key: &str) -> bool {
     let name = key.split_once('}').map_or("", |(_, name)| name);
-    !plan.cache.keys.is_empty() && NAMED.iter().any(|it| name.starts_with(it))
+    let mut rests = NAMED.iter().filter_map(|it| name.strip_prefix(it));
+    !plan.cache.keys.is_empty() && rests.any(|rest| !rest.starts_with(char::is_lowercase))
 }
 
 pub fn patterns() -> cluster::Cache {
-    cluster::Cache { keys: NAMED.map(|name| format!("{{*}}{name}*")).into(), databases: None }
+    let both = |name| [format!("{{*}}{name}"), format!("{{*}}{name}[^a-z]*")];
+    cluster::Cache { keys: NAMED.map(both).concat(), databases: None }
 }
 
 pub fn add_to(plan: &mut Plan) {
