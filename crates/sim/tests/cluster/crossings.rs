@@ -133,8 +133,8 @@ fn the_judge_names_a_request_that_is_half_applied_or_half_seen() {
 #[cfg(feature = "mutations")]
 #[test]
 fn the_judge_notices_a_hold_that_is_never_released() {
-    switch::take_out([replica::Rule::ReplicasEndOverdueHolds]);
     let (mut script, keys) = start();
+    switch::take_out([replica::Rule::ReplicasEndOverdueHolds]);
     let client = script.client(0);
     script.send(client, vec![append(&keys, 1)]);
     script.wait(20);
@@ -150,8 +150,9 @@ fn the_judge_notices_a_hold_that_is_never_released() {
 #[cfg(feature = "mutations")]
 #[test]
 fn a_decision_is_kept_until_every_holder_has_stored_it() {
-    let values = || {
+    let values = |is_kept| {
         let (mut script, keys) = start();
+        switch::set(gateway::Rule::ForgetAfterAllReleases, is_kept);
         let node = script.file().hosts(0)[0];
         let client = script.client(node);
         script.send(client, vec![append(&keys, 1)]);
@@ -164,7 +165,6 @@ fn a_decision_is_kept_until_every_holder_has_stored_it() {
         script.wait(1000);
         script.ask(client, read(format!("MGET {}", keys.join(" "))))
     };
-    assert_eq!(values(), "[1, 1, 1,]");
-    switch::take_out([gateway::Rule::ForgetAfterAllReleases]);
-    assert_eq!(values(), "[1, 1, nil]");
+    assert_eq!(values(true), "[1, 1, 1,]");
+    assert_eq!(values(false), "[1, 1, nil]");
 }

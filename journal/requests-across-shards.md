@@ -1,0 +1,69 @@
+# Requests across shards
+
+## The problem
+
+`MSET`, `DEL`, `RENAME` and `MULTI` got `CROSSSLOT` unless all their keys had one tag. Django's `set_many`, Spring's `cache.clear()` and Spring Session's
+`RENAME` failed, and a job could be booked together with its `WB.DONE` only if all job hashes lived in the queue's slot.
+
+If a request is atomic, all its shards but one must wait to learn its fate. We make that one the queue's. [transactions.md](../docs/internals/transactions.md) has the protocol.
+
+## Options
+
+None of the rejected ones was built, so their costs are reasoned and not measured.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who waits | One shard decides, and the others hold keys | Calvin, Janus, Accord and the like take one commit, but a key's later ops wait for news of another shard, and so would pops. |
+| What travels | Values, so that any command runs unchanged in one place | Commands, tried at the hold and run again at the release. That has no limit on size, but the second run must meet the same expiries and limits, and `RENAME` and `MSETNX` need code of their own. |
+| Rivals | Requests with one anchor share a hold | Exclusive holds, as first designed, allow about four requests a second on a key. Sharing only blind writes, with the last one winning, does not serve `DEL` or `INCR`, and needs an order for ties across shards. |
+| Reads of held keys | The holder's replica asks the decider, and reads a snapshot | Waiting for the release starves a read, since a shared hold need never end. Having the gateway ask would not make `KEYS` exact. |
+| Expiry | The holder sweeps as usual, and a decision that would depend on the end of a life is void | Keeping a held key alive makes its life late, and needs a second index. |
+| `FLUSHALL` | It waits for the releases | Dropping the holds lets a request see a value that a reader has already seen flushed, unless all shards flush at one time. On the cluster address they do not. |
+| Where holds live | In the tables, and in *take* | In the slots, which would change the chunk format and every patch. |
+| The anchor | The first slot of the lowest shard, and slot 0 after a refusal | The key with the least hash spreads the load, but overlapping requests would agree less often. The choice does load the low shards of a large cluster. |
+
+## The model
+
+`hold-model` has two requests that share a hold, need each other's key, or want one key for two deciders. Beside them are a plain write, an expiry, a flush and a move.
+It finds no fault in 944,028 states, and one without each of its 15 rules. It takes the floors between steps for granted, and says nothing of fairness.
+The machine's tests take those rules out.
+
+## Measurements
+
+Four regions with three shards, as processes on one 32-core machine that other work kept full. Each figure is from one run, so trust the ratios more than the times.
+The client is redis-py, in threads of one process.
+
+| One client | ms |
+|---|---|
+| `SET` | 121 to 127 |
+| `MSET` in three shards | 243 to 246 |
+| `GET` of a key that it still holds | 2.1 to 2.7 |
+| `MSET` and `DEL` of 1,000 keys | 372 and 387 |
+| `DEL` of 25,000 absent keys | 932 |
+| `MSET` of 25,000 keys with 100 bytes each | `TRYAGAIN` after 1,982, as a slow upload |
+| `MSET` of six values of 1 MB | 1,133 |
+
+| Clients in all regions, for 5 s | A second | p50, ms | p99 | Errors |
+|---|---|---|---|---|
+| 200 increment the same three keys in one transaction | 625, and the counts were right | 285 | 368 | 0 |
+| 12 do, and 12 check with `MGET` that the keys are equal | 41, and 540 reads | 279, and 19 | 363, and 57 | 0 |
+| 12 transactions and 12 plain `INCR` on one key | 19 and 25 | 690 and 615 | 822 and 792 | 0 |
+| 24 on one key, with queues in two shards | 28 | 1,149 | 1,471 | 0 |
+| 32 send `set_many`, `delete_many`, `get_many` and `set` on 20 keys | 40 writes | 254 to 719 | 1,633 | 2 `TRYAGAIN` |
+| 8 pipeline four `SET`s and 8 send `DEL`, on 20 keys | 8 and 12 | 163 and 697 | 1,594 | **66 of about 105 pipelines** |
+
+The last row is the design's real cost. A pipelined write that meets a hold is void, while the next has gone ahead in another shard. Parking it until the release is no cure:
+the request may be decided after that next write has been seen. Name such keys in `cache.keys`, and nothing holds them.
+
+With 5,000 workers that each took a job and booked it with `WB.DONE`, `HINCRBY`, `EXPIRE` and `RPUSH`, there were 12,900 bookings a second, with a p99 of 343 ms. A lone `WB.DONE` had 34,800 and 174 ms.
+The busiest loop used 0.44 of a core, so the commits were the limit: each worker's next take waited for its own `EXEC`, which made three for a job.
+A write to the deciding shard now follows at once. That has not been timed.
+
+## What went wrong
+
+- **Rivals ran out of time.** With five clients on eight keys and no fault, 15 of 40 seeds failed. Giving more time to a write whose line moves, and sending refused requests to one anchor, left 10.
+  Those were a bug: a release that gave an attempt up had the time zero, so a shard that had started cold took it for one from before a restore. Without it none of the 40 failed.
+  So the common anchor may be worth less than it seemed, and it has not been measured alone.
+- **A taker dropped the holds of slots that it was itself giving away**, and a write was lost. Seed 109 of `--moves --crossings` found that. The model has only one move.
+- **Beginning again whenever a held key's life ends would never finish a large `DEL`.** Of 1,000 keys that live for a minute, one ends in most commits. So a key that is removed anyway goes by the decider's age.
+  If order time leaps just then, the count can be one too low.
