@@ -38,8 +38,13 @@ fn set_links(world: &mut World, node: usize, others: &[usize], set: fn(&mut Worl
     }
 }
 
+/// The length of the stall is drawn, and a short one lets the fetch end first.
 pub fn play(plan: Plan) -> Verdict {
-    let mut world = World::new(plan, 1);
+    (1..=4).try_for_each(|seed| play_seed(plan.clone(), seed))
+}
+
+fn play_seed(plan: Plan, seed: u64) -> Verdict {
+    let mut world = World::new(plan, seed);
     world.wait_until_whole()?;
     set_links(&mut world, LAGGARD, &[0, 1, 2, KEEPER], World::cut);
     world.run_for(700 * MILLISECOND)?;

@@ -202,7 +202,7 @@ fn a_strict_pipeline_stays_cut_if_its_nodes_clock_jumps() {
 /// to for silent, and so ended the refusals behind a write that had failed meanwhile.
 #[test]
 fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
-    let run = |reads, take_rules_out: fn()| {
+    let run = |reads, stop: fn(&mut Script), take_rules_out: fn()| {
         let mut script = Script::new(Plan { reads, ..Plan::finite(1, 3) });
         take_rules_out();
         let (clients, tag) = ([0; 10].map(|node| script.client(node)), script.tag(0));
@@ -212,7 +212,7 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
         script.send(*last, vec![write(format!("APPEND {tag}a 1,"))]);
         script.wait(10);
         script.heal();
-        script.pause(0, 0, millis(1500));
+        stop(&mut script);
         script.wait(10);
         others.iter().for_each(|&it| _ = script.send(it, vec![read(format!("GET {tag}b"))]));
         script.wait(10);
@@ -220,9 +220,13 @@ fn a_pipeline_whose_rest_is_still_in_its_socket_has_not_ended() {
         script.finish(calls);
         script.wind_down().and_then(|()| judge(&script))
     };
-    run(ReadProof::default(), || {}).unwrap();
-    // Witnesses bring another timing, in which the flaw does not show.
-    let run = |take_rules_out: fn()| run(ReadProof::Local, take_rules_out);
+    for reads in [ReadProof::default(), ReadProof::Local] {
+        run(reads, |it| it.pause(0, 0, millis(1500)), || {}).unwrap();
+    }
+    // The flaw shows neither with the timing of witnesses, nor after a pause, which prolongs an error's wait.
+    let stall =
+        |it: &mut Script| it.stall_thread(0, waybill_sim::system::Side::Gateway, millis(1500));
+    let run = |take_rules_out: fn()| run(ReadProof::Local, stall, take_rules_out);
     run(|| {}).unwrap();
     #[cfg(feature = "mutations")]
     {
