@@ -14,7 +14,8 @@ use super::tally::Micros;
 /// A job starts with its id and the time of its push, in 16 hex digits each.
 pub(super) const HEADER_BYTES: usize = 32;
 const FILLER_BYTES_MAX: usize = 1 << 20;
-const FILLER_OFFSETS: u64 = 65_521;
+/// So many that two large values seldom overlap, or a copy of the keys would compress to nothing.
+const FILLER_OFFSETS: u64 = 4_194_301;
 
 static FILLER: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let random = Xoshiro256PlusPlus::seed_from_u64(0).sample_iter(Alphanumeric);

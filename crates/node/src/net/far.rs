@@ -10,6 +10,9 @@ use super::hello::Kind;
 
 /// A segment of this size fits in 1,280 bytes, which every IPv6 path and nearly every tunnel carries.
 const SMALL_SEGMENT_BYTES: u32 = 1220;
+/// The most that a transfer leaves unsent in its socket. A rate that is lowered would otherwise take effect seconds later.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 512 << 10;
 
 pub struct FarSockets {
     congestion: Option<String>,
@@ -62,6 +65,10 @@ impl FarSockets {
         // smaller ones. These links give up sooner, and each new one would begin with large ones.
         if matches!(kind, Kind::Live | Kind::Gateway) && !self.is_loopback {
             let _ = socket.set_tcp_mss(SMALL_SEGMENT_BYTES);
+        }
+        #[cfg(target_os = "linux")]
+        if kind == Kind::Transfer {
+            let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Holds a replica's stripes to the rate that [`StripeRate`] allows.
 
+use std::io::{self, Write};
 use std::sync::Mutex;
 use std::thread;
 use std::time::Instant;
@@ -8,7 +9,7 @@ use host::storage::{Commits, StripeRate};
 
 use crate::storage::{Pacer, Remote};
 
-/// A large value is paid for in slices, so that the rate is reviewed meanwhile and other links get their turns.
+/// A large value leaves in slices, since heartbeats would queue behind one burst of it.
 const SLICE_BYTES: usize = 64 << 10;
 
 /// All links that carry one replica's stripes share this.
@@ -24,14 +25,13 @@ impl GivingWay {
         GivingWay { created: Instant::now(), limit: Mutex::new((rate, pacer)) }
     }
 
-    /// Sleeps for as long as these bytes, which have been sent, call for.
-    pub fn after(&self, bytes: usize, replica: &Remote) {
-        for paid in (0..bytes).step_by(SLICE_BYTES) {
-            self.after_slice(SLICE_BYTES.min(bytes - paid), replica);
-        }
+    /// The same link, at no more than its share of the rate.
+    pub fn on<'a, W>(&'a self, link: &'a mut W, replica: &'a Remote) -> Yielding<'a, W> {
+        Yielding { link, giving_way: self, replica }
     }
 
-    fn after_slice(&self, bytes: usize, replica: &Remote) {
+    /// Sleeps for as long as these bytes, which have been sent, call for.
+    fn after(&self, bytes: usize, replica: &Remote) {
         let mut limit = self.limit.lock().expect("no panic under the lock");
         let ((rate, pacer), now) = (&mut *limit, self.created.elapsed());
         if rate.note_sent(now, bytes)
@@ -43,5 +43,23 @@ impl GivingWay {
         let wait = pacer.charge(bytes);
         drop(limit);
         thread::sleep(wait);
+    }
+}
+
+pub struct Yielding<'a, W> {
+    link: &'a mut W,
+    giving_way: &'a GivingWay,
+    replica: &'a Remote,
+}
+
+impl<W: Write> Write for Yielding<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.link.write(&bytes[..bytes.len().min(SLICE_BYTES)])?;
+        self.giving_way.after(written, self.replica);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.link.flush()
     }
 }

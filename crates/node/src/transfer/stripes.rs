@@ -106,7 +106,7 @@ impl Worker {
                 Some(stream) => stream,
                 None => BufReader::with_capacity(64 << 10, (host.dial)(host.shard, self.lane)?),
             };
-            let mut link = Watched { stream, worker: self, is_unwanted: false };
+            let mut link = Watched { stream, worker: self, is_unwanted: false, bytes: 0 };
             let stripe = Stripe { first: first as u32, step: *step };
             match self.bring(&mut link, stripe) {
                 Ok((state, bytes)) => {
@@ -124,15 +124,18 @@ impl Worker {
     }
 
     fn bring(&self, link: &mut Watched, stripe: Stripe) -> Result<(Snapshot, u64)> {
-        let request = Request { ask: Some(Ask::Stripe(stripe)), least_bytes: self.shared.size / 2 };
+        let request = Request {
+            ask: Some(Ask::Stripe(stripe)),
+            least_bytes: self.shared.size / 2,
+            takes_packed: true,
+        };
         message::write(link.stream.get_mut(), &request)?;
         link.stream.get_mut().flush()?;
-        let (mut receiver, mut bytes) = (Receiver::of_stripe(stripe), 0);
+        let mut receiver = Receiver::of_stripe(stripe);
         loop {
             let piece = message::read_piece(link)?;
-            bytes += piece.encoded_len() as u64;
             if let Some(state) = receiver.add(piece)? {
-                return Ok((state, bytes));
+                return Ok((state, link.bytes));
             }
         }
     }
@@ -143,11 +146,13 @@ struct Watched<'a> {
     stream: BufReader<Box<dyn Stream>>,
     worker: &'a Worker,
     is_unwanted: bool,
+    bytes: u64,
 }
 
 impl Read for Watched<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let (count, Worker { shared, index, .. }) = (self.stream.read(buffer)?, self.worker);
+        self.bytes += count as u64;
         self.is_unwanted = !shared.race().note_bytes(shared.began.elapsed(), *index, count);
         if self.is_unwanted { Err(io::Error::other("another link has it")) } else { Ok(count) }
     }

@@ -7,6 +7,7 @@ use std::{fs, thread};
 use cluster::Database;
 use lab::Client;
 use lab::local::{Impairment, REGIONS, free_ports};
+use rand::distr::{Alphanumeric, SampleString};
 use resp::Reply;
 use serde_json::Value;
 
@@ -75,10 +76,28 @@ fn catching_up_costs_by_the_data_changed() {
     assert_holds_alone(&cluster, "ap", 0..5100);
 }
 
+/// A value that stripes cannot compress.
+fn noise(bytes: usize) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), bytes)
+}
+
+#[test]
+fn stripes_of_text_are_compressed() {
+    let cluster = start(1, SMALL);
+    let (mut client, value) = (patient(&cluster, "us-east"), "some-text".repeat(50_000));
+    (0..30).for_each(|key| drop(call(&mut client, &format!("SET large:{key} {value}"))));
+    cluster.kill("eu").unwrap();
+    cluster.wipe("eu").unwrap();
+    start_again(&cluster, "eu");
+    await_log(&cluster, "eu-0", INSTALLED);
+    assert!(last_transfer(&cluster, "eu-0", "bytes") < 1_000_000);
+    cluster.assert_replicas_agree();
+}
+
 #[test]
 fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
     let cluster = start(1, &format!("{SMALL}storage.transfer_rate = '8 MiB'"));
-    let (mut client, value) = (patient(&cluster, "us-east"), "v".repeat(500_000));
+    let (mut client, value) = (patient(&cluster, "us-east"), noise(500_000));
     (0..160).for_each(|key| drop(call(&mut client, &format!("SET large:{key} {value}"))));
     cluster.kill("eu").unwrap();
     cluster.wipe("eu").unwrap();
@@ -99,7 +118,7 @@ fn a_large_state_comes_in_stripes_while_it_changes_and_a_peer_dies() {
 /// Writes 4 MB to each of the first six slots, which begin the first six stripes. Then wipes these regions.
 fn wipe_six_large_stripes(regions: &[&str]) -> TestCluster {
     let cluster = start(1, SMALL);
-    let (mut client, value) = (patient(&cluster, "us-east"), "v".repeat(4_000_000));
+    let (mut client, value) = (patient(&cluster, "us-east"), noise(4_000_000));
     // On a busy machine, so large a write can take most of its hold. No fault has come yet.
     client.set_timeout(Duration::from_secs(90)).unwrap();
     for slot in 0..6 {

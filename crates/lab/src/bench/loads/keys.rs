@@ -15,6 +15,8 @@ use crate::bench::jobs::filler;
 pub const SMALL_BYTES: usize = 100;
 /// Under uniform popularity the big keys still get only what Zipf gives them among 40 million.
 const BIG_SHARE_IF_UNIFORM: f64 = 0.006;
+/// Scatters the keys' bodies over the filler.
+const SPACING: u64 = 2_592_223;
 
 #[derive(Clone, Copy)]
 pub struct Keys {
@@ -59,7 +61,7 @@ impl Keys {
             _ if key % 3 == 2 => 2_000,
             _ => 200,
         };
-        filler(key.into(), bytes)
+        filler(u64::from(key) * SPACING, bytes)
     }
 }
 

@@ -14,7 +14,7 @@ use super::keys::{Keys, SMALL_BYTES};
 use super::{Arrivals, Setting, Share, length};
 use crate::bench::connection::{Answer, Endpoint, Kind, Request};
 use crate::bench::generator::Load;
-use crate::bench::jobs::{Job, JobIds, filler};
+use crate::bench::jobs::{Job, JobIds};
 use crate::bench::pool::Pool;
 use crate::bench::tally::{Class, Micros};
 
@@ -138,7 +138,7 @@ impl Mixed {
         let request = |op| Request { connection: 2 * client + 1, due, kind: Kind::Write, op };
         let key = self.keys.pick(&mut self.random);
         let list = key as usize % self.lists.len();
-        let value = filler(key.into(), SMALL_BYTES);
+        let value = &self.keys.body(key)[..SMALL_BYTES];
         match self.random.random_range(0..100) {
             0..10 => pool.send(request(Op::Pop), &[b"LPOP", self.lists[list].as_bytes()]),
             10..20 => {
