@@ -58,6 +58,7 @@ mod suspensions;
 mod ticks;
 pub mod timed_lives;
 mod timekeeping;
+mod trips;
 mod unread;
 mod uploads;
 mod watches;
