@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::model::Model;
+use super::model::{Model, tried_as_read};
 use super::pace::Pace;
 use crate::system::history::{Ask, Call, CallId};
 use crate::system::troubles::{Span, Spells};
@@ -112,6 +112,10 @@ impl<'a> Judge<'a> {
             } else {
                 Duration::ZERO
             };
+            // A wrong guess that it will change nothing costs a read.
+            if !follows_write && tried_as_read(call).is_some() {
+                leaves += pace.read;
+            }
             // A watched transaction is sent again for as long as it may wait for its turn.
             if let Ask::Transaction { guard: Some(guard), .. } = call.ask {
                 let turn = replica::Level::SECOND.lifetimes().turn();
