@@ -9,3 +9,52 @@ One machine cannot answer these. There a packet costs microseconds, all clocks t
 3. What do the other regions feel of a cut that heals, and of a rebuild of 5 GB?
 
 Sixteen is the least that gives each of four regions a hot shard, a witness and two other nodes.
+
+## The first run
+
+Four-core VMs with packets of 1,500 bytes, the default delays, small keys and the whole hot queue, driven by `waybill measure fleet`. The build was `28a42a2f` with the
+changes of [one trip](waiting-for-witnesses.md#one-trip) behind switches. All traffic passes a tunnel in user space, whose least RTT is 2 ms. The hosts withheld 0.3 to 0.5 cores from the median
+VM and up to 2.5 from the worst, and processors differ, so tails vary much. Each figure is from one run, in ms.
+
+| With the switches off | Read p50 | Read p99 | Pop p99, worst region | The median server's cores |
+|---|---|---|---|---|
+| Direct (15 of 16 generators) | 17 | 78 | 211 | 0.67 |
+| Through gateways | 21 | 291 | 524 | 0.90 |
+| Redis 7.0, twice | 3.8, 3.0 | 60, 15 | 72, 14 | 0.22 |
+
+**We guessed wrong about where a read waits.** We took it for the clock error and the second question. To see each change by itself, one long run changed its switches every 3 s, three times round. These are medians over the seconds.
+
+| Direct | Read p50 | Write p50 | Pop p50 |
+|---|---|---|---|
+| None | 13.6 | 171.8 | 176.6 |
+| A reply waits 2 ms at most | 14.8 | 172.0 | 176.9 |
+| The floor is that of the question's departure | 13.7 | 171.3 | 177.9 |
+| Four questions in a trip | 13.9 | 171.5 | 176.3 |
+| All three | 13.0 | 170.0 | 174.8 |
+| All three, with two questions in a trip | 13.9 | 170.8 | 176.1 |
+| All three, without [the check for short jumps](bugs/new-region-jumps.md) | 12.5 | 171.3 | 174.2 |
+
+All of that is noise. Pinging eight times as often cut the clock error from 4.8 to 3.2 ms, and the read p50 went from 13.4 to 14.1, so we left the pings alone. Kernel timestamps would not see the tunnel's delay, and were not built.
+
+Probes beside the load showed where the time goes. A `PING` to an idle Redis on the next VM took about 5 ms, and one to the node's own port about 1. So a direct read is two trips of 5 ms and two waits for a turn. A trip takes 3 ms under Redis's load,
+and we take the difference to come from the node's threefold CPU and its wake-ups. That is what is left to cut.
+
+| Through gateways, with four connections for reads on each VM | Read p50 | Pop p50 |
+|---|---|---|
+| Reads and writes wait for their question | 18.8 | 183 |
+| They do not, with a lead of half a trip | 18.3 | 179 |
+| Three quarters | 16.9 | 177 |
+| **A whole trip** | 15.8 | 179 |
+
+**Five times the load no longer collapses.** No pop failed, 0.1% of the reads did, and the pop p99 was 452. Redis's was 596. The hot node used 1.2 cores, and the tunnel's one thread 0.9.
+
+**A cut of 5 s** gave a slowest pop of 308 and a slowest read of 217 elsewhere, in the five seconds from the heal. The links were back after 1.1 s, since a dial waits a second, and the lane after 4.1.
+
+**A rebuild** of the hot shard's 5.2 GB took 135 s, of which 20 were the save. The load ended after 92 of them, and a sender was then restarted. Elsewhere, pops failed only during one stall of a second, about 0.8% of them in all, and the slowest took 2.3 s.
+Each sender's tunnel was three quarters full, and sent about 12 MB a second. So 60 s is out of reach here unless fewer bytes cross. Three changes followed, of which none was timed alone:
+
+- Stripes are compressed with LZ4. The benchmark's values overlapped, and would have shrunk to nothing, so they are now scattered and gain little or nothing by it.
+- A value of 1 MB left in one burst, and was paid for afterwards. It now leaves in slices.
+- A socket could hold tens of megabytes unsent, and so kept its old rate. It now holds 512 KiB.
+
+**A restart** with 5.3 GB and 560 MB of log, from a cold cache and with no load, took 10.0 s until the lane was open.

@@ -1,6 +1,6 @@
 # Waiting less for witnesses
 
-**Decision.** A witness in another region is asked ahead, and its answer's trip is allowed for. A busy witness says so, and is passed over. Nodes that have a core ping a large region more often.
+**Decision.** A read leaves together with its question, and a reply waits 2 ms at most, which [replaced](#one-trip) asking far witnesses ahead. A busy witness says so, and is passed over. Nodes that have a core ping a large region more often.
 The rule is unchanged: [two machines vouch for every answer](../docs/internals/consistency.md#a-second-machine-vouches-for-the-time).
 
 ## A write, with one node in a region
@@ -37,12 +37,22 @@ It does not help if all neighbours are busy, or against scripts of under 2 ms.
 A read of a key that is being written waits for the clock error, and a bound loosens until the next ping. A region of 60 pinged each neighbour every 4.8 s, and now does every 0.6 s if the node has a core to itself.
 Votes last as long as before, so nodes need not agree. In the clock's simulator, with 24 nodes in a region, the widest error fell from 1.33 to 0.61 ms. Regions of up to three nodes are unchanged.
 
-## Not done
+## One trip
 
-- **Kernel timestamps.** Pings go over TCP and TLS, and the best of several already leaves out most of a process's own delay. We have not measured what they would gain.
-- **Overlapping the question with the read.** A local read takes microseconds, and a lone read of another node asks no question. Pipelined reads of another node still ask first, and so take two trips.
-- **The second wait.** A read of a key that was written within the last RTT still waits for the witness's next answer.
-- None of this has run on separate machines.
+| Change | What it does by itself |
+|---|---|
+| A reply waits 2 ms at most for a second machine, and a heartbeat counts as one | Heartbeats now [show any longer jump](bugs/new-region-jumps.md). That ended asking ahead, its two timers and its 500 questions a second. In the simulator a parked pop is within 6 ms of `reads = "local"`, where the bound was 20. |
+| Reads that overlap leave with their question, a trip ahead of the clock | One trip by every route (`sim/tests/cluster/trips.rs`), and 3 ms of 19 on [16 machines](sixteen-machines.md). |
+| A write for another node's replica asks no question, while that shard commits within 250 ms | One trip, which was about 5 ms there. Behind a question writes share a batch, which a late shard needs more. |
+| The floor is this node's `latest` as the question left, and not as its answer came | Nothing that those machines could show. |
+| At most four questions leave in a trip, and confirmations wait 5 ms to share one | No change in latency there. The packets that it saves were not counted. |
+
+Early reads could instead go with no time, and let their replica be the second machine. But answers then [outdate each other](reads-at-one-time.md), and a read of the node's own shard would hold up those behind it.
+
+Our first version held every read ahead of an early one against its question's floor, also a lone one that had never asked. Behind a late replica such an answer holds no further than it must, so it was read twice,
+and the slowest read after a heal took 620 to 770 ms in the simulator. We first blamed the writes, since the scene passed without that change.
+
+Kernel timestamps are not built: [more pings](sixteen-machines.md#the-first-run) narrowed the clock error and made no read quicker.
 
 ## Timed afterwards
 
