@@ -21,7 +21,8 @@ A gateway has five reads in a round, for five of 60 shards, so they shared no pa
 
 ## Options
 
-Each row is one run of `load-240 --bench '--keys 1000000'` for 3 or 4 s, on a quiet 32-core machine that is slower than the one above. Each table is from one machine. Times are in ms, for the worst region.
+Each row is one run of `load-240 --bench '--keys 1000000'` for 3 or 4 s, on a quiet 32-core machine that is slower than the one above. Each table is from one machine.
+All were single runs of a trial build with switches, and none ran in turn with the earlier code, so small differences mean nothing. Times are in ms, for the worst region.
 
 | Each row adds to the last | Pops a second | Pop p99 | Read p50 | Threads waiting |
 |---|---|---|---|---|
@@ -32,7 +33,7 @@ Each row is one run of `load-240 --bench '--keys 1000000'` for 3 or 4 s, on a qu
 | 150 times the wait, and **no parity** | 24,600 | 490 | 102 | 41 |
 
 The first row was also the first use of that machine's memory, which is slow, so it proves nothing about huge pages. Later runs wrote to the memory beforehand.
-The next table begins with the design as built, without parity, and with the old waits for witnesses.
+The next table begins with the design as built, but with hot threads that rest twice as long, without parity, and with the old waits for witnesses.
 
 | Each row adds to the last | Pop p99 | Read p50 | Threads waiting | Seals |
 |---|---|---|---|---|
@@ -72,7 +73,7 @@ These were made together, so only their shares of the earlier profile are known.
 | A write of over 250 ms caused a ping, even where all writes take that long | Not counted |
 | A gap between two turns had the whole region pinged, up to four times a second. That now depends on the region's size | Not counted |
 
-240 idle processes went from 3.8 cores to 3.2. **The target of 2 is missed.** What is left is 46 rounds a second on each node, at 250 µs each, for about 160 TCP segments and 70 packets, and 0.25 cores for the watching threads.
+In one run each, on two machines, 240 idle processes went from 3.8 cores to 3.2. **The target of 2 is missed.** What is left is 46 rounds a second on each node, at 250 µs each, for about 160 TCP segments and 70 packets, and 0.25 cores for the watching threads.
 
 ## A hot shard's margin
 
@@ -84,3 +85,16 @@ The margin of 5 ms covers a promise until the next heartbeat, and a hot shard se
 | **2 ms** | 124 / 125 / 150 / 161 | 122 / 121 / 151 / 159 | 99 / 93 / 100 / 113 |
 
 ap gains nothing, since it waits for its own acknowledgements: a tick at each end, and an fsync.
+
+## 1,000 processes
+
+`open-1000` has 31 nodes on each core. In two tries the cluster never became ready, and the longer one lasted 170 s. In the other, 1,300 to 2,000 threads were ready to run throughout, and links kept falling silent.
+The clock's answers took 12% of the machine, and the looks at idle shards and links 10%. Most nodes had also taken three threads, because a turn that waited for a core seemed stuck.
+
+Since then such a turn parts no threads, the pings of one instant share an answer, and those looks are rarer on a node that rests. **It has not been tried again.**
+
+## A million pops a second
+
+`million` on a RAM disk did 514,000 pops a second in one run, on a virtual machine whose memory was fresh. Elsewhere we saw first touches of pages take a fifth of the replicas' time, and most of the checkpoints'.
+After 72 GB had been written and freed, one run of 10 s did 1,015,000 with none failed, at a p99 of 316 ms. By second that was 332, 251, 279, 287, 179, 195, 174, 176, 175 and 174.
+The replicas' threads were 90% busy, so the backlog of the start takes seconds to work off. It has not been run for 60 s, nor on a disk.
