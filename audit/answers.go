@@ -49,10 +49,10 @@ func checkMinority(h *History, r *Report) {
 			if op.Sent < f.From || op.Got > f.To || !f.Struck(op.Node) {
 				continue
 			}
-			isRead := slices.Contains(words("GET", "MGET", "HGET", "HMGET"), op.Cmd[0]) && op.Sent > f.From+sec
-			if op.IsWrite() && op.Cmd[0] != "WB.ONCE" { // A repeat may be answered without writing.
+			isRead := (slices.Contains(words("GET", "MGET", "HGET", "HMGET"), op.Cmd[0]) || op.ChangedNothing()) && op.Sent > f.From+sec
+			if op.IsWrite() && !op.ChangedNothing() && op.Cmd[0] != "WB.ONCE" { // A repeat may be answered without writing.
 				r.Expect("minority", !op.Done() || op.Refused(), op.Got, "%v", op)
-			} else if isRead && op.Mode != "stale" {
+			} else if isRead && (op.Mode != "stale" || op.IsWrite()) {
 				r.Expect("cut-reads", !op.Done(), op.Got, "%v", op)
 			} else if isRead && !op.Failed("UNSENT", "BROKEN") {
 				if staleAsked++; op.Done() {
@@ -108,12 +108,13 @@ func checkProgress(h *History, r *Report) {
 	}
 }
 
-// bystanders use the first two shards, with plain writes and with scripts that no node has seen before. Nobody uses the third.
+// bystanders use the first two shards, with plain writes, with ids of any slot, and with scripts that no node has seen before. Nobody uses the third.
 func bystanders(r *Run) {
 	r.Spawn(24, "", func(c *Client) {
 		key := "{" + pick(c.Rand, tagOfShard[:2]) + "}aside"
 		c.Do("aside.bystander", "SET", key, "1")
 		c.Do("aside.eval-aside", "EVAL", "return redis.call('SET', KEYS[1], '"+c.Unique()+"')", "1", key)
+		c.Do("aside.once-aside", "WB.ONCE", c.Unique(), "SET", key, "1")
 	})
 }
 

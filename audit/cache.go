@@ -50,8 +50,11 @@ func mayBeLatest(sets []*Op, read *Op) (latest []*Op) {
 	return latest
 }
 
-func checkCache(h *History, r *Report) {
-	byKind := groupBy(h.Of("cache."), (*Op).IsWrite)
+func checkCache(h *History, r *Report) { checkShortLives(h.Of("cache."), r, "cache", "cache-ended") }
+
+// checkShortLives is given the names of two checks: for a wrong value, and for one whose life had ended.
+func checkShortLives(ops []*Op, r *Report, wrong, ended string) {
+	byKind := groupBy(ops, (*Op).IsWrite)
 	sets := groupBy(byKind[true], func(op *Op) string { return op.Cmd[1] })
 	for _, read := range byKind[false] {
 		if !read.Done() {
@@ -63,13 +66,13 @@ func checkCache(h *History, r *Report) {
 			if values[i] == nil {
 				wasSet := slices.ContainsFunc(latest, func(set *Op) bool { return set.precedes(read) })
 				mayHaveEnded := slices.ContainsFunc(latest, func(set *Op) bool { return set.Sent+life(set) <= read.Got })
-				r.Expect("cache", !wasSet || mayHaveEnded, read.Got, "%v misses %s after %v", read, key, latest)
+				r.Expect(wrong, !wasSet || mayHaveEnded, read.Got, "%v misses %s after %v", read, key, latest)
 				continue
 			}
 			at := slices.IndexFunc(latest, func(set *Op) bool { return set.Cmd[2] == values[i] })
-			if r.Expect("cache", at >= 0, read.Got, "%v finds in %s none of %v", read, key, latest); at >= 0 && latest[at].Done() {
+			if r.Expect(wrong, at >= 0, read.Got, "%v finds in %s none of %v", read, key, latest); at >= 0 && latest[at].Done() {
 				late := read.Sent - latest[at].Got - life(latest[at])
-				r.Expect("cache-ended", late <= rounding, read.Got, "%v is %v after the end of %v", read, late, latest[at])
+				r.Expect(ended, late <= rounding, read.Got, "%v is %v after the end of %v", read, late, latest[at])
 			}
 		}
 	}
@@ -125,4 +128,29 @@ func checkHealed(h *History, r *Report) {
 			r.Expect("healed", op.Done() || broke[op.Conn] != nil && h.MetDeadSocket(broke[op.Conn]), op.Sent, "%v", op)
 		}
 	}
+}
+
+// fields gives short lives to the fields of a few hashes, which outlive them.
+func fields(r *Run) {
+	choose := func(c *Client) (key, field string) {
+		return "fields" + pick(c.Rand, spreadTags[:3]), fmt.Sprint(r.Era(), "/", c.Intn(30))
+	}
+	r.Spawn(24, "", func(c *Client) {
+		key, field := choose(c)
+		c.Do("field", "HSETEX", key, "PX", fmt.Sprint(20+c.Intn(1500)), "FIELDS", "1", field, c.Unique())
+	})
+	r.Probe(20*ms, func(c *Client) { key, field := choose(c); c.Do("field", "HGET", key, field) })
+}
+
+// checkFields judges each field as if it were a key.
+func checkFields(h *History, r *Report) {
+	var asKeys []*Op
+	for _, op := range h.Of("field") {
+		asKey := *op
+		if asKey.Cmd = words("GET", op.Cmd[1]+"."+op.Cmd[2]); op.IsWrite() {
+			asKey.Cmd = words("SET", op.Cmd[1]+"."+op.Cmd[6], op.Cmd[7], "PX", op.Cmd[3])
+		}
+		asKeys = append(asKeys, &asKey)
+	}
+	checkShortLives(asKeys, r, "field", "field-ended")
 }

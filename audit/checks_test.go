@@ -168,7 +168,9 @@ const (
 		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 2]]`
 )
 
-var cases = []testCase{
+var cases = slices.Concat(coreCases, featureCases)
+
+var coreCases = []testCase{
 	{check: "accounted", record: twoJobs, sound: "=> [b]", planted: "=> []"},
 	{check: "popped-once", record: twoJobs, sound: "=> [b]", planted: "=> [a b]"},
 	{check: "popped-once", record: twoJobs, sound: "=> a", planted: "=> a\nqueue.pop 3 4..5 BLPOP {q}hot 1 => [{q}hot a]"},

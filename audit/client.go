@@ -50,9 +50,13 @@ type conn struct {
 	socket   *net.TCPConn
 	id       int
 	input    *bufio.Reader
+	onPush   func(push)
 }
 
 type replyError string
+
+// push is a RESP3 message that answers no command.
+type push []any
 
 func (r *Run) NewClient(node string) *Client {
 	id := r.NextId()
@@ -84,12 +88,14 @@ func (c *Client) Route(role string, cmd ...string) {
 }
 
 // Multi sends a transaction, and records the reply to its EXEC.
-func (c *Client) Multi(role string, cmds ...[]string) *Op {
+func (c *Client) Multi(role string, cmds ...[]string) *Op { return c.Do(role, multi(cmds...)...) }
+
+func multi(cmds ...[]string) []string {
 	joined := []string{"MULTI"}
 	for _, cmd := range cmds {
 		joined = append(append(joined, ";"), cmd...)
 	}
-	return c.Do(role, append(joined, ";", "EXEC")...)
+	return append(joined, ";", "EXEC")
 }
 
 // Pipe sends the commands without waiting for replies: all at once, or with a gap between them.
@@ -185,11 +191,13 @@ func (c *Client) connect() (*conn, error) {
 	}
 	link.Conn, link.socket = socket, socket.(*net.TCPConn)
 	setUps := map[string][][]string{
-		"stale":    {{"READONLY"}},
-		"hold":     {{"WB.HOLD", "1800000"}},
-		"strict":   {{"WB.WRITES", "STRICT"}},
-		"go-redis": {{"CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.23)"}},
-		"glide":    {{"CLIENT", "SETINFO", "LIB-NAME", "GlidePy"}},
+		"stale":     {{"READONLY"}},
+		"hold":      {{"WB.HOLD", "1800000"}},
+		"strict":    {{"WB.WRITES", "STRICT"}},
+		"go-redis":  {{"CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.23)"}},
+		"glide":     {{"CLIENT", "SETINFO", "LIB-NAME", "GlidePy"}},
+		"tracking":  {{"HELLO", "3"}, {"CLIENT", "TRACKING", "ON"}},
+		"broadcast": {{"HELLO", "3"}, {"CLIENT", "TRACKING", "ON", "BCAST", "PREFIX", "tracked:"}},
 	}[c.mode]
 	if c.run.tls != nil {
 		secured := tls.Client(socket, c.run.tls)
@@ -204,7 +212,7 @@ func (c *Client) connect() (*conn, error) {
 			setUps = append([][]string{words("AUTH", password)}, setUps...)
 		}
 	}
-	link.input = bufio.NewReader(link.Conn)
+	link.input, link.onPush = bufio.NewReader(link.Conn), func(message push) { c.notePush(link, message) }
 	if c.run.database != "" {
 		setUps = append(setUps, words("SELECT", c.run.database))
 	}
@@ -231,7 +239,7 @@ func narrow(_, _ string, socket syscall.RawConn) error {
 func (link *conn) receive(op *Op, patience Time) (err error) {
 	link.SetReadDeadline(time.Now().Add(patience))
 	for range split(op.Cmd) {
-		if op.Reply, err = decode(link.input); err != nil {
+		if op.Reply, err = link.nextReply(); err != nil {
 			return err
 		}
 	}
@@ -239,6 +247,17 @@ func (link *conn) receive(op *Op, patience Time) (err error) {
 		op.Reply, op.Err = nil, string(message)
 	}
 	return nil
+}
+
+func (link *conn) nextReply() (any, error) {
+	for {
+		reply, err := decode(link.input)
+		message, isPush := reply.(push)
+		if !isPush {
+			return reply, err
+		}
+		link.onPush(message)
+	}
 }
 
 // split gives the commands of a transaction, or the one command.
@@ -296,13 +315,16 @@ func decode(input *bufio.Reader) (any, error) {
 		return rest, nil
 	case kind == '-':
 		return replyError(rest), nil
-	case size < 0:
+	case size < 0 || kind == '_':
 		return nil, nil
 	case kind == '$':
 		data := make([]byte, size+2)
 		_, err := io.ReadFull(input, data)
 		return shorten(string(data[:size])), err
-	case kind == '*':
+	case kind == '*' || kind == '>' || kind == '%':
+		if kind == '%' {
+			size *= 2
+		}
 		items := make([]any, size)
 		for i := range items {
 			if items[i], err = decode(input); err != nil {
@@ -311,6 +333,9 @@ func decode(input *bufio.Reader) (any, error) {
 			if message, ok := items[i].(replyError); ok {
 				items[i] = "-" + string(message)
 			}
+		}
+		if kind == '>' {
+			return push(items), nil
 		}
 		return items, nil
 	}

@@ -22,13 +22,20 @@ const (
 
 func millis(length Time) string { return fmt.Sprint(length.Milliseconds()) }
 
-func leases(r *Run) {
+func leases(r *Run) { leasedJobs(r, false) }
+
+// leasesAcross gives the jobs hashes in other shards.
+func leasesAcross(r *Run) { leasedJobs(r, true) }
+
+func leasedJobs(r *Run, hasHashes bool) {
 	each(words(readyJobs, bookedJobs, deadJobs), func(key string) { r.AtEnd("final.lease", "LRANGE", key) })
 	r.Spawn(24, "", func(c *Client) {
 		if c.Intn(4) == 0 {
 			c.Do("lease.add", "WB.LATER", takenJobs, fmt.Sprint(c.Intn(3000)), c.Unique())
+		} else if job := c.Unique(); hasHashes {
+			c.Multi("lease.add", words("HSET", c.hashOf(job), job, "queued"), words("RPUSH", readyJobs, job))
 		} else {
-			c.Do("lease.add", "RPUSH", readyJobs, c.Unique())
+			c.Do("lease.add", "RPUSH", readyJobs, job)
 		}
 	})
 	r.Spawn(144, "", func(c *Client) {
@@ -36,6 +43,9 @@ func leases(r *Run) {
 			c.Hop()
 		}
 		for _, l := range leasesIn(c.take(1 + c.Intn(2))) {
+			if hasHashes {
+				c.Do("lease.look", "HGET", c.hashOf(l.job), l.job)
+			}
 			switch c.Intn(12) {
 			case 0:
 				c.Reset()
@@ -48,12 +58,12 @@ func leases(r *Run) {
 			case 3: // Its token stays good, so it races the next worker.
 				c.Do("lease.defer", "WB.DEFER", takenJobs, l.token, "0")
 			}
-			c.book(l)
+			c.book(l, hasHashes)
 		}
 	})
 	r.Finally(func() {
 		r.drain(func(c *Client) bool {
-			each(leasesIn(c.take(4)), c.book)
+			each(leasesIn(c.take(4)), func(l lease) { c.book(l, hasHashes) })
 			counts := c.Multi("lease.left", words("LLEN", readyJobs), words("XLEN", takenJobs))
 			return fmt.Sprint(counts.Reply) == "[0 0]"
 		})
@@ -65,10 +75,14 @@ func (c *Client) take(count int) *Op {
 }
 
 // book finishes a job and notes "job:token" in one step. If that fails, it tries other nodes.
-func (c *Client) book(l lease) {
+func (c *Client) book(l lease, isInHash bool) {
 	for range 3 {
 		booking, op := l.job+":"+l.token, &Op{}
-		if c.Intn(2) == 0 {
+		if isInHash {
+			steps := [][]string{words("WB.DONE", takenJobs, l.token), words("HINCRBY", c.hashOf(l.job), booking, "1")}
+			first := c.Intn(2)
+			op = c.Multi("lease.book", steps[first], steps[1-first])
+		} else if c.Intn(2) == 0 {
 			op = c.Multi("lease.book", words("WB.DONE", takenJobs, l.token), words("RPUSH", bookedJobs, booking))
 		} else {
 			op = c.Do("lease.book", "EVAL", bookScript, "2", takenJobs, bookedJobs, l.token, booking)
@@ -82,7 +96,7 @@ func (c *Client) book(l lease) {
 
 // WasStale says that a worker's token was refused.
 func (op *Op) WasStale() bool {
-	return strings.HasPrefix(op.Role, "lease.") && (op.Failed("STALE") || op.Failed("EXECABORT") && strings.Contains(op.Err, "STALE"))
+	return (strings.HasPrefix(op.Role, "lease.") || slices.Contains(op.Cmd, "WB.DONE")) && (op.Failed("STALE") || op.Failed("EXECABORT") && strings.Contains(op.Err, "STALE"))
 }
 
 type lease struct {
@@ -130,7 +144,7 @@ func readLeasedJobs(h *History) map[string]*leasedJob {
 		}
 		return jobs[name]
 	}
-	each(h.Of("lease.add"), func(op *Op) { get(op.Cmd[len(op.Cmd)-1]).add = op })
+	each(h.Of("lease.add"), func(op *Op) { get(lastWord(op)).add = op })
 	each(h.Of("lease.book"), func(op *Op) { name, _ := bookingOf(op); get(name).books = append(get(name).books, op) })
 	for _, take := range h.Of("lease.take") {
 		each(leasesIn(take), func(l lease) { get(l.job).leases = append(get(l.job).leases, l) })
@@ -138,7 +152,8 @@ func readLeasedJobs(h *History) map[string]*leasedJob {
 	final := h.Final("final.lease", "LRANGE")
 	each(final[deadJobs], func(name any) { get(text(name)).buried++ })
 	each(final[readyJobs], func(name any) { get(text(name)).waiting++ })
-	for _, booking := range final[bookedJobs] {
+	_, inHashes := savedJobs(h)
+	for _, booking := range append(inHashes, final[bookedJobs]...) {
 		name, token, _ := strings.Cut(text(booking), ":")
 		get(name).bookings = append(get(name).bookings, token)
 	}
@@ -169,6 +184,7 @@ func checkLeases(h *History, r *Report) {
 		r.Expect("booked-once", ends+j.waiting <= 1, j.add.Got, "%v", j)
 		checkBookings(j, r)
 		checkTries(j, defers, r)
+		checkReplacedTokens(j, defers, r)
 		if j.buried > 0 {
 			unseenTries += mostTries - len(j.leases)
 		} else if j.leases != nil {
@@ -197,6 +213,18 @@ func checkBookings(j *leasedJob, r *Report) {
 			if op.WasStale() {
 				r.Expect("stale", mayHaveRun(op.Got), op.Got, "a good token was refused: %v", j)
 			}
+		}
+	}
+}
+
+// checkReplacedTokens needs a token to be good until the next take is sent, and stale once that is answered.
+func checkReplacedTokens(j *leasedJob, defers map[string][]*Op, r *Report) {
+	for i := 1; i < len(j.leases); i++ {
+		old, next := j.leases[i-1], j.leases[i]
+		uses := slices.DeleteFunc(slices.Clone(j.books), func(op *Op) bool { _, its := bookingOf(op); return its != old.token })
+		for _, op := range append(uses, defers[old.token]...) {
+			r.Expect("stale", !op.WasStale() || next.try > old.try+1 || next.take.Sent < op.Got, op.Got, "%v came before the next take: %v", op, j)
+			r.Expect("stale", !op.Done() || op.Sent < next.take.Got, op.Got, "%v came after the next take: %v", op, j)
 		}
 	}
 }

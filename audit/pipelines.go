@@ -24,6 +24,9 @@ const pushIfWhole = "if #ARGV[1] ~= 3000000 then return redis.error_reply('GARBL
 
 func pipelines(r *Run) {
 	for mode, count := range map[string]int{"": 12, "go-redis": 6, "cluster": 4} {
+		if mode == "cluster" && r.database != "" { // That address has only database 0.
+			continue
+		}
 		r.Spawn(count, mode, func(c *Client) {
 			c.Pipe("pipe.short", 0, c.appends(2+c.Intn(30), tagOfShard[c.Intn(shards):]...)...)
 			c.Nap(100 * ms)

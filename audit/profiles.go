@@ -21,6 +21,12 @@ var mannerly = []workload{queue(240), rudeQueue, members, counters, registers, c
 
 var everything = append([]workload{runaways}, mannerly...)
 
+var (
+	across      = []workload{crossings, trios("trio:"), tokens}
+	conditional = []workload{resends, idleWrites, swaps, fields, functions, trios(cachePrefix)}
+	listeners   = []workload{tracking, notifications}
+)
+
 func plus(more ...workload) []workload { return append(more, everything...) }
 
 var (
@@ -28,6 +34,9 @@ var (
 	anyLink    = oneOf(cutRegion, cutLink, mute, deafen, twoAgainstTwo, slow)
 	anyDisk    = oneOf(wipe, oldDisk, corrupt)
 	anyJump    = oneOf(jump("both", "node"), jump("mono", "node"), jump("both", "region"), jump("mono", "region"))
+
+	ordinaryFaults = []fault{down("kill", "node"), cutRegion, down("kill", "region"), twoAgainstTwo, pause("region"), down("kill", "all"), pause("node"), slow, shardOut}
+	faultsOfMoves  = []fault{down("kill", "region"), anyLink, anyDisk, pause("node"), down("kill", "all"), shardOut}
 
 	// With these, a short run makes checkpoints, and a replica that was away must copy a peer's state.
 	smallDisks = []string{`storage.log_size = "64 MiB"`, `tuning.retain_for_peers = "1 MiB"`}
@@ -56,6 +65,20 @@ var profiles = []Profile{
 		faults: []fault{down("kill", "node"), cutRegion, down("kill", "region"), twoAgainstTwo, pause("region"), down("kill", "all"), down("stop", "node"), slow, shardOut}},
 	{name: "workers-moved", workloads: []workload{leases, groups, queue(120), mover, ballast}, settings: smallDisks,
 		faults: []fault{down("kill", "region"), anyLink, anyDisk, pause("node"), together(anyLink, down("kill", "all")), shardOut}},
+	{name: "crossings", workloads: across, faults: ordinaryFaults},
+	{name: "crossings-moved", workloads: append([]workload{mover}, across...), settings: smallDisks, faults: faultsOfMoves},
+	{name: "crossings-clocks", workloads: across, shim: true, faults: []fault{jump("both", "node"), freeze("node"), stepWall("region"), jump("mono", "node"), stall("gateway"), stall("replica"), coldStart}},
+	{name: "bookings", workloads: []workload{leasesAcross}, faults: ordinaryFaults},
+	{name: "bookings-moved", workloads: []workload{leasesAcross, mover}, settings: smallDisks, faults: faultsOfMoves},
+	{name: "conditions", workloads: conditional, settings: words(uniquePushes, cacheKeys), faults: ordinaryFaults},
+	{name: "conditions-moved", workloads: append([]workload{mover}, conditional...), settings: words(uniquePushes, cacheKeys), faults: faultsOfMoves},
+	{name: "listeners", workloads: listeners, faults: []fault{rested(down("kill", "node")), rested(cutRegion), rested(pause("node")), rested(anyLink), rested(shardOut)}},
+	{name: "listeners-moved", workloads: append([]workload{mover}, listeners...), faults: []fault{rested(anyProcess), rested(anyLink), rested(anyDisk)}},
+	{name: "eviction", workloads: []workload{eviction, queue(60), registers, mover}, settings: words(`limits.max_memory = "16 MiB"`, cacheKeys),
+		faults: []fault{rested(anyProcess), rested(cutRegion), rested(down("kill", "all")), rested(wipe)}},
+	{name: "unheard", seconds: 30, workloads: []workload{pubsub, popsBeside}, faults: []fault{func(n Nemesis) { lastShardOut(n); time.Sleep(8 * sec) }}},
+	{name: "turns", seconds: 30, workloads: []workload{turns, popsBeside}, faults: []fault{calm}},
+	{name: "bunches", workloads: []workload{counters, bunches, mover}, faults: []fault{cutRegion, pause("region"), anyLink, down("kill", "region")}},
 	{name: "resize", workloads: plus(waitingLine), faults: []fault{func(n Nemesis) { resize(shards + 1)(n); resize(shards)(n) }}},
 	{name: "database", workloads: everything, database: "3", faults: []fault{anyProcess, anyLink}},
 	{name: "aside", workloads: []workload{bystanders}, faults: []fault{lastShardOut}},

@@ -43,11 +43,13 @@ func Check(h *History) *Report {
 		checkHeld, checkErrors, checkDeadline, checkMinority, checkProgress, checkPoliteStop, checkBystanders, checkHotQueue, checkWaitingLine,
 		checkTimeouts, checkClusterScans, checkStrangers, checkBackups, checkMemory,
 		checkDisks, checkMetadata, checkGrowth, checkNeighbours, checkUsers, checkLives, checkRepeats, checkTwins,
-		checkCache, checkCalm, checkHealed, checkCosts}
+		checkCache, checkCalm, checkHealed, checkCosts, checkPopsBeside, checkTrios, checkTokens, checkIdleWrites, checkSwaps, checkTurns,
+		checkEviction, checkTracking, checkNotifications, checkFunctions, checkFields, checkUnheard}
 	for _, sight := range h.Sights {
 		if sight.Check == "settled" { // Without the final contents, everything would look lost.
 			checks = append(checks, checkQueue, checkLogs, checkPipelines, checkTransactions, checkOncePops, checkMembers, checkScheduler, checkAgreement,
-				checkSteps, checkResets, checkLedgerKeys, checkLedgerFacts, checkHungWorkers, checkHistory, checkLeases, checkGroups)
+				checkSteps, checkResets, checkLedgerKeys, checkLedgerFacts, checkHungWorkers, checkHistory, checkLeases, checkGroups,
+				checkCrossings, checkSavedJobs, checkResends)
 		} else {
 			r.Expect(sight.Check, sight.OK, sight.At, "%s", sight.Text)
 		}

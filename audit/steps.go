@@ -96,7 +96,8 @@ func refusedSteps(r *Run) {
 
 // WasProvoked says that the op got a refusal that it asked for.
 func (op *Op) WasProvoked() bool {
-	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT", "TOOCOSTLY") || op.Role == "runaway" && op.Failed("TOOCOSTLY") || op.WasStale()
+	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT", "TOOCOSTLY") || op.Role == "runaway" && op.Failed("TOOCOSTLY") || op.WasStale() ||
+		op.Role == "token.rename" && op.Err == "ERR no such key"
 }
 
 func checkSteps(h *History, r *Report) {

@@ -1,0 +1,93 @@
+package main
+
+// Single commands on keys in three shards: trios that are only written and deleted together, and tokens that are renamed from shard to shard.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// cachePrefix begins the keys that cacheKeys makes cache keys.
+const (
+	cachePrefix = "page:"
+	cacheKeys   = `cache.keys = ["` + cachePrefix + `*"]`
+)
+
+func trio(name string) []string { return words(name+"{a}", name+"{b}", name+"{c}") }
+
+// trios are written atomically, or by a split write if the prefix is cachePrefix.
+func trios(prefix string) workload {
+	return func(r *Run) {
+		choose := func(c *Client) []string { return trio(fmt.Sprint(prefix, r.Era(), "/", c.Intn(4))) }
+		r.Spawn(12, "", func(c *Client) {
+			keys, value := choose(c), c.Unique()
+			r.AtEnd("trio.read", append(words("MGET"), keys...)...)
+			switch pairs := words(keys[0], value, keys[1], value, keys[2], value); c.Intn(4) {
+			case 0:
+				c.Do("trio.write", append(words("DEL"), keys...)...)
+			case 1:
+				c.Multi("trio.write", words("SET", keys[0], value), append(words("MSET"), pairs[2:]...))
+			default:
+				c.Do("trio.write", append(words("MSET"), pairs...)...)
+			}
+		})
+		r.Probe(50*ms, func(c *Client) { c.Do("trio.read", append(words("MGET"), choose(c)...)...) })
+	}
+}
+
+// trioWrite gives the first key of a write to a trio, and the value that it leaves.
+func trioWrite(op *Op) (key string, value any) {
+	cmds, _ := op.Steps()
+	if cmds[0][0] == "DEL" {
+		return cmds[0][1], nil
+	}
+	return cmds[0][1], cmds[0][2]
+}
+
+func checkTrios(h *History, r *Report) {
+	writes := groupBy(h.Of("trio.write"), func(op *Op) string { key, _ := trioWrite(op); return key })
+	for _, read := range h.Of("trio.read", "again.trio.read") {
+		if !read.Done() {
+			continue
+		}
+		latest, values, check := mayBeLatest(writes[read.Cmd[1]], read), list(read.Reply), "trio"
+		isWhole := values[0] == values[1] && values[1] == values[2]
+		if strings.HasPrefix(read.Cmd[1], cachePrefix) { // Only the parts of writes in doubt may differ from the rest.
+			rest := slices.DeleteFunc(slices.Clone(values), func(value any) bool {
+				return slices.ContainsFunc(latest, func(op *Op) bool { _, its := trioWrite(op); return !op.Done() && its == value })
+			})
+			check, isWhole = "split", len(slices.Compact(rest)) <= 1
+		}
+		r.Expect(check, isWhole, read.Got, "%v sees a part of one of %v", read, latest)
+		mayBeNew := !slices.ContainsFunc(latest, func(op *Op) bool { return op.precedes(read) })
+		for _, value := range values {
+			isWritten := slices.ContainsFunc(latest, func(op *Op) bool { _, its := trioWrite(op); return its == value })
+			r.Expect(check, isWritten || value == nil && mayBeNew, read.Got, "%v finds none of %v", read, latest)
+		}
+	}
+}
+
+// tokens each have one of three names at any time. One is a string, one a hash and one a list.
+func tokens(r *Run) {
+	r.setUp("token.make", [][]string{words("SET", "token0{a}", "1"), words("HSET", "token1{a}", "f", "1"), words("WB.ONCE", "{a}token", "RPUSH", "token2{a}", "1")})
+	choose := func(c *Client) string { return fmt.Sprint("token", c.Intn(3)) }
+	r.Spawn(9, "", func(c *Client) {
+		names, order := trio(choose(c)), c.Perm(3)
+		r.AtEnd("token.count", append(words("EXISTS"), names...)...)
+		c.Hop().Do("token.rename", pick(c.Rand, words("RENAME", "RENAMENX")), names[order[0]], names[order[1]])
+	})
+	r.Probe(80*ms, func(c *Client) {
+		if name := choose(c); c.Intn(8) == 0 {
+			c.Do("token.count", "KEYS", name+"*")
+		} else {
+			c.Do("token.count", append(words("EXISTS"), trio(name)...)...)
+		}
+	})
+}
+
+func checkTokens(h *History, r *Report) {
+	for _, op := range h.Of("token.count", "again.token.count") {
+		r.Expect("one-name", !op.Done() || op.Reply == "1" || len(list(op.Reply)) == 1, op.Got, "%v", op)
+	}
+}
