@@ -24,6 +24,7 @@ func backups(r *Run) {
 		c.Do("backup.write", c.Append(backedUpLog(pick(c.Rand, tagOfShard)))...)
 		c.Nap(100 * ms)
 	})
+	r.Spawn(6, "", func(c *Client) { c.Multi("alike", countUp(trio("backed-up"))...) })
 	r.Spawn(2, "", func(c *Client) {
 		c.Hop().backUp()
 		c.Nap(sec)
@@ -80,6 +81,9 @@ http = "127.0.0.1:%d"
 		if op := c.insist("backup.read", "LRANGE", backedUpLog(tag), "0", "-1"); !op.Done() {
 			return fmt.Errorf("%v", op)
 		}
+	}
+	if op := c.insist("alike", append(words("MGET"), trio("backed-up")...)...); !op.Done() {
+		return fmt.Errorf("%v", op)
 	}
 	return nil
 }

@@ -90,6 +90,8 @@ var featureCases = []testCase{
 	{check: "pop-beside", record: sideBySide, sound: "0..210", planted: "0..400"},
 	{check: "trio", record: oneTrio, sound: "[nil nil nil]", planted: "[nil a nil]"},
 	{check: "trio", record: oneTrio, sound: "[a a a]", planted: "[nil nil nil]"},
+	{check: "trio", record: "alike 1 0..1 MGET x y z => [2 2 2]", sound: "2]", planted: "nil]"},
+	{check: "once", record: "first-reply 1 0..1 WB.ONCE id MSETNX x 1 y 1 => 1", sound: "=> 1", planted: "=> 0"},
 	{check: "split", record: splitTrio, sound: "-UNKNOWN", planted: "OK"},
 	{check: "split", record: splitTrio, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
 	{check: "one-name", record: "token.count 1 0..1 EXISTS x y z => 1", sound: "=> 1", planted: "=> 2"},

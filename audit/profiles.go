@@ -22,7 +22,7 @@ var mannerly = []workload{queue(240), rudeQueue, members, counters, registers, c
 var everything = append([]workload{runaways}, mannerly...)
 
 var (
-	across      = []workload{crossings, trios("trio:"), tokens}
+	across      = []workload{crossings, trios("trio:"), tokens, fleeting}
 	conditional = []workload{resends, idleWrites, swaps, fields, functions, trios(cachePrefix)}
 	listeners   = []workload{tracking, notifications}
 )

@@ -91,3 +91,39 @@ func checkTokens(h *History, r *Report) {
 		r.Expect("one-name", !op.Done() || op.Reply == "1" || len(list(op.Reply)) == 1, op.Got, "%v", op)
 	}
 }
+
+// fleeting counts trios up and gives them a short life, which often ends while the next transaction holds them.
+// It also repeats an MSETNX across shards under WB.ONCE.
+func fleeting(r *Run) {
+	choose := func(c *Client) []string { return trio(fmt.Sprint("fleeting", c.Intn(12))) }
+	r.Spawn(12, "", func(c *Client) {
+		keys, life := choose(c), fmt.Sprint(20+c.Intn(900))
+		cmds := countUp(keys)
+		each(keys, func(key string) { cmds = append(cmds, words("PEXPIRE", key, life)) })
+		c.Multi("alike", cmds...)
+	})
+	r.Probe(30*ms, func(c *Client) { c.Do("alike", append(words("MGET"), choose(c)...)...) })
+	r.Spawn(6, "", func(c *Client) {
+		keys := trio(c.Unique())
+		cmd := words("WB.ONCE", c.Unique(), "MSETNX", keys[0], "1", keys[1], "1", keys[2], "1")
+		for successes := 0; successes < 2 && !r.isOver.Load(); {
+			if c.Hop().Do("first-reply", cmd...).Done() {
+				successes++
+			}
+		}
+	})
+}
+
+func countUp(keys []string) (cmds [][]string) {
+	each(keys, func(key string) { cmds = append(cmds, words("INCR", key)) })
+	return cmds
+}
+
+func checkFleeting(h *History, r *Report) {
+	for _, op := range h.Of("alike") {
+		if counts := list(op.Reply); op.Done() {
+			r.Expect("trio", counts[0] == counts[1] && counts[1] == counts[2], op.Got, "%v", op)
+		}
+	}
+	each(h.Of("first-reply"), func(op *Op) { r.Expect("once", !op.Done() || op.Reply == "1", op.Got, "%v has run twice", op) })
+}

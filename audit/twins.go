@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"os/exec"
 	"reflect"
+	"slices"
 	"strings"
 )
 
-const redisNode = "redis"
+const (
+	redisNode  = "redis"
+	spreadTwin = "spread:"
+)
 
 // In these, K is a key, W a word and N a number. Keys are shared among the types, and a word may stand for a number, so many replies are errors.
 var twinCommands = strings.Split("SET K W,SET K N,SET K W NX GET,GET K,GETDEL K,APPEND K W,STRLEN K,GETRANGE K N N,SETRANGE K N W,INCRBY K N,INCRBY K W,DECR K,"+
@@ -28,10 +32,10 @@ func twins(r *Run) {
 	probe.insist("started", "PING")
 	probe.Close()
 	r.Spawn(96, "", func(c *Client) {
-		tag := c.Unique()
+		tag, isSpread := c.Unique(), c.Intn(2) == 0
 		for range 200 {
-			cmd := c.twinCommand(tag)
-			if op := c.Hop().Do("twin", cmd...); op.Refused() {
+			cmd := c.twinCommand(tag, isSpread)
+			if op := c.Hop().Do("twin", cmd...); op.Refused() || isSpread && op.CrossedSlots() {
 				continue
 			} else if op.Failed("UNKNOWN", "BROKEN") || r.isOver.Load() {
 				return // What its keys hold is no longer known.
@@ -43,12 +47,16 @@ func twins(r *Run) {
 	})
 }
 
-func (c *Client) twinCommand(tag string) []string {
+// twinCommand gives a command whose keys share a slot, or are spread over the shards.
+func (c *Client) twinCommand(tag string, isSpread bool) []string {
 	cmd := strings.Fields(pick(c.Rand, twinCommands))
 	for i, word := range cmd {
 		switch word {
 		case "K":
 			cmd[i] = fmt.Sprintf("twin{%s}%d", tag, c.Intn(4))
+			if isSpread {
+				cmd[i] = fmt.Sprintf("%s%s/%d", spreadTwin, tag, c.Intn(4))
+			}
 		case "W":
 			cmd[i] = pick(c.Rand, words("a", "b", "cd", "", "7"))
 		case "N":
@@ -59,7 +67,15 @@ func (c *Client) twinCommand(tag string) []string {
 }
 
 // WasRedisError says that the op got an error which `as-redis` judges.
-func (op *Op) WasRedisError() bool { return op.Role == "twin" && op.Failed("ERR", "WRONGTYPE") }
+func (op *Op) WasRedisError() bool {
+	isSpread := slices.ContainsFunc(op.Cmd, func(word string) bool { return strings.HasPrefix(word, spreadTwin) })
+	return op.Role == "twin" && (op.Failed("ERR", "WRONGTYPE") || isSpread && op.CrossedSlots())
+}
+
+// CrossedSlots says that a request was refused for its keys' slots, and is not one of those that take any keys.
+func (op *Op) CrossedSlots() bool {
+	return strings.Contains(op.Err, "CROSSSLOT") && !slices.Contains(words("MSET", "MGET", "DEL", "EXISTS", "RENAME", "RENAMENX", "COPY"), op.Cmd[0])
+}
 
 func checkTwins(h *History, r *Report) {
 	last := map[int]*Op{}
