@@ -149,3 +149,35 @@ The records were gone, so `resize`, `tls` and `frozen` ran again with seed 9301,
   And a reply whose TCP acknowledgement was still missing at a look counts until then. The node knows no better in either case, so it lists the job. The check is unchanged, and will object again on a busy machine.
 - **It had none in `frozen`**, so the earlier 266 are not proved. The trace shows a likely cause. After a freeze the shards step their calendars, 1.5 to 3 s later in this run, and a node cannot tell such a step from a freeze of its own.
   Each step listed the pops that were in flight, up to 200 at one node. The check excuses 3 s after a freeze, and the first of the 266 came 3.03 s after one.
+
+## Seed 10427, from `a86ffeea` on
+
+This followed requests across shards, eviction, tracking, notifications, lists that ignore re-sends, writes that are answered as reads, expiries of fields, and functions. They are P51 to P64.
+All 53 profiles ran on `a86ffeea`, in 57 runs with 12.8 million requests and 325 faults, at a load average of 20 to 165 on 32 cores. Four ran twice, since they had gained clients.
+Then 22 ran on `abc1de3c`, which has bunched reads, with 4.6 million requests and 147 faults, mostly at 260 to 390.
+
+No job was lost, doubled or booked twice, and no transaction was half applied.
+
+| Breach | Evidence | Cause |
+|---|---|---|
+| `trio`, 50, in the `crossings` profiles | **A transaction was half seen.** It counted up three keys in three shards and gave them 45 ms to live. After others had read `2 2 2`, an `MGET` gave `1 nil 1`. It needs no fault. No key without a TTL showed it, and no `EXEC`. | Waybill. The holders answered with their old values |
+| `notified`, about 400 a run, in the `listeners` profiles | A transaction across shards published `set` for a key, but never `expired`. That hit 25 of 116 such keys with lives under 200 ms, none of 432 with longer ones, and none of 602 plain `SET`s. | Waybill. The life had ended before the release |
+| `deadline`, about 1% of writes, in the `crossings` profiles | Writes to keys with dozens of rivals took up to 7 s, and 3 s with no fault. Most succeeded, but about a third failed only then. | Waybill, as its documents now say. The check is unchanged |
+| `once-aside`, in `aside` | 26 of 371 writes to running shards failed, in waves 4.5 s apart, all through another shard's outage. Plain writes and scripts did not. | Waybill. Our guess is that a node forgets that the id's shard is out |
+| `linearizable`, `serial`, `session`, `registers`, `causal`, `cache`, `cache-ended` and `late-reply`, in `frozen` | Each case that was read came with a freeze of both clocks of a region, or of all nodes. `nudges` and `clocks` now hold. | Waybill, as its assumptions say |
+| `ledger-facts`, 53, in `disks`, `tls` and `frozen` | Those that were read are GLIDE's at 160 to 198 ms, or follow a freeze. | As before |
+| `polite-stop`, 48, in `listeners-moved` and `twins` | Slots were moving, and in the run that was read, writes failed between the faults too. | Probably moves under load, and not traced |
+| `healed`, in several profiles, and a few of `deadline` | They were 243 on the first build, and 6,363 on the second, of which 6,262 in `moves`. The late writes that were read are endless scripts, uploads, and writes in `twins`. | Probably load, and not traced |
+| `recovers`, once, in `crossings-moved` | At a load average of 270, links kept going silent, and two lanes of a shard each stayed closed for 30 s. That run's final contents were not judged. | Load, and then the wait of a lane that keeps closing |
+| `deadline`, 216, in `stalls` | The fault holds a node's first thread, which runs the gateway too while the node is calm. Such a node answers nobody. | The fault is harsher than the check takes it for. Both are unchanged |
+
+### Changes to the checks
+
+- **`minority`** objected to 160 empty pops and failed `SET NX`s, all in the first second of a cut. Those are now reads, so `cut-reads` judges them, on `READONLY` connections too. `fifo` and `idle-write` judge their answers.
+- **`database`** had cluster clients whose `SELECT` is always refused, and `polite-stop` counted that. They no longer run there.
+- **`stale`** had two gaps. It missed a good token that was refused before the job's next take, and a `WB.DEFER` that was accepted after it. No run broke the stricter check.
+- **A first form of `cross-seen` was wrong.** It put a transaction whose client had given up before that client's next one, on another connection. The same three records hold without that.
+
+The first transactions had no TTLs, and held under every fault. The two wrong results both lie where holds meet expiry, so new features are best audited in pairs.
+
+Reading the older checks left two gaps open. Nothing checks at which end a returned item goes back, since `fifo` leaves such items out. And `pubsub` excuses a message's order during any fault of a second or more that is not mild, whichever shard it struck.
