@@ -57,7 +57,13 @@ the request may be decided after that next write has been seen. Name such keys i
 
 With 5,000 workers that each took a job and booked it with `WB.DONE`, `HINCRBY`, `EXPIRE` and `RPUSH`, there were 12,900 bookings a second, with a p99 of 343 ms. A lone `WB.DONE` had 34,800 and 174 ms.
 The busiest loop used 0.44 of a core, so the commits were the limit: each worker's next take waited for its own `EXEC`, which made three for a job.
-A write to the deciding shard now follows at once. That has not been timed.
+A write to the deciding shard now follows at once. These rows are of `waybill measure local closed --up '--shards 3' --bench '--duration 8 --take booking'`, which checks every job. Its transaction is `WB.DONE` and one `HINCRBY`.
+
+| 5,000 workers | Jobs a second | p99 of finishing one, ms |
+|---|---|---|
+| `--take lease`, with no transaction | 35,400 | 176 |
+| `--take booking` | 19,500 | 365 |
+| The same for 22 s, with a node killed and restarted, and then all of eu killed | 16,800 | 370. No take lasted over 431. |
 
 ## What went wrong
 
@@ -65,5 +71,7 @@ A write to the deciding shard now follows at once. That has not been timed.
   Those were a bug: a release that gave an attempt up had the time zero, so a shard that had started cold took it for one from before a restore. Without it none of the 40 failed.
   So the common anchor may be worth less than it seemed, and it has not been measured alone.
 - **A taker dropped the holds of slots that it was itself giving away**, and a write was lost. Seed 109 of `--moves --crossings` found that. The model has only one move.
+- **A request was half seen**, in an independent check on real processes that the seeds had missed. A read of the past came after a release whose value had already expired. That release changed nothing,
+  so the read went by the old value's end, or by a version that the sweep had kept. Such a release now stamps the key's absence, and every release ends the key's versions at its decision.
 - **Beginning again whenever a held key's life ends would never finish a large `DEL`.** Of 1,000 keys that live for a minute, one ends in most commits. So a key that is removed anyway goes by the decider's age.
   If order time leaps just then, the count can be one too low.

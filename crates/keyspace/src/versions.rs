@@ -127,6 +127,14 @@ impl Versions {
         }
     }
 
+    /// Another shard has turned out to have changed this key of database 0 at `time`. The sweep may have kept a
+    /// version meanwhile, which must not reach that far.
+    pub fn end_before(&mut self, key: &[u8], time: Time) {
+        let address = (cluster::slot_of(key), crate::position_of(key));
+        let versions = self.by_key.get_mut(&address).into_iter().flatten();
+        versions.for_each(|it| it.until = it.until.min(time.nanos()));
+    }
+
     /// What the key held at `time`, if that is known.
     pub(crate) fn at(&self, place: Place, time: u64) -> Option<&Version> {
         let versions = self.by_key.get(&(place.slot, place.position))?;

@@ -143,5 +143,11 @@ impl Keyspace {
             }
             None => _ = writer.remove(place(key)),
         }
+        // If the old life and the new are both over, that has changed nothing. But no read as of an earlier time may
+        // go by what is stored.
+        if self.outline(key, time).is_none() {
+            self.lodge(key, None, time);
+            self.change_slot(slot_of(key), |slot| slot.changed = time.nanos());
+        }
     }
 }

@@ -12,6 +12,7 @@ use wire::holds::{Attempt, Fate, Form, Guest, Hold, Loan, Need, Verdict, Wanted,
 
 use crate::Rule;
 use crate::state::State;
+use crate::state::execute::STAMP_LEAD;
 
 /// Whether a request that is turned away at `time` gets more time: the holds that it has waited for have been followed
 /// by others, or are so new that it could not outlast them. Neither stays true once their deciding shard is down.
@@ -191,9 +192,13 @@ impl State {
             return Reply::error("ERR the shard has restarted since this verdict");
         }
         // The old value ended at the decision, and a version would say that it lasted until now.
-        let versions = context.carried.versions.take_if(|_| Rule::ReleaseKeepsNoVersion.is_kept());
+        let mut versions =
+            context.carried.versions.take_if(|_| Rule::ReleaseKeepsNoVersion.is_kept());
         for Fate { key, value } in &verdict.keys {
             let version = value.as_ref().map(|it| it.version).unwrap_or_default();
+            if let Some(versions) = versions.as_mut().filter(|_| value.is_some()) {
+                versions.end_before(key, version.time - STAMP_LEAD);
+            }
             if let Some((stored, drift)) = self.tables.holds.held.leave(key, verdict.id, version)
                 && let Some(value) = value
                 && (version > stored || !Rule::LatestDecisionStays.is_kept())

@@ -310,6 +310,26 @@ fn a_release_shows_nothing_at_the_wrong_time() {
     });
 }
 
+/// The old life ends while the key is held, before or after the decision, and the new one ends before the release.
+#[test]
+fn a_read_of_the_past_sees_no_value_that_a_decision_had_replaced() {
+    for old_life in [50, 200] {
+        let mut pair = Pair::new();
+        let read = |pair: &Pair, time| {
+            pair.holder.state.read_as_of(Database::ZERO, &command("get {b}n"), time, 0)
+        };
+        pair.holder.run(&format!("set {{b}}n old px {old_life}"));
+        read(&pair, pair.holder.time);
+        let holding = pair.hold("{b}n", Need::Nothing);
+        pair.wait(SECOND / 10);
+        let verdict = pair.decide(&holding, command("set {b}n new px 45")).unwrap().1;
+        pair.wait(SECOND / 5);
+        pair.release(&verdict);
+        assert!(read(&pair, verdict.as_of).is_none_or(|it| it.reply == Reply::bulk("new")));
+        assert_eq!(pair.read("get {b}n"), Reply::Nil);
+    }
+}
+
 #[test]
 fn a_request_whose_gateway_has_died_ends_as_it_was_decided() {
     needs(Rule::InquiryAfterDeadline, |pair| {
