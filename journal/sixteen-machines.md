@@ -58,3 +58,22 @@ Each sender's tunnel was three quarters full, and sent about 12 MB a second. So 
 - A socket could hold tens of megabytes unsent, and so kept its old rate. It now holds 512 KiB.
 
 **A restart** with 5.3 GB and 560 MB of log, from a cold cache and with no load, took 10.0 s until the lane was open.
+
+## The second run
+
+`9aa229e3` on 16 new VMs of that kind, with small keys, 150 connections on each, and Redis 7.0 in turn. These VMs were quicker, for Redis too, so the two runs show no gain by themselves.
+The first four rows had three runs of 5 s, five times the load two of 8 s, and the rest one. No job was lost or repeated, and no answer was wrong.
+
+| In ms | Target | Waybill | Redis | |
+|---|---|---|---|---|
+| Read p50; p99, direct | Twice Redis's | 7.3 to 7.9; 42 to 68 | 1.8 to 2.0; 10 to 19 | Missed |
+| The same through a gateway | 2.5 times | 10 to 11; 36 to 48 | | Missed |
+| Pop p99 in the worst region: direct; through a gateway | 190 | 211 to 242; 201 to 209 | 14 to 23 | Missed |
+| Write p99 through a gateway | 200 | 196 to 206 | | Missed in two runs |
+| With the hottest key: read p50; p99; pop p99 | As above | 18; 103; 339 | 3.9; 22; 36 | Missed |
+| Five times the load: pops failed; reads failed | None; 1% | None; none | None; none | Met |
+| Its pop p99 | 400 | 606 and 746 | 244 | Missed |
+| A cut of 5 s: slowest pop; read elsewhere as it heals | 400 | 262; 171 | | Met |
+| Its pops resume after | 2 s | 2.1 s | | Missed |
+
+As that cut began, the slowest pop elsewhere took 425 ms. None of these rows was run with 5 GB on each node.
