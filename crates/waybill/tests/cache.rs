@@ -9,6 +9,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::common::watching::status;
 use crate::common::{TestCluster, call, eventually, text};
+use crate::pubsub::next;
 
 fn info(client: &mut Client, field: &str) -> u64 {
     let all = text(&call(client, "info"));
@@ -67,4 +68,29 @@ fn writes_of_cache_keys_span_shards() {
     assert_eq!(call(reader, &format!("exists{keys}")), Reply::Integer(0));
     assert_eq!(call(writer, &format!("mset c:0 first{pairs}")), Reply::OK);
     assert_eq!(call(reader, &format!("mget{keys}")), values);
+}
+
+#[test]
+fn an_eviction_is_an_event_and_an_invalidation() {
+    let settings = "limits.max_memory = '2 MiB'\ncache.keys = ['c:*']";
+    let cluster = TestCluster::start_with(1, |it| it.settings = settings.into());
+    let [writer, reader, listener] = &mut ["ap", "eu", "eu"].map(|region| cluster.client(region));
+    let Reply::Integer(id) = call(listener, "client id") else { panic!() };
+    call(writer, "config set notify-keyspace-events Ke");
+    call(listener, "subscribe __redis__:invalidate");
+    call(listener, "subscribe __keyspace@0__:c:first");
+    call(writer, "set c:first 1");
+    call(reader, &format!("client tracking on redirect {id}"));
+    call(reader, "get c:first");
+    // Every other key is used more often.
+    for number in 0..100 {
+        call(writer, &format!("set c:{number} {}", "x".repeat(100_000)));
+        (0..5).for_each(|_| _ = call(writer, &format!("strlen c:{number}")));
+    }
+    let mut heard = [next(listener), next(listener)];
+    heard.sort();
+    assert_eq!(
+        heard,
+        ["message __keyspace@0__:c:first evicted", "message __redis__:invalidate c:first"]
+    );
 }
