@@ -58,6 +58,9 @@ The last table adds writes that [need no question](waiting-for-witnesses.md), an
 | Two steps, 40 times the wait, and rests of up to 2.5 times | 628 | 89 | 100 |
 | Two steps, at twice the load: 25,900 pops a second, none failed | 947 | 301 | 210 |
 
+`fd9cbf15` itself ran once, for 6 s, at a raised priority on a machine that was also compiling. It did 24,900 pops a second with none failed and no seal, at a p99 of 380 ms and a read p50 of 147.
+**The target of 250 ms is missed.** Twice the load has not been run for 30 s, nor has the recovery from it been timed.
+
 **The price is in the reads**, whose p50 was 30 ms on the full machine before, and in other shards' writes, whose p99 is now about 390 ms. Gathering saves less than we had hoped, about a fifth of the segments with data.
 A node with fewer than eight clients does not gather, since a lone reader on a busy laptop would only be slowed. A node with half a core or more does none of this.
 

@@ -71,7 +71,7 @@ The judge demands three disks of every envelope but those whose predecessor name
 | `tied-by-peers-lane` | 1001 |
 | `cut-keeps-partners` | 1 |
 
-45,000 default seeds of four replicas passed, and so did 10,000 with pairs forced on, of which 5,000 had former holders, 1,500 an operator and 1,500 narrow links. The million is still to run.
+45,000 default seeds of four replicas passed, and so did 10,000 with pairs forced on, of which 5,000 had former holders, 1,500 an operator and 1,500 narrow links. At `090aba2f` the first 480,000 default seeds passed. The rest of the million is still to run.
 The audit's `crashes`, `links` and `double` ran under both rules with the same seeds, on a crowded machine, and `disks` under pairs. No job was lost or repeated.
 Under pairs the only breach was of `healed`, in `crashes` (5 calls), `links` and `double`. The default had it in the last two.
 
