@@ -77,3 +77,6 @@ The first four rows had three runs of 5 s, five times the load two of 8 s, and t
 | Its pops resume after | 2 s | 2.1 s | | Missed |
 
 As that cut began, the slowest pop elsewhere took 425 ms. None of these rows was run with 5 GB on each node.
+
+**A rebuild** of the hot shard, with 5.2 GB and under load throughout, took 124 s against a target of 60, of which 21 were the save. No pop or read failed elsewhere. It was still felt there: the slowest pop took 1.3 s, and the usual p99 was 400 ms.
+That is one run, and its stripes were 5.16 GB, so compression played no part.
