@@ -79,7 +79,9 @@ fn draw(generator: &mut Generator, shards: usize, slot: Option<u16>) -> Script {
         if command.name == "memory" && args.get(1..3).is_none_or(|it| it[0] != "USAGE") {
             continue;
         }
-        if matches!(command.name, "pubsub" | "xinfo") && slot.is_some() {
+        // Valkey runs a `BITCOUNT` with no end, so here it undoes its transaction.
+        let is_valkeys = command.name == "bitcount" && args.len() == 3;
+        if (matches!(command.name, "pubsub" | "xinfo") || is_valkeys) && slot.is_some() {
             continue;
         }
         let slots: Vec<_> = command.keys(&args).iter().map(|key| cluster::slot_of(key)).collect();

@@ -41,8 +41,8 @@ fn park(cluster: &TestCluster, node: &str, line: &str, key: &str) -> Client {
             .contains("flags=b")
             .then_some(())
     });
-    // A node's writes to one shard keep their order, so this one follows the pop.
-    call(&mut other, &format!("del {{{key}}}:other"));
+    // A node's writes to one shard keep their order, so this one follows the pop. It must change something.
+    call(&mut other, &format!("incr {{{key}}}:other"));
     worker
 }
 

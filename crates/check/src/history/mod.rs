@@ -186,6 +186,11 @@ impl Op {
         self.kind != Kind::Read
     }
 
+    /// A pop or a move that has found nothing to take, which a node may answer as a read.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.kind, Kind::Pop | Kind::Move) && self.is_done() && self.value == 0
+    }
+
     pub fn shares_pipeline_with(&self, other: &Op) -> bool {
         (self.client, self.line) == (other.client, other.line)
     }

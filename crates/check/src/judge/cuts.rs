@@ -27,7 +27,7 @@ impl Judge<'_> {
                 if op.writes() {
                     writes += 1;
                     held += usize::from(op.mode.holds() && op.is_done());
-                    if is_done {
+                    if is_done && !self.is_last_read(op, cut.from) {
                         self.verdicts.breach(Promise::Minority, describe);
                     }
                 } else if op.mode == Mode::ReadOnly {
@@ -59,6 +59,11 @@ impl Judge<'_> {
         }
     }
 
+    /// Whether it changed nothing, and came so soon after a cut that a read could be answered too.
+    fn is_last_read(&self, op: &Op, cut_at: Micros) -> bool {
+        op.is_idle() && op.sent <= cut_at + self.slack + LAST_WORD
+    }
+
     /// While two of four regions are each cut off, the other two are no majority either.
     fn two_cuts(&mut self, cut: &Window, other: &Window) {
         let history = self.history;
@@ -68,7 +73,12 @@ impl Judge<'_> {
         }
         for (id, op) in history.ops.iter().enumerate() {
             let is_inside = from <= op.sent && op.answered + self.slack < until;
-            if is_inside && op.writes() && op.is_done() && !op.is_once {
+            if is_inside
+                && op.writes()
+                && op.is_done()
+                && !op.is_once
+                && !self.is_last_read(op, from - self.slack)
+            {
                 self.verdicts.breach(Promise::Minority, || {
                     format!(
                         "{} while {} and {} were cut off",
