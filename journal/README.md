@@ -172,3 +172,21 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [results-of-0.1.md](results-of-0.1.md): results up to release 0.1
 - [earlier-results.md](earlier-results.md): the results on one machine before that
 - [load-generator.md](load-generator.md): a load generator that cannot flatter
+
+## Transactions, the cache and the fleet
+
+- [Requests across shards](requests-across-shards.md)
+- [Lists that ignore a re-send](safe-re-sends.md)
+- [Writes that change nothing, and turns at `WATCH`](idle-writes.md)
+- [The busiest queues](queue-figures.md)
+- [Eviction](eviction.md)
+- [A cached key is registered after its reply, and notifications are messages](tracking.md)
+- [Fields that expire](field-expiry.md)
+- [Ending lives on time](ending-on-time.md)
+- [Places, sketches, dumps and the version](newer-commands.md)
+- [Libraries that every shard holds alike](functions.md)
+- [Serving reads for less](serving-reads.md)
+- [A machine that its nodes fill](crowded-machine.md)
+- [This version on 16 machines](sixteen-machines.md)
+- [Subscribers and tools go on without a shard that is down](dead-shards.md)
+- [Packed collections](trials/packed-collections.patch), which are built but have not been swept
