@@ -35,6 +35,8 @@ pub struct Crossing {
     pub seniority: Option<Seniority>,
     /// Counts its attempts, to tell their results apart.
     pub attempts: u16,
+    /// It has been turned away since it last had all its holds.
+    pub awaits_turn: bool,
     holding: Option<Holding>,
 }
 
@@ -115,6 +117,7 @@ impl Crossing {
             request: Bytes::new(),
             seniority: None,
             attempts: 0,
+            awaits_turn: false,
             holding: None,
         }))
     }

@@ -199,8 +199,15 @@ impl Pipeline {
             self.fail(now, number, Failure::Full, shards);
         } else if let Some(loan) = from_reply(&reply) {
             let progress = self.update_crossing(number, |it| it.take_loan(part.into(), loan));
+            // Its own turn shows that the line has moved, and the wait must not use up its time for another attempt.
+            if self
+                .update_crossing(number, |it| it.is_ready() && std::mem::take(&mut it.awaits_turn))
+            {
+                self.extension.note_deferral(now);
+            }
             self.go_on(number, progress, shards);
         } else {
+            self.update_crossing(number, |it| it.awaits_turn = true);
             self.hold_again_from(number, shards);
         }
     }
