@@ -121,7 +121,9 @@ impl Keyspace {
                 slot.put(position, key, entry);
             }
             None if slot.entries.get(position, key).is_some() => slot.remove(position, key, stamp),
-            None => slot.removed = slot.removed.max(stamp),
+            None => {
+                (slot.removed, slot.changed) = (slot.removed.max(stamp), slot.changed.max(stamp))
+            }
         });
     }
 
@@ -147,7 +149,6 @@ impl Keyspace {
         // go by what is stored.
         if self.outline(key, time).is_none() {
             self.lodge(key, None, time);
-            self.change_slot(slot_of(key), |slot| slot.changed = time.nanos());
         }
     }
 }

@@ -330,6 +330,18 @@ fn a_read_of_the_past_sees_no_value_that_a_decision_had_replaced() {
     }
 }
 
+/// Otherwise a gateway would join this answer to another shard's from between the two decisions.
+#[test]
+fn a_listing_is_as_new_as_the_removal_of_a_key_that_was_never_stored() {
+    let mut pair = Pair::new();
+    let (_, holding) = (pair.count(), pair.hold("{b}n", Need::Nothing));
+    let removal = pair.decide(&holding, command("del {b}n")).unwrap().1;
+    let (state, op) = (&pair.holder.state, command("keys *"));
+    let mut sight = state.sight(&op, pair.holder.time).0;
+    assert!(sight.learn(&removal));
+    assert!(sight.read(state, &op, 0).stamp >= removal.as_of);
+}
+
 #[test]
 fn a_request_whose_gateway_has_died_ends_as_it_was_decided() {
     needs(Rule::InquiryAfterDeadline, |pair| {
