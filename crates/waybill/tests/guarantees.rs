@@ -159,7 +159,7 @@ fn waiters_are_served_in_turn_and_those_that_ended_take_nothing() {
         (format!("{:?}", call(&mut neighbour, "client list")).matches("flags=b").count() == 1)
             .then_some(())
     });
-    call(&mut neighbour, "del {q}:other");
+    call(&mut neighbour, "incr {q}:other");
     assert_eq!(call(&mut producer, "rpush q 0 1 2 3 4 5 6 7 8 9 10 spare"), Reply::Integer(12));
     for (turn, worker) in (0..).zip(&mut workers) {
         assert_eq!(number(&items(worker.receive().unwrap())[1]), turn);
