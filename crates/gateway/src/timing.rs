@@ -25,11 +25,11 @@ pub const COPY_LIFE: Duration = ANSWER_WITHIN.checked_div(2).unwrap();
 
 /// The widest RTT for which the times of commits are chosen.
 const RTT: Duration = Duration::from_millis(150);
-/// The longest commit that has met no queue. An upload is allowed only this, since its fragments have just shown that commits work.
-pub const PROMPT_COMMIT: Duration = RTT.saturating_add(SLACK);
+/// An upload needs all the time that it can get, and its fragments have just shown that commits work.
+pub const LAST_COMMIT_OF_UPLOAD: Duration = RTT.saturating_add(SLACK);
 /// A write is refused if it has less time than this left to commit, because it would probably end as
 /// `UNKNOWN`. This allows for a detour through another region.
-pub const LAST_COMMIT: Duration = PROMPT_COMMIT.saturating_add(RTT);
+pub const LAST_COMMIT: Duration = LAST_COMMIT_OF_UPLOAD.saturating_add(RTT);
 /// A shard that keeps writes waiting has a queue of its own, so its commits take longer.
 pub const LAST_COMMIT_UNDER_LOAD: Duration = LAST_COMMIT.saturating_add(RTT).saturating_add(SLACK);
 /// After this long without a replica to write through, no commit would be in time. So commands are refused without waiting.
@@ -47,9 +47,7 @@ pub struct Turn {
     /// This node's bounds on the cluster's clock.
     pub earliest: Time,
     pub latest: Option<Time>,
-    /// A time that the peers of this node's replicas have reached, by their heartbeats.
-    pub heard: Time,
-    /// Whether the bounds are proved against the nodes of other shards too.
+    /// Whether they are proved against the nodes of other shards too.
     pub holds_across_shards: bool,
     /// What the cluster's clock reads, if there has been no gap but those that were reported.
     pub expected: Option<Time>,

@@ -15,7 +15,8 @@ use crate::redundancy::{Groups, Repeats};
 use crate::window::Window;
 use crate::{Error, Stats};
 
-/// A write that comes after such a pause gets parity only for proven loss.
+/// A write that is this small, and comes after such a pause, gets parity only for proven loss.
+const IDLE_BYTES_MAX: usize = 1000;
 const IDLE_PAUSE_MIN: Duration = Duration::from_millis(20);
 
 /// The connection has failed, or the other end is not who it should be or has broken the protocol.
@@ -148,8 +149,8 @@ impl Connection {
         self.written += chunk.len() as u64;
         self.feedback.note_written(chunk.len());
         if quic.has_parity && !self.window.is_congested() {
-            // Sparse heartbeats would double or triple in number, on a path that may lose nothing.
-            let is_idle = pause > IDLE_PAUSE_MIN;
+            // An idle shard's heartbeats would triple in number, on a path that may lose nothing.
+            let is_idle = chunk.len() < IDLE_BYTES_MAX && pause > IDLE_PAUSE_MIN;
             let losses = self.losses.get();
             if (if is_idle { losses.random() } else { losses.feared() }) > 0.0 {
                 self.groups.add(now, offset, &chunk);

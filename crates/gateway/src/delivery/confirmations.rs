@@ -36,8 +36,8 @@ impl Confirmations {
 
     /// Whether [`Confirmations::advance`] has a reply to judge or a question to ask.
     pub fn has_work(&self, shards: &Shards) -> bool {
-        let witnesses = shards.witnesses();
-        self.unwitnessed.front().is_some_and(|it| !witnesses.is_wanted(it.0) || witnesses.is_off())
+        let next = shards.witnesses().next_question();
+        self.unwitnessed.front().is_some_and(|it| it.0 == next || shards.witnesses().is_off())
     }
 
     /// Settles the replies that a witness has answered for. A stopping node cannot wait for ever.
@@ -46,7 +46,7 @@ impl Confirmations {
             let witnesses = shards.witnesses_mut();
             let told = witnesses.time_told(question);
             if told.is_none() && !(is_leaving && witnesses.is_out()) {
-                return witnesses.want_soon(question);
+                return witnesses.want(question);
             }
             self.unwitnessed.pop_front();
             if told.is_none_or(|told| is_late(popped, told, shards)) {

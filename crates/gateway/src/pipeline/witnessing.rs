@@ -1,6 +1,5 @@
 //! Holds a connection's commands and replies back until a second machine has vouched for their times.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use wire::Time;
@@ -10,10 +9,7 @@ use super::command::Stage;
 use super::dispatch::Wait;
 use super::failure::Failure;
 use super::plan::{Piece, Plan, Work};
-use super::write_order::Need;
-use crate::config::Rule;
 use crate::shards::{Order, Shards, View, WitnessQuestion};
-use crate::timing::PROMPT_COMMIT;
 
 impl Pipeline {
     pub fn allows_stale_reads(&self) -> bool {
@@ -71,74 +67,6 @@ impl Pipeline {
         shards.witnesses().floor_for_replica(plan.work.only_shard(shards.map())?)
     }
 
-    /// A read that overlaps others leaves together with its question, as of a time that the answer is unlikely to pass.
-    /// Returns how far ahead of this node's `latest` that is, if the next command is to go so.
-    #[inline]
-    pub(super) fn lead_on_question(&mut self, shards: &mut View) -> Option<Duration> {
-        let command = self.queue.at(self.queue.cursor());
-        let overlaps = self.queue.len() > 1 || command.plan().work.merge().is_some();
-        let question = command.plan().question;
-        if !overlaps
-            || self.vouched.covers(question, shards.witnesses())
-            || command.plan().is_write()
-            || command.read_due().is_some()
-            || self.holds_reads()
-        {
-            return None;
-        }
-        let lead = shards.latest().and(shards.witnesses().likely_lead())?;
-        shards.order(Order::Ask(question));
-        let (number, Range { start, end }) = (self.queue.cursor(), self.early_reads.clone());
-        let start = if end <= self.queue.head() { number } else { start.min(number) };
-        self.early_reads = start..end.max(number + 1);
-        Some(lead)
-    }
-
-    /// The floor at which this command's answer must hold, if it is a read that has left with its question.
-    /// Absent until the witnesses have told that.
-    #[inline]
-    pub(super) fn floor_of_early_read(&self, number: u64, shards: &Shards) -> Option<Time> {
-        let question = self.queue.at(number).plan().question;
-        let has_asked = question != WitnessQuestion::default();
-        match self.early_reads.contains(&number)
-            && has_asked
-            && Rule::EarlyReadsAwaitTheirFloor.is_kept()
-        {
-            true => shards.witnesses().floor_of(question),
-            false => Some(Time::ZERO),
-        }
-    }
-
-    /// Has the connection woken for that floor. Returns whether the read has failed instead.
-    pub(super) fn await_floor(&mut self, now: Duration, shards: &mut View) -> bool {
-        let (head, is_hopeless) = (self.queue.head(), shards.witnesses().is_out());
-        if is_hopeless {
-            self.fail(now, head, Failure::Unwitnessed, shards);
-        } else {
-            shards.order(Order::AwaitAnswer(self.client, self.queue.at(head).plan().question));
-        }
-        is_hopeless
-    }
-
-    /// A write that goes straight into the batch of another node's replica needs no question, since that replica
-    /// stamps it above its own `latest`. Returns whether the next command can go so, and if so puts it above this node's.
-    #[inline]
-    pub(super) fn writes_without_question(&mut self, shards: &Shards) -> bool {
-        let (number, plan) = (self.queue.cursor(), self.queue.at(self.queue.cursor()).plan());
-        if !plan.is_write() || self.vouched.covers(plan.question, shards.witnesses()) {
-            return false;
-        }
-        // Writes that wait for one answer share a batch, which a shard that is late needs more than the trip.
-        let is_prompt = |&shard: &_| shards.get(shard).window().last_commit() <= PROMPT_COMMIT;
-        let target = plan.work.only_shard(shards.map()).filter(is_prompt);
-        let is_straight =
-            number >= self.run_end && matches!(self.writes.need(target), Need::Nothing);
-        let floor =
-            target.filter(|_| is_straight).and_then(|it| shards.witnesses().floor_for_replica(it));
-        self.own_floor = floor.unwrap_or_default();
-        floor.is_some()
-    }
-
     /// Succeeds if the next command has its witness.
     #[inline]
     pub(super) fn await_witness(&mut self, shards: &mut View) -> Result<(), Wait> {
@@ -171,10 +99,11 @@ impl Pipeline {
         else {
             return false;
         };
-        let unshowable =
-            parts.answers().find(|(shard, it)| !shards.witnesses().may_show(*shard, it.time));
-        let Some((shard, answer)) = unshowable else { return false };
-        shards.order(Order::AwaitShowing(self.client, shard, answer.time, now));
-        true
+        let awaits =
+            !parts.answers().all(|(shard, it)| shards.witnesses().may_show(shard, it.time));
+        if awaits {
+            shards.order(Order::AwaitShowing(self.client, parts.time(), now));
+        }
+        awaits
     }
 }

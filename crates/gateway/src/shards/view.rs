@@ -24,10 +24,9 @@ pub enum Order {
     WantTimeBound(ShardId, u64),
     /// A write elsewhere relies on that bound, so the batch can no longer be sent again.
     Pin(ShardId, u64),
-    Ask(WitnessQuestion),
     /// Wakes the client when the witnesses have answered the question, or when they have reached the time.
     AwaitAnswer(ClientId, WitnessQuestion),
-    AwaitShowing(ClientId, ShardId, Time, Duration),
+    AwaitShowing(ClientId, Time, Duration),
     KeepRemnant(Remnant, Duration),
     /// The upload of this op goes on from its remnant.
     TakeRemnant(ShardId, Bytes),
@@ -178,12 +177,10 @@ impl Shards {
                 Order::Demand(id, now) => self.get_mut(id).note_demand(now),
                 Order::WantTimeBound(id, seq) => self.get_mut(id).want_time_bound(seq),
                 Order::Pin(id, seq) => self.get_mut(id).pin(seq),
-                Order::Ask(question) => self.witnesses.want(question),
                 Order::AwaitAnswer(client, question) => {
                     self.witnesses.await_answer(client, question)
                 }
-                Order::AwaitShowing(client, shard, time, now) => {
-                    self.witnesses.note_applied(shard, time);
+                Order::AwaitShowing(client, time, now) => {
                     self.witnesses.await_showing(now, time, Some(client))
                 }
                 Order::Release(verdict) => self.verdicts.push(verdict),

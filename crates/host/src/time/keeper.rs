@@ -43,7 +43,7 @@ impl Timekeeper {
         if !skip.is_zero() {
             self.expectation.note_skip(now, skip, &mut self.gaps);
         }
-        let GatewayProof { proof, holds_across_shards, heard } = proof;
+        let GatewayProof { proof, holds_across_shards } = proof;
         self.leapt.take_if(|leapt| proof.is_renewed_since(*leapt));
         let is_trusted = self.leapt.is_none() || !Rule::LeapsSuspendProofs.is_kept();
         let proof = if is_trusted { proof } else { Default::default() };
@@ -51,10 +51,7 @@ impl Timekeeper {
         let clock::Bounds { earliest, latest } = proof.at(now);
         let expected = self.expectation.at(now).filter(|_| Rule::BoundsShowFreezes.is_kept());
         let lateness = now.saturating_sub(self.due.max(last.mono));
-        (
-            Turn { earliest, latest, heard, holds_across_shards, expected, lateness, skip },
-            is_trusted,
-        )
+        (Turn { earliest, latest, holds_across_shards, expected, lateness, skip }, is_trusted)
     }
 
     pub fn take_gaps(&mut self) -> impl Iterator<Item = Gap> {

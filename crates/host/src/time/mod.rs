@@ -42,8 +42,6 @@ pub struct GatewayProof {
     pub(crate) proof: clock::Proof,
     /// Only then can it give a read its time, in place of the replica's own.
     pub(crate) holds_across_shards: bool,
-    /// See [`gateway::Turn::heard`].
-    pub(crate) heard: order::Time,
 }
 
 /// The rules that the simulator takes out, one at a time, to show that it would notice.

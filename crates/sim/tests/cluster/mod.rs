@@ -58,7 +58,6 @@ mod suspensions;
 mod ticks;
 pub mod timed_lives;
 mod timekeeping;
-mod trips;
 mod unread;
 mod uploads;
 mod watches;

@@ -132,10 +132,8 @@ fn pops_pass_a_flood_of_reads_at_their_gateway() {
     let during = scene.run(2000);
     let (pops, reads) = end_flood(&mut scene, &before, &during);
     // In one line with the readers' sockets, a pop was delayed for as long as a read.
-    for rank in [50, 99] {
-        let delay = pops[1].percentile(rank).saturating_sub(pops[0].percentile(rank));
-        assert!(pops[1].failed() == 0 && delay < reads.percentile(rank) / 2, "{delay:?}");
-    }
+    let delay = pops[1].percentile(99).saturating_sub(pops[0].percentile(99));
+    assert!(pops[1].failed() == 0 && delay < reads.percentile(50) / 2, "{delay:?}");
     assert!(reads.goodput > 2000.0, "{reads}");
     scene.end();
 }
