@@ -181,3 +181,18 @@ No job was lost, doubled or booked twice, and no transaction was half applied.
 The first transactions had no TTLs, and held under every fault. The two wrong results both lie where holds meet expiry, so new features are best audited in pairs.
 
 Reading the older checks left two gaps open. Nothing checks at which end a returned item goes back, since `fifo` leaves such items out. And `pubsub` excuses a message's order during any fault of a second or more that is not mild, whichever shard it struck.
+
+### Again at `17c010ec`
+
+This has `b9ee84ab`, which mends the half-seen transaction, and the shorter trip to a witness. The 13 new profiles and 11 older ones ran with the same seed, 6.3 million requests and 157 faults, at a load average of 20 to 85.
+Eight had run before on a build of about `9aa229e3`, with 2.8 million requests and 58 faults. Only `frozen` gave wrong answers there, as above.
+
+| Breach | Now |
+|---|---|
+| Old values of held keys | Gone. `trio` held in `crossings` and `crossings-clocks`. |
+| `trio`, 10, in `crossings-moved` | Twice, keys that one transaction had given the same life ended at different times, once about 0.3 s apart. No end was provably early. This is not traced. |
+| `one-name`, 1 of 13,972, in `crossings-moved` | **New.** `KEYS` found a key under none of its names, between two renames and during a move. `767541bf` came later and mends a bug that fits, but the audit has not run on it. |
+| `notified`, 926 | Open |
+| `once-aside`, 26 writes of 368 | Open |
+| `deadline`, 347, in the `crossings` profiles | As before |
+| `healed`, `polite-stop`, `recovers`, and `deadline` elsewhere | None recurred, which speaks for load as their cause. `stalls`, `tls`, `full` and `frozen` did not run. |
