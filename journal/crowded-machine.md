@@ -101,3 +101,15 @@ Since then such a turn parts no threads, the pings of one instant share an answe
 `million` on a RAM disk did 514,000 pops a second in one run, on a virtual machine whose memory was fresh. Elsewhere we saw first touches of pages take a fifth of the replicas' time, and most of the checkpoints'.
 After 72 GB had been written and freed, one run of 10 s did 1,015,000 with none failed, at a p99 of 316 ms. By second that was 332, 251, 279, 287, 179, 195, 174, 176, 175 and 174.
 The replicas' threads were 90% busy, so the backlog of the start takes seconds to work off. It has not been run for 60 s, nor on a disk.
+
+## In turn with the build before
+
+`090aba2f` and `abc1de3c` took turns on a quiet 32-core machine, three times each. These are the worst region's p99s in ms.
+
+| | Before | After |
+|---|---|---|
+| `closed` | 161, 161, 163 | 161, 162, 164 |
+| `peak` | 169, 168, 168 | 170, 174, and 308 in a run with four slow syncs |
+| `mixed`, reads | 3.5, 3.7, 4.8, on 17.3 to 18.0 cores | 2.7, 3.0, 6.7, on 18.1 to 18.2 |
+| `load-240`, pops | 2,384, 2,535, 3,248, with 22,000 to 140,000 failed | 319, 331, 369, with none |
+| `load-240`, read p50 | 83, 59, 90 | 93, 107, 150 |

@@ -3,6 +3,20 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## After transactions across shards, eviction and field expiry
+
+Of 441 default seeds from 52000000, at about `abc1de3c`, 427 passed, 9 failed and 5 ran out of time on a busy machine. None lost or repeated a job, or ended a life early.
+
+| Seed | What happened |
+|---|---|
+| 52000094 | Lives began 0.56 s late. [A cure](trials/silent-replicas-word.patch) has not been swept. That patch also stops a merge of verdicts that began lives 10 ms late at `17c010ec` |
+| 52000026 | Lives began 151 ms late. One replica could hear but not send, and another was paused. The two that could talk cannot tell that from a frozen author |
+| 52000345 | Lives began 471 ms late. Not traced |
+| 52000083, 098, 119, 294, 353; 378 | `TRYAGAIN` or `UNKNOWN` where no error is allowed; a refusal after 3.6 s. Not traced |
+| 310, `--only --scripts --leases --notifications --eviction` | **A hole in a pipeline.** It seems to have arrived just as an earlier error left, which the promise allows, but that is not confirmed |
+| 309, with the same features | A notification is missing. Its node was killed 28 ms before the key ended, so the judge may be wrong |
+| 7, at `767541bf` | A hold put off a `FLUSHALL`, which then met a hand-over and got `UNKNOWN` with no fault. The seed has since taken another path, and the cause is not fixed |
+
 ## After the tick, groups and leases
 
 These were seen in partial sweeps on busy machines. None lost a job or popped one twice.

@@ -80,3 +80,9 @@ As that cut began, the slowest pop elsewhere took 425 ms. None of these rows was
 
 **A rebuild** of the hot shard, with 5.2 GB and under load throughout, took 124 s against a target of 60, of which 21 were the save. No pop or read failed elsewhere. It was still felt there: the slowest pop took 1.3 s, and the usual p99 was 400 ms.
 That is one run, and its stripes were 5.16 GB, so compression played no part.
+
+## Taken back
+
+`9aa229e3`, which made a read cost one trip to its witness, is no longer in the code. With it, five simulator tests failed at `17c010ec`: three for late lives, one for a late calm read, and one for an upload that got `UNKNOWN`.
+They pass without it. We did not trace them, and some may only have been sent down other paths. Its one measured gain was a gateway's read p50, from 18.8 to 15.8 ms in one noisy run. The second run above had it.
+The change is kept in [trials/one-trip-reads.patch](trials/one-trip-reads.patch).
