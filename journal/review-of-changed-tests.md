@@ -145,3 +145,47 @@ These were read afterwards, and not independently.
 - `state_machine.rs` now runs at this build's level in place of level 1. It no longer asserts that a move which has moved an item is not blocked, since that field is gone.
 - In the unit tests of lives, one expected life went from 8,028 to 7,998 ms with the new settling.
 - `may_lack_second_witness` counts no replica as gone where it finds more than there are regions. That overflowed before, and none gone is its strictest case.
+
+# A third check, after eviction, tracking and requests across shards
+
+An independent check read the changes to existing tests and judges from `090aba2f` to `c371b5d7`. It ran nothing. Level 1's frozen files are unchanged.
+
+## Looser, with no changed promise to allow it
+
+| Change | What it now lets pass |
+|---|---|
+| `contract`, `service` | A write to held keys, or any `FLUSHALL`, has up to 10 s more than 1.5 s. Any deferral at its node counts, even another client's. Held keys may wait for their deciding shard, but this is a wait for rivals, which the audit still reports under P26 |
+| `latency`, a half-closed connection | 500 ms more behind a pop, added after seed 51000099 failed. The wait is deliberate, and now in the manual |
+| `latency`, others | Every watched transaction has 500 ms and a commit more, rival or not. Every lone pop or `SET NX` has a read more, though a busy list is never tried. A call behind `FLUSHALL` counts from its reply |
+| `lives::may_queue_writes` | With local reads or two nodes, a life may be put off with no fault, up to its commit |
+| `admission::at_twice_its_load…` | After it failed, checkpoints were moved out of the span that times recovery. That they were the cause is inferred |
+| `scripts/check-proxy` | Without the drop-in, a swallowed job need no longer reach the ledger. That takes 15 minutes, a known issue. A slow reader must now be spared |
+| `recalling`, a removal older than every mark | It must be listed, so a settled job can be listed again, against "each once". That is a known issue, and the test no longer has that case |
+| `holds::and_as_any_floor…` | The same error may take 350 ms, and not 100. No promise is at stake |
+
+## Looser, as a changed promise allows
+
+| Change | Remark |
+|---|---|
+| The simulator's `messages`, and `audit/pubsub.go` | A shard that is down. **Both go further than that.** Neither asks whether the message's own shard was out. The audit drops every check of order near a fault of a second at the subscriber's node, even within one shard |
+| `latency` and `pipelines` for held keys; `guarantees::collections_in…`; `audit/twins.go` | Requests across slots. The new workload sends plain writes to held keys singly, since a pipeline of them can be cut with no fault |
+| The model's evictions | Only named strings, and no lock |
+
+## As strict, or stricter
+
+- **Writes that change nothing**, in the simulator, `waybill check` and the audit. They are judged as reads that may never be stale, and so have a read's second after a cut.
+- **Lives.** `check_starts` is new, so `gap_at` loosens nothing older. The allowances of 50 and 25 ms are gone. The unit tests and frozen replies of an unsettled life follow the new rule, and `timed_lives` guards against early ends.
+- **Tests that were wrong.** `nearest` wrote while two of four were down. The audit's cluster clients could send nothing in another database.
+- **Mutations**, in `mutations.rs`, `freezes`, `pipelines` and `overtaken_fetch`. The scripted intact runs remain. But `assert_clients_notice` plays its control without local reads, so it no longer isolates three more of its flaws.
+- The tests of lists of masters, `history::lost`, likenesses, `catch_up`, imports, footprints, late reads, layers, leases, the examples, the simulator's other workloads, and the examples of commands that are lacking.
+- The comparisons with Redis leave out only new commands and options, and a `BITCOUNT` with no end inside `MULTI`, which `refusing.rs` covers. `guarantees` orders its waiters by `INCR`, since `DEL` may now be a read. `read_load` was loosened, and `ba15ce22` put it back.
+
+## Caveats that the promises gained without such a ground
+
+- The 1.5 s does not hold for a write that "is taking turns with others at held keys".
+- A TTL can be 25 ms short if a node and its witness freeze together.
+- A read inside `MULTI` is safe from such a freeze only on a connection that does not track keys.
+
+`clients.unique_pushes` and `notify-keyspace-events` are off by default. Their code does not say why, when to turn them on, or which entry here explains them.
+
+Not read: the frozen binary files, the frozen replies of `tables` and of nine families of commands, and most new tests and judges.
