@@ -26,6 +26,8 @@ pub struct Clients {
     /// A popped item whose reply was never sent goes back by itself. Otherwise it stays in the ledger.
     pub return_undelivered: bool,
     /// Patterns for the lists that ignore an item which was pushed on them in the last five minutes.
+    /// It is empty by default, since some lists hold equal items on purpose. Name the queues of unique job ids whose
+    /// clients send pushes again. See journal/safe-re-sends.md.
     pub unique_pushes: Vec<String>,
 }
 
