@@ -75,3 +75,8 @@ A write to the deciding shard now follows at once. These rows are of `waybill me
   so the read went by the old value's end, or by a version that the sweep had kept. Such a release now stamps the key's absence, and every release ends the key's versions at its decision.
 - **Beginning again whenever a held key's life ends would never finish a large `DEL`.** Of 1,000 keys that live for a minute, one ends in most commits. So a key that is removed anyway goes by the decider's age.
   If order time leaps just then, the count can be one too low.
+
+## A life that ends before its release
+
+The audit found that such a key had no `expired` event: its value was never stored, so no sweep met it. The release now reports it.
+With seed 10427, the profile `listeners` missed 589 deliveries before that change, and none of 31,089 after it.

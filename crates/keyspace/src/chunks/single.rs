@@ -137,11 +137,17 @@ impl Keyspace {
     ) {
         context.meter.commit();
         context.carried.history.begin_command(if unpacked.is_some() { "set" } else { "del" });
+        let age = self.ageing().measured_at(time.nanos());
         let mut writer = Writer::new(self, time.nanos(), context);
         match unpacked {
             Some(Unpacked(mut entry)) => {
                 entry.set_stamp(time.nanos());
+                // A value whose life has ended since its decision is never stored, so no sweep would report it.
+                let ended = (!entry.is_alive(age)).then(|| crate::How::ended(&entry));
                 writer.put(place(key), entry);
+                if let Some(how) = ended {
+                    context.effects.changed.note(context.database, key, how);
+                }
             }
             None => _ = writer.remove(place(key)),
         }
