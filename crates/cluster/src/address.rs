@@ -6,9 +6,9 @@ use std::net::{SocketAddr, ToSocketAddrs};
 
 use serde::Deserialize;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, prost::Message)]
 #[serde(try_from = "String")]
-pub struct Address(String);
+pub struct Address(#[prost(string, tag = "1")] String);
 
 impl Address {
     pub fn as_str(&self) -> &str {
@@ -27,6 +27,11 @@ impl Address {
     /// The address, if it is written as an IP address and so needs no look-up.
     pub fn literal(&self) -> Option<SocketAddr> {
         self.0.parse().ok()
+    }
+
+    /// Only one that was decoded from a message can fail this.
+    pub(crate) fn is_sound(&self) -> bool {
+        Address::try_from(self.0.clone()).is_ok()
     }
 
     /// The same host, at another port.

@@ -16,6 +16,9 @@
 //! data = "/var/lib/waybill"     # a relative path starts at this file's folder
 //! shards = [0]
 //!
+//! [[spare]]                     # optional; like a node, but with no `shards`
+//! name = "us-east-spare-0"
+//!
 //! [round_trips.us-east]         # optional; each link's least RTT in ms, rounded up
 //! eu = 80
 //!
@@ -65,6 +68,13 @@ pub struct Config {
     /// A node's id is its position here. This includes the nodes that have been removed.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
+    #[serde(default, rename = "spare")]
+    pub spares: Vec<crate::Spare>,
+    /// See [`Config::seat`].
+    #[serde(skip)]
+    pub(crate) handed: BTreeMap<NodeId, crate::holders::Handed>,
+    #[serde(default)]
+    pub fleet: crate::Fleet,
     #[serde(default)]
     pub cache: crate::Cache,
     #[serde(default)]
@@ -262,7 +272,7 @@ impl Config {
     pub fn dial_address(&self, from: NodeId, to: NodeId) -> &Address {
         let target = &self.nodes[to];
         let table = self.dial.get(&self.nodes[from].region);
-        table.and_then(|table| table.get(&target.name)).unwrap_or(&target.peer)
+        table.and_then(|table| table.get(self.holder_name(to))).unwrap_or(&target.peer)
     }
 
     /// For each shard, its lanes as seen from `node`, nearest first. A removed shard has none.

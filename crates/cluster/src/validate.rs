@@ -55,6 +55,7 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
         return Err(Mistake::in_node(NODES_MAX, "name", message));
     }
     check_nodes(config)?;
+    crate::fleet::check(config)?;
     check_routes(config)?;
     check_settings(config)?;
     crate::security::check(config)?;
@@ -96,25 +97,7 @@ fn check_nodes(config: &Config) -> Result<(), Mistake> {
             let message = format!("{other} also has the address {}; change one", node.peer);
             return Err(mistake("peer", message));
         }
-        let mut ports = HashSet::new();
-        let optional = node.http.iter().chain(&node.cluster);
-        if ![&node.client, &node.peer].into_iter().chain(optional).all(|it| ports.insert(it)) {
-            return Err(mistake(
-                "client",
-                "give client, peer, http and cluster a port each".into(),
-            ));
-        }
-        match (&node.cluster, &node.cluster_announce) {
-            (None, Some(_)) => {
-                let message = "there is nothing to announce; give this node a cluster address";
-                return Err(mistake("cluster_announce", message.into()));
-            }
-            (Some(own), None) if own.literal().is_some_and(|it| it.ip().is_unspecified()) => {
-                let message = format!("clients cannot be sent to {own}; add cluster_announce");
-                return Err(mistake("cluster", message));
-            }
-            _ => {}
-        }
+        node.contact().check_ports().map_err(|(key, message)| mistake(key, message))?;
         if node.data.as_os_str().is_empty() {
             return Err(mistake("data", "the data folder is empty; name a folder".into()));
         }
@@ -139,7 +122,7 @@ fn check_routes(config: &Config) -> Result<(), Mistake> {
     }
     for (region, table) in &config.dial {
         check_region(region, &["dial", region])?;
-        for name in table.keys() {
+        for name in table.keys().filter(|&name| config.spares.iter().all(|it| it.name != *name)) {
             let unknown =
                 |error: crate::Error| Mistake::new(&["dial", region, name], error.to_string());
             config.node_id(name).map_err(unknown)?;
