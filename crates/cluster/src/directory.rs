@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Address, Config, Lane, Node, NodeId, REPLICAS_MAX, ShardId};
+use crate::{Address, Config, Contact, Lane, Node, NodeId, REPLICAS_MAX, ShardId};
 
 /// A Redis Cluster node has its second port this far above its first too.
 const MARKER_PORT_OFFSET: u16 = 10_000;
@@ -38,6 +38,13 @@ pub struct Directory {
 }
 
 impl Node {
+    /// See [`Contact::marker`].
+    pub fn marker(&self) -> Option<Address> {
+        self.contact().marker()
+    }
+}
+
+impl Contact {
     /// Where it listens as a *marker*: a second master, which only those lists of masters name that lack a node.
     pub fn marker(&self) -> Option<Address> {
         let cluster = self.cluster.as_ref()?;
@@ -76,10 +83,10 @@ impl Config {
             Some(candidates[shard.0.checked_rem(candidates.len())?])
         };
         let listing = |&node: &NodeId| {
-            let node = &self.nodes[node];
+            let (name, node) = (self.holder_name(node).to_owned(), &self.nodes[node]);
             let address = node.cluster_announce.as_ref().or(node.cluster.as_ref())?.clone();
             let marker = node.cluster_announce.as_ref().map(at_marker_port).or(node.marker())?;
-            Some(Listing { name: node.name.clone(), address, marker })
+            Some(Listing { name, address, marker })
         };
         Some(Directory {
             me: position(me)?,

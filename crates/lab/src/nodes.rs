@@ -20,11 +20,16 @@ pub struct Node {
     /// `None` for a node that is not running, or not on this machine.
     #[serde(default)]
     pub pid: Option<u32>,
+    /// It began with no seat.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spare: bool,
 }
 
+/// Leaves out the spares.
 pub fn read_nodes(path: &Path) -> Result<Vec<Node>> {
     let read = || -> Result<Vec<Node>> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
-    let nodes = read().with_context(|| format!("cannot read nodes from {}", path.display()))?;
+    let mut nodes = read().with_context(|| format!("cannot read nodes from {}", path.display()))?;
+    nodes.retain(|node| !node.spare);
     ensure!(!nodes.is_empty(), "{} lists no nodes", path.display());
     Ok(nodes)
 }

@@ -37,7 +37,7 @@ impl Levels {
             .into_iter()
             .find(|(nodes, _)| !nodes.is_empty())
             .map(|(nodes, trouble)| format!("{trouble} {}", words::nodes(config, nodes)));
-        let older_nodes = older.iter().map(|&node| config.nodes[node].name.clone()).collect();
+        let older_nodes = older.iter().map(|&node| config.holder_name(node).to_owned()).collect();
         let shards = shards_by_level(answers);
         let levels = Levels { newest, older_nodes, shards, obstacle, summary: String::new() };
         Levels { summary: levels.summarise(), ..levels }

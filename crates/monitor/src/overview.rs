@@ -248,7 +248,7 @@ fn summarise(config: &Config, shard: &Shard) -> ShardSummary {
         let healing = member.replica.filter(|_| member.state == State::Healing);
         let witness = member.replica.or(shard.freshest());
         LaneSummary {
-            node: config.nodes[member.node].name.clone(),
+            node: config.holder_name(member.node).to_owned(),
             region: config.nodes[member.node].region.clone(),
             state: member.state,
             term: witness.and_then(|it| it.lanes.get(member.lane.0)).map(|lane| lane.term),

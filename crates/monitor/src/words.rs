@@ -41,7 +41,7 @@ pub fn nodes(config: &Config, nodes: &[NodeId]) -> String {
         if others.is_empty() && named.len() > 1 {
             items.push((format!("all of {region}"), named.len()));
         } else {
-            items.extend(named.iter().map(|&node| (config.nodes[node].name.clone(), 1)));
+            items.extend(named.iter().map(|&node| (config.holder_name(node).to_owned(), 1)));
         }
     }
     list(items)

@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use cluster::{Config, NodeId};
+use cluster::{Config, Contact, NodeId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData,
@@ -35,12 +35,17 @@ pub fn create(config: &Config) -> Result<()> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = new_key()?;
     write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
-    config.node_ids().try_for_each(|node| issue(config, node, USUAL_DAYS))
+    config.contacts().iter().try_for_each(|node| issue_to(config, node, USUAL_DAYS))
+}
+
+/// Writes a new pair for the holder of a seat.
+pub fn issue(config: &Config, seat: NodeId, days: u16) -> Result<()> {
+    issue_to(config, &config.holder(seat).node, days)
 }
 
 /// Writes a new pair for one node, valid for its hosts and for the cluster's `client_names`.
-pub fn issue(config: &Config, node: NodeId, days: u16) -> Result<()> {
-    let (identity, node) = (config.certified_name(node), &config.nodes[node]);
+pub fn issue_to(config: &Config, node: &Contact, days: u16) -> Result<()> {
+    let identity = config.certified_name_of(&node.name);
     anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
     let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
     all.extend(node.cluster_announce.iter().chain(&node.cluster).map(|it| it.host().into()));

@@ -27,13 +27,12 @@ pub fn load(
     for setting in &config.ignored_settings {
         tracing::warn!(setting, "this release lacks a setting of the cluster file, and ignores it");
     }
-    let me = config.node_id(name)?;
-    let client_tls = ClientTls::load(&config, me)?;
-    let identity = Identity::new(config, me)?;
+    let identity = Identity::of(config, name)?;
+    let client_tls = ClientTls::load(&identity.config, name)?;
     // A node that is alone has nobody to refuse it.
     if let Some(tls) = identity.tls.as_ref().filter(|_| identity.config.nodes.len() > 1) {
         let before = running.and_then(|running| running.tls.as_ref());
-        tls.check_acceptable(before, identity.config.certified_name(me))?;
+        tls.check_acceptable(before, identity.config.certified_name_of(name))?;
     }
     Ok((identity, client_tls))
 }

@@ -19,7 +19,7 @@ pub fn before_reload(old: &Identity, new: &Identity) -> Result<()> {
         return Ok(());
     }
     let check = |node: NodeId| {
-        let (Err(error), name) = (greet(new, node), &new.config.nodes[node].name) else {
+        let (Err(error), name) = (greet(new, node), new.config.holder_name(node)) else {
             return Ok(());
         };
         if !tls::is_refusal(&error) {
@@ -54,8 +54,7 @@ pub fn before_start(folder: &DataFolder, identity: &Identity) -> Result<()> {
         let refusing =
             all_at_once(peers, |node| greet(identity, node).err().filter(is_against).map(|_| node));
         let refusing = Vec::from_iter(refusing.into_iter().flatten());
-        let names =
-            Vec::from_iter(refusing.iter().map(|&it| &config.nodes[it].name[..])).join(", ");
+        let names = Vec::from_iter(refusing.iter().map(|&it| config.holder_name(it))).join(", ");
         let why = format!(
             "the certificates have changed, and now this node and {names} refuse each other. Every \
              ca.pem must have an authority for as long as any node uses a certificate of it"

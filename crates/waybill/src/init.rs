@@ -20,6 +20,9 @@ pub struct Init {
     cluster: String,
     #[command(flatten)]
     shards: ShardArgs,
+    /// A region and the hosts of its spares, which take the seats of nodes that die
+    #[arg(long, value_name = "REGION=HOST,HOST,...", value_parser = region, alias = "spare")]
+    spares: Vec<(String, Vec<String>)>,
     /// Another name by which clients reach the nodes, such as a balancer's
     #[arg(long, value_name = "HOST")]
     client_name: Vec<String>,
@@ -88,6 +91,7 @@ impl Init {
         let plan = Plan {
             cluster: self.cluster,
             shards,
+            spares: self.spares,
             client_names: self.client_name,
             http_login: self.http_login,
             cache_keys: self.cache_keys,
@@ -108,6 +112,9 @@ impl Init {
         let name = &config.nodes[0].name;
         println!("  waybill form --config cluster.toml --name {name}    # once, for a new cluster");
         println!("  waybill node --config cluster.toml --name {name}");
+        if !config.spares.is_empty() {
+            println!("A spare needs only the second of these.");
+        }
         Ok(())
     }
 }
@@ -116,7 +123,9 @@ impl Certify {
     pub fn run(self) -> Result<()> {
         let config = cluster::Config::load(&self.config)?;
         if let Some(name) = &self.name {
-            certificates::issue(&config, config.node_id(name)?, self.days)?;
+            let unknown = || cluster::Error::NoSuchNode(name.clone());
+            let (node, _) = config.listed(name).ok_or_else(unknown)?;
+            certificates::issue_to(&config, &node, self.days)?;
             println!("Wrote {name}.pem and {name}.key.");
         } else if let Some(user) = &self.user {
             certificates::issue_for_user(&config, user, self.days)?;

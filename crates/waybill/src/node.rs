@@ -58,20 +58,27 @@ impl Watch {
 
 impl LogArgs {
     pub fn run_node(&self, config: &Path, name: &str) -> ExitCode {
-        let (writer, _flush_on_exit) =
-            tracing_appender::non_blocking::NonBlockingBuilder::default()
-                // A full disk or a stuck pipe must cost log lines, never heartbeats.
-                .lossy(true)
-                .buffered_lines_limit(4096)
-                .thread_name("log")
-                .finish(io::stderr());
+        let (writer, flush_on_drop) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+            // A full disk or a stuck pipe must cost log lines, never heartbeats.
+            .lossy(true)
+            .buffered_lines_limit(4096)
+            .thread_name("log")
+            .finish(io::stderr());
         let log = tracing_subscriber::fmt().with_writer(writer).with_target(false);
         let log = log.with_max_level(self.log_level).with_ansi(io::stderr().is_terminal());
         match self.log_format {
             Format::Text => log.init(),
             Format::Json => log.json().flatten_event(true).init(),
         }
-        let Err(error) = node::run(config, name) else { return ExitCode::SUCCESS };
+        let error = match node::run(config, name) {
+            Ok(then) => {
+                drop(flush_on_drop);
+                let Err(error) = then.carry_out() else { return ExitCode::SUCCESS };
+                anstream::eprintln!("error: cannot run this program anew: {error}");
+                return ExitCode::FAILURE;
+            }
+            Err(error) => error,
+        };
         tracing::error!("{error:#}");
         if error.is::<node::Retired>() { RETIRED.into() } else { ExitCode::FAILURE }
     }

@@ -141,6 +141,7 @@ impl Cluster {
         for node in nodes {
             let addr = state.layout.client_addr(node);
             while TcpStream::connect_timeout(&addr, LISTEN_WAIT).is_err()
+                && !self.waits_as_spare(node)
                 && Instant::now() < deadline
             {
                 ensure!(

@@ -42,8 +42,15 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         last.shards,
         last.regions
     );
+    let had_spares = old_layout.map_or(0, |old| old.spares);
+    let spares = options.spares.unwrap_or(had_spares);
+    ensure!(spares <= 100, "a local cluster has at most 100 spares in each region");
+    ensure!(
+        spares >= had_spares || old.as_ref().is_none_or(|old| !old.formed),
+        "this folder has {had_spares} spares in each region, which may hold seats; keep them"
+    );
     let port = match options.port {
-        Some(0) => super::free_ports(shards)?,
+        Some(0) => super::free_ports(shards + spares)?,
         port => port.or(old_layout.map(|old| old.port)).unwrap_or(DEFAULT_PORT),
     };
     let layout = Layout {
@@ -55,12 +62,13 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         wan: options.wan,
         settings: options.settings.clone(),
         tls: options.tls,
+        spares,
     };
     ensure!(
         size == Size { shards: 1, regions: REGIONS.len() } || layout.server == Server::Waybill,
         "Redis runs as one shard in all four regions"
     );
-    let ports = port_count(shards);
+    let ports = port_count(shards + spares);
     ensure!(port > 0 && usize::from(port) + ports <= 65_536, "{ports} ports do not fit at {port}");
     let program = options.node_program.as_ref().unwrap_or(&options.program);
     let mut state = State {
@@ -175,7 +183,7 @@ impl Cluster {
                     node::certificates::create(&config)?;
                 }
             }
-            let founders = if state.formed { Vec::new() } else { self.select("all")? };
+            let founders = if state.formed { Vec::new() } else { state.layout.nodes().collect() };
             for batch in founders.chunks(32) {
                 self.interrupt.check()?;
                 self.form(state, batch)?;
@@ -191,7 +199,7 @@ impl Cluster {
         Ok(cluster::Config::load(&self.config_path())?)
     }
 
-    /// Gives the nodes that a resize has added their certificates, and marks them as founders.
+    /// Gives the nodes and spares that have been added their certificates, and marks the nodes as founders.
     pub(super) fn form_joining(&self, state: &mut State) -> Result<()> {
         let config = cluster::Config::load(&self.config_path())?;
         state.joining.retain(|&node| !state.layout.hosted(node).is_empty());
@@ -201,6 +209,12 @@ impl Cluster {
                 cluster::NodeId(node),
                 node::certificates::USUAL_DAYS,
             )?;
+        }
+        for spare in config.spares.iter().filter(|_| state.layout.tls) {
+            if !self.dir.join(format!("certs/{}.pem", spare.name)).exists() {
+                let days = node::certificates::USUAL_DAYS;
+                node::certificates::issue_to(&config, &spare.contact(), days)?;
+            }
         }
         state.joining.chunks(32).try_for_each(|batch| self.form(state, batch))?;
         state.joining.clear();

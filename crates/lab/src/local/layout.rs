@@ -3,7 +3,7 @@
 //! With `n` nodes and first port `P`, the ports are `n` for clients, `n` for peers, `n` for HTTP,
 //! `3n` proxy ports (one for each node and each other region), one to control each proxy, and `n` for
 //! cluster clients. A column of nodes that is added later has the same seven ports for each node, in
-//! a range of its own.
+//! a range of its own. So has each column of spares, and those ranges come straight after the first.
 
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -39,9 +39,20 @@ pub(super) struct Layout {
     pub settings: String,
     #[serde(default)]
     pub tls: bool,
+    /// How many spares each region has.
+    #[serde(default)]
+    pub spares: usize,
 }
 
-/// How many consecutive ports a local cluster of this many shards takes.
+/// Spares are numbered from here, column by column, so that added nodes never renumber them.
+const FIRST_SPARE: usize = cluster::NODES_MAX;
+
+/// Whether the node began as a spare.
+pub(super) fn is_spare(node: usize) -> bool {
+    node >= FIRST_SPARE
+}
+
+/// How many consecutive ports a local cluster of this many shards takes. A spare in each region counts as a shard.
 pub fn port_count(shards: usize) -> usize {
     7 * REGIONS.len() * shards + LINKS.len()
 }
@@ -120,6 +131,18 @@ impl Layout {
         nodes.into_iter()
     }
 
+    pub fn spares(&self) -> impl Iterator<Item = usize> + use<> {
+        let columns = 0..self.spares;
+        (0..self.placement.size().regions).flat_map(move |region| {
+            columns.clone().map(move |column| FIRST_SPARE + column * REGIONS.len() + region)
+        })
+    }
+
+    /// The nodes, and then the spares.
+    pub fn processes(&self) -> impl Iterator<Item = usize> + use<> {
+        self.nodes().chain(self.spares())
+    }
+
     pub fn hosted(&self, node: usize) -> Vec<usize> {
         self.placement.hosted(self.region(node), self.column(node))
     }
@@ -129,14 +152,22 @@ impl Layout {
     }
 
     pub fn column(&self, node: usize) -> usize {
-        if node < self.founders() { node % self.founding_shards } else { node / REGIONS.len() }
+        match node < self.founders() {
+            true => node % self.founding_shards,
+            false => node % FIRST_SPARE / REGIONS.len(),
+        }
     }
 
     pub fn name(&self, node: usize) -> String {
-        format!("{}-{}", REGIONS[self.region(node)], self.column(node))
+        let kind = if is_spare(node) { "-spare" } else { "" };
+        format!("{}{kind}-{}", REGIONS[self.region(node)], self.column(node))
     }
 
     fn addr(&self, block: usize, node: usize) -> SocketAddr {
+        if is_spare(node) {
+            let column = port_count(self.founding_shards + self.column(node));
+            return loopback(self.port, column + block * REGIONS.len() + self.region(node));
+        }
         match self.placement.added_ports.get(&self.column(node)) {
             Some(first) => loopback(*first, block * REGIONS.len() + self.region(node)),
             None if block == 6 => self.founding_addr(block, LINKS.len() + node),
@@ -193,7 +224,7 @@ impl Layout {
         }
         for dialer in 0..2 {
             let (from, to) = (LINKS[link][dialer], LINKS[link][1 - dialer]);
-            for node in self.nodes().filter(|&node| self.region(node) == to) {
+            for node in self.processes().filter(|&node| self.region(node) == to) {
                 let target = self.peer_addr(node);
                 routes.push(Route { listen: self.dial_addr(from, node), target, dialer });
                 if self.server == Server::Redis && node == 0 {
@@ -216,15 +247,18 @@ impl Layout {
             writeln!(file, "security.trust_everyone_on_the_network = true")?;
         }
         writeln!(file, "{}", self.settings)?;
-        for node in 0..self.node_count() {
-            let name = self.name(node);
-            writeln!(file, "\n[[node]]\nname = \"{name}\"")?;
+        for node in (0..self.node_count()).chain(self.spares()) {
+            let (name, kind) = (self.name(node), if is_spare(node) { "spare" } else { "node" });
+            writeln!(file, "\n[[{kind}]]\nname = \"{name}\"")?;
             writeln!(file, "region = \"{}\"", REGIONS[self.region(node)])?;
             writeln!(file, "client = \"{}\"", self.client_addr(node))?;
             writeln!(file, "cluster = \"{}\"", self.cluster_addr(node))?;
             writeln!(file, "peer = \"{}\"", self.peer_addr(node))?;
             writeln!(file, "http = \"{}\"", self.http_addr(node))?;
-            writeln!(file, "data = \"data/{name}\"\nshards = {:?}", self.hosted(node))?;
+            writeln!(file, "data = \"data/{name}\"")?;
+            if !is_spare(node) {
+                writeln!(file, "shards = {:?}", self.hosted(node))?;
+            }
         }
         writeln!(file, "\n[round_trips]")?;
         for ([a, b], ms) in LINKS.into_iter().zip(self.rtt.0) {
@@ -232,7 +266,7 @@ impl Layout {
         }
         for (region, name) in REGIONS.iter().enumerate() {
             writeln!(file, "\n[dial.{name}]")?;
-            for node in self.nodes().filter(|&node| self.region(node) != region) {
+            for node in self.processes().filter(|&node| self.region(node) != region) {
                 writeln!(file, "{} = \"{}\"", self.name(node), self.dial_addr(region, node))?;
             }
         }
@@ -273,6 +307,7 @@ mod tests {
             rtt,
             wan: Wan::default(),
             tls: false,
+            spares: 2,
             settings,
         }
     }
@@ -281,7 +316,7 @@ mod tests {
     fn ports_are_distinct_and_compact() {
         let layout = layout(3);
         let mut addrs = Vec::new();
-        for node in 0..layout.node_count() {
+        for node in layout.processes() {
             addrs.extend([
                 layout.client_addr(node),
                 layout.peer_addr(node),
@@ -295,7 +330,7 @@ mod tests {
         }
         let ports: BTreeSet<usize> = addrs.iter().map(|addr| addr.port().into()).collect();
         assert_eq!(ports.len(), addrs.len());
-        assert_eq!(ports, (7000..7000 + port_count(3)).collect());
+        assert_eq!(ports, (7000..7000 + port_count(3 + layout.spares)).collect());
     }
 
     #[test]

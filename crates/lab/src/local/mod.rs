@@ -64,6 +64,8 @@ pub struct Options {
     pub shards: Option<usize>,
     /// How many of the [`REGIONS`] it has. `None`: as in the folder's last run, or all.
     pub regions: Option<usize>,
+    /// Spares in each region. `None`: as in the folder's last run, or none.
+    pub spares: Option<usize>,
     /// The first port. `None`: as in the folder's last run, or 7000. Zero: any [`free_ports`].
     pub port: Option<u16>,
     pub rtt: RoundTrips,
@@ -90,6 +92,7 @@ impl Options {
             server: Server::Waybill,
             shards: None,
             regions: None,
+            spares: None,
             port: None,
             rtt: RoundTrips::default(),
             wan: Wan::default(),
@@ -190,6 +193,11 @@ impl Cluster {
 
     /// The nodes as they are now, region by region and in each region by the number in their names.
     pub fn nodes(&self) -> Result<Vec<Node>> {
+        Ok(self.nodes_and_spares()?.into_iter().filter(|it| !it.spare).collect())
+    }
+
+    /// The same, followed by the nodes that began as spares.
+    pub fn nodes_and_spares(&self) -> Result<Vec<Node>> {
         Ok(State::require(&self.dir)?.node_list())
     }
 
@@ -262,7 +270,7 @@ impl Cluster {
             let names = ["all", REGIONS[layout.region(node)], &layout.name(node)];
             target.split(',').any(|name| names.contains(&name))
         };
-        let nodes: Vec<usize> = layout.nodes().filter(is_named).collect();
+        let nodes: Vec<usize> = layout.processes().filter(is_named).collect();
         ensure!(
             !nodes.is_empty(),
             "there is no node or region \"{target}\"; use {}, or a name in nodes.json such as eu-0",

@@ -1,5 +1,7 @@
 //! Waiting until nodes take writes.
 
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,7 +25,7 @@ pub fn key_in_shard(prefix: &str, shard: usize, shards: usize) -> String {
 }
 
 impl Cluster {
-    /// Returns once each of the target's nodes has taken a write for every shard.
+    /// Returns once each of the target's nodes has taken a write for every shard, or runs as a spare.
     pub fn wait_ready(&self, target: &str) -> Result<()> {
         let shards = self.shards();
         let keys: Vec<_> =
@@ -49,7 +51,9 @@ impl Cluster {
         deadline: Instant,
     ) -> Result<()> {
         let mut next_roll_call = Instant::now() + Duration::from_millis(500);
-        while let Err(error) = self.probe(node, keys) {
+        while let Err(error) = self.probe(node, keys)
+            && !self.waits_as_spare(node)
+        {
             self.interrupt.check()?;
             if Instant::now() > deadline {
                 return Err(error).context(format!("{} takes no writes", self.layout().name(node)));
@@ -64,6 +68,17 @@ impl Cluster {
             thread::sleep(Duration::from_millis(50));
         }
         Ok(())
+    }
+
+    /// Whether the node says that it has no seat, and so opens no port for clients.
+    pub(super) fn waits_as_spare(&self, node: usize) -> bool {
+        let ask = || {
+            let mut socket = TcpStream::connect(self.layout().http_addr(node))?;
+            socket.set_read_timeout(Some(node::http::SURVEY_TIMEOUT))?;
+            socket.write_all(b"GET /ready HTTP/1.0\r\n\r\n")?;
+            io::read_to_string(socket)
+        };
+        ask().is_ok_and(|answer| answer.contains(monitor::report::HAS_NO_SEAT))
     }
 
     /// Deleting a key that does not exist is a write, and leaves nothing behind.

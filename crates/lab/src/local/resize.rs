@@ -65,7 +65,9 @@ impl Cluster {
         self.change(|state| {
             let joining = state.joining.clone();
             self.form_joining(state)?;
-            self.start_nodes(state, &joining)?;
+            let is_new = |&spare: &usize| !state.nodes.contains_key(&state.layout.name(spare));
+            let spares = Vec::from_iter(state.layout.spares().filter(is_new));
+            self.start_nodes(state, &[joining, spares].concat())?;
             Ok(state.layout.placement.surplus(size).into_iter().map(ShardId).collect())
         })
     }
@@ -81,7 +83,7 @@ impl Cluster {
         // Until every other node has done with them, the removed ones stay and serve their clients.
         self.reload()?;
         self.change(|state| {
-            let staying = Vec::from_iter(state.layout.nodes().map(|it| state.layout.name(it)));
+            let staying = Vec::from_iter(state.layout.processes().map(|it| state.layout.name(it)));
             let mut removed = state.nodes.clone();
             removed.retain(|name, _| !staying.contains(name));
             process::end(&Vec::from_iter(removed.values().copied()), GRACE)?;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{Layout, Server};
+use super::layout::{Layout, Server, is_spare};
 use super::network::{Faults, REGIONS};
 use super::process::Process;
 use crate::Node;
@@ -71,8 +71,9 @@ impl State {
             cluster_addr: (self.layout.server == Server::Waybill)
                 .then(|| self.layout.cluster_addr(node)),
             pid: self.running(node).map(|process| process.pid),
+            spare: is_spare(node),
         };
-        self.layout.nodes().map(describe).collect()
+        self.layout.processes().map(describe).collect()
     }
 }
 

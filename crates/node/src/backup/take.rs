@@ -24,9 +24,9 @@ pub struct Backup {
 /// Saves every running shard into the new folder `to`, from the replicas nearest to node `name`, whose
 /// certificate it uses.
 pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
-    let (near, shards) = (config.node_id(name)?, Vec::from_iter(config.shard_ids()));
+    let shards = Vec::from_iter(config.shard_ids());
     let save = |folder: &Path| {
-        let running = Running::find(config, near, &shards)?;
+        let running = Running::find(config, name, &shards)?;
         let shards = running.shards();
         let calendar = running.calendar()?;
         let moment = running.pick_moment()?;

@@ -104,7 +104,7 @@ pub(super) fn ask_shard(identity: &Arc<Identity>, shard: ShardId, query: &Query)
         match link.map_err(Into::into).and_then(|link| ask_replica(link, query)) {
             Ok(found) if !found.is_behind && !found.awaits_peers => return Ok(found),
             Ok(found) => answers.push(found),
-            Err(why) => problems.push(format!("{}: {why:#}", config.nodes[node].name)),
+            Err(why) => problems.push(format!("{}: {why:#}", config.holder_name(node))),
         }
     }
     let best = answers

@@ -66,7 +66,7 @@ impl Reporter {
         let node = &identity.config.nodes[identity.me];
         let blank = Report {
             cluster: identity.config.cluster.clone(),
-            node: node.name.clone(),
+            node: identity.name.clone(),
             region: node.region.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             ..Report::default()

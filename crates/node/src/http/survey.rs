@@ -70,7 +70,7 @@ async fn ask_all_for(
         }
     }
     for (index, outcome) in requests.join_all().await {
-        let name = &config.nodes[index].name;
+        let name = config.holder_name(index);
         answers[index] = match outcome {
             Err(_) => Err(format!("silent for {timeout:?}")),
             Ok(Err(error)) => Err(describe(&error)),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use cluster::{Node, NodeId, REPLICAS_MAX, ShardId};
+use cluster::{Config, NodeId, REPLICAS_MAX};
 
 pub struct NewShards {
     /// Each region's name and members. A member is a node's name, or the host of a new node.
@@ -21,7 +21,7 @@ pub struct NewShards {
 pub struct Placed {
     /// The shards that each of the known nodes gains.
     pub gains: Vec<(NodeId, Vec<usize>)>,
-    /// The `[[node]]` tables of the others.
+    /// The tables of the others.
     pub new_tables: String,
 }
 
@@ -43,7 +43,8 @@ impl NewShards {
     }
 
     /// Each region's members take the shards in turn, so that a region has one replica of each.
-    pub(super) fn place(&self, known: &[Node], first: ShardId) -> Result<Placed> {
+    pub(super) fn place(&self, old: &Config, spares: &[(String, Vec<String>)]) -> Result<Placed> {
+        let (known, first) = (&old.nodes, old.next_shard());
         let (regions, most) = (&self.regions, self.members_max());
         ensure!((1..=REPLICAS_MAX).contains(&regions.len()), "name 1 to {REPLICAS_MAX} regions");
         ensure!(self.count() >= most, "some hosts would get no shard; use {most} shards or more");
@@ -51,6 +52,11 @@ impl NewShards {
             name: node.name.clone(),
             region: &node.region,
             address: (!node.is_removed()).then(|| (node.client.host(), node.client.port().into())),
+        }));
+        taken.extend(old.spares.iter().map(|spare| Taken {
+            name: spare.name.clone(),
+            region: &spare.region,
+            address: Some((spare.client.host(), spare.client.port().into())),
         }));
         let mut placed = Placed::default();
         for (position, (region, members)) in regions.iter().enumerate() {
@@ -67,19 +73,25 @@ impl NewShards {
                     None => {
                         let shards = Vec::from_iter(shards);
                         placed.new_tables +=
-                            &self.new_table(region, member, &shards, &mut taken)?;
+                            &self.new_table(region, member, Some(&shards), &mut taken)?;
                     }
                 }
+            }
+        }
+        for (region, hosts) in spares {
+            for host in hosts {
+                placed.new_tables += &self.new_table(region, host, None, &mut taken)?;
             }
         }
         Ok(placed)
     }
 
+    /// With no `shards`, it is the table of a spare.
     fn new_table<'a>(
         &self,
         region: &'a str,
         host: &'a str,
-        shards: &[usize],
+        shards: Option<&[usize]>,
         taken: &mut Vec<Taken<'a>>,
     ) -> Result<String> {
         let neighbours = taken.iter().filter(|it| it.address.is_some_and(|(on, _)| on == host));
@@ -89,7 +101,11 @@ impl NewShards {
         // A host that has a node already gets another, on the next four ports.
         let ends = neighbours.filter_map(|it| Some(it.address?.1 + 4));
         let port = ends.fold(usize::from(self.port), usize::max);
-        let mut names = (0..=taken.len()).map(|number| format!("{region}-{number}"));
+        let (kind, stem, shards) = match shards {
+            Some(shards) => ("node", region.to_owned(), format!("shards = {shards:?}\n")),
+            None => ("spare", format!("{region}-spare"), String::new()),
+        };
+        let mut names = (0..=taken.len()).map(|number| format!("{stem}-{number}"));
         let name = names.find(|name| taken.iter().all(|it| it.name != *name));
         let name = name.expect("there are more names than nodes");
         taken.push(Taken { name: name.clone(), region, address: Some((host, port)) });
@@ -97,8 +113,8 @@ impl NewShards {
         let [client, peer, http, cluster] =
             [0, 1, 2, 3].map(|step| format!("{host}:{}", port + step));
         Ok(format!(
-            "\n[[node]]\nname = {name:?}\nregion = {region:?}\nclient = {client:?}\n\
-             cluster = {cluster:?}\npeer = {peer:?}\nhttp = {http:?}\ndata = {:?}\nshards = {shards:?}\n",
+            "\n[[{kind}]]\nname = {name:?}\nregion = {region:?}\nclient = {client:?}\n\
+             cluster = {cluster:?}\npeer = {peer:?}\nhttp = {http:?}\ndata = {:?}\n{shards}",
             self.data.join(&name)
         ))
     }

@@ -12,7 +12,7 @@ use crate::certificates;
 
 /// Adds empty shards, and issues the certificates of any new nodes. Returns the new file.
 pub fn add_shards(path: &Path, old: &Config, shards: &NewShards) -> Result<Config> {
-    let placed = shards.place(&old.nodes, old.next_shard())?;
+    let placed = shards.place(old, &[])?;
     let mut draft = Draft::open(path, old, &placed.new_tables)?;
     for (node, gained) in placed.gains {
         draft.shards_of(node)?.extend(gained.into_iter().map(|shard| shard as i64));

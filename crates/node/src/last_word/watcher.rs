@@ -108,6 +108,5 @@ impl Files {
 
 fn identify(path: &Path, node: &str) -> Result<Arc<Identity>> {
     let config = Config::load(path)?;
-    let me = config.node_id(node)?;
-    Ok(Arc::new(Identity::new(config, me)?))
+    Ok(Arc::new(Identity::of(config, node)?))
 }

@@ -27,7 +27,8 @@ pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::R
 /// Returns once the other end has welcomed the link.
 pub(crate) fn dial(identity: &Identity, channel: Channel) -> io::Result<Stream> {
     let node = channel.node;
-    let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, node)).transpose()?;
+    let name = identity.config.holder_name(node);
+    let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, name)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
     identity.adjust_socket((&stream.socket).into(), channel);
 

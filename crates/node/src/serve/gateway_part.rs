@@ -291,7 +291,7 @@ impl GatewayPart {
         gateway.set_clients(config.clients.clone());
         self.identity = identity.clone();
         *self.shared_identity.write().expect("no holder panics") = identity.clone();
-        self.links.set_identity(identity.clone());
+        self.links.set_identity(now, identity.clone());
         self.outbox.push(Mail::Reload(identity.clone(), founded));
         self.reception.set_tls(client_tls);
         info!(revision = config.revision, "reloaded addresses, users and certificates");

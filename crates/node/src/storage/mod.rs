@@ -109,7 +109,7 @@ impl Storage {
             names: cluster
                 .hosts(shard)
                 .iter()
-                .map(|&node| cluster.nodes[node].name.clone())
+                .map(|&node| cluster.holder_name(node).to_owned())
                 .collect(),
             settings: cluster.storage.clone(),
             dial: hooks.dial,

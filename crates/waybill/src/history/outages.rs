@@ -13,7 +13,7 @@ use super::shards::Shards;
 /// has ended has closed its connections, so nothing waits there.
 pub fn stalled(shards: &Shards, names: &BTreeSet<&str>) -> BTreeSet<String> {
     let config = &shards.config;
-    let nodes = config.node_ids().filter(|&it| names.contains(&config.nodes[it].name[..]));
+    let nodes = config.node_ids().filter(|&it| names.contains(config.holder_name(it)));
     let nodes = Vec::from_iter(nodes);
     let reports = survey(config, &nodes, SURVEY_TIMEOUT).unwrap_or_default();
     let is_stalled = |node: NodeId| match reports.get(node.0) {
@@ -24,7 +24,11 @@ pub fn stalled(shards: &Shards, names: &BTreeSet<&str>) -> BTreeSet<String> {
         }
         _ => is_silent(shards, node),
     };
-    nodes.into_iter().filter(|&it| is_stalled(it)).map(|it| config.nodes[it].name.clone()).collect()
+    nodes
+        .into_iter()
+        .filter(|&it| is_stalled(it))
+        .map(|it| config.holder_name(it).to_owned())
+        .collect()
 }
 
 fn is_silent(shards: &Shards, node: NodeId) -> bool {

@@ -36,7 +36,7 @@ impl Shards {
             let shards =
                 Shards { config: config.clone(), node, credentials, idle: Mutex::default() };
             if let Err(problem) = shards.client().and_then(|mut it| it.call_ok(&["PING"])) {
-                problems.push(format!("{}: {problem:#}", config.nodes[node].name));
+                problems.push(format!("{}: {problem:#}", config.holder_name(node)));
                 continue;
             } else if scope.node.is_some() {
                 return Ok(shards);

@@ -127,7 +127,7 @@ impl Args {
                     Ok(Opening { client, ledgers, lists })
                 });
             match asked {
-                Err(problem) => problems.push(format!("{}: {problem:#}", config.nodes[node].name)),
+                Err(problem) => problems.push(format!("{}: {problem:#}", config.holder_name(node))),
                 asked => return asked,
             }
         }

@@ -10,7 +10,7 @@ use std::{fs, thread};
 use clap::Parser;
 use lab::Client;
 use lab::bench::{self, Plan, Report};
-use lab::local::{Cluster, Options, RoundTrips, free_ports};
+use lab::local::{Cluster, Options, RoundTrips};
 use lab::system::Interrupt;
 use resp::Reply;
 use rustix::process::Pid;
@@ -34,7 +34,7 @@ impl TestCluster {
         let folder = TempDir::new().unwrap();
         let mut options = Options::new(folder.path(), WAYBILL);
         options.shards = Some(shards);
-        options.port = Some(free_ports(shards).unwrap());
+        options.port = Some(0);
         options.rtt = RoundTrips::uniform(10);
         adjust(&mut options);
         TestCluster { cluster: Cluster::up(&options).unwrap(), _folder: folder }
@@ -53,7 +53,7 @@ impl TestCluster {
     }
 
     pub fn pid(&self, node: &str) -> Pid {
-        let node = self.nodes().unwrap().into_iter().find(|it| it.name == node);
+        let node = self.nodes_and_spares().unwrap().into_iter().find(|it| it.name == node);
         Pid::from_raw(node.unwrap().pid.expect("the node runs") as i32).unwrap()
     }
 
@@ -63,7 +63,7 @@ impl TestCluster {
 
     /// No node has logged that its state differs from a peer's.
     pub fn assert_replicas_agree(&self) {
-        for node in self.nodes().unwrap() {
+        for node in self.nodes_and_spares().unwrap() {
             let log = self.log(&node.name);
             for alarm in ["REPLICAS DIFFER", "does not match the sender's"] {
                 assert!(!log.contains(alarm), "{}: {alarm}", node.name);
@@ -100,7 +100,7 @@ impl Drop for TestCluster {
         if !thread::panicking() {
             return;
         }
-        for node in self.cluster.nodes().unwrap_or_default() {
+        for node in self.cluster.nodes_and_spares().unwrap_or_default() {
             let log = fs::read_to_string(self.cluster.log_path(&node.name)).unwrap_or_default();
             let lines: Vec<&str> = log.lines().collect();
             eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(30)..].join("\n"));
