@@ -67,6 +67,8 @@ impl Backup {
         let (cut, restated) = order::founding_at(self.time, self.shard, replicas, token)?;
         let mut snapshot = Snapshot { cut, ..self.snapshot };
         snapshot.tables.end_sessions();
+        // The backup may be of other machines. The nodes know their own holders.
+        snapshot.tables.seats = Default::default();
         Ok(Capture { snapshot, restated, log_position })
     }
 }

@@ -44,7 +44,8 @@ enum Base {
 /// It does not touch the replica, so another thread can fill it.
 pub struct Fetch {
     lane: Lane,
-    cut: Cut,
+    /// How far the replica has applied, if there is one yet.
+    cut: Option<Cut>,
     receiver: Receiver,
     base: Base,
     build: Level,
@@ -52,13 +53,19 @@ pub struct Fetch {
 
 impl Fetch {
     pub(super) fn new(lane: Lane, own: Snapshot, partial: Option<Receiver>, build: Level) -> Fetch {
-        let cut = own.cut.clone();
+        let cut = Some(own.cut.clone());
         let (base, receiver) = match partial {
             Some(receiver) => (Base::Partial, receiver),
             None if own.keyspace.key_count() == 0 => (Base::Empty, Receiver::on_top_of(own)),
             None => (Base::Own, Receiver::on_top_of(own)),
         };
         Fetch { lane, cut, receiver: receiver.in_build(build), base, build }
+    }
+
+    /// For a spare, which has no replica.
+    pub(crate) fn from_nothing(lane: Lane, build: Level) -> Fetch {
+        let receiver = Receiver::empty().in_build(build);
+        Fetch { lane, cut: None, receiver, base: Base::Empty, build }
     }
 
     /// The lane of the peer to ask.
@@ -73,7 +80,7 @@ impl Fetch {
 
     pub fn request(&self) -> Changes {
         let since = self.receiver.since().to_vec();
-        Changes { cut: Some(self.cut.clone()), since, is_repeat: self.is_repeat() }
+        Changes { cut: self.cut.clone(), since, is_repeat: self.is_repeat() }
     }
 
     /// Whether it has nothing yet, so that a large state may first come in stripes from all peers.
@@ -104,7 +111,7 @@ impl Fetch {
     }
 
     pub(super) fn repeated(self, cut: Cut) -> Fetch {
-        Fetch { cut, base: Base::Outdated, ..self }
+        Fetch { cut: Some(cut), base: Base::Outdated, ..self }
     }
 
     /// The receiver, unless nothing has come from a peer.

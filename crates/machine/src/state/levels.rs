@@ -70,7 +70,18 @@ impl Levels {
         if self.announced.iter().min().is_some_and(|&lowest| level.0 <= lowest) {
             self.next = self.next.max(level.0);
         }
-        level <= self.in_force().max(Level(self.next))
+        level <= self.coming()
+    }
+
+    /// The level of the next envelope.
+    pub(super) fn coming(&self) -> Level {
+        self.in_force().max(Level(self.next))
+    }
+
+    /// The lane has a new holder, which is only known to run the present level.
+    pub(super) fn forget_announcement(&mut self, lane: usize) {
+        let Level(level) = self.coming();
+        self.announced.get_mut(lane).into_iter().for_each(|announced| *announced = level);
     }
 
     /// Whether a level waits for an envelope to bring it into force.
