@@ -73,10 +73,31 @@ A write to the deciding shard now follows at once. These rows are of `waybill me
 - **A taker dropped the holds of slots that it was itself giving away**, and a write was lost. Seed 109 of `--moves --crossings` found that. The model has only one move.
 - **A request was half seen**, in an independent check on real processes that the seeds had missed. A read of the past came after a release whose value had already expired. That release changed nothing,
   so the read went by the old value's end, or by a version that the sweep had kept. Such a release now stamps the key's absence, and every release ends the key's versions at its decision.
-- **Beginning again whenever a held key's life ends would never finish a large `DEL`.** Of 1,000 keys that live for a minute, one ends in most commits. So a key that is removed anyway goes by the decider's age.
-  If order time leaps just then, the count can be one too low.
+- **Beginning again whenever a held key's life ends would never finish a large `DEL`.** Of 1,000 keys that live for a minute, one ends in most commits. So a key that is removed anyway went by the decider's age.
+  If order time leapt just then, the count was one too low. [The vigil](#lives-that-end-between-hold-and-decision) has replaced that.
 
 ## A life that ends before its release
 
 The audit found that such a key had no `expired` event: its value was never stored, so no sweep met it. The release now reports it.
 With seed 10427, the profile `listeners` missed 589 deliveries before that change, and none of 31,089 after it.
+
+## Equal lives that ended apart
+
+The audit's `crossings-moved` twice saw keys that one transaction had given one TTL end up to 0.3 s apart. We first suspected the moves. But the record has no long hand-over
+at either time, and both decisions were answered late. The decider put its own keys' lives off, as for any late envelope, and the holders knew nothing of that.
+A test of the machine shows the same 0.3 s. The moves had only supplied the load.
+
+Sending the put-off to the holders would make each release, and each read of a held key, wait for the settling. So no life of such a request is put off. A put-off guards against a stamp from
+before the request was sent, and a decision is stamped after its holds have been to a majority and back.
+
+What a shard writes off after a leap of order time is still its own measurement. So after such a leap, equal lives in two shards can differ, however they were given.
+
+## Lives that end between hold and decision
+
+| Option | Why not |
+|---|---|
+| Always begin again | A large `DEL`, or a hash with many expiring fields, would never finish |
+| Count the key as alive | A reader may have seen it gone already |
+| End no held key's life | Reads of it would wait for the release, and the sweep needs a second index |
+| Have the release correct the count | That serves only a lone `DEL`, and takes a third commit |
+| **The decider's replicas time the life**, as a move's taker does | Chosen. The first such request in 10 s takes two more commits, and the others none |

@@ -111,6 +111,9 @@ pub struct Guest {
     /// See [`Value::shift`].
     #[prost(sint64, tag = "6")]
     pub drift: i64,
+    /// It may have a life that is about to end, and that its holder may yet put off.
+    #[prost(bool, tag = "7")]
+    pub is_unsettled: bool,
 }
 
 /// The keys that one shard holds for an attempt.
@@ -126,6 +129,9 @@ pub struct Loan {
     /// Whether a watched key has changed. Absent if the shard cannot tell.
     #[prost(bool, optional, tag = "4")]
     pub has_changed: Option<bool>,
+    /// `written_off` has every leap of order time up to here.
+    #[prost(message, required, tag = "5")]
+    pub timed: Time,
 }
 
 /// The terms on which the deciding shard runs a request.

@@ -41,6 +41,10 @@ impl Unpacked {
         self.0.weight()
     }
 
+    pub fn has_ended_fields(&self, age: Time) -> bool {
+        self.0.table().is_some_and(|it| it.ended_count(age.nanos()) > 0)
+    }
+
     /// If it has an expiry, makes that no earlier than this one.
     pub fn outlive(&mut self, expiry: Option<u64>) {
         if self.expiry().is_some() && self.expiry() < expiry {
@@ -75,11 +79,15 @@ impl Keyspace {
         Some(Outline { kind: entry.kind(), weight: entry.weight(), stamp, expiry, last })
     }
 
-    /// The key as a chunk would have it. That is nothing if it is absent.
-    pub fn pack(&self, key: &[u8]) -> Bytes {
-        let mut packed = Vec::new();
-        if let Some(entry) = self.stored(key) {
-            let mut put_element = put_key(entry, 0, None, &mut packed);
+    /// The key as a chunk would have it, less the fields that have ended by `time`. That is nothing if it is absent.
+    pub fn pack(&self, key: &[u8], time: Time) -> Bytes {
+        let (mut packed, age) = (Vec::new(), self.ageing().measured_at(time.nanos()));
+        if let Some(mut entry) = self.stored(key).cloned() {
+            if entry.table().is_some_and(|it| it.ended_count(age) > 0) {
+                let table = entry.table_mut().expect("it has one");
+                while table.free_ended(age).is_some() {}
+            }
+            let mut put_element = put_key(&entry, 0, None, &mut packed);
             while put_element(&mut packed) {}
         }
         packed.into_boxed_slice().into()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cluster::{Database, SlotSet, slot_of};
 use keyspace::errors::error;
-use keyspace::{Change, Command, Context, Meter, Unpacked, Uses};
+use keyspace::{Change, Command, Context, Life, Meter, Unpacked, Uses};
 use resp::{Protocol, Reply};
 use timestamp::Time;
 use wire::holds::{Decide, Fate, Forget, Form, Guest, Loan, Need, Terms, Value, Verdict};
@@ -45,6 +45,8 @@ struct Lodged {
     expiry: Option<u64>,
     /// A decision that its holder had not stored has changed it.
     is_newer: bool,
+    /// Some of its fields have ended here, so its holder must not show them any more.
+    has_lost_fields: bool,
     /// As in [`Value`].
     shift: i64,
     keeps_life: bool,
@@ -96,7 +98,12 @@ impl State {
             self.run_op(session, encoded_request, &Ok((request, protocol)), parking, context, out)
         });
         self.keyspace.reoccupy(vacated, time);
-        context.effects.lives.extract_if(lives.., |it| slots.contains(it.slot())).for_each(drop);
+        // All its lives count from the decision, however late that has come, so equal ones end together. None is short
+        // for that: the holds have taken a round trip to a majority since the request was sent.
+        let is_exact = !terms.loans.is_empty() && Rule::DecidedLivesEndTogether.is_kept();
+        let is_settled =
+            |it: &mut Life| slots.contains(it.slot()) || is_exact && it.inherited_from.is_none();
+        context.effects.lives.extract_if(lives.., is_settled).for_each(drop);
 
         let keys = self.visit.take().map(|(visit, _)| visit.changes).unwrap_or_default();
         result?;
@@ -132,14 +139,14 @@ impl State {
         let behind = millis(self.tables.stamp) - millis(self.tables.age());
         let guests = loans.iter().flat_map(|loan| loan.guests.iter().map(move |it| (loan, it)));
         let lodge = |(loan, guest): (&Loan, &Guest)| {
-            let lodged = self.lodge(guest, loan.written_off.saturating_sub(behind))?;
+            let lodged = self.lodge(loan, guest, loan.written_off.saturating_sub(behind))?;
             Some((guest.wanted.key.clone(), lodged))
         };
         Some(Visit { guests: guests.map(lodge).collect::<Option<_>>()?, changes: Vec::new() })
     }
 
     /// `shift` turns the holder's expiries into this shard's.
-    fn lodge(&mut self, guest: &Guest, shift: i64) -> Option<Lodged> {
+    fn lodge(&mut self, loan: &Loan, guest: &Guest, shift: i64) -> Option<Lodged> {
         let (key, time) = (&guest.wanted.key, self.tables.stamp);
         let drifted = shift.saturating_add(guest.drift);
         let newer = self.tables.holds.decisions.value_at(key, guest.version, time);
@@ -154,7 +161,9 @@ impl State {
             None => self.keyspace.unpack(key, &guest.packed, shift),
         };
         let whole = if unpacked.is_some() { Form::Whole } else { Form::Absent };
+        let age = self.tables.ended_age();
         let lodged = Lodged {
+            has_lost_fields: unpacked.as_ref().is_some_and(|it| it.has_ended_fields(age)),
             form: if newer.is_some() { whole } else { guest.form() },
             expiry: unpacked.as_ref().and_then(Unpacked::expiry),
             is_newer: newer.is_some(),
@@ -165,11 +174,16 @@ impl State {
         self.budget.charge(self.prices().held_key() + work);
         // No write has this stamp yet, so the request's own stand out, and keep no old versions.
         self.keyspace.lodge(key, unpacked, time.next());
-        // Only its holder can say that a life is over, unless the request ends it anyway.
-        let may_be_over = whole == Form::Whole && self.keyspace.outline(key, time).is_none();
+        // The holder ends a key that the request looks at. But among many keys to remove, or many fields, some life
+        // would end in every attempt.
+        let seems_over = whole == Form::Whole && self.keyspace.outline(key, time).is_none();
         let matters = guest.wanted.need() != Need::Nothing && Rule::OnlyHoldersEndLives.is_kept();
-        self.is_taking_turns |= may_be_over && matters;
-        (!(may_be_over && matters)).then_some(lodged)
+        let is_certain = match seems_over || lodged.has_lost_fields {
+            true => !(seems_over && matters) && self.keep_vigil(loan) && !guest.is_unsettled,
+            false => true,
+        };
+        self.is_taking_turns |= !is_certain;
+        is_certain.then_some(lodged)
     }
 
     /// What has become of the watched keys that other shards hold.
@@ -213,7 +227,8 @@ impl State {
         let (version, mut bytes) = (tables.holds.decisions.next_version(time), 0);
         for (key, lodged) in &visit.guests {
             let found = keyspace.outline(key, time);
-            if found.map_or(lodged.form == Form::Absent, |it| it.stamp != time) {
+            let is_untouched = found.map_or(lodged.form == Form::Absent, |it| it.stamp != time);
+            if is_untouched && !lodged.has_lost_fields {
                 continue;
             }
             let weight = found.map_or(0, |it| it.weight);
@@ -224,7 +239,7 @@ impl State {
             if meter.check().is_err() {
                 return visit.changes.clear();
             }
-            let packed = found.map(|_| keyspace.pack(key)).unwrap_or_default();
+            let packed = found.map(|_| keyspace.pack(key, time)).unwrap_or_default();
             let keeps_life =
                 lodged.keeps_life && found.is_some_and(|it| it.expiry == lodged.expiry);
             let value = Value { packed, shift: lodged.shift, keeps_life, version };

@@ -142,24 +142,35 @@ impl State {
         let has_changed =
             (has_changed != Change::Unknown).then_some(has_changed == Change::Changed);
         let mut room = self.limits().guest_bytes();
-        let lend = |wanted| self.lend_key(wanted, attempt, &mut room, &context.meter);
+        let unsettled = self.first_stamp_with_unsettled_end();
+        let lend = |wanted| self.lend_key(wanted, (attempt, unsettled), &mut room, &context.meter);
         let guests = hold.keys.iter().map(lend).collect();
-        let written_off = self.tables.written_off() as i64;
-        to_reply(&Loan { since: time, written_off, guests, has_changed })
+        let (written_off, timed) = (self.tables.written_off() as i64, self.tables.finding().at);
+        to_reply(&Loan { since: time, written_off, guests, has_changed, timed })
+    }
+
+    /// That of the first envelope with an unsettled life which would end within a hold.
+    fn first_stamp_with_unsettled_end(&self) -> Time {
+        let (time, ageing) = (self.tables.stamp, self.tables.ageing);
+        let first = self.tables.lives.unsettled_after(Time::ZERO).find(|it| {
+            let end = it.brief_end_after(time, ageing).min(it.longer_end_after(time, ageing));
+            end <= super::deadline(time, self.lifetimes())
+        });
+        first.map_or(Time::MAX, |it| it.stamp)
     }
 
     /// A collection is held only for a request that may replace it, since its pops would have to wait.
     fn lend_key(
         &mut self,
         wanted: &Wanted,
-        attempt: &Attempt,
+        (attempt, unsettled): (&Attempt, Time),
         room: &mut usize,
         meter: &Meter,
     ) -> Guest {
         let (key, time) = (&wanted.key, self.tables.stamp);
         let mut guest = Guest { wanted: wanted.clone(), ..Guest::default() };
         if let Some(found) = self.keyspace.outline(key, time) {
-            guest.expiry = found.last;
+            (guest.expiry, guest.is_unsettled) = (found.last, found.stamp >= unsettled);
             guest.set_form(match wanted.need() {
                 Need::Nothing | Need::Presence => Form::Stub,
                 _ if !matches!(found.kind, Kind::String | Kind::Hash) => Form::Withheld,
@@ -170,7 +181,7 @@ impl State {
             if guest.form() == Form::Whole {
                 *room -= found.weight;
                 meter.charge(found.weight);
-                guest.packed = self.keyspace.pack(key);
+                guest.packed = self.keyspace.pack(key, time);
             }
         }
         if guest.form() != Form::Withheld {

@@ -11,6 +11,7 @@
 //! holder     hold and release, and what keeps other commands off a held key
 //! decisions  the new values that holders may not have stored yet
 //! decider    runs a request with other shards' keys as its guests
+//! vigil      tells whether a guest's life is truly over
 //! sight      reads of held keys
 //! ```
 
@@ -20,6 +21,7 @@ mod held;
 mod holder;
 mod sight;
 mod turns;
+mod vigil;
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};
@@ -37,6 +39,7 @@ use decisions::{Decisions, Fading};
 use held::{Held, HeldKeys};
 pub use sight::Sight;
 use turns::{SavedTurns, Turns};
+use vigil::Vigil;
 
 /// An envelope that has spent its budget still runs a step with this many bytes.
 const CHEAP_BYTES_MAX: usize = 1024;
@@ -46,6 +49,7 @@ pub struct Holds {
     held: HeldKeys,
     turns: Turns,
     decisions: Decisions,
+    vigil: Option<Vigil>,
     /// When database 0 was last flushed.
     flushed: Time,
     /// It has dropped what belongs to the slots that had left by this time.
@@ -67,6 +71,8 @@ pub struct SavedHolds {
     turns: SavedTurns,
     #[prost(message, required, tag = "6")]
     reviewed: Time,
+    #[prost(message, optional, tag = "7")]
+    vigil: Option<Vigil>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -81,6 +87,11 @@ impl Holds {
     #[inline]
     pub fn has_any(&self) -> bool {
         !self.held.is_empty()
+    }
+
+    /// Whether the replicas must time lives that this shard does not store: those of guests, or that a held key may be given.
+    pub(super) fn have_lives(&self, time: Time) -> bool {
+        self.has_any() || self.vigil.is_some_and(|it| time < it.until)
     }
 
     /// Whether the key is held. Nothing but a release may then change it, or trust its value.
@@ -138,13 +149,15 @@ impl Holds {
             flushed: self.flushed,
             turns: self.turns.save(),
             reviewed: self.reviewed,
+            vigil: self.vigil,
         };
         (saved != SavedHolds::default()).then_some(saved)
     }
 
     pub(super) fn load(mut saved: SavedHolds) -> Holds {
         let turns = Turns::load(std::mem::take(&mut saved.turns));
-        let mut holds = Holds { turns, reviewed: saved.reviewed, ..Holds::default() };
+        let mut holds =
+            Holds { turns, reviewed: saved.reviewed, vigil: saved.vigil, ..Holds::default() };
         holds.absorb(saved, 0);
         holds
     }

@@ -278,7 +278,7 @@ impl State {
     fn is_moving_lives(&self) -> bool {
         self.tables.moves.is_handing_over()
             || self.tables.moves.is_receiving()
-            || self.tables.holds.has_any()
+            || self.tables.holds.have_lives(self.tables.stamp)
     }
 
     /// An order time before which no key ends.

@@ -43,6 +43,11 @@ impl Pair {
         }
     }
 
+    fn settle(&mut self) {
+        [&mut self.holder, &mut self.decider].into_iter().for_each(lives::settle);
+        self.wait(Duration::ZERO);
+    }
+
     fn attempt(&mut self, anchor: u32) -> Attempt {
         self.attempts += 1;
         self.wait(Duration::from_micros(1));
@@ -275,7 +280,10 @@ fn a_decision_is_void_once_its_holds_may_not_stand() {
         (Rule::DecisionAboveHolds, |pair| pair.decider.time = Time::ZERO + SECOND / 2),
         (Rule::DecisionByDeadline, |pair| pair.wait(LIFE)),
         (Rule::FlushVoidsDecisions, |pair| _ = pair.decider.run("flushall")),
-        (Rule::OnlyHoldersEndLives, |pair| pair.wait(LIFE / 2)),
+        (Rule::OnlyHoldersEndLives, |pair| {
+            switch::set(Rule::DecidersTimeGuestsLives, false);
+            pair.wait(LIFE / 2)
+        }),
         (Rule::RestoresVoidVerdicts, |pair| pair.decider.state.tables.end_sessions()),
     ];
     for (rule, event) in meanwhile {
@@ -289,6 +297,72 @@ fn a_decision_is_void_once_its_holds_may_not_stand() {
             event(pair);
             pair.decide(&holding, command("incr {b}n")).is_none()
         });
+    }
+}
+
+#[test]
+fn equal_lives_end_together_though_their_decision_came_late() {
+    needs(Rule::DecidedLivesEndTogether, |pair| {
+        pair.settle();
+        let holding = pair.hold("{b}n", Need::Nothing);
+        let request = multi(["set {a}n 1 px 600", "set {b}n 1 px 600"]);
+        let verdict = pair.decide(&holding, request).unwrap().1;
+        lives::put_off(&mut pair.decider, verdict.as_of, 300);
+        pair.release(&verdict);
+        pair.decider.read("pttl {a}n") == pair.read("pttl {b}n")
+    });
+}
+
+/// Order time passes a life's end between the hold and the decision. It has leapt, or else truly passed.
+#[test]
+fn a_guests_life_is_over_only_once_the_deciding_shard_has_timed_it() {
+    let cases = [
+        ("set {b}n 1 px 200", Need::Nothing, "del {b}n"),
+        ("hsetex {b}n px 200 fields 1 f 1", Need::Value, "hexists {b}n f"),
+    ];
+    for (write, need, request) in cases {
+        let attempt = |pair: &mut Pair, leap: u64| {
+            pair.settle();
+            pair.holder.run("hset {b}n other 1");
+            pair.holder.run(write);
+            pair.settle();
+            let holding = pair.hold("{b}n", need);
+            pair.wait(LIFE / 2);
+            for rig in [&mut pair.holder, &mut pair.decider] {
+                lives::write_off(rig, rig.state.tables.written_off() + leap);
+            }
+            let (reply, verdict) = pair.decide(&holding, multi([request])).unzip();
+            let keys = vec![Fate { key: "{b}n".into(), value: None }];
+            pair.release(&verdict.unwrap_or(Verdict {
+                id: holding.0.id,
+                keys,
+                ..Verdict::default()
+            }));
+            pair.wait(SECOND);
+            reply
+        };
+        let gone = Some(Reply::Array(vec![Reply::Integer(0)]));
+        needs(Rule::DecidersTimeGuestsLives, |pair| {
+            [350, 0, 350, 0].map(|leap| attempt(pair, leap) == gone) == [false, true, false, true]
+        });
+    }
+}
+
+#[test]
+fn a_life_that_ends_before_its_release_has_one_event() {
+    for wait in [Duration::ZERO, SECOND / 5] {
+        let mut pair = Pair::new();
+        let topics = vec![wire::TopicCount { kind: 1, name: "*".into(), subscribers: 1 }];
+        pair.holder.run_op(Op::Census(wire::Census { starts_over: true, topics, extra_life: 0 }));
+        pair.holder.run_op(Op::Notify(keyspace::EventClasses::parse(b"Ex").unwrap().0));
+        let holding = pair.hold("{b}n", Need::Nothing);
+        let verdict = pair.decide(&holding, command("set {b}n 1 px 45")).unwrap().1;
+        pair.wait(wait);
+        pair.release(&verdict);
+        let mut events = Vec::from_iter(pair.holder.state.take_publications());
+        pair.holder.wait(1, SECOND);
+        events.extend(pair.holder.state.take_publications());
+        assert_eq!(events.len(), 1, "{events:?}");
     }
 }
 
@@ -318,6 +392,7 @@ fn a_read_of_the_past_sees_no_value_that_a_decision_had_replaced() {
         let read = |pair: &Pair, time| {
             pair.holder.state.read_as_of(Database::ZERO, &command("get {b}n"), time, 0)
         };
+        pair.decider.state.keep_vigil(&Loan::default());
         pair.holder.run(&format!("set {{b}}n old px {old_life}"));
         read(&pair, pair.holder.time);
         let holding = pair.hold("{b}n", Need::Nothing);
