@@ -2,7 +2,7 @@
 //!
 //! ```toml
 //! cluster = "orders"            # a node refuses peers and data folders of another cluster
-//! revision = 1                  # raised whenever nodes or shards are added or removed
+//! revision = 1                  # raised by `waybill apply`, and whenever nodes or shards change
 //! founding_shards = 1           # how many shards the cluster began with; it never changes
 //! removed_shards = []
 //!
@@ -39,7 +39,7 @@
 //! of the `[[node]]` tables must never change. New ones go at the end, and a node that is removed
 //! keeps its table, with no shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -56,6 +56,8 @@ pub struct Config {
     /// Of two files with other nodes or shards, the later has the higher number.
     #[serde(default)]
     pub revision: u32,
+    /// `waybill apply` writes this. It tells a copy of that revision from another file that was given the same number.
+    pub edition: Option<String>,
     /// The level of the release that the file is written for. An earlier one skips some settings that it lacks.
     pub level: Option<u32>,
     /// The settings that this release has skipped for that reason.
@@ -92,6 +94,12 @@ pub struct Config {
     /// If there are no users, every client is an admin and needs no password.
     #[serde(default, rename = "user")]
     pub users: Vec<User>,
+    /// Set if a subcommand has found other users in force than these, of whom it may know only the digest.
+    #[serde(skip)]
+    pub applied_users_digest: Option<u32>,
+    /// The hosts of client addresses that a subcommand knows only from an HTTP port, which has no TLS.
+    #[serde(skip)]
+    pub hosts_by_hearsay: BTreeSet<String>,
     /// The schedulers whose lost jobs raise an alarm.
     #[serde(default)]
     pub lost: Vec<crate::LostAlarm>,
@@ -151,12 +159,20 @@ pub enum Error {
 impl Config {
     /// Reads and validates a cluster file, and anchors relative data folders at its folder.
     pub fn load(path: &Path) -> Result<Config, Error> {
-        let text = fs::read_to_string(path)
-            .map_err(|cause| Error::Unreadable { path: path.to_owned(), cause })?;
-        let mut config = Config::parse_named(&text, &path.display().to_string())?;
+        Config::parse_at(&Config::read(path)?, path)
+    }
+
+    pub fn read(path: &Path) -> Result<String, Error> {
+        fs::read_to_string(path).map_err(|cause| Error::Unreadable { path: path.to_owned(), cause })
+    }
+
+    /// As [`Config::load`] would, if the file at `path` had this text.
+    pub fn parse_at(text: &str, path: &Path) -> Result<Config, Error> {
+        let mut config = Config::parse_named(text, &path.display().to_string())?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        for node in &mut config.nodes {
-            node.data = folder.join(&node.data);
+        let of_spares = config.spares.iter_mut().map(|it| &mut it.data);
+        for data in config.nodes.iter_mut().map(|it| &mut it.data).chain(of_spares) {
+            *data = folder.join(&data);
         }
         let Security { certificates, http_password_file, .. } = &mut config.security;
         for path in certificates.iter_mut().chain(http_password_file) {

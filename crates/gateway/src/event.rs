@@ -55,7 +55,8 @@ pub enum Event {
 /// A search for the gateway's caller to make.
 pub struct Search {
     pub client: ClientId,
-    pub shard: ShardId,
+    /// Absent if the query is for other machines, and not for a history.
+    pub shard: Option<ShardId>,
     pub query: Bytes,
     /// Absent if the user may see everything.
     pub permissions: Option<Permissions>,

@@ -1,4 +1,4 @@
-//! The settings that a node reads only as it starts, so that the file's may not be those in force.
+//! The settings of which a node reads some only as it starts, so that the file's may not be those in force.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +33,17 @@ impl StartSettings {
         let differs =
             |&(name, value): &(&String, &Value)| file.0.get(name).is_some_and(|it| it != value);
         self.0.iter().filter(differs).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether a running node keeps its value of this setting, whatever a later file says.
+    pub fn needs_restart(name: &str) -> bool {
+        name == "storage.log_size" || name.starts_with("tuning.") || name.starts_with("links.")
+    }
+
+    /// What is in force once a running node has taken up `file`.
+    pub fn reloaded(&self, file: &StartSettings) -> StartSettings {
+        let kept = self.0.iter().filter(|(name, _)| StartSettings::needs_restart(name));
+        StartSettings(file.0.iter().chain(kept).map(|it| (it.0.clone(), it.1.clone())).collect())
     }
 
     /// The keys of `[limits]`, with their values.

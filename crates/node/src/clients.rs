@@ -26,8 +26,8 @@ impl Reception {
         Reception { registry, tls, limit, buffer: ReadBuffer::default() }
     }
 
-    pub fn set_tls(&mut self, tls: Option<ClientTls>) {
-        self.tls = tls;
+    pub fn revise(&mut self, tls: Option<ClientTls>, limit: usize) {
+        (self.tls, self.limit) = (tls, limit);
     }
 
     pub fn accept(

@@ -12,18 +12,15 @@ use crate::net::tls::ClientTls;
 
 /// Reads a cluster file, and refuses one that every node would refuse.
 pub fn load_cluster_file(path: &Path) -> Result<Config> {
-    let config = Config::load(path)?;
-    crate::passwords::check_hashes(&config.users)?;
-    Ok(config)
+    Ok(crate::news::OwnFile::read(path)?.config)
 }
 
-/// Reads and checks all that a node starts with. For a reload, `running` is what it has so far.
+/// Reads and checks all else that a node starts with. For a reload, `running` is what it has so far.
 pub fn load(
-    path: &Path,
+    config: Config,
     name: &str,
     running: Option<&Identity>,
 ) -> Result<(Identity, Option<ClientTls>)> {
-    let config = load_cluster_file(path)?;
     for setting in &config.ignored_settings {
         tracing::warn!(setting, "this release lacks a setting of the cluster file, and ignores it");
     }

@@ -651,8 +651,7 @@ fn the_ports_that_other_regions_dial_keep_to_small_segments() {
 fn a_changed_password_ends_its_users_connections_and_no_others() {
     let mut site = Site::found(1);
     let users = cluster::Config::load(&site.path("cluster.toml")).unwrap().users;
-    let hash_of =
-        |name| users.iter().find(|user| user.name == name).unwrap().password_hash.as_ref().unwrap();
+    let hash_of = |name| &users.iter().find(|user| user.name == name).unwrap().password_hashes[0];
     let [mut idle, mut blocked] = [(); 2].map(|()| site.connect(2, Some("app")));
     let mut admin = site.connect(2, Some("admin"));
     set(&mut idle, "k");

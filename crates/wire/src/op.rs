@@ -40,6 +40,8 @@ pub enum Op {
     MoveStep(Bytes),
     /// `WB.UPGRADE`: brings this level into force.
     Upgrade(level::Level),
+    /// `WB.REVISE`.
+    Revise(crate::Claim),
     /// Puts this key's undelivered items back, as far as they are due to return. Only replicas make it.
     Return(Bytes),
     /// A step of a request whose keys are in several shards.
@@ -105,6 +107,7 @@ const UPLOADED: u8 = 13;
 const MOVE: u8 = 16;
 const MOVE_STEP: u8 = 17;
 const UPGRADE: u8 = 27;
+const REVISE: u8 = 57;
 const LARGE_TRANSACTION: u8 = 28;
 const NOTIFY: u8 = 47;
 const RETURN: u8 = 35;
@@ -168,6 +171,10 @@ impl Op {
             Op::Upgrade(level) => {
                 out.push(version | UPGRADE);
                 encode_varint(level.0.into(), &mut out);
+            }
+            Op::Revise(claim) => {
+                out.push(version | REVISE);
+                put_string(&prost::Message::encode_to_vec(claim), &mut out);
             }
             Op::MoveStep(step) => {
                 out.push(version | MOVE_STEP);
@@ -367,6 +374,7 @@ impl Op {
                 let level = decode_varint(input)?.try_into().map(level::Level);
                 Op::Upgrade(level.or(Err(Malformed::Content("a level that cannot exist")))?)
             }
+            REVISE => Op::Revise(prost::Message::decode(get_string(input)?)?),
             FRAGMENT => Op::Fragment(prost::Message::decode(get_string(input)?)?),
             UPLOADED => Op::Uploaded(prost::Message::decode(get_string(input)?)?),
             ACROSS => Op::Across(Box::new(holds::Step::decode(get_string(input)?)?)),
@@ -587,6 +595,7 @@ mod tests {
             Op::Move(Box::new(MoveCommand::Cancel(()))),
             Op::MoveStep("step".into()),
             Op::Upgrade(level::Level(300)),
+            Op::Revise(crate::Claim { revision: 300, ..Default::default() }),
             Op::Return("key".into()),
             Op::Across(Box::new(holds::Step::Forget(Default::default()))),
             Op::Fragment(Box::new(crate::Fragment { bytes: "op".into(), ..Default::default() })),

@@ -78,7 +78,7 @@ struct Inbox {
 pub struct History {
     disk: Arc<dyn Disk>,
     /// Absent if the folder is only inspected, and must not change.
-    config: Option<Config>,
+    config: Option<Mutex<Config>>,
     inbox: Mutex<Inbox>,
     files: Mutex<Files>,
 }
@@ -92,9 +92,13 @@ impl History {
 
     fn open_at(disk: Arc<dyn Disk>, config: Config, through: Time) -> io::Result<History> {
         let files = Mutex::new(Files::open(&disk, through)?);
-        let history = History { disk, config: Some(config), inbox: Mutex::default(), files };
+        let history = History { disk, config: Some(config.into()), inbox: Mutex::default(), files };
         history.write()?;
         Ok(history)
+    }
+
+    pub fn set_size(&self, size: u64) {
+        self.config.iter().for_each(|it| it.lock().expect("no holder panics").size = size);
     }
 
     /// Opens a folder to search it, whether or not a node is using it.
@@ -243,7 +247,8 @@ impl History {
 
     /// Shrinks the history as far as it would take room that the log or the next checkpoint may need.
     fn limit(&self, files: &mut Files, data_bytes: u64) -> io::Result<()> {
-        let Some(Config { size, log_size }) = self.config else { return Ok(()) };
+        let Some(config) = &self.config else { return Ok(()) };
+        let Config { size, log_size } = *config.lock().expect("no holder panics");
         let room = self.disk.free_bytes()?.saturating_add(files.bytes());
         let spare = room.saturating_sub(log_size.saturating_add(data_bytes));
         files.set_limit(size, spare.max(room / SHARE_OF_SMALL_DISK))

@@ -46,7 +46,7 @@ pub fn reach(level: Level, database: Database, op: &Op) -> Reach {
         Op::Census(_) | Op::Script { .. } | Op::Move(_) | Op::MoveStep(_) | Op::Upgrade(_) => {}
         Op::Across(step) => step.slot().into_iter().for_each(|slot| reach.add_slot(slot)),
         Op::Decide(it) => reach.add_slot(it.terms.attempt.anchor as u16),
-        Op::Fragment(_) | Op::Uploaded(_) | Op::Notify(_) => {}
+        Op::Fragment(_) | Op::Uploaded(_) | Op::Notify(_) | Op::Revise(_) => {}
     }
     reach
 }

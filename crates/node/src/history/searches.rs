@@ -1,4 +1,4 @@
-//! Puts queries to the shards' histories, away from the gateway's loop.
+//! Puts queries to the shards' histories, and an admin's requests to other machines, away from the gateway's loop.
 
 use std::cmp::Reverse;
 use std::io::{self, BufReader, Read, Write};
@@ -16,6 +16,7 @@ use resp::Reply;
 use crate::Wake;
 use crate::net::hello::Identity;
 use crate::net::{Stream, dial_transfer};
+use crate::news::{Desk, relay};
 use crate::transfer::message::{self, Ask};
 
 /// Each has a thread and a socket.
@@ -37,11 +38,11 @@ impl Searches {
     }
 
     /// Its reply comes from [`Searches::poll`].
-    pub fn begin(&mut self, identity: Arc<Identity>, search: Search) {
+    pub fn begin(&mut self, identity: Arc<Identity>, desk: Arc<Desk>, search: Search) {
         let (sender, wake, client) = (self.sender.clone(), self.wake.clone(), search.client);
-        let finish = move |found: Result<Found>| {
+        let finish = move |found: Result<Vec<u8>>| {
             let refusal = |why| Reply::error(format!("ERR {why:#}").replace(['\r', '\n'], " "));
-            let reply = found.map_or_else(refusal, |it| Reply::Bulk(it.encode_to_vec().into()));
+            let reply = found.map_or_else(refusal, |it| Reply::Bulk(it.into()));
             if sender.send((client, reply)).is_ok() {
                 wake();
             }
@@ -51,7 +52,12 @@ impl Searches {
             return finish(Err(anyhow!("this node is busy with other searches")));
         }
         let on_thread = finish.clone();
-        let work = move || on_thread(run(&identity, search));
+        let work = move || {
+            on_thread(match search.shard {
+                Some(shard) => run(&identity, shard, search).map(|it| it.encode_to_vec()),
+                None => relay::carry_out(&desk, search.query),
+            })
+        };
         if let Err(error) = thread::Builder::new().name("search".into()).spawn(work) {
             finish(Err(error.into()));
         }
@@ -64,7 +70,8 @@ impl Searches {
 
 fn run(
     identity: &Arc<Identity>,
-    Search { shard, query, permissions, is_admin, .. }: Search,
+    shard: ShardId,
+    Search { query, permissions, is_admin, .. }: Search,
 ) -> Result<Found> {
     let query = Query::decode(query).ok().filter(|it| it.question.is_some());
     let query = query.context("that is no query; use `waybill history` or `waybill lost`")?;

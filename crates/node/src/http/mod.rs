@@ -32,10 +32,12 @@ use tracing::info;
 
 use crate::clock::Clock;
 use crate::net::hello::Identity;
+use crate::news::Desk;
 pub use password::HttpPassword;
 pub(crate) use probe::{Probe, Sample};
 use reporter::Reporter;
 use server::Server;
+pub(crate) use survey::ask_any;
 pub use survey::{SURVEY_TIMEOUT, survey, survey_slots};
 
 /// The most files that this module holds open.
@@ -44,7 +46,11 @@ pub(crate) fn files_needed(config: &Config) -> usize {
 }
 
 /// Starts the thread. It runs even without an HTTP address, since `INFO` needs its reports.
-pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Result<Probe> {
+pub(crate) fn start(
+    identity: Arc<RwLock<Arc<Identity>>>,
+    desk: Arc<Desk>,
+    clock: Clock,
+) -> Result<Probe> {
     let at_start = identity.read().expect("no holder panics").clone();
     let runtime = runtime()?;
     let (reporter, probe) = Reporter::new(&at_start, clock);
@@ -53,7 +59,7 @@ pub(crate) fn start(identity: Arc<RwLock<Arc<Identity>>>, clock: Clock) -> Resul
         let listener = runtime.block_on(tokio::net::TcpListener::bind(address.resolve()?));
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         crate::net::far::limit_segments((&listener).into())?;
-        runtime.spawn(Server::new(identity, reporter.clone()).run(listener));
+        runtime.spawn(Server::new(identity, desk, reporter.clone()).run(listener));
         info!("metrics, health and the live page are at http://{address}");
     }
     thread::Builder::new().name("http".into()).spawn(move || {

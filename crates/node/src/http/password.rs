@@ -16,6 +16,7 @@ use sha2::{Digest, Sha256};
 const LENGTH_MIN: usize = 16;
 
 /// It has no `Debug`, so that it cannot end up in a log.
+#[derive(Clone)]
 pub struct HttpPassword(String);
 
 impl HttpPassword {

@@ -24,6 +24,7 @@ use super::connections::Connections;
 use super::reporter::Reporter;
 use super::survey::{SURVEY_TIMEOUT, ask_all};
 use crate::net::hello::Identity;
+use crate::news::Desk;
 
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,6 +42,7 @@ type Response = hyper::Response<Full<Bytes>>;
 
 pub struct Server {
     identity: Arc<RwLock<Arc<Identity>>>,
+    desk: Arc<Desk>,
     reporter: Arc<Reporter>,
     /// The last overview of the cluster, and when it was finished. The lock is held during a
     /// survey.
@@ -52,9 +54,14 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(identity: Arc<RwLock<Arc<Identity>>>, reporter: Arc<Reporter>) -> Arc<Server> {
+    pub fn new(
+        identity: Arc<RwLock<Arc<Identity>>>,
+        desk: Arc<Desk>,
+        reporter: Arc<Reporter>,
+    ) -> Arc<Server> {
         Arc::new(Server {
             identity,
+            desk,
             reporter,
             overview: Mutex::default(),
             verdict: Mutex::default(),
@@ -118,6 +125,7 @@ impl Server {
             "/page.css" => found("text/css", include_str!("page/page.css").into()),
             "/page.js" => found("text/javascript", include_str!("page/page.js").into()),
             "/cluster" => found(JSON, self.overview().await),
+            "/news" => found("application/octet-stream", self.desk.public_news()),
             "/report" => {
                 let mut report = self.reporter.report().await;
                 report.total.drop_buckets();

@@ -32,7 +32,38 @@ pub fn survey_slots(config: &Config, nodes: &[NodeId]) -> Result<Vec<Answer>> {
     block_on(ask_all_for("/report/slots", config, password.as_ref(), nodes, 2 * SURVEY_TIMEOUT))
 }
 
-fn block_on(asking: impl Future<Output = Vec<Answer>>) -> Result<Vec<Answer>> {
+/// The first page at `path` that `read` accepts, with its address. It asks more and more of them while none has answered.
+pub(crate) fn ask_any<T>(
+    config: &Config,
+    addresses: Vec<Address>,
+    path: &'static str,
+    read: impl Fn(Bytes) -> Option<T>,
+) -> Result<Option<(Address, T)>> {
+    // Some subcommands can do without the HTTP port, and so without its password.
+    let login = HttpPassword::load(config).ok().flatten().map(|it| it.header());
+    block_on(async {
+        let (mut requests, mut addresses) = (JoinSet::new(), addresses.into_iter());
+        let deadline = tokio::time::Instant::now() + SURVEY_TIMEOUT / 2;
+        while tokio::time::Instant::now() < deadline {
+            for address in addresses.by_ref().take(1 + requests.len()) {
+                let page = get(address.clone(), path, login.clone());
+                requests.spawn(async { (address, page.await) });
+            }
+            match tokio::time::timeout(SURVEY_TIMEOUT / 20, requests.join_next()).await {
+                Ok(None) => break,
+                Ok(Some(Ok((address, Ok(page))))) => {
+                    if let Some(found) = read(page) {
+                        return Some((address, found));
+                    }
+                }
+                _ => {}
+            }
+        }
+        None
+    })
+}
+
+fn block_on<T>(asking: impl Future<Output = T>) -> Result<T> {
     let runtime = super::runtime()?;
     let answers = runtime.block_on(asking);
     // A name look-up may still hang.
@@ -85,6 +116,11 @@ async fn ask_all_for(
 }
 
 async fn ask(address: Address, path: &str, login: Option<String>) -> Result<Report> {
+    let body = get(address, path, login).await?;
+    serde_json::from_slice(&body).context("answered, but not with a report")
+}
+
+async fn get(address: Address, path: &str, login: Option<String>) -> Result<Bytes> {
     let stream = TcpStream::connect(address.as_str()).await?;
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
     let mut request = Request::get(path).header("host", address.as_str());
@@ -96,8 +132,7 @@ async fn ask(address: Address, path: &str, login: Option<String>) -> Result<Repo
         let response = sender.send_request(request).await?;
         ensure!(response.status().is_success(), "answered {}", response.status());
         let body = Limited::new(response.into_body(), REPORT_BYTES_MAX).collect().await;
-        let body = body.map_err(|error| anyhow!(error))?.to_bytes();
-        serde_json::from_slice(&body).context("answered, but not with a report")
+        Ok(body.map_err(|error| anyhow!(error))?.to_bytes())
     };
     // The connection's own error reaches the exchange too.
     tokio::join!(exchange, connection).0

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cluster::{Config, Lane, ShardId};
+use cluster::{Lane, ShardId};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::page::Page;
@@ -107,6 +107,6 @@ impl Files {
 }
 
 fn identify(path: &Path, node: &str) -> Result<Arc<Identity>> {
-    let config = Config::load(path)?;
+    let config = crate::news::last_in_force(path, node)?;
     Ok(Arc::new(Identity::of(config, node)?))
 }

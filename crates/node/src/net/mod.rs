@@ -14,6 +14,6 @@ mod udp;
 pub(crate) use listener::Listener;
 pub(crate) use resolve::Resolver;
 pub(crate) use socket::{ReadBuffer, Socket};
-pub(crate) use stream::dial;
+pub(crate) use stream::{IO_TIMEOUT, dial};
 pub use stream::{Stream, dial_transfer};
 pub(crate) use udp::Udp;

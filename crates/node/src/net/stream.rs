@@ -4,15 +4,16 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cluster::{Address, NodeId, ShardId};
 use prost::Message;
 use rustls::Connection;
 
 use super::frame::{self, Decoder};
-use super::hello::{Answer, Channel, HELLO_BYTES_MAX, Identity, Kind};
+use super::hello::{Answer, Channel, HELLO_BYTES_MAX, Hello, Identity, Kind};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const IO_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Stream {
     socket: TcpStream,
@@ -31,19 +32,8 @@ pub(crate) fn dial(identity: &Identity, channel: Channel) -> io::Result<Stream> 
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, name)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
     identity.adjust_socket((&stream.socket).into(), channel);
-
-    stream.write_frame(&identity.hello(channel).encode_to_vec())?;
-    let mut decoder = Decoder::default();
-    loop {
-        // A byte at a time, so as to take nothing that follows the answer.
-        let mut byte = [0];
-        stream.read_exact(&mut byte)?;
-        let frame = decoder.next(&mut &byte[..], HELLO_BYTES_MAX).map_err(io::Error::other)?;
-        if let Some(frame) = frame {
-            Answer::check(&frame).map_err(|refusal| io::Error::other(refusal.why))?;
-            return Ok(stream);
-        }
-    }
+    stream.greet(&identity.hello(channel))?;
+    Ok(stream)
 }
 
 impl Stream {
@@ -51,12 +41,37 @@ impl Stream {
         Stream::new(TcpStream::connect_timeout(&address.resolve()?, CONNECT_TIMEOUT)?, tls)
     }
 
-    pub(super) fn new(socket: TcpStream, tls: Option<Connection>) -> io::Result<Stream> {
+    pub(crate) fn new(socket: TcpStream, tls: Option<Connection>) -> io::Result<Stream> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
         let stream = Stream { socket, tls };
         stream.set_timeout(IO_TIMEOUT)?;
         Ok(stream)
+    }
+
+    /// Returns once the other end has welcomed the link.
+    pub(crate) fn greet(&mut self, hello: &Hello) -> io::Result<()> {
+        self.write_frame(&hello.encode_to_vec())?;
+        let answer = Answer::check(&self.read_greeting()?);
+        answer.map(drop).map_err(|refusal| io::Error::other(refusal.why))
+    }
+
+    /// Reads a hello, or the answer to one.
+    pub(crate) fn read_greeting(&mut self) -> io::Result<Bytes> {
+        let mut decoder = Decoder::default();
+        loop {
+            // A byte at a time, so as to take nothing that follows it.
+            let mut byte = [0];
+            self.read_exact(&mut byte)?;
+            let frame = decoder.next(&mut &byte[..], HELLO_BYTES_MAX).map_err(io::Error::other)?;
+            if let Some(frame) = frame {
+                return Ok(frame);
+            }
+        }
+    }
+
+    pub(crate) fn tls(&self) -> Option<&Connection> {
+        self.tls.as_ref()
     }
 
     pub(crate) fn set_timeout(&self, timeout: Duration) -> io::Result<()> {

@@ -22,13 +22,14 @@ use crate::links::{Event, Table};
 use crate::mailbox::{Receiver, Sender};
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::net::{Listener, Socket};
+use crate::news::Desk;
 use crate::passwords::Passwords;
 use crate::poller::{ACCEPTS_MAX, Poller, Source};
 use crate::purger::Purger;
 use crate::reload::Reload;
 use crate::settings;
 
-/// What signals ask for.
+/// What signals and the news ask for.
 pub enum Command {
     Leave,
     Reload(Reload),
@@ -51,6 +52,7 @@ pub struct GatewayPart {
     pub clients: Clients<Socket>,
     pub passwords: Passwords,
     pub searches: Searches,
+    pub desk: Arc<Desk>,
     pub purger: Purger,
     /// The sockets of the gateway's links to other nodes' replicas.
     pub links: Table,
@@ -224,7 +226,9 @@ impl GatewayPart {
                         self.side.gateway_mut().handle_verdict(client, verdict);
                     }
                 }
-                GatewayOutput::Search(search) => self.searches.begin(self.identity.clone(), search),
+                GatewayOutput::Search(search) => {
+                    self.searches.begin(self.identity.clone(), self.desk.clone(), search)
+                }
                 GatewayOutput::Link(link, message) => self.send(now, link, message),
                 GatewayOutput::Left { in_time } => {
                     if !in_time {
@@ -276,24 +280,27 @@ impl GatewayPart {
         }
     }
 
-    fn reload(&mut self, now: Duration, Reload { identity, client_tls, founded }: Reload) {
+    fn reload(&mut self, now: Duration, reload: Reload) {
+        let Reload { identity, client_tls, max_clients, founded } = reload;
         // What the gateway has asked for so far may name shards that the new file lacks.
         self.carry_out(now);
         let config = &identity.config;
         self.passwords.set_users(&config.users);
         let mut unchanged = config.users.clone();
-        unchanged.retain(|user| self.identity.config.users.contains(user));
+        unchanged.retain(|user| self.identity.config.users.iter().any(|it| user.continues(it)));
         self.side.revise(now, settings::of(config, identity.me));
         let gateway = self.side.gateway_mut();
-        gateway.review_users(now, &unchanged);
         gateway.set_users(config.users.clone());
+        gateway.review_users(now, &unchanged);
+        gateway.set_limits(&config.limits);
         gateway.set_holds(config.holds());
         gateway.set_clients(config.clients.clone());
         self.identity = identity.clone();
         *self.shared_identity.write().expect("no holder panics") = identity.clone();
         self.links.set_identity(now, identity.clone());
         self.outbox.push(Mail::Reload(identity.clone(), founded));
-        self.reception.set_tls(client_tls);
+        self.reception.revise(client_tls, max_clients);
+        self.probe.max_clients = max_clients;
         info!(revision = config.revision, "reloaded addresses, users and certificates");
     }
 }

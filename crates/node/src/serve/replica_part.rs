@@ -19,6 +19,7 @@ use crate::http::Sample;
 use crate::links::{End, Event, Links};
 use crate::mailbox::{Receiver, Sender};
 use crate::net::hello::{Channel, Identity, Kind};
+use crate::news::Desk;
 use crate::poller::Source;
 use crate::settings;
 
@@ -38,6 +39,7 @@ pub enum Mail {
 pub struct ReplicaPart {
     clock: Clock,
     identity: Arc<Identity>,
+    desk: Arc<Desk>,
     replicas: Arc<SharedReplicas>,
     links: Links,
     inbox: Receiver<Mail>,
@@ -57,6 +59,7 @@ impl ReplicaPart {
     pub fn new(
         clock: Clock,
         identity: Arc<Identity>,
+        desk: Arc<Desk>,
         replicas: Arc<SharedReplicas>,
         links: Links,
         inbox: Receiver<Mail>,
@@ -65,6 +68,7 @@ impl ReplicaPart {
         ReplicaPart {
             clock,
             identity,
+            desk,
             replicas,
             links,
             inbox,
@@ -120,6 +124,10 @@ impl ReplicaPart {
             Event::Lossy(end, is_lossy) => ReplicaInput::PeerLossy(self.peer(end), is_lossy),
             Event::Replaced => ReplicaInput::Replaced,
             Event::Unlisted(presence) => ReplicaInput::Present(presence),
+            Event::Transfer(Channel { kind: Kind::News, .. }, stream) => {
+                self.desk.serve(*stream);
+                return None;
+            }
             Event::Transfer(channel, stream) => {
                 self.replicas.lock().shard_mut(channel.shard).storage.acceptor().serve(stream);
                 return None;
@@ -155,6 +163,10 @@ impl ReplicaPart {
         let settings = settings::of(&identity.config, identity.me);
         side.allow_pairs(settings.allows_pairs());
         side.set_cache_keys(settings.cache_keys());
+        for hosted in side.hosted_mut() {
+            hosted.replica.set_limits(&identity.config.limits);
+            hosted.storage.revise(&identity.config.storage);
+        }
         let clock = settings.clock(rand::random());
         for Hosted { shard, .. } in side.revise(founded, &clock, self.clock.now()) {
             info!("shard {shard} has been removed, and its folder `shard-{shard}` may be deleted");

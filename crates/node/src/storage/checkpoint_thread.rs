@@ -117,7 +117,7 @@ impl Worker {
         if let Err(error) = self.host.history.sync() {
             warn!("cannot sync the history, so it may get a gap: {error}");
         }
-        let mut pacer = Pacer::new(self.host.settings.checkpoint_rate);
+        let mut pacer = Pacer::new(self.host.settings().checkpoint_rate);
         let saved = self.checkpointer.save(capture, |chunk| {
             self.signals.progress.store(chunk.progress.to_bits(), Ordering::Relaxed);
             if !self.signals.hurry.load(Ordering::Relaxed) {

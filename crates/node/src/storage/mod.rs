@@ -19,7 +19,7 @@ mod remote;
 pub(crate) mod restart;
 
 use std::io::{self, Read, Write};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use anyhow::Context;
 use cluster::{Lane, ShardId};
@@ -63,7 +63,7 @@ pub(crate) struct Host {
     pub lane: Lane,
     /// The node of each lane.
     pub names: Arc<[String]>,
-    pub settings: cluster::Storage,
+    settings: Arc<Mutex<cluster::Storage>>,
     pub dial: Dial,
     pub remote: Remote,
     pub history: Arc<History>,
@@ -73,6 +73,7 @@ pub(crate) struct Host {
 
 pub struct Storage {
     tasks: mpsc::Receiver<remote::Task>,
+    host: Host,
     log: LogThread,
     checkpoint_thread: CheckpointThread,
     policy: StoragePolicy,
@@ -111,7 +112,7 @@ impl Storage {
                 .iter()
                 .map(|&node| cluster.holder_name(node).to_owned())
                 .collect(),
-            settings: cluster.storage.clone(),
+            settings: Arc::new(Mutex::new(cluster.storage.clone())),
             dial: hooks.dial,
             alarms: hooks.alarms,
             legacies: hooks.legacies.of_another_replica(),
@@ -130,7 +131,8 @@ impl Storage {
             checkpoint_thread: CheckpointThread::spawn(restarted.checkpointer, &host)?,
             acceptor: Acceptor::new(host.clone()),
             history: Keeper::spawn(&host)?,
-            loans: Loans::new(host.settings.log_size),
+            loans: Loans::new(cluster.storage.log_size),
+            host: host.clone(),
             snapshots: transfer::TimedSnapshots::default(),
             status,
         };
@@ -163,6 +165,13 @@ impl Storage {
         self.snapshots.deliver(replica);
     }
 
+    /// Takes up all of a later file's settings but `log_size`.
+    pub fn revise(&self, settings: &cluster::Storage) {
+        *self.host.settings.lock().expect("no holder panics") = settings.clone();
+        self.host.history.set_size(settings.history_size as u64);
+        self.acceptor.set_rate(settings.transfer_rate);
+    }
+
     pub fn acceptor(&self) -> Acceptor {
         self.acceptor.clone()
     }
@@ -174,6 +183,10 @@ impl Storage {
 }
 
 impl Host {
+    pub fn settings(&self) -> cluster::Storage {
+        self.settings.lock().expect("no holder panics").clone()
+    }
+
     /// Starts a thread that yields the processor to the event loop and the log.
     pub fn spawn_background(
         &self,

@@ -50,7 +50,7 @@ pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()>
             if let Some((time, snapshot)) = passed {
                 recent.push(digest(&host, time, snapshot));
             }
-            std::thread::sleep(host.settings.digest_interval / 4);
+            std::thread::sleep(host.settings().digest_interval / 4);
             if let Err(problem) = compare(&host, peer, &recent.all()) {
                 debug!(peer = host.names[peer], "cannot compare digests: {problem:#}");
             }
@@ -95,7 +95,7 @@ fn digest(host: &Host, time: Time, snapshot: Snapshot) -> Digests {
 }
 
 fn interval(host: &Host) -> u64 {
-    (host.settings.digest_interval.as_nanos() as u64).max(1_000_000)
+    (host.settings().digest_interval.as_nanos() as u64).max(1_000_000)
 }
 
 fn compare(host: &Host, peer: Lane, ours: &[Digests]) -> anyhow::Result<()> {

@@ -60,8 +60,7 @@ impl Evictor {
     pub fn new(config: &Config) -> Evictor {
         let mut evictor = Evictor {
             lane: config.lane,
-            // It is below the fifteen sixteenths at which a shard refuses a move.
-            mark: config.eviction_mark.min(config.max_memory / 8 * 7),
+            mark: 0,
             popularity: Popularity::default(),
             candidates: Candidates::new(config.lane),
             in_flight: VecDeque::new(),
@@ -70,8 +69,14 @@ impl Evictor {
             kept_bytes: 0,
             has_grown: false,
         };
+        evictor.set_limits(config);
         evictor.set_keys(config.cache_keys.clone());
         evictor
+    }
+
+    pub fn set_limits(&mut self, config: &Config) {
+        // It is below the fifteen sixteenths at which a shard refuses a move.
+        self.mark = config.eviction_mark.min(config.max_memory / 8 * 7);
     }
 
     pub fn set_keys(&mut self, keys: CacheKeys) {

@@ -1,4 +1,4 @@
-//! `WB.HISTORY`, by which `waybill history` and `waybill lost` search a shard's history as some user.
+//! `WB.HISTORY`, by which `waybill history` and `waybill lost` search a shard's history as some user, and `WB.ASK`.
 //!
 //! A search reads files, so the gateway's caller makes it. The command is deferred meanwhile, with all behind it,
 //! and runs a second time once the answer is in.
@@ -12,14 +12,28 @@ use crate::event::Search;
 use crate::front::connection::SearchState;
 
 pub fn search(call: &mut Call, args: &[Bytes]) -> Handled {
+    let shard = resp::parse_integer(&args[1]).and_then(|it| it.try_into().ok());
+    let shard = ShardId(shard.ok_or(Reply::error("ERR WB.HISTORY takes a shard's number"))?);
+    defer(call, args, Some(shard), || args[2].clone())
+}
+
+pub fn ask(call: &mut Call, args: &[Bytes]) -> Handled {
+    defer(call, args, None, || args[1..].concat().into())
+}
+
+fn defer(
+    call: &mut Call,
+    args: &[Bytes],
+    shard: Option<ShardId>,
+    query: impl FnOnce() -> Bytes,
+) -> Handled {
     if let SearchState::Done(reply) = std::mem::take(&mut call.profile.search) {
         return Ok((*reply).into());
     }
-    let shard = resp::parse_integer(&args[1]).and_then(|it| it.try_into().ok());
     call.server.searches.push_back(Search {
         client: call.profile.id,
-        shard: ShardId(shard.ok_or(Reply::error("ERR WB.HISTORY takes a shard's number"))?),
-        query: args[2].clone(),
+        shard,
+        query: query(),
         permissions: call.profile.permissions.as_deref().cloned(),
         is_admin: call.profile.role() == Some(Role::Admin),
     });

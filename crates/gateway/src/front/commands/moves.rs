@@ -1,9 +1,10 @@
-//! What an operator tells a shard: `WB.MOVE` to move slots, and `WB.UPGRADE` to finish an upgrade.
+//! What an operator tells a shard: `WB.MOVE` to move slots, `WB.UPGRADE` to finish an upgrade, and `WB.REVISE` to claim
+//! a revision of the cluster file.
 
 use bytes::Bytes;
 use cluster::{ShardId, SlotSet};
 use resp::{Reply, parse_integer};
-use wire::{MoveCommand, Op, StartMove};
+use wire::{Claim, MoveCommand, Op, StartMove};
 
 use super::call::{Call, Handled};
 use crate::pipeline::plan::{Change, Plan, Work};
@@ -59,6 +60,15 @@ pub fn upgrade(call: &mut Call, args: &[Bytes]) -> Handled {
     let shard = known_shard(call, &args[1])?;
     let level = number(&args[2])?.try_into().or(Err(keyspace::errors::NOT_INTEGER))?;
     let op = Op::Upgrade(level::Level(level)).encode(call.profile.protocol);
+    Ok(Plan { work: Work::At { shard, op }, change: Some(Change::default()), ..Plan::default() }
+        .into())
+}
+
+pub fn revise(call: &mut Call, args: &[Bytes]) -> Handled {
+    let shard = known_shard(call, &args[1])?;
+    let at = |index: usize| number(&args[index])?.try_into().or(Err(keyspace::errors::NOT_INTEGER));
+    let claim = Claim { revision: at(2)?, base: at(3)?, edition: at(4)?, ..Claim::default() };
+    let op = Op::Revise(claim).encode(call.profile.protocol);
     Ok(Plan { work: Work::At { shard, op }, change: Some(Change::default()), ..Plan::default() }
         .into())
 }

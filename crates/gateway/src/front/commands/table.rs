@@ -129,6 +129,8 @@ pub const COMMANDS: &[LocalCommand] = &[
              Does nothing on the cluster address."),
     row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
         .doc("", "Ends READONLY."),
+    row(OURS, "wb.ask", -2, Refused, super::history::ask).alone().needs(Some(Role::Admin))
+        .doc("piece [piece ...]", "Passes a request to other nodes, for `waybill apply`, `waybill restart` and the like."),
     row(OURS, "wb.history", 3, Refused, super::history::search).alone()
         .doc("shard query", "Searches a shard's history of removed items, for `waybill history` and `waybill lost`."),
     row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
@@ -141,6 +143,8 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
         .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | OWNERS>",
              "Moves slots from one shard to another."),
+    row(OURS, "wb.revise", 5, Refused, moves::revise).alone().needs(Some(Role::Admin))
+        .doc("shard revision base edition", "Claims a revision of the cluster file, for `waybill apply`."),
     row(OURS, "wb.upgrade", 3, Refused, moves::upgrade).alone().needs(Some(Role::Admin))
         .doc("shard level", "Raises a shard's level for good. `waybill upgrade --finish` checks the nodes, and sends it."),
     row(OURS, "wb.once", -3, Refused, guarantees::once).keys(3, 3).needs(Some(Role::ReadWrite))

@@ -1,0 +1,140 @@
+//! What changes about a running fleet. Every machine has a copy, and any two copies merge alike in either order.
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+
+use crate::{Config, Contact, Holders, Spare};
+
+#[derive(Clone, PartialEq, Message)]
+pub struct News {
+    /// The latest cluster file that has been applied.
+    #[prost(message, optional, tag = "1")]
+    pub file: Option<Edition>,
+    #[prost(message, required, tag = "2")]
+    pub holders: Holders,
+    /// The spares that have joined with a token, by name.
+    #[prost(btree_map = "string, message", tag = "3")]
+    pub joined: BTreeMap<String, Joined>,
+}
+
+/// A cluster file that a shard has logged.
+#[derive(Clone, PartialEq, Message)]
+#[prost(skip_debug)]
+pub struct Edition {
+    #[prost(uint32, tag = "1")]
+    pub revision: u32,
+    /// The order time at which it was logged, in nanoseconds.
+    #[prost(fixed64, tag = "2")]
+    pub time: u64,
+    /// It has the hashes of passwords, so only nodes and admins may see it.
+    #[prost(string, tag = "3")]
+    pub text: String,
+}
+
+/// Of two editions, the one of the higher rank is in force.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct EditionRank {
+    #[prost(uint32, tag = "1")]
+    revision: u32,
+    #[prost(fixed64, tag = "2")]
+    time: u64,
+    #[prost(fixed32, tag = "3")]
+    checksum: u32,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Joined {
+    /// When its token was made, in Unix seconds. Of two with one name, the later counts.
+    #[prost(uint64, tag = "1")]
+    pub invited: u64,
+    #[prost(message, required, tag = "2")]
+    pub node: Contact,
+}
+
+impl Edition {
+    pub fn rank(&self) -> EditionRank {
+        let checksum = crc32fast::hash(self.text.as_bytes());
+        EditionRank { revision: self.revision, time: self.time, checksum }
+    }
+}
+
+impl std::fmt::Debug for Edition {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.rank().fmt(f)
+    }
+}
+
+impl News {
+    /// Takes in whatever is later in `other`, and returns whether anything was.
+    pub fn merge(&mut self, other: &News) -> bool {
+        let mut has_changed = other.file.is_some() && other.file_rank() > self.file_rank();
+        if has_changed {
+            self.file = other.file.clone();
+        }
+        has_changed |= self.holders.merge(&other.holders);
+        for (name, spare) in &other.joined {
+            let is_sound = || spare.node.name == *name && spare.node.is_sound();
+            if self.joined.get(name) < Some(spare) && is_sound() {
+                self.joined.insert(name.clone(), spare.clone());
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
+    pub fn file_rank(&self) -> Option<EditionRank> {
+        self.file.as_ref().map(Edition::rank)
+    }
+
+    /// All but the file, which is far larger and changes apart from the rest.
+    pub fn of_machines(&self) -> News {
+        News { file: None, holders: self.holders.clone(), joined: self.joined.clone() }
+    }
+}
+
+impl From<Holders> for News {
+    fn from(holders: Holders) -> News {
+        News { holders, ..News::default() }
+    }
+}
+
+impl From<Edition> for News {
+    fn from(file: Edition) -> News {
+        News { file: Some(file), ..News::default() }
+    }
+}
+
+impl Config {
+    /// Adds the spares that have joined, and gives each seat its holder.
+    pub fn take_in(&mut self, news: &News) {
+        for (name, Joined { node, .. }) in &news.joined {
+            if self.listed(name).is_none() && !self.security.banned.contains(name) {
+                // Only its own file says where its data is.
+                self.spares.push(Spare::new(node.clone(), Default::default()));
+            }
+        }
+        self.seat(&news.holders);
+    }
+
+    /// Whether this file is later than `applied`, or is a copy of it that has perhaps been edited.
+    pub fn is_based_on(&self, applied: &Config) -> bool {
+        self.revision > applied.revision
+            || (self.revision, &self.edition) == (applied.revision, &applied.edition)
+    }
+
+    /// Gives a file that has come from elsewhere the paths that this machine's `own` file has.
+    pub fn keep_paths_of(&mut self, own: &Config) {
+        self.security.certificates = own.security.certificates.clone();
+        self.security.http_password_file = own.security.http_password_file.clone();
+        let own_nodes = own.nodes.iter().map(|it| (&it.name, &it.data));
+        let folders =
+            BTreeMap::from_iter(own_nodes.chain(own.spares.iter().map(|it| (&it.name, &it.data))));
+        let nodes = self.nodes.iter_mut().map(|it| (&it.name, &mut it.data));
+        for (name, data) in nodes.chain(self.spares.iter_mut().map(|it| (&it.name, &mut it.data))) {
+            if let Some(&folder) = folders.get(name) {
+                data.clone_from(folder);
+            }
+        }
+    }
+}

@@ -1,0 +1,402 @@
+//! One machine's copy of the news. It lives as long as the process, whether that is a holder or a spare.
+//!
+//! Each call and each accepted link has a thread, so a dead machine delays no call to another.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::TcpStream;
+use std::path::Path;
+use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard, RwLock, mpsc};
+use std::time::Instant;
+use std::{io, thread};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use cluster::{Config, Contact, News};
+use host::news::{CALL_INTERVAL, Note, Peer, Spreader};
+use tracing::{debug, error};
+
+use super::message::{Answer, Ask, Condition, File, Request, Response};
+use super::{OwnFile, link, locate};
+use crate::links::STRANGERS_MAX;
+use crate::net::tls::{self, PeerTls};
+use crate::net::{IO_TIMEOUT, Stream};
+use crate::transfer::message::read;
+
+/// The refusal of a file that is an edit of an earlier one than the latest.
+pub const OVERTAKEN: &str = "another edit has been applied meanwhile";
+
+type Handler = Arc<dyn Fn(&Ask) -> Option<Answer> + Send + Sync>;
+
+pub struct Desk {
+    name: String,
+    opened: Instant,
+    life: u64,
+    /// It is held while news is saved, so that nobody hears of news that a crash could undo.
+    state: Mutex<State>,
+    has_news: Condvar,
+    view: RwLock<Arc<View>>,
+    watchers: Mutex<Vec<Box<dyn Fn() + Send>>>,
+    handlers: Mutex<Vec<Handler>>,
+    /// The machines with which a call of the spreader's is under way.
+    calling: Mutex<HashSet<String>>,
+    /// The links that have lately carried a request, and may carry another.
+    idle_links: Mutex<HashMap<String, (Instant, Stream)>>,
+    /// Each accepted link holds a clone.
+    accepted: Arc<()>,
+}
+
+struct State {
+    spreader: Spreader,
+    own: OwnFile,
+    /// Why the latest news is not on disk.
+    unsaved: Option<String>,
+    /// Why the latest file in the news is not in the view.
+    unread: Option<String>,
+}
+
+/// All that follows from the news and the machine's own files.
+struct View {
+    text: String,
+    config: Config,
+    news: Arc<News>,
+    public_news: LazyLock<Bytes, Box<dyn FnOnce() -> Bytes + Send>>,
+    machines: BTreeMap<String, Contact>,
+    tls: Option<PeerTls>,
+}
+
+impl View {
+    fn new(text: &str, config: Config, news: &Arc<News>, tls: Option<PeerTls>) -> View {
+        let (cluster, all) = (config.cluster.clone(), news.clone());
+        View {
+            text: text.into(),
+            machines: config.contacts().into_iter().map(|it| (it.name.clone(), it)).collect(),
+            config,
+            news: news.clone(),
+            public_news: LazyLock::new(Box::new(move || {
+                locate::make_public(&cluster, &all).into()
+            })),
+            tls,
+        }
+    }
+
+    fn peers_of(&self, name: &str) -> Vec<Peer> {
+        let region = self.machines.get(name).map(|it| &it.region);
+        let peer =
+            |it: &Contact| Peer { name: it.name.clone(), is_near: Some(&it.region) == region };
+        let is_welcome = |it: &&Contact| self.config.check_not_banned(&it.name).is_ok();
+        self.machines.values().filter(is_welcome).map(peer).collect()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+impl Desk {
+    /// Reads the cluster file and the saved news, and waits a moment for any other machine's.
+    pub fn open(path: &Path, name: &str) -> Result<Arc<Desk>> {
+        let own = OwnFile::read(path)?;
+        let spreader = Spreader::new(name.into(), own.read_news(name)?, rand::random());
+        let tls = PeerTls::load(&own.config, name)?;
+        let desk = Arc::new(Desk {
+            name: name.into(),
+            opened: Instant::now(),
+            life: rand::random(),
+            view: RwLock::new(
+                View::new(&own.text, own.config.clone(), &Arc::default(), tls).into(),
+            ),
+            state: Mutex::new(State { spreader, own, unsaved: None, unread: None }),
+            has_news: Condvar::new(),
+            watchers: Mutex::default(),
+            handlers: Mutex::default(),
+            calling: Mutex::default(),
+            idle_links: Mutex::default(),
+            accepted: Arc::default(),
+        });
+        desk.review(&mut lock(&desk.state), desk.view().tls.clone());
+        let (spreading, (answered, first_answer)) = (desk.clone(), mpsc::channel());
+        thread::Builder::new().name("news".into()).spawn(move || spreading.spread(answered))?;
+        _ = first_answer.recv_timeout(CALL_INTERVAL);
+        let unread = lock(&desk.state).unread.clone();
+        unread.map_or(Ok(desk), |why| Err(anyhow!(why)))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The file in force, with this machine's paths, the spares that have joined, and the present holders.
+    pub fn config(&self) -> Config {
+        self.view().config.clone()
+    }
+
+    pub(crate) fn knows(&self, name: &str) -> bool {
+        self.view().machines.contains_key(name)
+    }
+
+    pub(crate) fn condition(&self) -> Condition {
+        Condition {
+            revision: self.view().config.revision,
+            refusal: lock(&self.state).unread.clone(),
+            awaits_restart: Vec::new(),
+            life: self.life,
+            version: env!("CARGO_PKG_VERSION").into(),
+            level: crate::Level::OF_THIS_BUILD.0,
+        }
+    }
+
+    /// Returns the settings that this machine would have if `file` were applied, unless any machine would refuse it.
+    pub(crate) fn check(&self, file: &File) -> Result<Config> {
+        let (view, own) = (self.view(), lock(&self.state).own.clone());
+        ensure!(view.news.file_rank() <= file.latest, OVERTAKEN);
+        let mut config = own.adapt(Some(&self.name), &file.text)?;
+        config.check_follows(&view.config).map_err(anyhow::Error::msg)?;
+        config.take_in(&view.news);
+        Ok(config)
+    }
+
+    pub fn news(&self) -> Arc<News> {
+        self.view().news.clone()
+    }
+
+    /// The answer to `GET /news`.
+    pub fn public_news(&self) -> Bytes {
+        self.view().public_news.clone()
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.view.read().expect("no holder panics").clone()
+    }
+
+    /// Calls `watcher` after each change of the news, on whichever thread brought it. It must not publish.
+    pub fn watch(&self, watcher: impl Fn() + Send + 'static) {
+        lock(&self.watchers).push(Box::new(watcher));
+    }
+
+    /// Lets `handler` answer other machines' requests. The latest that is added is asked first.
+    pub fn add_handler(&self, handler: impl Fn(&Ask) -> Option<Answer> + Send + Sync + 'static) {
+        lock(&self.handlers).push(Arc::new(handler));
+    }
+
+    /// Takes in news and passes it on, even if it fails to save it.
+    pub fn publish(&self, news: &News) -> Result<()> {
+        self.change(|spreader| spreader.publish(self.opened.elapsed(), news));
+        self.check_saved()
+    }
+
+    fn check_saved(&self) -> Result<()> {
+        lock(&self.state).unsaved.clone().map_or(Ok(()), |why| Err(anyhow!(why)))
+    }
+
+    /// Reads this machine's cluster file and certificates again. `accept` is shown the settings that would be in
+    /// force, and nothing changes if it fails. It is an error too if the file has been edited in vain.
+    pub(crate) fn reread(&self, accept: impl FnOnce(Config) -> Result<()>) -> Result<()> {
+        let path = lock(&self.state).own.path.clone();
+        let (own, news) = (OwnFile::read(&path)?, self.news());
+        let (text, config) = own.in_force(Some(&self.name), &news)?;
+        let tls = PeerTls::load(&config, &self.name)?;
+        let (is_in_force, revision) = (text == own.text, config.revision);
+        accept(config)?;
+        let state = &mut *lock(&self.state);
+        let before = std::mem::replace(&mut state.own, own);
+        self.review(state, tls);
+        ensure!(
+            is_in_force || before.text == state.own.text,
+            "revision {revision} has been applied since it was written, and stays in force. Make the \
+             change in what `waybill config` prints, and `waybill apply` that"
+        );
+        Ok(())
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Spreader) -> T) -> T {
+        let mut state = lock(&self.state);
+        let before = state.spreader.first_note();
+        let outcome = change(&mut state.spreader);
+        if state.spreader.first_note() != before {
+            self.save(&mut state);
+            self.review(&mut state, self.view().tls.clone());
+            drop(state);
+            self.has_news.notify_one();
+            lock(&self.watchers).iter().for_each(|watcher| watcher());
+        }
+        outcome
+    }
+
+    fn save(&self, state: &mut State) {
+        let problem = state.own.save_news(&self.name, state.spreader.news()).err();
+        let problem = problem.map(|it| format!("{it:#}"));
+        if let Some(problem) = problem.as_ref().filter(|_| state.unsaved.is_none()) {
+            error!("{problem}");
+        }
+        state.unsaved = problem;
+    }
+
+    /// Makes the view anew. If the latest file cannot be read, the one before it gets the holders.
+    fn review(&self, state: &mut State, tls: Option<PeerTls>) {
+        let (news, before) = (state.spreader.news().clone(), self.view());
+        let in_force = state.own.in_force(Some(&self.name), &news);
+        state.unread = in_force.as_ref().err().map(|it| format!("{it:#}"));
+        let (text, config) = in_force.unwrap_or_else(|problem| {
+            error!("{problem:#}");
+            let mut config = before.config.clone();
+            config.take_in(&news);
+            (&before.text, config)
+        });
+        let view = View::new(text, config, &news, tls);
+        state.spreader.set_peers(view.peers_of(&self.name));
+        *self.view.write().expect("no holder panics") = Arc::new(view);
+    }
+
+    /// Makes the spreader's calls for ever. Those of the first round tell `answered` if they succeed.
+    fn spread(self: Arc<Self>, answered: mpsc::Sender<()>) {
+        let (mut state, mut answered) = (lock(&self.state), Some(answered));
+        loop {
+            state.spreader.advance(self.opened.elapsed());
+            while let Some((name, _)) = state.spreader.poll_call() {
+                self.begin_call(name, answered.clone());
+            }
+            answered = None;
+            if state.unsaved.is_some() {
+                self.save(&mut state);
+            }
+            lock(&self.idle_links).retain(|_, (used, _)| used.elapsed() < IO_TIMEOUT / 2);
+            let rest = state.spreader.next_wake().saturating_sub(self.opened.elapsed());
+            state = self.has_news.wait_timeout(state, rest).expect("no holder panics").0;
+        }
+    }
+
+    fn begin_call(self: &Arc<Self>, name: String, answered: Option<mpsc::Sender<()>>) {
+        let mut calling = lock(&self.calling);
+        if calling.contains(&name) {
+            return;
+        }
+        let (desk, peer) = (self.clone(), name.clone());
+        let call = move || {
+            match desk.tell(&peer) {
+                Ok(()) => answered.into_iter().for_each(|it| _ = it.send(())),
+                Err(problem) => debug!(peer, "no news: {problem:#}"),
+            }
+            lock(&desk.calling).remove(&peer);
+        };
+        if thread::Builder::new().name("news-call".into()).spawn(call).is_ok() {
+            calling.insert(name);
+        }
+    }
+
+    /// Exchanges news with one machine. If this succeeds, that has saved all that this one knew.
+    pub fn tell(&self, name: &str) -> Result<()> {
+        let mut link = self.dial(name)?;
+        let mut next = Some(lock(&self.state).spreader.first_note());
+        while let Some(note) = next {
+            next = match link::ask(&mut link, Ask::Note(note))? {
+                Answer::Note(reply) => self.handle_note(reply),
+                other => bail!("{name} answered {other:?}"),
+            };
+        }
+        Ok(())
+    }
+
+    fn handle_note(&self, note: Note) -> Option<Note> {
+        self.change(|spreader| spreader.handle_note(self.opened.elapsed(), note))
+    }
+
+    /// Puts a request to a machine, which may be this one. The link is kept for a few seconds, for the next.
+    pub fn ask(&self, name: &str, ask: Ask) -> Result<Answer> {
+        self.ask_or_hear_refusal(name, ask)?.unless_refusal()
+    }
+
+    /// The same, but it fails only if no answer comes.
+    pub(crate) fn ask_or_hear_refusal(&self, name: &str, ask: Ask) -> Result<Answer> {
+        if name == self.name {
+            return Ok(self.answer(ask));
+        }
+        let ask_on = |mut link: Stream| {
+            let answer = link::ask(&mut link, ask.clone())?;
+            lock(&self.idle_links).insert(name.into(), (Instant::now(), link));
+            Ok(answer)
+        };
+        let is_silence = |problem: &anyhow::Error| {
+            problem.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::WouldBlock)
+        };
+        let kept = lock(&self.idle_links).remove(name);
+        match kept.map(|(_, link)| ask_on(link)) {
+            Some(outcome) if outcome.as_ref().err().is_none_or(is_silence) => outcome,
+            // The machine may have restarted since.
+            _ => ask_on(self.dial(name)?),
+        }
+    }
+
+    fn dial(&self, name: &str) -> Result<Stream> {
+        let View { config, machines, tls, .. } = &*self.view();
+        config.check_not_banned(name).map_err(anyhow::Error::msg)?;
+        let (from, _) = config.listed(&self.name).context("this node is no longer in the file")?;
+        let to = machines.get(name).with_context(|| format!("no node is named {name}"))?;
+        link::dial(config, tls.as_ref(), &from, to)
+    }
+
+    /// Serves a link whose hello has been admitted.
+    pub fn serve(self: &Arc<Self>, link: Stream) {
+        self.spawn_server(move |_| Ok(link));
+    }
+
+    /// Serves a new connection to the peer port of a machine that has no seat.
+    pub fn accept(self: &Arc<Self>, socket: TcpStream) {
+        self.spawn_server(move |desk| {
+            let View { config, tls, .. } = &*desk.view();
+            link::accept(config, tls.as_ref(), &desk.name, socket)
+        });
+    }
+
+    /// If too many links are open it hangs up instead, and the caller tries another machine.
+    fn spawn_server(self: &Arc<Self>, open: impl FnOnce(&Desk) -> Result<Stream> + Send + 'static) {
+        let (desk, place) = (self.clone(), self.accepted.clone());
+        if Arc::strong_count(&place) <= STRANGERS_MAX {
+            _ = thread::Builder::new().name("news-link".into()).spawn(move || {
+                if let Err(problem) = open(&desk).and_then(|link| desk.answer_all(link)) {
+                    debug!("lost a link for news: {problem:#}");
+                }
+                drop(place);
+            });
+        }
+    }
+
+    fn answer_all(&self, mut link: Stream) -> Result<()> {
+        while let Ok(Request { ask }) = read(&mut link) {
+            let config = &self.view().config;
+            let is_caller = |name: &&String| tls::is_certified_as(link.tls(), config, name);
+            if let Some(name) = config.security.banned.iter().find(is_caller) {
+                bail!("{name} has been banned");
+            }
+            let answer = ask.map_or_else(unknown_request, |ask| self.answer(ask));
+            link::send(&mut link, &Response { answer: Some(answer) })?;
+        }
+        Ok(())
+    }
+
+    fn answer(&self, ask: Ask) -> Answer {
+        let handlers = lock(&self.handlers).clone();
+        let own = || match &ask {
+            Ask::Note(note) => {
+                let reply = self.handle_note(note.clone())?;
+                Some(self.check_saved().map_or_else(Answer::from, |()| Answer::Note(reply)))
+            }
+            Ask::File(()) => {
+                let view = self.view();
+                Some(Answer::File(File { text: view.text.clone(), latest: view.news.file_rank() }))
+            }
+            Ask::Condition(()) => Some(Answer::Condition(self.condition())),
+            Ask::Check(file) => Some(self.check(file).map(|_| self.condition()).into()),
+            Ask::Publish(file) => {
+                // It is passed on even if this disk is full.
+                _ = self.publish(&file.clone().into());
+                Some(Answer::Condition(self.condition()))
+            }
+        };
+        let handled = handlers.iter().rev().find_map(|handler| handler(&ask));
+        handled.or_else(own).unwrap_or_else(unknown_request)
+    }
+}
+
+fn unknown_request() -> Answer {
+    Answer::Refusal("it takes no such request at present".into())
+}

@@ -1,0 +1,62 @@
+//! Finds a running cluster from a file that may be out of date. This needs no login, and learns no secret.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::Result;
+use cluster::{Config, Edition, News};
+use prost::Message;
+use rand::seq::SliceRandom;
+
+use super::OwnFile;
+use crate::http::ask_any;
+
+/// The answer to `GET /news`.
+#[derive(Message)]
+struct Public {
+    #[prost(string, tag = "1")]
+    cluster: String,
+    /// Its file has no users and no comments.
+    #[prost(message, required, tag = "2")]
+    news: News,
+    /// Of that file's users.
+    #[prost(fixed32, optional, tag = "3")]
+    users_digest: Option<u32>,
+}
+
+/// The cluster file at `path`, brought up to date by whichever machine answers first: its settings, its nodes, and who
+/// holds each seat. The users and the paths stay this file's. If none answers, so does all the rest.
+pub fn locate(path: &Path) -> Result<Config> {
+    locate_from(&OwnFile::read(path)?)
+}
+
+pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
+    let mut addresses = Vec::from_iter(own.config.contacts().into_iter().filter_map(|it| it.http));
+    addresses.shuffle(&mut rand::rng());
+    let read = |body| Public::decode(body).ok().filter(|it| it.cluster == own.config.cluster);
+    let found = ask_any(&own.config, addresses, "/news", read)?.unwrap_or_default().1;
+    let mut news = News::default();
+    news.merge(&found.news);
+    let (text, mut config) = own.in_force(None, &news)?;
+    config.applied_users_digest = found.users_digest.filter(|_| text != own.text);
+    // This port has no TLS, so it has no say in whether a password is sent in the clear.
+    config.security.client_tls = own.config.security.client_tls;
+    let hosts = |it: &Config| {
+        BTreeSet::from_iter(it.contacts().iter().map(|it| it.client.host().to_owned()))
+    };
+    config.hosts_by_hearsay = &hosts(&config) - &hosts(&own.config);
+    config.users = own.config.users.clone();
+    Ok(config)
+}
+
+pub(super) fn make_public(cluster: &str, news: &News) -> Vec<u8> {
+    let file = news.file.as_ref().and_then(|file| {
+        let mut tables = file.text.parse::<toml::Table>().ok()?;
+        tables.remove("user");
+        Some(Edition { text: tables.to_string(), ..*file })
+    });
+    let config = news.file.as_ref().and_then(|file| Config::parse(&file.text).ok());
+    let users_digest = config.map(|it| it.users_digest());
+    let news = News { file, ..news.of_machines() };
+    Public { cluster: cluster.into(), news, users_digest }.encode_to_vec()
+}

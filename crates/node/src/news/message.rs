@@ -1,0 +1,119 @@
+//! What is said on a link for news: any number of requests, each followed by its answer. A request may come twice.
+
+use cluster::{Edition, EditionRank};
+use host::news::Note;
+use prost::{Message, Oneof};
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Request {
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5")]
+    pub ask: Option<Ask>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Ask {
+    #[prost(message, tag = "1")]
+    Note(Note),
+    /// For the file in force.
+    #[prost(message, tag = "2")]
+    File(()),
+    #[prost(message, tag = "3")]
+    Condition(()),
+    /// Whether the machine could take up a file. It answers with the condition that it would then be in.
+    #[prost(message, tag = "4")]
+    Check(File),
+    /// To take up a file that a shard has logged, and pass it on.
+    #[prost(message, tag = "5")]
+    Publish(Edition),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Response {
+    #[prost(oneof = "Answer", tags = "1, 2, 3, 4")]
+    pub answer: Option<Answer>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Answer {
+    #[prost(message, tag = "1")]
+    Note(Note),
+    /// Why the request has failed. Whoever asked gets this as an error.
+    #[prost(string, tag = "2")]
+    Refusal(String),
+    #[prost(message, tag = "3")]
+    File(File),
+    #[prost(message, tag = "4")]
+    Condition(Condition),
+}
+
+#[derive(Clone, PartialEq, Message)]
+#[prost(skip_debug)]
+pub struct File {
+    #[prost(string, tag = "1")]
+    pub text: String,
+    /// The latest edition that its sender knows of.
+    #[prost(message, optional, tag = "2")]
+    pub latest: Option<EditionRank>,
+}
+
+impl std::fmt::Debug for File {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a cluster file")
+    }
+}
+
+/// Which program and which file a machine runs on.
+#[derive(Clone, PartialEq, Message)]
+pub struct Condition {
+    #[prost(uint32, tag = "1")]
+    pub revision: u32,
+    /// Why it has not taken up the latest file.
+    #[prost(string, optional, tag = "2")]
+    pub refusal: Option<String>,
+    /// The settings of that revision which it will use only after its next start.
+    #[prost(string, repeated, tag = "3")]
+    pub awaits_restart: Vec<String>,
+    /// It differs after each start.
+    #[prost(fixed64, tag = "4")]
+    pub life: u64,
+    #[prost(string, tag = "5")]
+    pub version: String,
+    /// That of its program.
+    #[prost(uint32, tag = "6")]
+    pub level: u32,
+}
+
+impl From<anyhow::Error> for Answer {
+    fn from(error: anyhow::Error) -> Answer {
+        Answer::Refusal(format!("{error:#}"))
+    }
+}
+
+impl From<anyhow::Result<Condition>> for Answer {
+    fn from(outcome: anyhow::Result<Condition>) -> Answer {
+        outcome.map_or_else(Answer::from, Answer::Condition)
+    }
+}
+
+impl Answer {
+    pub fn unless_refusal(self) -> anyhow::Result<Answer> {
+        match self {
+            Answer::Refusal(why) => Err(anyhow::Error::msg(why)),
+            answer => Ok(answer),
+        }
+    }
+
+    pub fn into_condition(self) -> anyhow::Result<Condition> {
+        match self.unless_refusal()? {
+            Answer::Condition(condition) => Ok(condition),
+            other => anyhow::bail!("it answered {other:?}"),
+        }
+    }
+
+    pub fn into_file(self) -> anyhow::Result<File> {
+        match self.unless_refusal()? {
+            Answer::File(file) => Ok(file),
+            other => anyhow::bail!("it answered {other:?}"),
+        }
+    }
+}

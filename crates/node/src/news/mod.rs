@@ -1,0 +1,25 @@
+//! The fleet's [news](cluster::News) on a real machine, and the requests that machines put to each other by name.
+//!
+//! None of this needs a seat, and none of it runs on a thread that serves clients. [`host::news`] decides whom to call.
+//!
+//! ```text
+//! desk       one machine's copy: takes news in, saves it, passes it on, and answers requests
+//! own_file   which cluster file is in force: the machine's own, or a later one in the news
+//! link       dialling a machine by name, and admitting one
+//! message    what is said on such a link
+//! locate     brings a subcommand's cluster file up to date
+//! relay      lets a subcommand ask any machine, through one node
+//! ```
+
+mod desk;
+pub(crate) mod link;
+mod locate;
+pub mod message;
+mod own_file;
+pub(crate) mod relay;
+
+pub use desk::{Desk, OVERTAKEN};
+pub use locate::locate;
+pub(crate) use own_file::OwnFile;
+pub use own_file::last_in_force;
+pub use relay::Relay;

@@ -1,0 +1,110 @@
+//! A machine's own cluster file, and the news that it has saved. Together they give the file in force.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cluster::{Config, News};
+use prost::Message;
+use store::{Disk, RealDisk};
+use tracing::warn;
+
+use crate::passwords::check_hashes;
+use crate::transfer::message::{read, write};
+
+/// Its name in the data folder.
+const SAVED: &str = "news";
+
+#[derive(Clone)]
+pub struct OwnFile {
+    pub path: PathBuf,
+    pub text: String,
+    pub config: Config,
+}
+
+#[derive(Message)]
+struct Saved {
+    #[prost(string, tag = "1")]
+    cluster: String,
+    #[prost(message, required, tag = "2")]
+    news: News,
+}
+
+/// What the machine of this name would start with, if no other answered. It only reads files.
+pub fn last_in_force(path: &Path, name: &str) -> Result<Config> {
+    let own = OwnFile::read(path)?;
+    Ok(own.in_force(Some(name), &own.read_news(name)?)?.1)
+}
+
+impl OwnFile {
+    /// Refuses a file that every node would refuse.
+    pub fn read(path: &Path) -> Result<OwnFile> {
+        let text = Config::read(path)?;
+        let config = Config::parse_at(&text, path)?;
+        check_hashes(&config.users)?;
+        Ok(OwnFile { path: path.into(), text, config })
+    }
+
+    /// The text of the file in force, and its settings with the present holders. A subcommand has no `name`.
+    pub fn in_force<'a>(&'a self, name: Option<&str>, news: &'a News) -> Result<(&'a str, Config)> {
+        let (mut text, mut config) = (&self.text, self.config.clone());
+        if let Some(file) = news.file.as_ref().filter(|it| it.revision >= self.config.revision) {
+            let applied = self.adapt(name, &file.text).with_context(|| {
+                format!("revision {} is in force, and this program cannot read it", file.revision)
+            })?;
+            if !self.config.is_based_on(&applied) {
+                (text, config) = (&file.text, applied);
+            }
+        }
+        config.take_in(news);
+        Ok((text, config))
+    }
+
+    /// Reads a file that has come from elsewhere. All that says where and who this machine is stays its own.
+    pub fn adapt(&self, name: Option<&str>, text: &str) -> Result<Config> {
+        let mut config = Config::parse_at(text, &self.path.with_file_name("(applied)"))?;
+        check_hashes(&config.users)?;
+        config.keep_paths_of(&self.config);
+        // With another generation, a table of this name is that of a machine which replaces this one.
+        for (table, own) in config.nodes.iter_mut().zip(&self.config.nodes) {
+            if Some(&*own.name) == name && table.generation != own.generation {
+                *table = cluster::Node { shards: table.shards.clone(), ..own.clone() };
+            }
+        }
+        Ok(config)
+    }
+
+    /// A damaged file counts as none, since any other machine has the same.
+    pub fn read_news(&self, name: &str) -> Result<News> {
+        let path = self.data_folder(name)?.join(SAVED);
+        let bytes = match fs::read(&path) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return Ok(News::default());
+            }
+            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let saved = read::<Saved>(&mut &bytes[..])
+            .inspect_err(|why| warn!("{} is damaged, and is ignored: {why}", path.display()));
+        Ok(saved.ok().filter(|it| it.cluster == self.config.cluster).unwrap_or_default().news)
+    }
+
+    pub fn save_news(&self, name: &str, news: &News) -> Result<()> {
+        let (folder, draft) = (self.data_folder(name)?, format!("{SAVED}.draft"));
+        let saved = Saved { cluster: self.config.cluster.clone(), news: news.clone() };
+        let save = || {
+            let (disk, mut bytes) = (RealDisk::new(folder)?, Vec::new());
+            write(&mut bytes, &saved)?;
+            let mut file = disk.create(&draft)?;
+            file.write_at(0, &bytes)?;
+            file.sync()?;
+            disk.rename(&draft, SAVED)?;
+            disk.sync_folder()
+        };
+        save().with_context(|| format!("cannot write {}", folder.join(SAVED).display()))
+    }
+
+    fn data_folder(&self, name: &str) -> Result<&Path> {
+        Ok(self.config.listed(name).ok_or_else(|| cluster::Error::NoSuchNode(name.into()))?.1)
+    }
+}
