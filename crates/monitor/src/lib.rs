@@ -46,3 +46,8 @@ pub use overview::{Answer, Overview};
 pub use report::Report;
 pub use shard::State;
 pub use stop::StopVerdict;
+
+/// The memory for a node with this much data. A checkpoint or a transfer can keep a second copy of it.
+pub fn memory_needed(data_bytes: u64) -> u64 {
+    data_bytes.saturating_mul(2)
+}

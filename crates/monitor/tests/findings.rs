@@ -548,3 +548,17 @@ fn cluster_clients_with_old_slots_are_a_finding_that_leaves_the_cluster_healthy(
     fleet.expect(&[(Kind::Forwarding, "eu-0: forwards 40% of its commands")]);
     assert_eq!(fleet.overview().health, Severity::Healthy);
 }
+
+#[test]
+fn a_machine_that_is_too_small_for_the_limit_is_a_finding_once_it_is_half_used() {
+    let kinds_with = |used, room| {
+        let mut fleet = Fleet::new();
+        let report = fleet.report(1, 3);
+        (report.replicas[0].data.used_bytes, report.replicas[0].data.max_bytes) = (used, 8000);
+        report.process.room_bytes = Some(room);
+        Vec::from_iter(fleet.overview().findings.iter().map(|it| it.kind))
+    };
+    assert_eq!(kinds_with(600, 2000), [Kind::MachineTooSmall]);
+    assert_eq!(kinds_with(400, 2000), []);
+    assert_eq!(kinds_with(600, 16_000), []);
+}

@@ -225,6 +225,7 @@ fn measure_process(busy: Busy) -> Process {
     Process {
         allocated_bytes: allocated.unwrap_or_default() as u64,
         resident_bytes: field(24) * page_size() as u64,
+        room_bytes: *crate::room::MEMORY,
         user_cpu_s: field(14) as f64 / clock_ticks_per_second() as f64,
         system_cpu_s: field(15) as f64 / clock_ticks_per_second() as f64,
         busy,
