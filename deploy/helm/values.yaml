@@ -7,13 +7,13 @@ image: ""
 # volumes and runs `waybill form` on them. It starts no node, so this cannot be left on by mistake.
 form: false
 
-# The regions that run in this Kubernetes cluster, with the number of hosts that `waybill init` was
-# given for each. Give each a nodeSelector, such as {topology.kubernetes.io/zone: us-east-1a}.
+# The regions that run in this Kubernetes cluster, with the numbers of hosts and spares that `waybill init`
+# was given for each. Give each a nodeSelector, such as {topology.kubernetes.io/zone: us-east-1a}.
 regions:
-  - { name: us-east, nodes: 1, nodeSelector: {} }
-  - { name: us-west, nodes: 1, nodeSelector: {} }
-  - { name: eu, nodes: 1, nodeSelector: {} }
-  - { name: ap, nodes: 1, nodeSelector: {} }
+  - { name: us-east, nodes: 1, spares: 0, nodeSelector: {} }
+  - { name: us-west, nodes: 1, spares: 0, nodeSelector: {} }
+  - { name: eu, nodes: 1, spares: 0, nodeSelector: {} }
+  - { name: ap, nodes: 1, spares: 0, nodeSelector: {} }
 
 # Nodes that do not start, such as [eu-2, ap-2]. A new pod of one waits in its container `hold`, where
 # you can run `form`, `restore` and the other commands for a stopped node. It goes on once you take it out.

@@ -35,9 +35,9 @@ secret:
     {{- if .root.Values.httpLogin }}
     - { key: http.password, path: certs/http.password }
     {{- end }}
-    {{- range $index := until (int .region.nodes) }}
+    {{- range $name := include "waybill.names" .region | fromJsonArray }}
     {{- range $extension := list "pem" "key" }}
-    {{- $file := printf "%s-%d.%s" $.region.name $index $extension }}
+    {{- $file := printf "%s.%s" $name $extension }}
     - { key: {{ $file }}, path: certs/{{ $file }} }
     {{- end }}
     {{- end }}
@@ -49,4 +49,12 @@ resources: { requests: { storage: {{ .root.Values.storage.size }} } }
 {{- with .root.Values.storage.className }}
 storageClassName: {{ . | quote }}
 {{- end }}
+{{- end }}
+
+{{/* The names of a region's pods, in JSON. It takes the region alone. */}}
+{{- define "waybill.names" -}}
+{{- $names := list }}
+{{- range until (int .nodes) }}{{ $names = append $names (printf "%s-%d" $.name .) }}{{ end }}
+{{- range until (int .spares) }}{{ $names = append $names (printf "%s-spare-%d" $.name .) }}{{ end }}
+{{- toJson $names }}
 {{- end }}
