@@ -22,7 +22,7 @@ pub enum Op {
     },
     /// `WB.ONCE`.
     Once(Once, Args),
-    /// Binds a `WB.ONCE` id to its command in the id's own shard, when the keys are in another.
+    /// Binds a `WB.ONCE` id to its command in the id's own shard, when the keys are in another. Only logs of level 1 have it.
     Bind(Once),
     /// `WATCH`: a read that answers with the key's stamp, and a [`Watch::reply`].
     Stamp(Bytes),
@@ -468,7 +468,7 @@ impl Once {
         Once::record_settled_by(Database::of_qualified(&self.id).1.strip_prefix(b"\0")?)
     }
 
-    /// The slot whose shard sees every use of the id.
+    /// The slot whose shard sees every use of the id at level 1.
     pub fn home_slot(&self) -> u16 {
         let (database, with_user) = Database::of_qualified(&self.id);
         database.slot_of(with_user.splitn(2, |&byte| byte == 0).last().unwrap_or_default())

@@ -220,8 +220,6 @@ pub struct Setup {
     pub need: LoadsNeed,
     /// The scripts that every shard has once the command is applied.
     pub spreading: Option<Spreading>,
-    /// The op that binds a `WB.ONCE` id to the command, in the id's own shard.
-    pub binding: Option<Piece>,
 }
 
 impl Setup {
@@ -229,17 +227,15 @@ impl Setup {
     pub fn shards(&self, work: &Work, map: &SlotMap) -> impl Iterator<Item = ShardId> {
         // A shard may have turned out to be closed, and never answer. Its load goes to one that
         // is needed anyway, where a second copy changes nothing.
-        let loads = self.wanted_loads().iter().map(|&(shard, _)| {
+        self.wanted_loads().iter().map(|&(shard, _)| {
             let mut choices = work.shards(map).chain(map.shards());
             let is_active = map.shard_list().contains(&shard);
             if is_active { shard } else { choices.next().unwrap_or(shard) }
-        });
-        loads.chain(self.binding.iter().map(|binding| map.owner(binding.slot)))
+        })
     }
 
     pub fn op(&self, index: usize) -> Option<&Bytes> {
-        let load = self.wanted_loads().get(index).map(|(_, op)| op);
-        load.or(self.binding.as_ref().map(|binding| &binding.op))
+        self.wanted_loads().get(index).map(|(_, op)| op)
     }
 
     fn wanted_loads(&self) -> &[(ShardId, Bytes)] {
@@ -595,7 +591,7 @@ impl Planner<'_> {
         Ok(Planned::Other(plan.finishing(Finish::Block(timeout))))
     }
 
-    /// `WB.ONCE id command...`. Ids are kept apart by user and by database.
+    /// `WB.ONCE id command...`. Ids are kept apart by user and by database, and in the shards by slot.
     pub fn once(&self, user: &[u8], id: &[u8], command: DataCommand) -> Result<Plan, Reply> {
         if id.is_empty() || id.len() > MAX_ONCE_ID_BYTES {
             return Err(Reply::error("ERR a WB.ONCE id has 1 to 256 bytes"));
@@ -604,13 +600,7 @@ impl Planner<'_> {
         let user = if Once::record_settled_by(id).is_some() { &[] } else { user };
         let full_id = self.database.qualify(&[user, b"\0", id].concat()).into_owned();
         let once = Once { id: full_id.into(), digest: digest(&command) };
-        let mut plan = self.write(command, Some(once.clone()))?;
-        // Only the id's own shard sees every use of it, whatever the keys.
-        let home = self.slot(id);
-        if plan.work.only_shard(self.map) != Some(self.map.owner(home)) {
-            plan.setup.get_or_insert_default().binding = Some(self.piece(home, Op::Bind(once)));
-        }
-        Ok(plan)
+        self.write(command, Some(once))
     }
 
     /// An `EXEC` with no `WATCH`, if it is short and only reads one slot. Some libraries send one for each miss of their caches.

@@ -174,19 +174,3 @@ fn a_new_script_does_not_fail_for_a_shard_that_it_does_not_use() {
     rig.send(client, "SCRIPT LOAD return\r\n");
     assert_eq!(rig.wait(client, 1500), ["-TRYAGAIN"]);
 }
-
-/// The binding is sent anew in the place that the load had among the command's setups.
-#[test]
-fn a_late_load_does_not_pass_for_the_binding_of_an_id() {
-    let mut rig = Rig::new();
-    let client = rig.client();
-    rig.send(client, "WB.ONCE foo EVAL return 1 bar\r\n");
-    let has_left = |rig: &Rig| rig.submits.iter().any(|(replica, _)| *replica == NEAR[0]);
-    assert!(rig.wait(client, 600).is_empty());
-    let batches = Vec::from_iter(rig.submits.iter().map(|(replica, it)| (*replica, it.batch.seq)));
-    assert!(batches.contains(&(NEAR[1], 2)), "{batches:?}");
-
-    rig.submits.clear();
-    rig.count(NEAR[1], 1);
-    assert!(rig.wait(client, 50).is_empty() && !has_left(&rig));
-}

@@ -155,7 +155,6 @@ fn describe_op(op: &[u8]) -> String {
     match Op::decode(op.to_vec().into()) {
         Ok((Op::Command(args), _)) => words(&args),
         Ok((Op::Once(_, args), _)) => format!("once {}", words(&args)),
-        Ok((Op::Bind(_), _)) => "bind".into(),
         Ok((other, _)) => format!("{other:?}"),
         Err(_) => "blank".into(),
     }

@@ -21,10 +21,10 @@ pub fn play(plan: Plan) -> Verdict {
     world.wait_until_whole()?;
     world.run_for(1000 * MILLISECOND)?;
     let client = world.connect(0, Reads::Linearizable, Duration::ZERO);
-    // The write has to wait for the binding of its id in shard 0.
+    // The write has to wait until shard 0 has saved its script.
     world.stall_disk(0, 950 * MILLISECOND);
-    let late = Ask::Once(format!("{near}1"), format!("APPEND {far}a 1,"));
-    let late = world.send(client, vec![late]).start;
+    let commands = vec![format!("APPEND {far}a 1,"), "SCRIPT LOAD return".into()];
+    let late = world.send(client, vec![Ask::Transaction { guard: None, commands }]).start;
     world.run_for(940 * MILLISECOND)?;
     world.cut(0, 1);
     world.run_until(1000 * MILLISECOND, |it| it.unanswered(client) == 0)?;

@@ -151,3 +151,34 @@ fn a_restarted_node_asks_other_regions_at_once_where_a_slot_has_gone() {
     assert!(script.all_succeeded(calls) && took < millis(500), "{took:?}");
     script.end();
 }
+
+#[test]
+fn one_id_in_two_slots_keeps_both_replies_when_a_move_brings_them_together() {
+    let mut script = Script::new(plan());
+    let tags = [script.tag(0), script.tag(1)];
+    for moved in [None, Some(&tags[0])] {
+        moved.inspect(|tag| move_from(&mut script, 0, tag).unwrap());
+        for (tag, step) in tags.iter().zip([3, 5]) {
+            let reply = call(&mut script, 1, format!("WB.ONCE same INCRBY {tag}count {step}"));
+            assert_eq!(reply, Reply::Integer(step));
+        }
+    }
+    assert!(call(&mut script, 1, format!("WB.ONCE same INCR {}count", tags[0])).is_error());
+}
+
+#[test]
+fn ids_and_scripts_do_without_a_dead_shard() {
+    let mut script = Script::new(plan());
+    let [dead, alive] = [script.tag(0), script.tag(1)];
+    (0..4).for_each(|node| script.crash(node, Crash::Kill));
+    script.wait(500);
+    let mut ask = |command: &str| call(&mut script, 4, command.into());
+    assert_eq!(ask(&format!("WB.ONCE {dead}1 INCR {alive}count")), Reply::Integer(1));
+    assert_eq!(ask("EVAL return(7) 0"), Reply::Integer(7));
+    // By the end of this, the node has given up on the shard.
+    assert!(ask(&format!("INCR {dead}count")).is_error());
+    let Reply::Bulk(sha) = ask("SCRIPT LOAD return(8)") else { panic!("it was not loaded") };
+    let sha = String::from_utf8_lossy(&sha);
+    assert_eq!(ask(&format!("SCRIPT EXISTS {sha}")), Reply::Array(vec![Reply::Integer(1)]));
+    assert_eq!(ask(&format!("EVALSHA_RO {sha} 0")), Reply::Integer(8));
+}

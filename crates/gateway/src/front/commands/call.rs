@@ -8,7 +8,7 @@ use crate::event::Attempt;
 use crate::front::connection::Profile;
 use crate::node::pubsub::PubSub;
 use crate::node::server::Server;
-use crate::pipeline::plan::{Plan, Planned, Planner};
+use crate::pipeline::plan::{DataCommand, Plan, Planned, Planner, Work};
 use crate::shards::Shards;
 
 pub struct Call<'a> {
@@ -24,6 +24,23 @@ impl Call<'_> {
         let Profile { database, protocol, .. } = *self.profile;
         let cache_keys = &self.server.config.cache_keys;
         Planner { map: self.shards.map(), cache_keys, database, protocol }
+    }
+
+    /// Plans a command that any shard with slots can run, and passes over those that are out of reach.
+    pub fn plan_anywhere(&self, command: DataCommand) -> Result<Planned, Reply> {
+        let (mut planned, map) = (self.planner().command(command)?, self.shards.map());
+        let slot = match &mut planned {
+            Planned::Read { slot, .. } => slot,
+            Planned::Other(Plan { work: Work::One(piece), .. }) => &mut piece.slot,
+            Planned::Other(_) => return Ok(planned),
+        };
+        let (usual, runs) = (map.owner(*slot), |it| self.shards.get(it).writer().is_some());
+        if !runs(usual) {
+            let others = map.shards().filter(|&shard| shard > usual).chain(map.shards());
+            let first = others.filter(|&it| runs(it)).find_map(|it| map.slots(it).first());
+            *slot = first.unwrap_or(*slot);
+        }
+        Ok(planned)
     }
 }
 

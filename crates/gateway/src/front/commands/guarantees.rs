@@ -55,9 +55,6 @@ pub fn once(call: &mut Call, args: &[Bytes]) -> Handled {
     }
     let mut needs = scripts::Needs::default();
     needs.admit(call, &mut command);
-    let mut plan = call.planner().once(&call.profile.user, &args[1], command)?;
-    // A binding only catches a reuse of the id. The key's own shard is what runs the command once.
-    let is_out = |slot| call.shards.get(call.shards.map().owner(slot)).is_out(call.now);
-    plan.setup.take_if(|setup| setup.binding.as_ref().is_some_and(|it| is_out(it.slot)));
+    let plan = call.planner().once(&call.profile.user, &args[1], command)?;
     needs.add_to(plan, call)
 }

@@ -120,7 +120,7 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
             scan::plan(&call.planner(), &call.profile.database.slots().into(), command.into_args())
         }
         None if command.spec().is_some_and(|it| it.group == keyspace::Group::PubSub) => {
-            subscriptions::plan(call, command)
+            call.plan_anywhere(command)
         }
         None => call.planner().command(command),
     };

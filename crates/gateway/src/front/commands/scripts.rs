@@ -4,12 +4,12 @@
 //! - A script may write keys that it has not declared, so reads must wait for its whole slot, or its
 //!   whole database.
 //! - A script's text goes to every shard before the command that brought it is sent. Once that
-//!   command is answered, `EVALSHA` therefore works anywhere.
+//!   command is answered, `EVALSHA` therefore works anywhere but in a shard that was down.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cluster::{Database, Role, slot_of};
+use cluster::{Database, Role, ShardId, slot_of};
 use keyspace::Merge;
 use resp::Reply;
 use script::{SOURCE_BYTES_MAX, Sha};
@@ -21,7 +21,7 @@ use super::call::{Call, Handled};
 use super::login;
 use crate::front::connection::Profile;
 use crate::pipeline::plan::{
-    DataCommand, Finish, Growth, LoadsNeed, Plan, Planned, Planner, WriteKind,
+    DataCommand, Finish, Growth, LoadsNeed, Plan, Planned, Planner, Work, WriteKind,
 };
 
 /// The scripts that one transaction may bring. The gateway sends a copy of them to every shard.
@@ -91,22 +91,40 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
         ScriptCommand::Flush => (Some(Merge::Ok), Some(Finish::ForgetScripts)),
         _ => (None, None),
     };
+    let is_eval = matches!(parsed, ScriptCommand::Eval(_));
+    let may_use_keys = matches!(&parsed, ScriptCommand::Eval(eval) if !eval.keys.is_empty())
+        || is_eval && call.profile.database.is_undivided();
+    let asks_for_scripts = matches!(parsed, ScriptCommand::Exists(_));
     let mut needs = Needs { is_sure_to_run: true, ..Needs::default() };
     needs.admit(call, &mut command);
     if matches!(finish, Some(Finish::ForgetScripts)) || needs.pins() || changes_libraries {
         command.send_through_log();
     }
     let Profile { database, protocol, .. } = *call.profile;
-    let plan = match merge {
+    let route = |command| match may_use_keys {
+        true => call.planner().command(command),
+        false => call.plan_anywhere(command),
+    };
+    let mut plan = match merge {
         Some(merge) => {
             Planner { database: Database::ZERO, ..call.planner() }.everywhere(command, merge)
         }
-        None => match call.planner().command(command)? {
+        None => match route(command)? {
             Planned::Other(plan) => plan,
             Planned::Read { slot, op } => Plan::read(slot, op.encode_in(database, protocol)),
         },
     };
+    if asks_for_scripts && let Work::Everywhere { skipped, .. } = &mut plan.work {
+        *skipped = passed_over(call).into();
+    }
     needs.add_to(Plan { finish: finish.map(Box::new), ..plan }, call)
+}
+
+/// The shards that `SCRIPT LOAD` does without. If most are out of reach, this node is the one that is cut off.
+fn passed_over(call: &Call) -> Vec<ShardId> {
+    let map = call.shards.map();
+    let out = Vec::from_iter(map.shards().filter(|&it| call.shards.get(it).is_out(call.now)));
+    if 2 * out.len() <= map.shard_count() { out } else { Vec::new() }
 }
 
 impl Needs {
@@ -168,8 +186,8 @@ impl Needs {
             return Err(Reply::error(TOO_MANY_SCRIPTS));
         }
         // An `EVAL` does not wait for a shard that is out or slow, which then lacks its script until the
-        // next `EVAL`. `SCRIPT LOAD` does.
-        let must_reach_all = self.pins();
+        // next `EVAL`. `SCRIPT LOAD` waits for a slow one.
+        let must_reach_all = self.pins() && passed_over(call).is_empty();
         // A read stays out of the log, so its own shard needs a load too.
         let brings_text = self.is_sure_to_run && plan.is_write();
         let own = plan.work.only_shard(call.shards.map()).filter(|_| brings_text);
@@ -177,7 +195,7 @@ impl Needs {
         let (reached, missed): (Vec<_>, Vec<_>) =
             others.partition(|&shard| must_reach_all || !call.shards.get(shard).is_out(call.now));
         let setup = plan.setup.get_or_insert_default();
-        setup.need = if must_reach_all { LoadsNeed::Required } else { LoadsNeed::Optional };
+        setup.need = if self.pins() { LoadsNeed::Required } else { LoadsNeed::Optional };
         let scripts = self.texts.keys().copied().collect();
         setup.spreading = missed.is_empty().then(|| call.shards.scripts().begin(scripts));
         for Text { source, is_pinned } in self.texts.into_values() {

@@ -1,4 +1,4 @@
-//! `SUBSCRIBE` and its kin, what a subscriber may send, and where `PUBLISH` goes.
+//! `SUBSCRIBE` and its kin, and what a subscriber may send.
 
 use bytes::Bytes;
 use keyspace::TopicKind;
@@ -6,7 +6,6 @@ use resp::{Args, Protocol, Reply};
 
 use super::call::{Action, Call, Handled};
 use super::permissions;
-use crate::pipeline::plan::{DataCommand, Plan, Planned, Work};
 use crate::words::{is, quote};
 
 /// The subscriptions that one command changes in one turn. The next follow once these are confirmed.
@@ -35,20 +34,6 @@ pub fn unsubscribe(call: &mut Call, args: &[Bytes], kind: TopicKind) -> Handled 
     };
     call.pubsub.unsubscribe(call.now, call.profile.id, kind, &names);
     Ok(Action::Confirm { rest })
-}
-
-/// Plans a lone `PUBLISH` or `PUBSUB`. Any shard that has slots can run it, so it passes over those that are out of reach.
-pub fn plan(call: &Call, command: DataCommand) -> Result<Planned, Reply> {
-    let (mut planned, map) = (call.planner().command(command)?, call.shards.map());
-    if let Planned::Other(Plan { work: Work::One(piece), .. }) = &mut planned
-        && let usual = map.owner(piece.slot)
-        && call.shards.get(usual).writer().is_none()
-    {
-        let others = map.shards().filter(|&shard| shard > usual).chain(map.shards());
-        let mut running = others.filter(|&shard| call.shards.get(shard).writer().is_some());
-        piece.slot = running.find_map(|it| map.slots(it).iter().next()).unwrap_or(piece.slot);
-    }
-    Ok(planned)
 }
 
 /// The names to take now, and a command for the others.

@@ -4,6 +4,7 @@
 //! client that is still connected, and no gateway or replica has to play its part in it.
 
 mod ageing;
+pub mod bindings;
 pub mod digests;
 mod due;
 pub mod unseen;

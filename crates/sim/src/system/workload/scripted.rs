@@ -134,6 +134,7 @@ pub fn wrap(text: &str, may_wrap_any: bool) -> Vec<&str> {
 pub fn unwrap(logged: &[Bytes]) -> &[Bytes] {
     match logged {
         [name, _, _, _, command @ .., _] if name.eq_ignore_ascii_case(b"eval") => command,
+        [command @ .., _] if logged[0].eq_ignore_ascii_case(b"script") => command,
         command => command,
     }
 }
