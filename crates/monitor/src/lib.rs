@@ -9,6 +9,7 @@
 //! packets             what it says of each link's loss and parity
 //! metrics, info       that report, for Prometheus and for INFO
 //! shard               the state of each replica, from its own word and its peers'
+//! seats               who holds each seat, and what the spares are doing
 //! clocks              the clock error, and the wall clocks' offsets
 //! levels              how far an upgrade has got
 //! load                commands by shard, and the hottest slots and keys
@@ -33,6 +34,7 @@ pub mod packets;
 pub mod queues;
 pub mod report;
 mod screen;
+pub mod seats;
 pub mod settings;
 mod shard;
 mod slots;

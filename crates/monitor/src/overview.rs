@@ -31,6 +31,8 @@ pub struct Overview {
     pub findings: Vec<Finding>,
     pub nodes: usize,
     pub nodes_answering: usize,
+    /// For each region that was given spares, how many are running and free.
+    pub free_spares: BTreeMap<String, usize>,
     pub keys: u64,
     /// The size of one copy of the data.
     pub used_bytes: u64,
@@ -133,6 +135,7 @@ impl Overview {
             layout: config.resilience().to_string(),
             nodes: config.node_ids().count(),
             nodes_answering: answers.iter().flatten().count(),
+            free_spares: crate::seats::free_spares(config, answers),
             keys: data().map(|data| data.keys).sum(),
             used_bytes: data().map(|data| data.used_bytes).sum(),
             limits: limits(answers),

@@ -24,7 +24,8 @@ pub fn load(
     for setting in &config.ignored_settings {
         tracing::warn!(setting, "this release lacks a setting of the cluster file, and ignores it");
     }
-    let identity = Identity::of(config, name)?;
+    let mut identity = Identity::of(config, name)?;
+    identity.me = running.map_or(identity.me, |running| running.me);
     let client_tls = ClientTls::load(&identity.config, name)?;
     // A node that is alone has nobody to refuse it.
     if let Some(tls) = identity.tls.as_ref().filter(|_| identity.config.nodes.len() > 1) {

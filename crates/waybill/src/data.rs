@@ -8,6 +8,7 @@ use anstream::println;
 use anyhow::{Result, ensure};
 use cluster::{Config, ShardId};
 use node::backup;
+use node::news::locate_for;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -136,12 +137,16 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Form(Node { config, name }) => {
-                node::storage::form(&Config::load(&config)?, &name)?;
+                let config = node::news::last_in_force(&config, &name)?;
+                if is_spare(&config, &name)? {
+                    return Ok(());
+                }
+                node::storage::form(&config, &name)?;
                 println!("{name} is a founding member. Start it with `waybill node`.");
             }
             Command::Backup { node: Node { config, name }, to } => {
                 let backup::Backup { date: time, bytes, lacking, missed } =
-                    backup::take(&Config::load(&config)?, &name, &to)?;
+                    backup::take(&locate_for(&config, &name)?, &name, &to)?;
                 if let Some(problem) = missed.values().next() {
                     anyhow::bail!(
                         "the backup in {} lacks {}, and so slots {lacking}. It has the other shards; keep your last whole backup too\n  {problem:#}",
@@ -168,7 +173,11 @@ impl Command {
                 accept_loss,
                 same_cluster,
             } => {
-                let (config, name, from) = (&Config::load(&config)?, &name[..], from.as_path());
+                let (config, name, from) =
+                    (&locate_for(&config, &name)?, &name[..], from.as_path());
+                if is_spare(config, name)? {
+                    return Ok(());
+                }
                 let restore = backup::Restore {
                     config,
                     name,
@@ -189,7 +198,7 @@ impl Command {
                 );
             }
             Command::UndoRestore { node: Node { config, name }, id, shard, to } => {
-                let config = Config::load(&config)?;
+                let config = locate_for(&config, &name)?;
                 let all = match to {
                     Some(earlier) => vec![backup::undo_restore_to(&config, &name, &earlier)?],
                     None => backup::undo_restore(&config, &name, &shard, id.as_deref())?,
@@ -203,7 +212,7 @@ impl Command {
                 );
             }
             Command::Recover { node: Node { config, name }, shard, to } => {
-                let recovery = backup::recover(&Config::load(&config)?, &name, shard, &to)?;
+                let recovery = backup::recover(&locate_for(&config, &name)?, &name, shard, &to)?;
                 println!("Saved {} keys of shard {shard} in {}.\n", recovery.keys, to.display());
                 print_losses(&name, shard, &recovery);
             }
@@ -218,7 +227,7 @@ impl Command {
                     "{TRUST_RISK}\nNothing was changed. To go on, add --accept-risk"
                 );
                 let shards = node::storage::trust_disk(
-                    &Config::load(&config)?,
+                    &locate_for(&config, &name)?,
                     &name,
                     shard,
                     &without_shard,
@@ -231,7 +240,7 @@ impl Command {
                     accept_risk,
                     "{TAKE_OVER_RISK}\nNothing was changed. To go on, add --accept-risk"
                 );
-                let shards = node::storage::take_over(&Config::load(&config)?, &name, shard)?;
+                let shards = node::storage::take_over(&locate_for(&config, &name)?, &name, shard)?;
                 println!("{TAKE_OVER_RISK}\n");
                 println!(
                     "The next start of {name}, and no later one, takes over shards {shards:?}."
@@ -240,6 +249,16 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// Says so if it is. A script that forms or restores every node need not know which are spares.
+fn is_spare(config: &Config, name: &str) -> Result<bool> {
+    let is_spare = node::storage::seat_of(config, name)?.is_none();
+    if is_spare {
+        let spare = node::storage::describe_spare(config, name);
+        println!("{spare}. It needs no data, so nothing was changed.");
+    }
+    Ok(is_spare)
 }
 
 fn print_undone(backup::Undone { shard, from, set_aside, guessed }: backup::Undone) {

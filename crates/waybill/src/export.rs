@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use cluster::{Config, ShardId};
+use cluster::ShardId;
 use migrate::export::{Exported, export, export_set_aside};
 use node::backup::{self, Saved};
 
@@ -49,7 +49,7 @@ impl Args {
         let folder = self
             .to
             .with_added_extension(format!("{:08x}.backup", RandomState::new().hash_one(()) as u32));
-        backup::take(&Config::load(&config)?, &name, &folder)?;
+        backup::take(&node::news::locate_for(&config, &name)?, &name, &folder)?;
         let written = write(&folder, self.set_aside, &self.to);
         fs::remove_dir_all(&folder)?;
         written

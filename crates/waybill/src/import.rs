@@ -87,7 +87,7 @@ impl Args {
     }
 
     fn plan(self) -> Result<Import> {
-        let config = Config::load(&self.cluster.path())?;
+        let config = node::news::locate(&self.cluster.path())?;
         let RedisLogin { from_user, from_password, from_cacert, from_cert, from_key } = self.redis;
         let identity = from_cert.as_deref().zip(from_key.as_deref());
         let tls = from_cacert.map(|path| ForeignTls::load(&path, identity)).transpose()?;

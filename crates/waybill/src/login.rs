@@ -41,7 +41,7 @@ impl LoginArgs {
 /// The node of this name, or else two of each region, taking the regions in turn. Any node can answer for all shards.
 pub fn nodes_to_try(config: &Config, name: Option<&str>) -> anyhow::Result<Vec<NodeId>> {
     if let Some(name) = name {
-        return Ok(vec![config.node_id(name)?]);
+        return Ok(vec![config.seat_of(name, None).map_or_else(|| config.node_id(name), Ok)?]);
     }
     let nth_of = |region: &str, nth| {
         config.node_ids().filter(|&node| config.nodes[node].region == region).nth(nth)

@@ -23,6 +23,7 @@ mod login;
 mod node;
 mod rebalance;
 mod round_trips;
+mod seats;
 mod serve;
 mod shards;
 mod status;
@@ -66,6 +67,12 @@ enum Command {
     Watch(node::Watch),
     /// Say what is wrong with a cluster, or whether a node can be stopped
     Status(status::Args),
+    /// List every node, with its seat or as a spare
+    Nodes(seats::Nodes),
+    /// Move a running node's seat to a spare, so that its machine can be switched off
+    Drain(seats::Drain),
+    /// Give a dead node's seat to a spare now, without waiting for fleet.replace_after
+    Replace(seats::Replace),
     /// Say how far an upgrade has got, or finish it once every node runs the new release
     Upgrade(upgrade::Args),
     /// Even out the shards' size and load, or drain some of them, by moving slots
@@ -131,6 +138,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(node) => return Ok(node.run()),
         Command::Watch(watch) => watch.run()?,
         Command::Status(status) => return Ok(status.run()),
+        Command::Nodes(nodes) => nodes.run()?,
+        Command::Drain(drain) => drain.run()?,
+        Command::Replace(replace) => replace.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Upgrade(upgrade) => upgrade.run()?,
         Command::Adopt(adopt) => adopt.run()?,

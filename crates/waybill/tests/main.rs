@@ -39,6 +39,7 @@ mod redis;
 mod resizing;
 mod returns;
 mod scripts;
+mod seats;
 mod seeing;
 mod serve;
 mod sockets;

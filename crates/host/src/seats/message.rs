@@ -91,7 +91,7 @@ pub struct Notice {
     pub held: Vec<Held>,
     /// In a reply, how long ago the spare said this.
     #[prost(uint32, tag = "6")]
-    pub(super) age_ms: u32,
+    pub age_ms: u32,
 }
 
 /// A seat that is silent or to be drained, and that more than `replace_after` keeps a spare from taking.

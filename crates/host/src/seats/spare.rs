@@ -314,6 +314,13 @@ impl Spare {
         let near =
             config.node_ids().filter(|&it| config.nodes[it].region == self.notice.node.region);
         let mut calls = BTreeMap::from_iter(near.map(|seat| (seat, Call::default())));
+        // With no holder to hear here, an operator's order can come only through another region.
+        if calls.keys().all(|&seat| self.lookout.reply_of(seat).is_none())
+            && let Some(&first) = calls.keys().next()
+        {
+            let peers = config.nodes[first].shards.iter().flat_map(|&shard| config.hosts(shard));
+            calls.extend(peers.map(|&peer| (peer, Call::default())));
+        }
         // A spare that is cut off would otherwise dial the whole cluster.
         let asked =
             prospects.iter().filter(|it| it.standing != Standing::Held(Hindrance::RegionUnheard));

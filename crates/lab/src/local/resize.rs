@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::{Config, NodeId, ShardId};
+use cluster::{Config, ShardId};
 use monitor::Report;
 use node::http::{SURVEY_TIMEOUT, survey};
 use node::redis_client::Credentials;
@@ -123,7 +123,7 @@ impl Cluster {
 
     /// Has every running node take up the cluster file. One that is down will read it as it starts.
     fn reload(&self) -> Result<()> {
-        let config = Config::load(&self.config_path())?;
+        let config = node::news::locate(&self.config_path())?;
         self.await_nodes(&config, "does not take up the new cluster file", |process, report| {
             let is_current = report.revision == config.revision;
             if !is_current {
@@ -147,13 +147,14 @@ impl Cluster {
             let state = State::require(&self.dir)?;
             awaited.retain(|&node| {
                 let is_done = |process| answers[node].as_ref().is_ok_and(|it| is_done(process, it));
-                !state.running(node.0).is_none_or(is_done)
+                let process = state.nodes.get(config.holder_name(node)).copied();
+                !process.filter(Process::is_running).is_none_or(is_done)
             });
-            let Some(&NodeId(node)) = awaited.first() else { return Ok(()) };
+            let Some(&node) = awaited.first() else { return Ok(()) };
             self.interrupt.check()?;
             if Instant::now() > deadline {
-                let name = state.layout.name(node);
-                bail!("{name} {complaint}; see {}", self.log_path(&name).display());
+                let name = config.holder_name(node);
+                bail!("{name} {complaint}; see {}", self.log_path(name).display());
             }
             thread::sleep(Duration::from_millis(100));
         }

@@ -38,7 +38,7 @@ pub(crate) use probe::{Probe, Sample};
 use reporter::Reporter;
 use server::Server;
 pub(crate) use survey::ask_any;
-pub use survey::{SURVEY_TIMEOUT, survey, survey_slots};
+pub use survey::{SURVEY_TIMEOUT, survey, survey_machines, survey_slots};
 
 /// The most files that this module holds open.
 pub(crate) fn files_needed(config: &Config) -> usize {
@@ -55,7 +55,7 @@ pub(crate) fn start(
     let runtime = runtime()?;
     let (reporter, probe) = Reporter::new(&at_start, clock);
     let reporter = Arc::new(reporter);
-    if let Some(address) = &at_start.config.nodes[at_start.me].http {
+    if let Some(address) = &at_start.contact().http {
         let listener = runtime.block_on(tokio::net::TcpListener::bind(address.resolve()?));
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         crate::net::far::limit_segments((&listener).into())?;

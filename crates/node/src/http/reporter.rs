@@ -63,7 +63,7 @@ struct Past {
 
 impl Reporter {
     pub fn new(identity: &Identity, clock: Clock) -> (Reporter, Probe) {
-        let node = &identity.config.nodes[identity.me];
+        let node = identity.contact();
         let blank = Report {
             cluster: identity.config.cluster.clone(),
             node: identity.name.clone(),
@@ -161,8 +161,10 @@ impl Reporter {
 
     async fn sample(&self) -> Result<Arc<Report>, Activity> {
         let mut samples = self.samples.clone();
-        if samples.borrow_and_update().is_none() {
-            return Err(Activity::Recovering);
+        match &*samples.borrow_and_update() {
+            None => return Err(Activity::Recovering),
+            Some(last) if last.activity == Activity::Spare => return Ok(last.clone()),
+            Some(_) => {}
         }
         self.is_wanted.store(true, Relaxed);
         match timeout(STALL, samples.changed()).await {

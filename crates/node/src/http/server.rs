@@ -162,6 +162,9 @@ impl Server {
     }
 
     async fn can_stop(&self) -> Response {
+        if self.reporter.report().await.activity == Activity::Spare {
+            return yes_or_no(Ok(()));
+        }
         let asked = Instant::now();
         let mut last = self.verdict.lock().await;
         if let Some((_, response)) = last.as_ref().filter(|(began, _)| asked < *began) {

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use cluster::{Address, Config, NodeId};
+use cluster::{Address, Config, Contact, NodeId};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::Request;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use monitor::report::Activity;
 use monitor::{Answer, Report};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -24,6 +25,13 @@ const REPORT_BYTES_MAX: usize = 4 << 20;
 /// Blocks until each of `nodes` has answered or `timeout` has passed. The result is by node.
 pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> Result<Vec<Answer>> {
     block_on(ask_all(config, HttpPassword::load(config)?.as_ref(), nodes, timeout))
+}
+
+/// Asks every node, whether or not it has a seat.
+pub fn survey_machines(config: &Config, timeout: Duration) -> Result<Vec<(Contact, Answer)>> {
+    let (password, nodes) = (HttpPassword::load(config)?, config.contacts());
+    let answers = block_on(ask_each("/report", config, password.as_ref(), &nodes, timeout))?;
+    Ok(nodes.into_iter().zip(answers).collect())
 }
 
 /// Asks the nodes for reports that have the size of every slot.
@@ -88,27 +96,48 @@ async fn ask_all_for(
     timeout: Duration,
 ) -> Vec<Answer> {
     let mut answers = vec![Err("not asked".to_owned()); config.nodes.len()];
-    let mut requests = JoinSet::new();
-    for index in config.node_ids().filter(|it| nodes.contains(it)) {
-        match config.nodes[index].http.clone() {
-            None => answers[index] = Err("no `http` address in the cluster file".into()),
-            Some(address) => {
-                let login = password.map(HttpPassword::header);
-                requests.spawn(async move {
-                    (index, tokio::time::timeout(timeout, ask(address, path, login)).await)
-                });
+    let seats = Vec::from_iter(config.node_ids().filter(|it| nodes.contains(it)));
+    let holders = Vec::from_iter(seats.iter().map(|&seat| config.holder(seat).node));
+    for (seat, answer) in
+        seats.into_iter().zip(ask_each(path, config, password, &holders, timeout).await)
+    {
+        answers[seat] = answer.and_then(|report| match report.activity {
+            Activity::Spare => Err("runs as a spare for the moment".into()),
+            _ if report.seat.is_some_and(|it| it.id != seat) && !config.holder(seat).is_settled => {
+                Err("has taken another seat".into())
             }
-        }
+            _ => Ok(report),
+        });
+    }
+    answers
+}
+
+async fn ask_each(
+    path: &'static str,
+    config: &Config,
+    password: Option<&HttpPassword>,
+    nodes: &[Contact],
+    timeout: Duration,
+) -> Vec<Answer> {
+    let mut answers = vec![Err("no `http` address in the cluster file".to_owned()); nodes.len()];
+    let mut requests = JoinSet::new();
+    for (index, node) in nodes.iter().enumerate() {
+        let Some(address) = node.http.clone() else { continue };
+        let login = password.map(HttpPassword::header);
+        requests.spawn(async move {
+            (index, tokio::time::timeout(timeout, ask(address, path, login)).await)
+        });
     }
     for (index, outcome) in requests.join_all().await {
-        let name = config.holder_name(index);
         answers[index] = match outcome {
             Err(_) => Err(format!("silent for {timeout:?}")),
             Ok(Err(error)) => Err(describe(&error)),
             Ok(Ok(report)) if report.cluster != config.cluster => {
                 Err("a node of another cluster has the address".into())
             }
-            Ok(Ok(report)) if report.node != *name => Err("another node has the address".into()),
+            Ok(Ok(report)) if report.node != nodes[index].name => {
+                Err("another node has the address".into())
+            }
             Ok(Ok(report)) => Ok(report),
         };
     }

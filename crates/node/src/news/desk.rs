@@ -385,6 +385,7 @@ impl Desk {
                 Some(Answer::File(File { text: view.text.clone(), latest: view.news.file_rank() }))
             }
             Ask::Condition(()) => Some(Answer::Condition(self.condition())),
+            Ask::Seat(_) => None,
             Ask::Check(file) => Some(self.check(file).map(|_| self.condition()).into()),
             Ask::Publish(file) => {
                 // It is passed on even if this disk is full.

@@ -30,6 +30,13 @@ pub fn locate(path: &Path) -> Result<Config> {
     locate_from(&OwnFile::read(path)?)
 }
 
+/// For a subcommand that acts as the node of this name: what that has saved, with any later holders.
+pub fn locate_for(path: &Path, name: &str) -> Result<Config> {
+    let mut config = super::last_in_force(path, name)?;
+    config.seat(&locate(path)?.holders());
+    Ok(config)
+}
+
 pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
     let mut addresses = Vec::from_iter(own.config.contacts().into_iter().filter_map(|it| it.http));
     addresses.shuffle(&mut rand::rng());

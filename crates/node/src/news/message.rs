@@ -6,7 +6,7 @@ use prost::{Message, Oneof};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 20")]
     pub ask: Option<Ask>,
 }
 
@@ -25,11 +25,14 @@ pub enum Ask {
     /// To take up a file that a shard has logged, and pass it on.
     #[prost(message, tag = "5")]
     Publish(Edition),
+    /// A spare's or an operator's call, which only a holder answers.
+    #[prost(message, tag = "20")]
+    Seat(Box<host::seats::Call>),
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Response {
-    #[prost(oneof = "Answer", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "Answer", tags = "1, 2, 3, 4, 20")]
     pub answer: Option<Answer>,
 }
 
@@ -44,6 +47,8 @@ pub enum Answer {
     File(File),
     #[prost(message, tag = "4")]
     Condition(Condition),
+    #[prost(message, tag = "20")]
+    Seat(host::seats::Reply),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -106,6 +111,13 @@ impl Answer {
     pub fn into_condition(self) -> anyhow::Result<Condition> {
         match self.unless_refusal()? {
             Answer::Condition(condition) => Ok(condition),
+            other => anyhow::bail!("it answered {other:?}"),
+        }
+    }
+
+    pub fn into_seat(self) -> anyhow::Result<host::seats::Reply> {
+        match self.unless_refusal()? {
+            Answer::Seat(reply) => Ok(reply),
             other => anyhow::bail!("it answered {other:?}"),
         }
     }

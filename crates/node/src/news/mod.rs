@@ -19,7 +19,7 @@ mod own_file;
 pub(crate) mod relay;
 
 pub use desk::{Desk, OVERTAKEN};
-pub use locate::locate;
+pub use locate::{locate, locate_for};
 pub(crate) use own_file::OwnFile;
 pub use own_file::last_in_force;
 pub use relay::Relay;

@@ -21,6 +21,7 @@ use crate::mailbox::{Receiver, Sender};
 use crate::net::hello::{Channel, Identity, Kind};
 use crate::news::Desk;
 use crate::poller::Source;
+use crate::seats::holder;
 use crate::settings;
 
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +41,7 @@ pub struct ReplicaPart {
     clock: Clock,
     identity: Arc<Identity>,
     desk: Arc<Desk>,
+    seat_events: holder::Events,
     replicas: Arc<SharedReplicas>,
     links: Links,
     inbox: Receiver<Mail>,
@@ -59,7 +61,7 @@ impl ReplicaPart {
     pub fn new(
         clock: Clock,
         identity: Arc<Identity>,
-        desk: Arc<Desk>,
+        (desk, seat_events): (Arc<Desk>, holder::Events),
         replicas: Arc<SharedReplicas>,
         links: Links,
         inbox: Receiver<Mail>,
@@ -69,6 +71,7 @@ impl ReplicaPart {
             clock,
             identity,
             desk,
+            seat_events,
             replicas,
             links,
             inbox,
@@ -161,6 +164,7 @@ impl ReplicaPart {
         // The input so far may be for replicas that are about to go.
         side.handle_inputs(&mut self.inputs, || self.clock.now());
         let settings = settings::of(&identity.config, identity.me);
+        side.set_fleet(&identity.config, identity.me);
         side.allow_pairs(settings.allows_pairs());
         side.set_cache_keys(settings.cache_keys());
         for hosted in side.hosted_mut() {
@@ -268,6 +272,9 @@ impl Handler for ReplicaPart {
         }
         while let Some(output) = side.poll_output() {
             self.carry_out(now.mono, output);
+        }
+        while let Some(event) = side.poll_seat_event() {
+            _ = self.seat_events.send(Some(event));
         }
         self.next_wake = side.next_wake();
         self.is_hot = side.hosted().iter().any(|it| it.replica.order().is_hot());

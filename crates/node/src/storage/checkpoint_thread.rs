@@ -11,7 +11,7 @@ use replica::checkpoint::{Capture, Checkpointer};
 use tracing::{debug, error, info, warn};
 
 use super::{Host, Pacer, Stream, Turn};
-use crate::transfer;
+use crate::transfer::{self, Progress, Sources};
 
 /// A checkpoint that takes less time is logged only at debug level, since there can be several each
 /// second.
@@ -93,7 +93,7 @@ impl Worker {
             info!(from, resumed, "too far behind for the log: copying a peer's state");
             CatchUp { began: Instant::now(), from, bytes: 0, link: None }
         });
-        let fetched = transfer::fetch(&self.host, &mut fetch, &mut catch_up.bytes);
+        let fetched = transfer::fetch(&self.sources(), &mut fetch, &mut catch_up.bytes);
         catch_up.from.clone_from(&self.host.names[fetch.lane()]);
         let (state, link) =
             fetched.inspect_err(|why| warn!("will try again: {why:#}")).ok().unzip();
@@ -110,6 +110,17 @@ impl Worker {
             AfterFetch::Retry => {}
         }
         Ok(())
+    }
+
+    fn sources(&self) -> Sources {
+        let Host { shard, lane, names, dial, remote, .. } = self.host.clone();
+        let tell = move |progress| {
+            remote.post(|Turn { storage, .. }| match progress {
+                Progress::Reached(transfer) => storage.status.transfer = Some(transfer),
+                Progress::Mismatch => storage.status.digest_mismatches += 1,
+            })
+        };
+        Sources { shard, lane, names, dial, tell: Arc::new(tell) }
     }
 
     fn save(&mut self, capture: Capture) -> Result<()> {

@@ -34,7 +34,8 @@ use crate::history::{Alarms, Keeper, Legacies};
 use crate::replay::{lower_priority, yielding};
 use crate::transfer::{self, Acceptor};
 use checkpoint_thread::{CheckpointThread, Job};
-pub use folder::{DataFolder, form, take_over, trust_disk};
+pub(crate) use folder::has_data_of;
+pub use folder::{DataFolder, describe_spare, form, seat_of, take_over, trust_disk};
 use log_thread::LogThread;
 pub(crate) use pacer::Pacer;
 pub(crate) use remote::{Remote, Turn};
@@ -110,7 +111,7 @@ impl Storage {
             names: cluster
                 .hosts(shard)
                 .iter()
-                .map(|&node| cluster.holder_name(node).to_owned())
+                .map(|&node| cluster.nodes[node].name.clone())
                 .collect(),
             settings: Arc::new(Mutex::new(cluster.storage.clone())),
             dial: hooks.dial,
@@ -170,6 +171,11 @@ impl Storage {
         *self.host.settings.lock().expect("no holder panics") = settings.clone();
         self.host.history.set_size(settings.history_size as u64);
         self.acceptor.set_rate(settings.transfer_rate);
+    }
+
+    /// Has the first fetch go on from what this node has copied as a spare.
+    pub fn resume(&mut self, copy: host::storage::Fetch) {
+        self.policy.resume(copy);
     }
 
     pub fn acceptor(&self) -> Acceptor {

@@ -1,10 +1,11 @@
 //! Brings a peer's state over transfer links, for a [`Fetch`].
 
 use std::io::BufReader;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use cluster::ALL_SLOTS;
+use cluster::{ALL_SLOTS, Lane, ShardId};
 use host::storage::Fetch;
 use monitor::report::Transfer;
 use replica::Snapshot;
@@ -13,47 +14,67 @@ use tracing::{error, info};
 
 use super::message::{self, Ask};
 use super::stripes;
-use crate::storage::{Host, Remote, Stream};
+use crate::storage::{Dial, Stream};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 const FIRST_LOG_AFTER: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
+/// The replicas from which a replica or a spare can copy a shard.
+#[derive(Clone)]
+pub(crate) struct Sources {
+    pub shard: ShardId,
+    /// The lane for which the copy is made. It is not asked.
+    pub lane: Lane,
+    /// The seat of each lane.
+    pub names: Arc<[String]>,
+    pub dial: Dial,
+    pub tell: Arc<dyn Fn(Progress) + Send + Sync>,
+}
+
+pub(crate) enum Progress {
+    Reached(Transfer),
+    /// What came did not match its digest.
+    Mismatch,
+}
+
 /// Returns the state of the peer, and the link. While that is open, the peer keeps the envelopes that
 /// follow the state. The bytes that come are added to `bytes`.
 pub(crate) fn fetch(
-    host: &Host,
+    sources: &Sources,
     fetch: &mut Fetch,
     bytes: &mut u64,
 ) -> anyhow::Result<(Snapshot, Box<dyn Stream>)> {
-    let failure = |fetch: &Fetch| format!("cannot copy the state of {}", host.names[fetch.lane()]);
+    let failure =
+        |fetch: &Fetch| format!("cannot copy the state of {}", sources.names[fetch.lane()]);
     if fetch.is_empty()
-        && let Some(size) = stripes::worthwhile_size(host, fetch.lane()).context(failure(fetch))?
+        && let Some(size) =
+            stripes::worthwhile_size(sources, fetch.lane()).context(failure(fetch))?
     {
-        *bytes += fill_from_all(host, fetch, size);
+        *bytes += fill_from_all(sources, fetch, size);
     }
-    receive(host, fetch, bytes).with_context(|| failure(fetch))
+    receive(sources, fetch, bytes).with_context(|| failure(fetch))
 }
 
 /// Gives an empty replica most of a large state, in [`stripes`]. Returns the bytes that came.
-fn fill_from_all(host: &Host, fetch: &mut Fetch, size: u64) -> u64 {
+fn fill_from_all(sources: &Sources, fetch: &mut Fetch, size: u64) -> u64 {
     let (from, slots_total) = ("all peers".to_owned(), ALL_SLOTS as u32);
     let mut progress = Transfer { from, slots_total, ..Transfer::default() };
     let mut reporter = Reporter::new();
-    let best = stripes::fetch(host, size, fetch.lane(), |stripe, received, bytes| {
+    let best = stripes::fetch(sources, size, fetch.lane(), |stripe, received, bytes| {
         progress.slots_done += stripe.slots().len() as u32;
         progress.bytes += bytes;
         fetch.add_stripe(stripe, received);
-        reporter.report(&host.remote, &progress);
+        reporter.report(&*sources.tell, &progress);
     });
     fetch.turn_to(best);
-    let (bytes, from) = (progress.bytes, &host.names[best]);
+    let (bytes, from) = (progress.bytes, &sources.names[best]);
     info!(bytes, from, "copied stripes from all peers: copying what has changed");
     bytes
 }
 
 fn receive(
-    Host { shard, remote, dial, names, .. }: &Host,
+    Sources { shard, tell, dial, names, .. }: &Sources,
     fetch: &mut Fetch,
     bytes: &mut u64,
 ) -> anyhow::Result<(Snapshot, Box<dyn Stream>)> {
@@ -66,10 +87,10 @@ fn receive(
     loop {
         let piece = message::read_piece(&mut input)?;
         count(&mut progress, &piece);
-        reporter.report(remote, &progress);
+        reporter.report(&**tell, &progress);
         let received = fetch.add(piece).inspect_err(|problem| {
             error!(from = progress.from, "{problem}; will copy everything afresh");
-            remote.post(|turn| turn.storage.status.digest_mismatches += 1);
+            tell(Progress::Mismatch);
         })?;
         if let Some(snapshot) = received {
             *bytes += progress.bytes;
@@ -96,7 +117,7 @@ impl Reporter {
         Reporter { next_status: Instant::now(), next_log: Instant::now() + FIRST_LOG_AFTER }
     }
 
-    fn report(&mut self, remote: &Remote, progress: &Transfer) {
+    fn report(&mut self, tell: &dyn Fn(Progress), progress: &Transfer) {
         let now = Instant::now();
         let Transfer { from, slots_done, slots_total, bytes } = progress;
         if now >= self.next_log {
@@ -104,8 +125,7 @@ impl Reporter {
             self.next_log = now + LOG_EVERY;
         }
         if now >= self.next_status || slots_done == slots_total {
-            let progress = progress.clone();
-            remote.post(|turn| turn.storage.status.transfer = Some(progress));
+            tell(Progress::Reached(progress.clone()));
             self.next_status = now + REPORT_EVERY;
         }
     }

@@ -15,6 +15,6 @@ mod stripes;
 mod timed;
 
 pub(crate) use audit::spawn_auditor;
-pub(crate) use fetch::fetch;
+pub(crate) use fetch::{Progress, Sources, fetch};
 pub use serve::Acceptor;
 pub(crate) use timed::TimedSnapshots;

@@ -17,9 +17,10 @@ use replica::Snapshot;
 use replica::transfer::{Receiver, Stripe};
 use tracing::info;
 
+use super::Sources;
 use super::message::{self, Ask, Request};
 use super::race::Race;
-use crate::storage::{Host, Stream};
+use crate::storage::Stream;
 
 /// One connection brings a smaller state in the round trips that stripes would add.
 const LEAST_BYTES: u64 = 8 << 20;
@@ -29,8 +30,8 @@ const LEAST_STRIPE_BYTES: u64 = 1 << 20;
 const STRIPES_MAX: u64 = 64;
 
 /// The size of the peer's state, if that is large enough to gain from stripes.
-pub(super) fn worthwhile_size(host: &Host, lane: Lane) -> Result<Option<u64>> {
-    let mut link = (host.dial)(host.shard, lane)?;
+pub(super) fn worthwhile_size(sources: &Sources, lane: Lane) -> Result<Option<u64>> {
+    let mut link = (sources.dial)(sources.shard, lane)?;
     message::ask(&mut link, Ask::Size(()))?;
     Ok(Some(message::read_answer(&mut link)?.state_bytes).filter(|&it| it >= LEAST_BYTES))
 }
@@ -38,17 +39,17 @@ pub(super) fn worthwhile_size(host: &Host, lane: Lane) -> Result<Option<u64>> {
 /// Calls `take` with each stripe of a state of about `size`, and with the bytes that it took. Returns
 /// the peer to ask for the rest, which is `preferred` unless that has proved slow.
 pub(super) fn fetch(
-    host: &Host,
+    sources: &Sources,
     size: u64,
     preferred: Lane,
     mut take: impl FnMut(Stripe, Snapshot, u64),
 ) -> Lane {
     let stripes = (size / LEAST_STRIPE_BYTES).min(STRIPES_MAX) as usize;
-    let peers = (0..host.names.len()).map(Lane).filter(|&lane| lane != host.lane);
+    let peers = (0..sources.names.len()).map(Lane).filter(|&lane| lane != sources.lane);
     let lanes = Vec::from_iter(peers.flat_map(|lane| [lane; LINKS_TO_EACH_PEER]));
     let race = Mutex::new(Race::new(stripes, &lanes));
     let (step, began) = (stripes as u32, Instant::now());
-    let shared = Arc::new(Shared { host: host.clone(), size, step, began, race });
+    let shared = Arc::new(Shared { sources: sources.clone(), size, step, began, race });
     let (sender, arrivals) = mpsc::channel();
     for (index, lane) in lanes.into_iter().enumerate() {
         let worker = Worker { shared: shared.clone(), index, lane, arrivals: sender.clone() };
@@ -65,7 +66,7 @@ pub(super) fn fetch(
 }
 
 struct Shared {
-    host: Host,
+    sources: Sources,
     size: u64,
     step: u32,
     began: Instant,
@@ -90,13 +91,13 @@ impl Worker {
     fn run(self) {
         if let Err(problem) = self.bring_stripes() {
             self.shared.race().release(self.index);
-            let from = &self.shared.host.names[self.lane];
+            let from = &self.shared.sources.names[self.lane];
             info!(from, "a link brings no more stripes: {problem:#}");
         }
     }
 
     fn bring_stripes(&self) -> Result<()> {
-        let Shared { host, step, began, .. } = &*self.shared;
+        let Shared { sources, step, began, .. } = &*self.shared;
         let mut idle = None;
         loop {
             let Some(first) = self.shared.race().assign(began.elapsed(), self.index) else {
@@ -104,7 +105,9 @@ impl Worker {
             };
             let stream = match idle.take() {
                 Some(stream) => stream,
-                None => BufReader::with_capacity(64 << 10, (host.dial)(host.shard, self.lane)?),
+                None => {
+                    BufReader::with_capacity(64 << 10, (sources.dial)(sources.shard, self.lane)?)
+                }
             };
             let mut link = Watched { stream, worker: self, is_unwanted: false, bytes: 0 };
             let stripe = Stripe { first: first as u32, step: *step };

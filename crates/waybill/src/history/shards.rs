@@ -29,7 +29,7 @@ pub struct Shards {
 impl Shards {
     /// Picks the first node that gets a current answer from every shard, or else the one that gets most.
     pub fn connect(scope: &Scope) -> Result<Shards> {
-        let config = Config::load(&scope.cluster.path())?;
+        let config = node::news::locate(&scope.cluster.path())?;
         let (mut candidates, mut problems) = (Vec::new(), Vec::new());
         for node in nodes_to_try(&config, scope.node.as_deref())? {
             let credentials = scope.login.credentials();

@@ -128,7 +128,7 @@ impl<'a> Admin<'a> {
             };
             if is_final(problem.as_ref()) || Instant::now() > deadline {
                 let (verb, node) =
-                    (command[..2].join(&b' '), &self.config.nodes[self.nodes[0]].name);
+                    (command[..2].join(&b' '), self.config.holder_name(self.nodes[0]));
                 return Err(problem.context(format!("{} failed on {node}", verb.escape_ascii())));
             }
             self.client = None;

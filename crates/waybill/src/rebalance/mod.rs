@@ -72,7 +72,8 @@ pub struct Pace {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
+        let (config, credentials) =
+            (node::news::locate(&self.cluster.path())?, self.login.credentials());
         let mut session = Session::open(&config, &credentials, self.pace)?;
         session.isolated = self.isolate;
         if self.cancel {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::ArgGroup;
 use client::Client;
-use cluster::{Config, Database};
+use cluster::Database;
 use node::redis_client;
 
 pub use self::entries::{Entry, entries};
@@ -117,7 +117,7 @@ impl Args {
     }
 
     fn connect(&self) -> Result<Opening> {
-        let config = Config::load(&self.cluster.path())?;
+        let config = node::news::locate(&self.cluster.path())?;
         let (credentials, mut problems) = (self.login.credentials(), Vec::new());
         for node in nodes_to_try(&config, self.node.as_deref())? {
             let asked =

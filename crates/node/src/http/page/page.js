@@ -63,6 +63,7 @@ function drawHeader(cluster) {
   fill('totals', Object.entries({
     'shards writable': `${writable} / ${cluster.shards.length}`,
     'nodes up': `${cluster.nodes_answering} / ${cluster.nodes}`,
+    ...Object.keys(cluster.free_spares).length && { 'free spares': sum(Object.values(cluster.free_spares), Number).toString() },
     'ops/s': count(sum(cluster.regions, region => region.ops_per_s)),
     'keys': count(cluster.keys),
     'data': bytes(cluster.used_bytes),

@@ -1,0 +1,129 @@
+//! `waybill drain` and `waybill replace`: an operator's order that a spare take a node's seat.
+//!
+//! The order stands only while it is repeated. So a command that is interrupted before a spare has been appointed changes
+//! nothing, and one that is interrupted later needs no finishing.
+
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use cluster::{Config, Holder, Holders};
+use host::seats::{Call, Hindrance, Notice, Reply};
+use host::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
+
+use crate::news::Relay;
+use crate::news::message::Ask;
+use crate::redis_client::Credentials;
+use crate::storage::describe_spare;
+
+#[derive(PartialEq)]
+enum Stage {
+    NoSpare,
+    Waiting,
+    Held(Hindrance),
+    Copying(String),
+    Starting(String),
+    /// The spare that was appointed does not answer.
+    Lost(String),
+}
+
+impl Stage {
+    /// For how many of an order's lifetimes it may last. A copy takes as long as its data needs.
+    fn patience(&self) -> u32 {
+        match self {
+            Stage::Held(Hindrance::TooFewReplicas) => 0,
+            Stage::NoSpare => 2,
+            Stage::Waiting | Stage::Held(_) | Stage::Lost(_) => 10,
+            Stage::Copying(_) | Stage::Starting(_) => u32::MAX,
+        }
+    }
+
+    fn describe(&self, old: &Holder) -> String {
+        match self {
+            Stage::NoSpare => format!("no spare is running and free in {}", old.node.region),
+            Stage::Waiting => "no spare has come forward yet".into(),
+            Stage::Held(why) => why.to_string(),
+            Stage::Copying(spare) => format!("{spare} is copying the shards"),
+            Stage::Starting(spare) => format!("{spare} has been appointed, and is catching up"),
+            Stage::Lost(spare) => format!("{spare} has been appointed, and has yet to answer"),
+        }
+    }
+}
+
+/// Returns the successor of the node of this name, once that has caught up. `tell` gets a line at each step.
+pub fn vacate(
+    config: &Config,
+    credentials: &Credentials,
+    name: &str,
+    accepts_risk: bool,
+    mut tell: impl FnMut(String),
+) -> Result<Holder> {
+    config.listed(name).ok_or_else(|| cluster::Error::NoSuchNode(name.into()))?;
+    let seat = config.seat_of(name, None).with_context(|| describe_spare(config, name))?;
+    let (old, node) = (config.holder(seat), &config.nodes[seat]);
+    let near = config.node_ids().filter(|&it| config.nodes[it].region == node.region);
+    // A spare that hears nobody in its region calls the peers of the first seat there.
+    let shards = near.clone().take(1).chain([seat]).flat_map(|it| &config.nodes[it].shards);
+    let peers = shards.flat_map(|&shard| config.hosts(shard)).copied();
+    let all = BTreeSet::from_iter(near.chain(peers).map(|it| config.holder_name(it).to_owned()));
+    let mut relay = Relay::new(config, credentials)?;
+    relay.avoid(&[name.into()]);
+
+    let order = Ask::Seat(Call::vacate(seat, old.generation, accepts_risk).into());
+    let (mut known, mut names) = (Holders::from(&old), Vec::from_iter(all.clone()));
+    let (mut last, mut since) = (Stage::Waiting, Instant::now());
+    loop {
+        let answers = relay.ask_all(&names, order.clone())?.into_iter();
+        let answers = answers.filter_map(|(name, it)| Some((name, it.ok()?.into_seat().ok()?)));
+        // A silent node would slow every round.
+        let replies: Vec<Reply>;
+        (names, replies) = answers.unzip();
+        replies.iter().for_each(|reply| _ = known.merge(&reply.holders));
+        let holder = known.get(seat).expect("it began with one");
+        let successor = (holder.generation > old.generation).then(|| holder.node.name.clone());
+        let stage = match successor.clone() {
+            Some(_) if holder.is_settled => return Ok(holder.clone()),
+            Some(spare) if names.contains(&spare) => Stage::Starting(spare),
+            Some(spare) => Stage::Lost(spare),
+            None => stage_of(&replies, seat.0 as u32),
+        };
+        if stage != last {
+            tell(stage.describe(&old));
+            (last, since) = (stage, Instant::now());
+        }
+        if since.elapsed() >= HANDSHAKE_TIMEOUT * last.patience() {
+            let why = last.describe(&old);
+            ensure!(successor.is_none(), "{why}. Start it, or replace it in its turn");
+            let may_waive =
+                matches!(last, Stage::Held(Hindrance::NoMajority | Hindrance::PeersUnheard));
+            let advice = match may_waive && !accepts_risk {
+                true => ". Bring a replica back, or see `waybill replace --accept-risk`",
+                false => "",
+            };
+            bail!("{name} keeps its seat: {why}{advice}");
+        }
+        if names.is_empty() {
+            names.extend(all.clone());
+        }
+        names.extend(successor.filter(|it| !names.contains(it)));
+        thread::sleep(CONNECT_TIMEOUT / 4);
+    }
+}
+
+/// How far the spares have got with a seat to which none has been appointed.
+fn stage_of(replies: &[Reply], seat: u32) -> Stage {
+    let mut spares = Vec::from_iter(replies.iter().flat_map(|reply| &reply.spares));
+    spares.sort_by_key(|it| (&it.node.name, it.age_ms));
+    spares.dedup_by_key(|it| &it.node.name);
+    let hindrance = |it: &&Notice| Some(it.held.iter().find(|held| held.seat == seat)?.why());
+    if let Some(spare) = spares.iter().find(|it| it.taking == Some(seat)) {
+        Stage::Copying(spare.node.name.clone())
+    } else if let Some(why) = spares.iter().find_map(hindrance) {
+        Stage::Held(why)
+    } else if spares.iter().any(|it| it.taking.is_none()) {
+        Stage::Waiting
+    } else {
+        Stage::NoSpare
+    }
+}
