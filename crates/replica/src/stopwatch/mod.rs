@@ -292,7 +292,10 @@ impl Stopwatch {
 
     /// What the next envelope should say.
     pub fn timing(&self) -> Timing {
-        let arrivals = || self.words().arrivals(self.finding.written_off, !self.awaits_peers());
+        let last = self.heard.iter().flatten().map(|it| &it.1).chain([&self.own]);
+        let last = Words::new(last, self.heard.len());
+        let arrivals =
+            || self.words().arrivals(last, self.finding.written_off, !self.awaits_peers());
         Timing {
             finding: self.finding,
             arrivals: self.is_current.then(arrivals).unwrap_or_default(),

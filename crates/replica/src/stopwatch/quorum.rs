@@ -84,20 +84,23 @@ impl<'a> Words<'a> {
         Some(Finding { at, calendar, written_off })
     }
 
+    /// When so many replicas had the envelope of this lane with this time.
+    fn arrival_at(self, count: usize, lane: u32, time: Time, written_off: u64) -> Option<Arrival> {
+        let arrivals = self.iter().filter_map(|it| it.arrival(lane, time, written_off));
+        // Each bound holds by itself, for the envelopes before this one too. So each may rest on other replicas.
+        let late = nth_lowest(arrivals.clone().map(|it| it.late), count)?;
+        let ends = arrivals.map(|it| (it.late > 0).then(|| span(time, it.of(time))));
+        let last = nth_lowest(ends, count)?.unwrap_or(0);
+        Some(Arrival { lane, through: time, late, last, excess: 0 })
+    }
+
     /// When half of the replicas had the envelope of this lane with this time.
     ///
     /// That is no later than its reply, even if only two disks had it then. But two that were frozen together take
     /// their own stamps for punctual until they have found the time. So they outvote the others only by words from after
     /// those had it too. Any replica may be one of the two, so a verdict of lateness awaits such a word from all that are heard.
     pub fn verdict(self, lane: u32, time: Time, written_off: u64) -> Option<Verdict> {
-        let by = |words: Words, count: usize| {
-            let arrivals = words.iter().filter_map(|it| it.arrival(lane, time, written_off));
-            // Each bound holds by itself, for the envelopes before this one too. So each may rest on other replicas.
-            let late = nth_lowest(arrivals.clone().map(|it| it.late), count)?;
-            let ends = arrivals.map(|it| (it.late > 0).then(|| span(time, it.of(time))));
-            let last = nth_lowest(ends, count)?.unwrap_or(0);
-            Some(Arrival { lane, through: time, late, last, excess: 0 })
-        };
+        let by = |words: Words, count| words.arrival_at(count, lane, time, written_off);
         let Some(arrival) = by(self, self.quorum()) else {
             return Some(Verdict { arrival: by(self, self.half())?, is_final: false });
         };
@@ -114,7 +117,10 @@ impl<'a> Words<'a> {
 
     /// The final verdicts on the envelopes that no word calls settled. Without `may_be_late`, each lane's end at
     /// the first that is.
-    pub fn arrivals(self, written_off: u64, may_be_late: bool) -> Vec<Arrival> {
+    ///
+    /// What a replica has said of the past stays true when it falls silent. So no verdict is later than a majority
+    /// of all the replicas have shown, by their `last` words.
+    pub fn arrivals(self, last: Words, written_off: u64, may_be_late: bool) -> Vec<Arrival> {
         let (settled, mut found) = (self.highest(|it| it.settled), Vec::<Arrival>::new());
         for lane in 0..self.lanes as u32 {
             let mut after = settled;
@@ -125,6 +131,13 @@ impl<'a> Words<'a> {
                 };
                 let verdict = self.verdict(lane, time, written_off).filter(|it| it.is_final);
                 let Some(Verdict { arrival, .. }) = verdict else { break };
+                let shown = || last.arrival_at(self.lanes / 2 + 1, lane, time, written_off);
+                let arrival = match (arrival.late > 0).then(shown).flatten() {
+                    Some(shown) if shown.end() < arrival.end() => {
+                        Arrival { late: shown.late.min(arrival.late), ..shown }
+                    }
+                    _ => arrival,
+                };
                 if arrival.late > 0 && !may_be_late || time <= after {
                     break;
                 }
@@ -173,8 +186,30 @@ mod tests {
         };
         let words = [1_000_000_000, 0, 0, 0].map(word);
         for (lanes, start) in [(4, 1000), (3, 1000), (2, 1910)] {
-            let arrivals = Words::new(words[..lanes].iter(), lanes).arrivals(0, true);
+            let words = Words::new(words[..lanes].iter(), lanes);
+            let arrivals = words.arrivals(words, 0, true);
             assert_eq!(arrivals[0].of(millis(1000)), millis(start), "of {lanes}");
+        }
+    }
+
+    /// The first replicas have fallen silent. Two of four may have been frozen together, so they show nothing alone.
+    #[test]
+    fn the_last_word_of_a_silent_replica_counts_towards_a_majority() {
+        let millis = |count: u64| Time::from_nanos(count * 1_000_000);
+        let word = |&late: &i64| {
+            let (at, late) = (millis(4000), late * 1_000_000);
+            let arrival = Arrival { through: millis(1000), late, last: late, ..Arrival::default() };
+            Word { at, timed: at, arrivals: vec![arrival], ..Word::default() }
+        };
+        for (delays, silent, start) in [
+            (&[0, 750, 1300][..], 1, 1750),
+            (&[0, 0, 1300], 1, 1000),
+            (&[0, 0, 750, 1300], 2, 1750),
+            (&[0, 0, 500, 750, 1300], 2, 1500),
+        ] {
+            let words = Vec::from_iter(delays.iter().map(word));
+            let [last, heard] = [0, silent].map(|it| Words::new(words[it..].iter(), words.len()));
+            assert_eq!(heard.arrivals(last, 0, true)[0].end(), millis(start), "{delays:?}");
         }
     }
 }
