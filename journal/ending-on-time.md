@@ -27,6 +27,13 @@ Stormy seeds then seemed to begin lives up to 1.2 s after their commit, and forg
 The envelope lay in a gap: its stamp was 5.375 s, the age stood at 3.491 s, and a second replica had it at 5.632 s. A put-off counts from the age, so it was 2.141 s.
 The judge added that to the stamp and got 7.516 s, against a commit at 6.466 s. It now takes off what the age later made up, and judges all other envelopes as before.
 
+Two late starts were real.
+
+- **0.56 s, in seed 52000094.** One of three had a write in time, said so and fell silent. The others forgot its word after half a second, and counted from the third arrival.
+  A verdict is now no later than the last words of a majority of all replicas show. Half would not do, since two of four that were frozen together never take their words back. That alone cured the seed.
+- **10 ms, in stormy seed 14.** After an outage the verdicts were merged down to 16 for a lane, as the words had been, which moved a right one by 24 ms. They now merge only where that costs nothing.
+  So a timing can have as many arrivals as all the words together.
+
 ## Options not taken
 
 None of these was run.
@@ -45,5 +52,5 @@ None of these was run.
 - Without witnesses, short links put many lives off by a millisecond. A lane writes the settling envelope at once, so that a `TTL` does not wait 50 ms for it. How often that happens was not measured.
 - Wrong clocks can still lengthen a life. A leap of order time, and a freeze of the replicas that time it, leave the same readings.
 - Merged arrivals are still only bounds, so a long overload can begin a life after its reply. Seed 51001140, with two replicas and stalled disks, does so by 0.56 s. It was not traced.
-- A replica forgets a peer's word after half a second. In seed 51001130 one of three was cut off as another came back, so the shard waited 0.75 s at the gate and began lives 0.3 s after their commit.
-  That is the case that the promises assume away, but the lost word may have shown that the write came in time. Counting old words for arrivals is the likely cure, and was not tried.
+- A replica that hears but cannot send may apply a write before any other that can speak has it. In seed 52000026 that began lives 151 ms after they were first applied. The others hold
+  exactly what they would if it were dead and the author had been frozen, so counting from the stamp could end a life early.

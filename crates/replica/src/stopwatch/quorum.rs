@@ -150,7 +150,8 @@ impl<'a> Words<'a> {
                 found.push(arrival);
                 after = time;
             }
-            compact(&mut found, lane);
+            // The words bound their number already, so only those merge that lose nothing.
+            compact(&mut found, lane, usize::MAX);
         }
         found
     }

@@ -102,7 +102,7 @@ impl Word {
             }
             _ => {
                 self.arrivals.insert(index, arrival);
-                compact(&mut self.arrivals, arrival.lane);
+                compact(&mut self.arrivals, arrival.lane, ARRIVALS_MAX);
             }
         }
     }
@@ -139,7 +139,7 @@ fn merged(a: Arrival, b: Arrival) -> Arrival {
 
 /// Bounds the arrivals of a lane. A later one is always safe, so two become one where that puts lives off the least, with
 /// all earlier merges. Otherwise one could swallow a slowly growing delay, step by step.
-pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32) {
+pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32, most: usize) {
     let joined = |&[a, b]: &[Arrival; 2]| {
         let both = merged(a, b);
         let excess = |it: Arrival, rise: i64| it.excess.saturating_add(rise.max(0) as u64 / 1000);
@@ -152,7 +152,7 @@ pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32) {
     loop {
         let pairs = arrivals.array_windows().enumerate();
         let pairs = pairs.filter(|(_, [a, b])| a.lane == lane && b.lane == lane);
-        let is_full = pairs.clone().count() >= ARRIVALS_MAX;
+        let is_full = pairs.clone().count() >= most;
         let cheapest = pairs.map(|(index, it)| (index, joined(it))).min_by_key(|it| it.1.excess);
         let Some((index, both)) = cheapest.filter(|it| is_full || it.1.excess == 0) else { return };
         arrivals.splice(index..index + 2, [both]);
