@@ -1,6 +1,6 @@
 # A short jump of a whole region's clocks showed writes early, and a long one let an error leave early
 
-**Fixed**, down to jumps of 2 ms.
+**Fixed.**
 
 **How it showed.** In the audit's `nudges`, both clocks of a region jumped by 15 ms. For 0.2 s it showed writes up to 10 ms early, and other regions then read older values.
 In `clocks`, an error left 63 ms after its write as a monotonic clock jumped by 3 s, and a later write of that slow pipeline passed it.
@@ -21,8 +21,12 @@ An error's wait does not count the longest skip since its write came. To count t
 | Overlook a doubt that is less than the clock error | The error widens as the node finds the jump, so the check would end halfway. Not built. |
 | **Add up the long steps, and let each heartbeat cut the sum** | Built. |
 
-**What is left.** A jump of up to 2 ms, which strikes a node and its witness alike. Less the clock error, that shows a write about 1 ms early. Any design that does not wait for the next heartbeat has such a least jump,
-since it must count some time that no peer has reported. An error's wait can still be 50 ms short, which leaves the 200 ms that TCP needs to repeat a segment.
+**The shortest jumps.** At first a jump of up to 2 ms, which struck a node and its witness alike, could still show a write about 1 ms early. We argued that any design which does not wait for the
+next heartbeat must count some time that no peer has reported. That is true, but it need not count the step in which the jump lies. A jump is no longer than its step, so the longest short step
+is now left out too. That adds up to 1.5 ms to a write in the regions where the commit wait ends last, and nothing in the two that wait longer for their majority.
+Steps of 1 ms would halve that for half as many wake-ups again, and were not tried.
+
+**What is left.** Several jumps between two heartbeats are a clock that runs fast, against which only the witness and the head start stand. An error's wait can still be 50 ms short, which leaves the 200 ms that TCP needs to repeat a segment.
 
 **Cost.** A lone write has up to six more wake-ups at each replica. A node that stalls while all its links have queues applies later, by the lesser of the stalls and the queue, and by 50 ms at most.
 

@@ -2,40 +2,48 @@
 //!
 //! Such a jump can hide in any sleep or long turn, and a whole region's machines may share it. But it makes every
 //! peer's heartbeats seem late. So the time that passes in a long *step* between two turns counts only as far as the
-//! heartbeats bear it out. Short steps always count, so jitter and queues hold no busy replica back.
-//! See journal/bugs/new-region-jumps.md.
+//! heartbeats bear it out. So does the longest of the short steps, which covers a jump of any size. The others always
+//! count, so jitter and queues hold no busy replica back. See journal/bugs/new-region-jumps.md.
 
 use std::time::Duration;
 
 use order::Time;
-use wire::UNSEEN_JUMP_MAX;
+
+use crate::Rule;
+
+const SHORT_STEP_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct ShortJumps {
     /// The last turn's instant, and its `earliest`.
     last: (Duration, Time),
-    /// How far `earliest` may be ahead of the cluster's clock.
-    doubt: Duration,
+    /// How far `earliest` may be ahead of the cluster's clock for the long steps, and for one short step.
+    of_long_steps: Duration,
+    of_short_step: Duration,
 }
 
 impl ShortJumps {
     /// Call it in each turn, with the time that the peers' heartbeats prove.
     pub fn review(&mut self, now: Duration, earliest: Time, heard: Time) {
         let (then, before) = std::mem::replace(&mut self.last, (now, earliest));
-        if now > then + UNSEEN_JUMP_MAX {
-            self.doubt += earliest.since(before);
+        let (step, unproved) = (now.saturating_sub(then), earliest.since(heard));
+        if step > SHORT_STEP_MAX {
+            self.of_long_steps += earliest.since(before);
+        } else if Rule::OneShortStepAwaitsHeartbeats.is_kept() {
+            self.of_short_step = self.of_short_step.max(step);
         }
-        self.doubt = self.doubt.min(earliest.since(heard)).min(clock::GAP_BEYOND);
+        self.of_long_steps = self.of_long_steps.min(unproved).min(clock::GAP_BEYOND);
+        self.of_short_step = self.of_short_step.min(unproved);
     }
 
     pub fn doubt(&self) -> Duration {
-        self.doubt
+        self.of_long_steps.max(self.of_short_step)
     }
 }
 
 /// How long to sleep, if a wait has so much left. After the last heartbeats that come before its end, every step is short.
 pub fn next_step(left: Duration, heartbeat_interval: Duration) -> Duration {
-    left.saturating_sub(heartbeat_interval).max(UNSEEN_JUMP_MAX * 3 / 4).min(left)
+    left.saturating_sub(heartbeat_interval).max(SHORT_STEP_MAX * 3 / 4).min(left)
 }
 
 #[cfg(test)]
@@ -61,7 +69,7 @@ mod tests {
     }
 
     #[test]
-    fn late_heartbeats_hold_nothing_back_while_the_steps_are_short() {
-        assert_eq!(doubts([(100, 0), (101, 30), (103, 90)]), [0, 0, 0]);
+    fn late_heartbeats_hold_back_only_one_of_the_short_steps() {
+        assert_eq!(doubts([(100, 0), (101, 30), (103, 90), (104, 90), (105, 0)]), [0, 1, 2, 2, 0]);
     }
 }
