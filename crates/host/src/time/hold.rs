@@ -59,12 +59,18 @@ impl Hold {
         self.since.is_some_and(|since| now >= since + HELD_UP_AFTER)
     }
 
-    /// All wait that depend on `latest`, or on their order among those that do.
-    pub fn stops(&self, request: &Request) -> bool {
+    /// All wait that depend on `latest`, or on their order among those that do. A run has had its time from a
+    /// reservation, which would lapse while it waited, and cut its pipeline.
+    pub fn stops(&self, link: Link, request: &Request) -> bool {
+        let is_ahead = |(_, from, held): &(Duration, Link, Request)| {
+            *from == link && !matches!(held, Request::Read(_) | Request::Testify(_))
+        };
         self.is_on()
             && match request {
                 Request::Ping(()) => false,
                 Request::Read(read) => read.stale_floor.is_none(),
+                Request::Submit(submit) if submit.at.is_none() => true,
+                Request::Submit(_) | Request::Release(()) => self.requests.iter().any(is_ahead),
                 _ => true,
             }
     }
