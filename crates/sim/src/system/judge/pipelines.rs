@@ -100,8 +100,19 @@ fn raises_no_fence(history: &History, model: &Model, refused: CallId) -> bool {
     let call = &history.calls[refused];
     // An OOM that is a cause looks like one that is a consequence.
     let is_oom = |it: &Call| it.error_code() == Some("OOM");
+    // Its own refusal may never have been read. An error that left as its pipeline was arriving parts that all the same.
+    let crosses = |it: &Call| {
+        let slots = only_slot(model, it).zip(only_slot(model, call));
+        call.answer.is_none()
+            && !it.ask.writes().is_empty()
+            && matches!(it.error_code(), Some("TRYAGAIN" | "UNKNOWN"))
+            && it.answered() <= call.sent + CROSSING
+            && slots.is_none_or(|(a, b)| a == b)
+    };
     let is_cause = |it: &Call| {
-        (says(call, "an earlier write") && it.error_code().is_some() || is_oom(call) && is_oom(it))
+        (says(call, "an earlier write") && it.error_code().is_some()
+            || is_oom(call) && is_oom(it)
+            || crosses(it))
             && call.sent <= it.answered()
             && (is_unconfined(model, it) || !matches!(call.ask, Ask::Flush { .. }))
     };
