@@ -34,13 +34,22 @@ Two late starts were real.
 - **10 ms, in stormy seed 14.** After an outage the verdicts were merged down to 16 for a lane, as the words had been, which moved a right one by 24 ms. They now merge only where that costs nothing.
   So a timing can have as many arrivals as all the words together.
 
-## Options not taken
+## A node that is frozen with its witness
+
+The witness made up for the tolerance of 25 ms only while it was sound. Freezing a whole region of two nodes, over links of 2 ms, was the case that was left.
+
+| Option | Why, or why not |
+|---|---|
+| **No tolerance where a shard has several replicas** | Built. It deletes the question to the witness, its setting and a constant, and saves a lone shard's write with a TTL that round trip. We had feared that `WATCH` would fail for the put-offs. That was a wrong guess: it waits for a life in doubt, as `TTL` does, and a test now shows that |
+| Ask a witness in another region, where that is under 50 ms away | Every script, transaction and write with a TTL would take that round trip more |
+| Forgive lateness once the author has found that its clock was right | A freeze that a jump undoes looks like jitter, so the caveat would stay |
+
+## Options not taken at first
 
 None of these was run.
 
 | Option | Why not |
 |---|---|
-| No tolerance anywhere, and no witness for writes with a TTL | It is the simplest rule, and also covers a node that is frozen with its witness. But over links of a millisecond, any busy turn would put lives off, and `WATCH` takes that for a change. |
 | Witnesses for such writes under local reads | A cluster of two would stay exposed, and so would a region that is frozen whole. |
 | Begin every life 25 ms after its stamp | Every key would be late, and `PTTL` would exceed the length that was set. |
 | Reject a batch that touches a life in doubt | That is the old design of due keys, whose rejections held up whole gateways. |
@@ -49,8 +58,9 @@ None of these was run.
 ## What it costs, and what is left
 
 - A life that came late and ends unsettled holds its shard for up to its lateness, and at most 2 s. Only lives under 250 ms did so before. The tests of service after outages and under 300 ms of jitter pass unchanged.
-- Without witnesses, short links put many lives off by a millisecond. A lane writes the settling envelope at once, so that a `TTL` does not wait 50 ms for it. How often that happens was not measured.
+- Short links put many lives off by a millisecond. A lane writes the settling envelope at once, so that a `TTL` does not wait 50 ms for it. How often that happens was not measured.
 - Wrong clocks can still lengthen a life. A leap of order time, and a freeze of the replicas that time it, leave the same readings.
 - Merged arrivals are still only bounds, so a long overload can begin a life after its reply. Seed 51001140, with two replicas and stalled disks, does so by 0.56 s. It was not traced.
 - A replica that hears but cannot send may apply a write before any other that can speak has it. In seed 52000026 that began lives 151 ms after they were first applied. The others hold
-  exactly what they would if it were dead and the author had been frozen, so counting from the stamp could end a life early.
+  exactly what they would if it were dead and the author had been frozen, so counting from the stamp could end a life early. Seed 52000345 is the same, with 472 ms.
+  This is the case of a write that only one of the remaining disks had in time, and the judge now counts a mute replica as gone. The writer's own reply is never earlier than the life, since it needs a replica that can speak.

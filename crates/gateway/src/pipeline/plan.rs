@@ -193,8 +193,6 @@ pub struct Change {
     pub kind: WriteKind,
     /// It has a `WB.ONCE` id.
     pub is_once: bool,
-    /// It is one command, which may give its key a time to live.
-    pub may_set_ttl: bool,
     /// It is one command, which often changes nothing.
     pub may_be_idle: bool,
     /// It is first to be sent as a read, which gets an error if it would change anything.
@@ -338,10 +336,6 @@ impl Plan {
     pub fn is_compound(&self) -> bool {
         let op = self.crossing.as_ref().map(|it| &it.request).or(self.work.op(0));
         self.runs_script() || op.is_some_and(|op| Op::is_transaction(op))
-    }
-
-    pub fn may_begin_life(&self) -> bool {
-        self.change.as_ref().is_some_and(|it| it.may_set_ttl) || self.is_compound()
     }
 
     /// Whether a worker may take a job with it.
@@ -699,7 +693,6 @@ impl Planner<'_> {
             may_be_idle: crossing.is_none()
                 && command.spec.is_some_and(|spec| spec.may_be_idle(&command.args)),
             is_tried: false,
-            may_set_ttl: command.spec.is_some_and(|spec| spec.may_set_ttl(&command.args)),
         };
         drop(keys);
         let op = match once {

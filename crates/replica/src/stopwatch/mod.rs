@@ -76,7 +76,7 @@ impl Stopwatch {
     pub fn new(config: &Config, order: &Order, state: &State) -> Stopwatch {
         let memo = order.memo().and_then(|it| Word::decode(it).ok()).filter(Word::is_sound);
         let saved = memo.unwrap_or(Word { timed: Time::MAX, ..Word::default() });
-        let is_exacting = !config.has_witnesses && order.replicas() > 1;
+        let is_exacting = order.replicas() > 1;
         let mut own = Word { lane: config.lane as u32, is_exacting, ..saved.clone() };
         // The envelopes that came soon after the saved word were punctual, or there would be a newer one.
         let mut presumed = own.at + 2 * GRACE;

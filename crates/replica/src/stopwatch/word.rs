@@ -9,9 +9,9 @@ use prost::Message;
 
 /// Expiries are whole milliseconds, so a smaller debt is none.
 pub const DEBT_MIN: Duration = Duration::from_millis(1);
-/// An envelope that comes no later than this after its time counts as punctual. A witness, or a trip that takes
-/// longer, shows that its author was not frozen for so short a time.
-pub const TOLERANCE: Duration = wire::PUNCTUAL_WITHIN;
+/// A shard's only replica may take this long to append what it has stamped. Where there are several, an envelope is
+/// late as soon as it comes after its time, since its author may have been frozen for just that long.
+pub const TOLERANCE: Duration = Duration::from_millis(25);
 /// For each lane.
 const ARRIVALS_MAX: usize = 16;
 
@@ -43,7 +43,7 @@ pub struct Word {
     /// For the envelopes beyond `settled`: `at`, less the time for which it has held them. In order of lane and time.
     #[prost(message, repeated, tag = "15")]
     pub arrivals: Vec<Arrival>,
-    /// Its cluster has no witnesses, so there is no [`TOLERANCE`].
+    /// Its shard has other replicas, so there is no [`TOLERANCE`].
     #[prost(bool, tag = "16")]
     pub is_exacting: bool,
 }
@@ -114,7 +114,7 @@ impl Word {
 }
 
 pub fn is_late(arrival: Arrival, is_exacting: bool) -> bool {
-    let tolerance = if is_exacting { Duration::ZERO } else { TOLERANCE };
+    let tolerance = if is_exacting { DEBT_MIN / 2 } else { TOLERANCE };
     arrival.late > tolerance.as_nanos() as i64
         && Rule::LivesAreTimedFromArrival.is_kept()
         && Rule::LivesAwaitStopwatches.is_kept()

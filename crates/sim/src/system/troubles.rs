@@ -125,6 +125,11 @@ impl Troubles {
         Spells(self.spans.get(&Trouble::Away(node)).cloned().unwrap_or_default()).touch(during)
     }
 
+    /// Whether what one node sent to another was being lost at this time.
+    pub fn was_cut(&self, from: usize, to: usize, at: Duration) -> bool {
+        self.spans.get(&Trouble::Path(from, to)).into_iter().flatten().any(|it| it.contains(&at))
+    }
+
     fn is_served(&self, node: usize, felt: &BTreeSet<Trouble>) -> bool {
         let is_sound = |node| !felt.iter().any(|it| it.strikes(node));
         let are_linked =

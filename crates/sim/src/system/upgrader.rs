@@ -81,7 +81,9 @@ impl Upgrader {
         if is_finishing && !world.net.releases.has_any_gone_back() && !world.takers.is_empty() {
             // The others are being added or removed, and may not serve.
             let shard = self.dice.pick(&world.takers);
-            self.line.ask(format!("WB.UPGRADE {shard} {LATER}"), &mut self.dice, world);
+            if shard < world.plan().shards || world.history.has_opened(shard) {
+                self.line.ask(format!("WB.UPGRADE {shard} {LATER}"), &mut self.dice, world);
+            }
         }
     }
 

@@ -65,12 +65,9 @@ impl Vouching {
         shards: &Shards,
     ) -> WitnessQuestion {
         let rests_on_clock = match planned {
-            // Within one shard, the horizon keeps a write above all that has been seen. But over short links, the peers
-            // would not notice that a brief freeze had put the start of a life in the past.
+            // Within one shard, the horizon keeps a write above all that has been seen.
             Planned::Other(plan) if plan.is_write() && !plan.is_tried() => {
-                let may_begin_early = !shards.witnesses().are_distant() && plan.may_begin_life();
-                (shards.ids().nth(1).is_some() || may_begin_early)
-                    && Rule::WritesNeedWitnesses.is_kept()
+                shards.ids().nth(1).is_some() && Rule::WritesNeedWitnesses.is_kept()
             }
             _ => Vouching::is_needed_by_reads(allows_stale_reads, shards),
         };
