@@ -1,6 +1,8 @@
 # A restarted shard asks every other shard, and its restart voids a move's steps
 
-**Decision, which stands.** A shard whose replicas have all restarted serves only once every other shard has logged its map, and it has logged theirs. No timer ends
+> **Partly replaced.** Shards that serve can now [speak for one that is silent](speaking-for-a-shard.md).
+
+**Decision.** A shard whose replicas have all restarted serves only once every other shard has logged its map, and it has logged theirs. No timer ends
 that wait. An operator can, by naming the shards to do without. A restart in the middle of a move is itself put in the map, and voids the steps that were made before it.
 [docs/owners.md](../docs/internals/owners.md) has the rules.
 

@@ -28,4 +28,4 @@ The negative figures show the noise. Nothing larger ran on real processes. `clus
 |---|---|
 | A change of subscription that is no write to every shard | Any shard can publish on any channel, and must count its subscribers |
 | A `WB.ONCE` id that belongs to its key's slot, which would save untagged ids a commit | Records are found by id alone, and move with the id's slot too. A reuse on another key would be an error or not by where the slots lie. The id would have to include the slot, from a new level on. For now the binding is left out only while its shard is |
-| `waybill rebalance` beside a dead shard | Tried. The tool can leave that shard out, but its moves then wait for good, since [every shard logs a move](every-shard-logs-a-move.md) |
+| `waybill rebalance` beside a dead shard | Tried. The tool can leave that shard out, but its moves then wait for good, since [every shard logs a move](every-shard-logs-a-move.md). [That rule has since changed](speaking-for-a-shard.md) |

@@ -1,5 +1,7 @@
 # Every active shard logs a move before its slots are given
 
+> **Partly replaced.** With four shards or more, [a few may miss a move](speaking-for-a-shard.md).
+
 **Decision.** A giver copies and gives its slots only once every active shard has logged the move. So no move gets under way while a shard is down.
 
 ## The problem

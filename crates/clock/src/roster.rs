@@ -10,10 +10,16 @@ use std::collections::BTreeSet;
 use crate::Nanos;
 use crate::message::RosterReport;
 
+struct Former {
+    size: usize,
+    /// Its nodes that have not been heard to use a later one.
+    unheard: BTreeSet<usize>,
+}
+
 pub struct Roster {
     nodes: Vec<usize>,
-    /// The nodes that were on the last roster too, and have not been heard to use this one.
-    awaited: BTreeSet<usize>,
+    /// The earlier rosters of which a majority may still be counted.
+    former: Vec<Former>,
     unsettled_until: Nanos,
     /// Until then this node's vote may contradict one that it has forgotten.
     doubted_until: Nanos,
@@ -21,12 +27,7 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(nodes: Vec<usize>) -> Roster {
-        Roster {
-            nodes,
-            awaited: BTreeSet::new(),
-            unsettled_until: Nanos::MIN,
-            doubted_until: Nanos::MIN,
-        }
+        Roster { nodes, former: Vec::new(), unsettled_until: Nanos::MIN, doubted_until: Nanos::MIN }
     }
 
     pub fn nodes(&self) -> &[usize] {
@@ -36,9 +37,10 @@ impl Roster {
     /// `expiry` is when everything that has been proved so far will have expired.
     pub fn revise(&mut self, me: usize, nodes: Vec<usize>, expiry: Nanos) {
         if nodes != self.nodes {
-            let stays = |node: &usize| *node != me && nodes.contains(node);
-            self.awaited = self.nodes.iter().copied().filter(stays).collect();
-            self.nodes = nodes;
+            let former = std::mem::replace(&mut self.nodes, nodes);
+            let unheard = former.iter().copied().filter(|&node| node != me).collect();
+            self.former.push(Former { size: former.len(), unheard });
+            self.forget_former();
             self.unsettled_until = expiry;
         }
     }
@@ -51,18 +53,31 @@ impl Roster {
     /// Takes note of what a node of the region says. `expiry` is as above.
     pub fn hear(&mut self, from: usize, theirs: RosterReport, expiry: Nanos) {
         let agrees = theirs.digest == self.digest();
-        if !agrees || self.awaited.remove(&from) || theirs.awaits_others {
+        let mut was_awaited = false;
+        for former in self.former.iter_mut().filter(|_| agrees) {
+            was_awaited |= former.unheard.remove(&from);
+        }
+        self.forget_former();
+        if !agrees || was_awaited || theirs.awaits_others {
             self.unsettled_until = self.unsettled_until.max(expiry);
         }
     }
 
     pub fn is_settled(&self, now: Nanos) -> bool {
-        self.awaited.is_empty() && now >= self.unsettled_until.max(self.doubted_until)
+        self.former.is_empty() && now >= self.unsettled_until.max(self.doubted_until)
     }
 
     pub fn report(&self, now: Nanos) -> RosterReport {
-        let awaits_others = !self.awaited.is_empty() || now < self.doubted_until;
+        let awaits_others = !self.former.is_empty() || now < self.doubted_until;
         RosterReport { digest: self.digest(), awaits_others }
+    }
+
+    /// A node that is down need not be heard, once too few are left to make a majority with it. Nor can one be that has been removed.
+    fn forget_former(&mut self) {
+        self.former.retain(|it| {
+            it.unheard.len() > it.size / 2
+                && it.unheard.iter().any(|node| self.nodes.contains(node))
+        });
     }
 
     fn digest(&self) -> u64 {

@@ -13,6 +13,7 @@ mod check;
 mod data;
 #[cfg(feature = "lab")]
 mod demo;
+mod excuse;
 mod export;
 mod history;
 mod import;
@@ -79,6 +80,8 @@ enum Command {
     Rebalance(rebalance::Args),
     /// Serve, without their keys, the slots that a shard has forgotten
     Adopt(rebalance::adopt::Args),
+    /// Let shards that have restarted serve without hearing from one that is down
+    Excuse(excuse::Args),
     /// List the jobs whose pops may not have reached a worker, and requeue or drop them
     Unclaimed(unclaimed::Args),
     /// Say when, how and through which node items left their lists, sets and sorted sets
@@ -144,6 +147,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Upgrade(upgrade) => upgrade.run()?,
         Command::Adopt(adopt) => adopt.run()?,
+        Command::Excuse(excuse) => excuse.run()?,
         Command::Export(export) => export.run()?,
         Command::Import(import) => return import.run(),
         Command::Unclaimed(unclaimed) => unclaimed.run()?,

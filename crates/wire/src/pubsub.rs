@@ -62,6 +62,9 @@ pub struct Messages {
     /// The shard has been closed, and there will be no more.
     #[prost(bool, tag = "2")]
     pub are_last: bool,
+    /// No replica has all the messages that were asked for, so this has none.
+    #[prost(bool, tag = "3")]
+    pub are_lost: bool,
 }
 
 impl Messages {

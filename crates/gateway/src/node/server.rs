@@ -30,6 +30,8 @@ pub struct Server {
     pub lists: GivenLists,
     /// Those that the gateway's caller has yet to take.
     pub searches: VecDeque<Search>,
+    /// Each shard whose nearest replica has yet to be told that it may start without another.
+    pub excuses: Vec<[cluster::ShardId; 2]>,
 }
 
 impl Server {
@@ -47,6 +49,7 @@ impl Server {
             node_info: NodeInfo::new(),
             lists: GivenLists::default(),
             searches: VecDeque::new(),
+            excuses: Vec::new(),
         }
     }
 }

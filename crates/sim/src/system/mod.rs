@@ -34,7 +34,7 @@ mod pressure;
 mod readings;
 mod rebalancer;
 mod resizer;
-mod restorer;
+pub mod restorer;
 mod rollback;
 pub mod scale;
 mod sockets;

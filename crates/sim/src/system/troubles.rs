@@ -104,6 +104,14 @@ impl Troubles {
         self.spells(aftermath, |felt| !self.is_served(node, felt))
     }
 
+    /// When the node had no sound majority of these replicas in its reach. What else is wrong with the node counts for nothing.
+    pub fn without(&self, node: usize, hosts: &[usize]) -> Spells {
+        let is_out = |felt: &BTreeSet<_>| {
+            felt.contains(&Trouble::Links(node)) || !has_majority(node, hosts, felt)
+        };
+        self.spells(|_| AFTERMATH, is_out)
+    }
+
     /// When each fault was in force.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         self.spans.values().flatten().cloned()
@@ -131,22 +139,9 @@ impl Troubles {
     }
 
     fn is_served(&self, node: usize, felt: &BTreeSet<Trouble>) -> bool {
-        let is_sound = |node| !felt.iter().any(|it| it.strikes(node));
-        let are_linked =
-            |a, b| !felt.contains(&Trouble::Path(a, b)) && !felt.contains(&Trouble::Path(b, a));
-        let has_majority = |hosts: &Vec<usize>| {
-            let near = hosts.iter().copied().filter(|&it| is_sound(it) && are_linked(node, it));
-            let near = Vec::from_iter(near);
-            (0u32..1 << near.len()).filter(|it| 2 * it.count_ones() as usize > hosts.len()).any(
-                |chosen| {
-                    let nodes = || (0..near.len()).filter(|it| chosen >> it & 1 == 1);
-                    nodes().all(|a| nodes().all(|b| are_linked(near[a], near[b])))
-                },
-            )
-        };
-        is_sound(node)
+        !felt.iter().any(|it| it.strikes(node))
             && !felt.contains(&Trouble::Outbox(node))
-            && self.shards.iter().all(has_majority)
+            && self.shards.iter().all(|hosts| has_majority(node, hosts, felt))
     }
 
     fn spells(
@@ -177,6 +172,19 @@ impl Troubles {
         }
         Spells(spells)
     }
+}
+
+/// Whether most of the `hosts` are sound, and linked to the node and to each other.
+fn has_majority(node: usize, hosts: &[usize], felt: &BTreeSet<Trouble>) -> bool {
+    let is_sound = |node| !felt.iter().any(|it| it.strikes(node));
+    let are_linked =
+        |a, b| !felt.contains(&Trouble::Path(a, b)) && !felt.contains(&Trouble::Path(b, a));
+    let near = hosts.iter().copied().filter(|&it| is_sound(it) && are_linked(node, it));
+    let near = Vec::from_iter(near);
+    (0u32..1 << near.len()).filter(|it| 2 * it.count_ones() as usize > hosts.len()).any(|chosen| {
+        let nodes = || (0..near.len()).filter(|it| chosen >> it & 1 == 1);
+        nodes().all(|a| nodes().all(|b| are_linked(near[a], near[b])))
+    })
 }
 
 fn add(spans: &mut Vec<Span>, span: Span) {

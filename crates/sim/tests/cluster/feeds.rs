@@ -25,10 +25,13 @@ fn a_shard_without_a_majority_stops_no_subscriber_publisher_or_notification() {
     let late = script.subscriber(4, "psubscribe", &["*".into()]);
     assert_eq!(script.call_at(3, &format!("PUBLISH {dead} first")), "2");
     assert_eq!(script.call_at(5, &format!("PUBLISH {dead} second")), "2");
+    let line = script.connect_raw(5);
+    let transaction = ["MULTI", &format!("PUBLISH {dead} third"), "EXEC"];
+    assert_eq!(transaction.map(|it| script.call(line, it))[2], "2");
     assert_eq!(script.call_at(5, "PUBSUB NUMPAT"), "1");
     script.call_at(5, &format!("SET {alive} 1 PX 300"));
     for line in [early, late] {
-        assert_eq!(script.payloads(line, 600), ["first", "second", &alive]);
+        assert_eq!(script.payloads(line, 600), ["first", "second", "third", &alive]);
     }
     assert_eq!(script.call(late, "PUNSUBSCRIBE"), "punsubscribe * 0");
 
@@ -71,8 +74,12 @@ fn a_shard_that_returns_without_its_last_messages_disconnects_those_that_went_on
     script.wait(15_000);
     assert!(script.is_open(line));
     (3..6).for_each(|node| script.start(node));
-    script.wait(20_000);
+    script.wait(500);
+    let later = script.subscriber(1, "subscribe", &["news".into()]);
+    script.wait(3000);
     assert!(!script.is_open(line));
+    script.call_at(0, "PUBLISH news back");
+    assert_eq!(script.payloads(later, 500), ["back"]);
 }
 
 /// Subscribes on a node whose polls have a filter, while a message is on its way. Returns whether the message

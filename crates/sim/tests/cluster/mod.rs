@@ -9,6 +9,7 @@ mod cluster_address;
 mod consumers;
 mod crossings;
 mod dates;
+pub mod dead_shards;
 mod due_keys;
 pub mod events;
 mod eviction;

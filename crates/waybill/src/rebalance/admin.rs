@@ -17,6 +17,8 @@ use resp::Reply;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// And how long if its shard may be down, and there is other work to do.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(5);
+/// How long shards that are up may take to do what they have been told, such as to end a move.
+pub const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 /// The errors that another try would only repeat.
 const FINAL_ERRORS: [&str; 4] = ["ERR", "NOAUTH", "NOPERM", "WRONGPASS"];
 
@@ -146,7 +148,7 @@ impl<'a> Admin<'a> {
     }
 }
 
-fn is_final(problem: &dyn std::error::Error) -> bool {
+pub fn is_final(problem: &dyn std::error::Error) -> bool {
     FINAL_ERRORS.iter().any(|code| problem.to_string().starts_with(code))
 }
 

@@ -9,11 +9,8 @@ use balance::Move;
 use cluster::{Config, ShardId};
 use monitor::words;
 
-use super::admin::{Admin, Status};
+use super::admin::{Admin, SETTLES_WITHIN, Status};
 use super::describe;
-
-/// How long shards that are up may take to end a move, and to free its copy.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn cancel(config: &Config, admin: &mut Admin) -> Result<()> {
     let (mut under_way, mut down) = (Vec::new(), Vec::new());
@@ -46,7 +43,7 @@ pub fn cancel(config: &Config, admin: &mut Admin) -> Result<()> {
 /// Says what has become of a cancelled move, and returns whether it has ended.
 fn await_end(admin: &mut Admin, it: &Move, is_taker_down: bool) -> Result<bool> {
     let (name, taker) = (describe(it), it.to);
-    let patience = if is_taker_down { Duration::ZERO } else { PATIENCE };
+    let patience = if is_taker_down { Duration::ZERO } else { SETTLES_WITHIN };
     let is_over = |giver: &Status| giver.state.has_ended() || giver.last.slots != it.slots;
     let Some(giver) = await_status(admin, it.from, patience, is_over)? else {
         println!("The move of {name} has given its slots, and ends when shard {taker} answers.");

@@ -94,14 +94,28 @@ pub struct Session<'a> {
     admin: Admin<'a>,
     pace: u64,
     isolated: Option<u16>,
+    /// These shards keep their slots, and get no more.
+    down: Vec<ShardId>,
 }
 
 impl<'a> Session<'a> {
     pub fn open(config: &'a Config, credentials: &'a Credentials, pace: Pace) -> Result<Self> {
         node::raise_file_limit();
         let answers = survey(config, &Vec::from_iter(config.node_ids()), SURVEY_TIMEOUT)?;
-        let admin = Admin::new(config, credentials, survey::serving_nodes(config, &answers)?);
-        Ok(Session { config, admin, pace: pace.pace.0, isolated: None })
+        let mut admin = Admin::new(config, credentials, survey::serving_nodes(config, &answers)?);
+        let mut down = Vec::new();
+        for shard in survey::idle_shards(config, &answers) {
+            down.extend(admin.status_if_up(shard)?.is_none().then_some(shard));
+        }
+        Ok(Session { config, admin, pace: pace.pace.0, isolated: None, down })
+    }
+
+    fn shards_that_are_up(&self) -> Vec<ShardId> {
+        self.config.shard_ids().filter(|it| !self.down.contains(it)).collect()
+    }
+
+    fn run(&mut self, moves: Vec<Move>) -> Result<()> {
+        runner::run(self.config, &mut self.admin, moves, self.pace, &self.down)
     }
 
     /// Returns once the shards are balanced, and those in `draining` hold nothing.
@@ -110,16 +124,19 @@ impl<'a> Session<'a> {
         resumed.retain(|(_, state)| *state != State::Cancelling);
         let resumed = Vec::from_iter(resumed.into_iter().map(|(it, _)| it));
         resumed.iter().for_each(|it| println!("Resuming the move of {}.", describe(it)));
-        runner::run(&mut self.admin, resumed, self.pace)?;
+        self.run(resumed)?;
         self.await_idle()?;
         let plan = self.plan(draining)?;
-        runner::run(&mut self.admin, plan.moves, self.pace)?;
+        self.run(plan.moves)?;
         for &shard in draining {
             let status = self.admin.status(shard)?;
             let is_drained = status.owns.is_empty() && status.state.has_ended();
             ensure!(is_drained, "someone else has moved slots to shard {shard}; run this again");
         }
-        println!("The cluster is balanced.");
+        match &self.down[..] {
+            [] => println!("The cluster is balanced."),
+            down => println!("The shards are balanced, but for {}.", words::shards(down)),
+        }
         Ok(())
     }
 
@@ -132,7 +149,7 @@ impl<'a> Session<'a> {
 
     fn under_way(&mut self) -> Result<Vec<(Move, State)>> {
         let mut moves = Vec::new();
-        for shard in self.config.shard_ids() {
+        for shard in self.shards_that_are_up() {
             let status = self.admin.status(shard)?;
             moves.extend((!status.state.has_ended()).then_some((status.last, status.state)));
         }
@@ -151,9 +168,14 @@ impl<'a> Session<'a> {
         let config = self.config;
         for &shard in draining {
             ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
+            ensure!(!self.down.contains(&shard), "shard {shard} is down; see `waybill status`");
+        }
+        if !self.down.is_empty() {
+            let down = words::shards(&self.down);
+            println!("No answer comes from {down}, so no slots move there or from there.");
         }
         let mut owned = BTreeMap::new();
-        for shard in config.shard_ids() {
+        for shard in self.shards_that_are_up() {
             let status = self.admin.status(shard)?;
             ensure!(
                 status.set_aside.is_empty(),
@@ -162,7 +184,10 @@ impl<'a> Session<'a> {
             owned.extend((!status.is_closed).then_some((shard, status.owns)));
         }
         let unowned = owned.values().fold(SlotSet::all(), |rest, owns| rest.difference(owns));
-        ensure!(unowned.is_empty(), "no shard in the cluster file owns slots {unowned} just now");
+        ensure!(
+            unowned.is_empty() || !self.down.is_empty(),
+            "no shard in the cluster file owns slots {unowned} just now"
+        );
         let answers = survey_slots(config, &Vec::from_iter(config.node_ids()))?;
         let shards = survey::shards(config, &answers, owned, draining)?;
         let plan = balance::plan(&shards, self.isolated)?;

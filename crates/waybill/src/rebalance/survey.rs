@@ -26,7 +26,21 @@ pub fn serving_nodes(config: &Config, answers: &[Answer]) -> Result<Vec<NodeId>>
     Ok(serving)
 }
 
-/// `owned` has the slots of every shard.
+/// The shards of which no replica serves and keeps up.
+pub fn idle_shards(config: &Config, answers: &[Answer]) -> Vec<ShardId> {
+    let replicas = || answers.iter().flatten().flat_map(|report| &report.replicas);
+    let serves = |it: &Replica| it.ownership.is_serving && !it.is_behind();
+    config.shard_ids().filter(|&id| !replicas().any(|it| it.shard == id && serves(it))).collect()
+}
+
+/// A shard for which every replica of the giver waits before it begins the move.
+pub fn awaited_shard(answers: &[Answer], giver: ShardId) -> Option<ShardId> {
+    let replicas = answers.iter().flatten().filter_map(|report| report.replica(giver));
+    let current = replicas.filter(|it| it.ownership.is_serving && !it.is_behind());
+    current.map(|it| it.giving?.awaited_shard).min().flatten()
+}
+
+/// `owned` has the slots of every shard that takes part.
 pub fn shards(
     config: &Config,
     answers: &[Answer],

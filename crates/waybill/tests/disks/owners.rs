@@ -83,6 +83,33 @@ fn the_tools_and_once_go_on_without_a_shard_that_is_down() {
 }
 
 #[test]
+fn shards_are_drained_restored_and_started_while_another_is_down() {
+    let cluster = start(4, "");
+    let [drained, restored] = [3, 2].map(|shard| lab::local::key_in_shard("key", shard, 4));
+    let mut client = patient(&cluster, "eu-1");
+    await_reply(&mut client, &format!("RPUSH {restored} 1 2"), 2);
+    let backup = back_up(&cluster, "backup");
+    await_reply(&mut client, &format!("DEL {restored}"), 1);
+    await_reply(&mut client, &format!("RPUSH {drained} 1"), 1);
+    [0, 2].into_iter().for_each(|shard| kill_shard(&cluster, shard));
+    restore_shard(&cluster, 2, &backup, "--shard 2");
+    start_shard(&cluster, 2);
+    await_reply(&mut client, &format!("RPUSH {restored} 3"), 3);
+
+    is_refused(tool(&cluster, "rebalance --drain 0"), "shard 0 is down");
+    succeeds(tool(&cluster, "rebalance --drain 3"));
+    assert_eq!(status(&mut client, 3, "owns"), "");
+
+    is_refused(tool(&cluster, "excuse --shard 1 --accept-risk"), "shard 1 is serving");
+    (1..4).for_each(|shard| kill_shard(&cluster, shard));
+    (1..4).for_each(|shard| start_shard(&cluster, shard));
+    await_finding(&cluster, "has not heard from shard 0");
+    is_refused(tool(&cluster, "excuse --shard 0"), "--accept-risk");
+    succeeds(tool(&cluster, "excuse --shard 0 --accept-risk"));
+    await_reply(&mut patient(&cluster, "eu-1"), &format!("RPUSH {drained} 2"), 2);
+}
+
+#[test]
 fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     let cluster = start(2, "");
     let mut admin = patient(&cluster, "eu-1");

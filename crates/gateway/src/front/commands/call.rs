@@ -28,11 +28,15 @@ impl Call<'_> {
 
     /// Plans a command that any shard with slots can run, and passes over those that are out of reach.
     pub fn plan_anywhere(&self, command: DataCommand) -> Result<Planned, Reply> {
-        let (mut planned, map) = (self.planner().command(command)?, self.shards.map());
+        Ok(self.send_anywhere(self.planner().command(command)?))
+    }
+
+    pub fn send_anywhere(&self, mut planned: Planned) -> Planned {
+        let map = self.shards.map();
         let slot = match &mut planned {
             Planned::Read { slot, .. } => slot,
             Planned::Other(Plan { work: Work::One(piece), .. }) => &mut piece.slot,
-            Planned::Other(_) => return Ok(planned),
+            Planned::Other(_) => return planned,
         };
         let (usual, runs) = (map.owner(*slot), |it| self.shards.get(it).writer().is_some());
         if !runs(usual) {
@@ -40,7 +44,7 @@ impl Call<'_> {
             let first = others.filter(|&it| runs(it)).find_map(|it| map.slots(it).first());
             *slot = first.unwrap_or(*slot);
         }
-        Ok(planned)
+        planned
     }
 }
 

@@ -15,6 +15,7 @@ const VERBS: &[&str] = &[
     "CANCEL shard",
     "CLOSE shard",
     "DISCARD shard",
+    "EXCUSE shard absent-shard [absent-shard ...]",
     "OWNERS",
     "START from to slots [PACE bytes-per-second]",
     "STATUS shard",
@@ -41,6 +42,12 @@ pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
             (shard(it)?, MoveCommand::Adopt(slot_set(slots)?))
         }
         [verb, it] if is(verb, "discard") => (shard(it)?, MoveCommand::Discard(())),
+        [verb, it, absent @ ..] if is(verb, "excuse") && !absent.is_empty() => {
+            let excuses = absent.iter().map(|absent| Ok([shard(it)?, shard(absent)?]));
+            let excuses = excuses.collect::<Result<Vec<_>, Reply>>()?;
+            call.server.excuses.extend(excuses);
+            return Ok(Reply::OK.into());
+        }
         [verb] if is(verb, "owners") => {
             let row = |shard: ShardId| {
                 let slots = Reply::Bulk(map.slots(shard).to_string().into());

@@ -7,6 +7,7 @@ use super::call::{Action, Call, Handled};
 use super::permissions;
 use super::scripts;
 use crate::front::connection::{Exec, Transaction};
+use crate::pipeline::plan::Planned;
 
 pub fn multi(call: &mut Call, _: &[Bytes]) -> Handled {
     if call.profile.transaction.is_open() {
@@ -30,7 +31,14 @@ pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
             }
             let mut needs = scripts::Needs::default();
             commands.iter_mut().for_each(|command| needs.admit(call, command));
-            needs.add_to(call.planner().transaction(watches, commands, splice)?, call)
+            let mut groups = commands.iter().map(|it| it.spec().map(|spec| spec.group));
+            let is_keyless =
+                watches.is_empty() && groups.all(|it| it == Some(keyspace::Group::PubSub));
+            let plan = call.planner().transaction(watches, commands, splice)?;
+            if is_keyless {
+                return Ok(Action::Send(call.send_anywhere(Planned::Other(plan))));
+            }
+            needs.add_to(plan, call)
         }
     }
 }

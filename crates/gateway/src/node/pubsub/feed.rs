@@ -92,6 +92,8 @@ struct Source {
     open: Option<Open>,
     /// The shard has been closed, and its last messages have been received.
     is_over: bool,
+    /// The shard no longer has the messages that follow `after`.
+    is_lost: bool,
     is_passed_over: bool,
     /// It is not polled again before this.
     rests_until: Duration,
@@ -167,7 +169,8 @@ impl Feed {
         if reached > self.reached && self.phase != Phase::Starting {
             (self.reached, self.last_progress) = (reached, now);
         }
-        if now >= self.last_progress + STALL_LIMIT { Err(Gap::Stalled) } else { Ok(()) }
+        let is_lost = self.sources.values().any(|it| it.is_lost);
+        if is_lost || now >= self.last_progress + STALL_LIMIT { Err(Gap::Stalled) } else { Ok(()) }
     }
 
     /// Takes the next message of the merged order, unless that is after `limit`. The limit must
@@ -257,9 +260,11 @@ impl Feed {
             self.filtered_through = self.filtered_through.max(answer.valid_until);
         }
         let bytes = answer.reply.len();
-        let Ok(Messages { messages, are_last }) = Messages::from_bytes(answer.reply) else {
+        let Ok(Messages { messages, are_last, are_lost }) = Messages::from_bytes(answer.reply)
+        else {
             return;
         };
+        source.is_lost |= are_lost;
         // The replica may have more than one answer could hold.
         if bytes >= WAITING_BYTES / 64 || answer.valid_until + IDLE_POLL < answer.time {
             source.rests_until = Duration::ZERO;

@@ -7,7 +7,7 @@ use timestamp::Time;
 use wire::OwnerMap;
 
 use super::taker::Arrival;
-use super::{Departure, Moves, Owners, Phase, Stage, Standing};
+use super::{Departure, Moves, Phase, Stage, Standing};
 use crate::Tables;
 
 #[derive(Clone, PartialEq, Message)]
@@ -112,7 +112,7 @@ impl Moves {
             changed: time,
             departure: leaving,
             arrivals,
-            owners: Owners::restored(bid),
+            owners: self.owners.restored(bid, &slots.difference(&self.owned)),
         }
     }
 }

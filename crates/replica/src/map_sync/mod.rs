@@ -2,11 +2,10 @@
 //! serve. Nothing here is replicated.
 //!
 //! A shard cannot tell whether all its disks have been put back, restored or formed again. If they
-//! have, it may claim slots that have since moved, and any other shard may be the only one to know.
-//! So a shard whose replicas have all restarted serves nothing until every other shard has logged its
-//! map, and it has logged theirs. Only an operator can excuse a shard from that, and only one
-//! that does not answer. Every active shard logs a move before its slots are given, so any shard that answers
-//! and has not gone back itself makes up for the excused ones.
+//! have, it may claim slots that have since moved. So a shard whose replicas have all restarted serves nothing until every
+//! other shard has logged its map, and it has logged theirs. It does without one that is *silent* only if enough shards
+//! that serve speak for that one, or an operator excuses it. Most shards log a move before its slots are given, so one
+//! of those that speak knows of it. docs/internals/owners.md has the argument.
 //!
 //! If it is in the middle of a move, its map first says that it has restarted. That voids the steps
 //! which are still on their way, so no answer is overtaken by one of them.
@@ -15,16 +14,19 @@
 //!
 //! A replica that restarts while a peer runs on is *cleared* by that peer, and needs no other shard.
 
+mod confirmations;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::{ShardId, SlotSet};
 use order::{Now, Time};
-use wire::{Malformed, MapExchange, MoveState, OwnerMap, Response, ShardState};
+use wire::{Malformed, MapExchange, MoveState, OwnerMap, Response, Roll, ShardState, Start};
 
 use crate::state::State;
 use crate::strangers::{Presence, Strangers};
 use crate::{Config, Departure, LinkId, MovePhase, Replica, Rule};
+use confirmations::Confirmations;
 
 /// How soon a question is repeated while something waits for its answer, and otherwise.
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -33,9 +35,9 @@ const REMIND: Duration = Duration::from_secs(2);
 /// After this long, a question is worth the links to farther replicas.
 const OVERDUE: Duration = Duration::from_secs(1);
 
-/// An excused shard is asked this often before it counts as silent. That takes 3 s, in the last two of
+/// A shard is asked this often before it counts as silent. That takes 3 s, in the last two of
 /// which all its replicas are asked. Questions are counted, since a node that is suspended asks none.
-const QUESTIONS_BEFORE_EXCUSE: u32 = 15;
+const QUESTIONS_BEFORE_SILENCE: u32 = 15;
 
 /// A map that was put in an envelope has been logged by this time, unless that envelope was lost.
 const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
@@ -74,6 +76,27 @@ struct Asking {
     news: Time,
     first: Duration,
     last: Duration,
+    /// The last went even to those that have answered.
+    was_to_all: bool,
+}
+
+/// What this replica has heard from another shard.
+#[derive(Clone, Copy, Default)]
+struct Other {
+    /// The time as of which it has logged this one's map.
+    logged: Option<Time>,
+    /// How often it has been asked since its last answer.
+    unanswered: u32,
+    /// See [`MapExchange::vouches`].
+    vouches: bool,
+}
+
+/// A move of this shard, or its restart in the middle of one. Either must be known to whoever starts later.
+struct Announcement {
+    /// The shards that must log it.
+    audience: BTreeSet<ShardId>,
+    confirmations: Confirmations,
+    is_made: bool,
 }
 
 /// A start's wait for shards that the cluster file lacks. It begins anew whenever it hears of one that
@@ -92,13 +115,16 @@ pub struct MapSync {
     numbered: usize,
     /// See [`Config::excused_shards`].
     excused: Vec<ShardId>,
-    /// How often this replica has asked the shards that have not answered.
-    rounds: u32,
+    /// See [`MapExchange::process`]. It is the time at which this replica first caught up.
+    process: Option<Time>,
+    /// The [`MapExchange::as_of`] of its latest question.
+    last_asked: Time,
+    announcement: Option<Announcement>,
     strangers: Strangers,
     /// Absent once the replica has listened long enough, or has a peer that has.
     listening: Option<Listening>,
-    /// Each other shard in the cluster file, with the time as of which it has logged this one's map.
-    others: BTreeMap<ShardId, Option<Time>>,
+    /// Each other shard in the cluster file.
+    others: BTreeMap<ShardId, Other>,
     /// What this replica has heard, and its shard has not logged yet.
     unlogged: Option<OwnerMap>,
     next_proposal: Duration,
@@ -132,7 +158,9 @@ impl MapSync {
             phase: Phase::Starting,
             numbered: 1,
             excused: config.excused_shards.clone(),
-            rounds: 0,
+            process: None,
+            last_asked: Time::ZERO,
+            announcement: None,
             strangers: Strangers::default(),
             listening: (!config.listens_for.is_zero() && Rule::ColdStartListens.is_kept())
                 .then(Listening::default),
@@ -155,6 +183,15 @@ impl MapSync {
 
     pub fn is_alone(&self) -> bool {
         self.numbered == 1
+    }
+
+    /// Adds to [`Config::excused_shards`], unless the start is over.
+    pub fn excuse(&mut self, shard: ShardId) {
+        let is_starting = matches!(self.phase, Phase::Starting | Phase::Asking { .. });
+        if is_starting && self.others.contains_key(&shard) && !self.excused.contains(&shard) {
+            self.excused.push(shard);
+            self.reviewed = None;
+        }
     }
 
     pub fn handle(
@@ -183,59 +220,141 @@ impl MapSync {
             if self.questions.len() < QUESTIONS_MAX {
                 self.questions.entry(asker).or_insert(question);
             }
-        } else if let Some(logged) = self.others.get_mut(&ShardId(it.asked as usize)) {
+        } else if let Some(other) = self.others.get_mut(&ShardId(it.asked as usize)) {
             let is_ours = match self.phase {
                 Phase::Starting => false,
                 Phase::Asking { from } => it.as_of >= from,
                 Phase::Cleared { .. } | Phase::Serving => true,
             };
-            *logged = (*logged).max(is_ours.then_some(it.as_of));
+            if is_ours {
+                let logged = other.logged.max(Some(it.as_of));
+                *other = Other { logged, unanswered: 0, vouches: other.vouches || it.vouches };
+            }
+            if let Some(Announcement { confirmations, .. }) = &mut self.announcement {
+                let (shard, now) = (ShardId(it.asked as usize), self.last_asked.max(it.as_of));
+                confirmations.hear(shard, it.process, it.as_of, now);
+            }
         }
         Ok(())
     }
 
     /// Whether the move may go on to *give*. By then the gateways have been told that its taker is
     /// active, since this shard has logged that.
-    ///
-    /// Every active shard must have logged the move. So any one of them can tell this shard of it, should that
-    /// come back with older disks or an older cluster file, whichever others an operator has excused.
-    ///
-    /// The slots may be an excused shard's, which a move would outbid. So its answer must be in the log too.
     pub fn is_announced(&self, departure: &Departure, state: &State) -> bool {
-        let map = state.tables.moves.owners().map();
-        let is_sure = !map.has_excused(self.me) || self.unlogged.is_none();
-        map.state(departure.taker_id()) != ShardState::Joining
-            && self.yet_to_log(departure, state).next().is_none()
-            && is_sure
+        state.tables.moves.owners().map().state(departure.taker_id()) != ShardState::Joining
+            && self.announcement_of(departure.id).is_some_and(|it| it.is_made)
             || !Rule::MoveIsAnnounced.is_kept()
     }
 
     /// The shards that the move waits for, since they have not said that they have logged it.
-    pub fn yet_to_log(
-        &self,
-        departure: &Departure,
-        state: &State,
-    ) -> impl Iterator<Item = ShardId> {
-        let map = state.tables.moves.owners().map();
+    pub fn yet_to_log(&self, departure: &Departure) -> impl Iterator<Item = ShardId> {
         let waits = departure.phase() == MovePhase::Copying && Rule::MoveIsAnnounced.is_kept();
-        self.others.keys().copied().filter(move |&shard| {
-            let must_log = shard == departure.taker_id()
-                || map.state_among(shard, self.founding_shards) == ShardState::Active
-                    && Rule::EveryShardLogsAMove.is_kept();
-            waits && must_log && !self.has_logged(shard, departure.id)
-        })
+        let open = self.announcement_of(departure.id).filter(|it| waits && !it.is_made);
+        let audience = open.into_iter().flat_map(|it| it.audience.iter().copied());
+        audience.filter(|&shard| !self.has_logged(shard, departure.id))
+    }
+
+    fn announcement_of(&self, news: Time) -> Option<&Announcement> {
+        self.announcement.as_ref().filter(|it| it.confirmations.news() == news)
     }
 
     /// Whether `shard` has told this replica that it has logged this one's map as of `time`.
     fn has_logged(&self, shard: ShardId, time: Time) -> bool {
-        self.others.get(&shard) >= Some(&Some(time))
+        self.others.get(&shard).is_some_and(|it| it.logged >= Some(time))
     }
 
-    /// The shards that a restart still waits for. One that seems never to have started is among
+    fn is_silent(&self, shard: ShardId) -> bool {
+        self.others.get(&shard).is_some_and(|it| it.unanswered > QUESTIONS_BEFORE_SILENCE)
+    }
+
+    fn roll(&self, map: &OwnerMap) -> Roll {
+        let is_listed = |shard| shard == self.me || self.others.contains_key(&shard);
+        Roll::new(map, self.founding_shards, |shard| shard.0 < self.numbered && !is_listed(shard))
+    }
+
+    /// The shards that must log a move, and whether their answers must be in this shard's log too.
+    ///
+    /// Three kinds of move need that of every shard. After an excuse, the slots may be the excused shard's, which a move would
+    /// outbid. After a restart, any shard may know that other disks have cancelled the move. And a new taker must come to know all
+    /// that the others do, since it will speak for them.
+    fn audience_of(&self, departure: &Departure, map: &OwnerMap) -> (BTreeSet<ShardId>, bool) {
+        let (roll, taker) = (self.roll(map), departure.taker_id());
+        let needs_all = (map.start(self.me).rests_on_excuse()
+            || map.restarted(self.me) > departure.id
+            || !roll.established.contains(&taker))
+            && Rule::DoubtfulMoveNeedsAll.is_kept();
+        let bystanders = roll.in_use.iter().filter(|&&it| it != self.me && it != taker);
+        let (silent, mut audience): (BTreeSet<ShardId>, _) = bystanders
+            .filter(|_| Rule::EveryShardLogsAMove.is_kept())
+            .partition(|&&it| self.is_silent(it));
+        if needs_all || silent.len() > roll.may_miss() && Rule::FewShardsMissAMove.is_kept() {
+            audience.extend(silent);
+        }
+        audience.insert(taker);
+        (audience, needs_all)
+    }
+
+    fn review_announcement(&mut self, state: &State) {
+        let moves = &state.tables.moves;
+        let (owners, map) = (moves.owners(), moves.owners().map());
+        let departure = moves.departure().filter(|it| !it.has_ended());
+        let (news, (audience, must_be_sure)) = match (self.phase, departure) {
+            (Phase::Asking { from }, _) if map.restarted(self.me) >= from => {
+                (owners.last_news(), (self.audience_of_start(state), false))
+            }
+            (Phase::Serving, Some(it))
+                if self.announcement_of(it.id).is_some_and(|it| it.is_made) =>
+            {
+                return;
+            }
+            (Phase::Serving, Some(it)) => (it.id, self.audience_of(it, map)),
+            _ => return self.announcement = None,
+        };
+        let known = self.announcement.take().map(|it| it.confirmations);
+        let confirmations = known.filter(|it| it.news() == news).unwrap_or(Confirmations::of(news));
+        let is_made = audience.iter().all(|&shard| self.has_logged(shard, news))
+            && confirmations.cover(&audience)
+            && (!must_be_sure || self.unlogged.is_none());
+        self.announcement = Some(Announcement { audience, confirmations, is_made });
+    }
+
+    /// The silent shards for which those that serve can speak.
+    ///
+    /// One that has not restarted since these disks last served had none of their slots then. It can have gained some only by a
+    /// move, of which one of the vouchers knows. If that has ended, the map shows how, and otherwise this shard has restarted in it.
+    fn vouched_for(&self, state: &State) -> Vec<ShardId> {
+        let mut silent =
+            Vec::from_iter(self.others.keys().copied().filter(|&it| self.is_silent(it)));
+        if silent.is_empty() {
+            return silent;
+        }
+        let moves = &state.tables.moves;
+        let (served, map) = (moves.owners().served(), moves.owners().map());
+        let roll = self.roll(map);
+        let needed = if Rule::EnoughShardsVouch.is_kept() { roll.vouchers() } else { 1 };
+        let has_vouchers = self.others.values().filter(|it| it.vouches).count() >= needed;
+        // A slot without an epoch may have another founder. A shard without slots may have been closed, unheard by most.
+        let is_plain = moves.without_epoch().is_empty()
+            && !moves.owned().is_empty()
+            && (served >= Some(map.restarted(self.me)) || !Rule::MovingShardHearsAll.is_kept());
+        let has_run_on = |start: Start| {
+            start.has_ended() && start.ended <= served || !Rule::RestartedShardMustAnswer.is_kept()
+        };
+        // Every shard logs the first move to an added one, so any voucher would know of it.
+        let is_unused = |shard| !roll.in_use.contains(&shard) && moves.without_epoch().is_empty();
+        silent.retain(|&shard| {
+            has_vouchers
+                && (is_unused(self.me)
+                    || is_unused(shard)
+                    || is_plain && has_run_on(map.start(shard)))
+        });
+        silent
+    }
+
+    /// The shards that a restart must hear from. One that seems never to have started is among
     /// them, since the disks that would know better may all have gone back.
-    fn awaited(&self, state: &State) -> BTreeSet<ShardId> {
-        let owners = state.tables.moves.owners();
-        let map = owners.map();
+    fn audience_of_start(&self, state: &State) -> BTreeSet<ShardId> {
+        let map = state.tables.moves.owners().map();
         let mut awaited = BTreeSet::from_iter(self.others.keys().copied());
         if Rule::RestartAwaitsUnlisted.is_kept() {
             let unended = map.last_move(self.me).filter(|it| it.state() != MoveState::Ended);
@@ -253,36 +372,40 @@ impl MapSync {
                 && self.others.contains_key(&it.taker_id())
                 && Rule::UngivenMoveAwaitsTaker.is_kept()
         });
-        let is_silent = |shard| {
-            self.rounds > QUESTIONS_BEFORE_EXCUSE && !self.has_logged(shard, Time::ZERO)
-                || !Rule::ExcuseNeedsSilence.is_kept()
-        };
         let is_excused = |shard| {
             self.excused.contains(&shard)
-                && is_silent(shard)
+                && (self.is_silent(shard) || !Rule::ExcuseNeedsSilence.is_kept())
                 && forgotten.is_none_or(|it| it.taker() != shard)
                 && copying.is_none_or(|it| it.taker_id() != shard)
         };
+        let vouched_for = self.vouched_for(state);
         awaited.retain(|&shard| {
             shard != self.me
                 && map.state(shard) != ShardState::Closed
-                && !self.has_logged(shard, owners.last_news())
+                && !vouched_for.contains(&shard)
                 && !is_excused(shard)
         });
         awaited
     }
 
+    /// Those of them that it still waits for.
+    fn awaited(&self, state: &State) -> BTreeSet<ShardId> {
+        let news = state.tables.moves.owners().last_news();
+        let is_open = self.announcement.as_ref().is_some_and(|it| !it.is_made);
+        let mut awaited = self.audience_of_start(state);
+        awaited.retain(|&shard| !self.has_logged(shard, news) || is_open && self.is_silent(shard));
+        awaited
+    }
+
     fn has_heard_enough(&self, state: &State) -> bool {
         let awaited = self.awaited(state).len();
-        let is_enough =
-            awaited == 0 || 2 * awaited < self.others.len() && !Rule::RestartAwaitsAll.is_kept();
+        let is_enough = awaited == 0 && self.announcement.as_ref().is_none_or(|it| it.is_made)
+            || 2 * awaited < self.others.len() && !Rule::RestartAwaitsAll.is_kept();
         self.unlogged.is_none() && self.suspects_no_stranger() && is_enough
             || !Rule::RestartAsksOthers.is_kept()
     }
 
-    /// Forgets what the shard has logged by now, notes a restart in the middle of a move, and claims
-    /// the slots that have no epoch yet. Those came with `form` or `restore`, and lose to any claim
-    /// until the shard has begun to serve them.
+    /// Forgets what the shard has logged by now, and adds what it has to say of its own start.
     fn review(&mut self, applied: Time, state: &State) {
         let (moves, stamp) = (&state.tables.moves, state.tables.stamp);
         if self.reviewed.replace(stamp) == Some(stamp) {
@@ -297,52 +420,103 @@ impl MapSync {
             // The shard puts the time in when it logs this.
             self.unlogged.get_or_insert_default().set_restored(self.me, Time::ZERO);
         }
-        if let Phase::Asking { from } = self.phase
-            && (!moves.is_idle() || map.is_moving(self.me))
-            && map.restarted(self.me) < from
-        {
-            self.unlogged.get_or_insert_default().set_restarted(self.me, from);
-        }
-        if matches!(self.phase, Phase::Asking { .. })
-            && !self.excused.is_empty()
-            && !map.has_excused(self.me)
-        {
-            self.unlogged.get_or_insert_default().set_has_excused(self.me);
-        }
-        if self.phase == Phase::Serving
-            && self.may_serve()
-            && !self.others.is_empty()
-            && self.unlogged.is_none()
-        {
-            let without_epoch = moves.without_epoch();
-            if !without_epoch.is_empty() {
-                // It may serve without an answer from a shard that was excused, or that its file
-                // lacked at the start. Then its claim must lose to any that this shard may have.
-                let is_unheard = |(&shard, logged): (&ShardId, &Option<Time>)| {
-                    logged.is_none() && map.state(shard) != ShardState::Closed
-                };
-                let yields =
-                    self.others.iter().any(is_unheard) && Rule::UnheardClaimIsLowest.is_kept();
-                let epoch = if yields { Time::ZERO.next() } else { applied };
-                let claims = self.unlogged.insert(OwnerMap::default());
-                claims.claim_founded(&without_epoch, self.me, epoch, self.numbered);
+        match self.phase {
+            Phase::Asking { from } => self.mark_start(from, state),
+            Phase::Serving
+                if self.may_serve() && !self.others.is_empty() && self.unlogged.is_none() =>
+            {
+                self.mark_service(applied, state)
             }
+            _ => {}
+        }
+        self.review_announcement(state);
+    }
+
+    /// Puts in the map that the shard is starting, and whether that is in the middle of a move, or on an excuse.
+    fn mark_start(&mut self, from: Time, state: &State) {
+        let (me, moves) = (self.me, &state.tables.moves);
+        let map = moves.owners().map();
+        let known = self.unlogged.iter().fold(map.start(me), |all, it| all.merged(it.start(me)));
+        let began = known.began.max(Some(from)).max(known.ended.map(Time::next));
+        let is_excusing = !self.excused.is_empty() && !known.rests_on_excuse();
+        if began > known.began || is_excusing {
+            let start = Start { began, excused: began.filter(|_| is_excusing), ended: None };
+            self.unlogged.get_or_insert_default().raise_start(me, start);
+        }
+        if is_excusing {
+            self.unlogged.get_or_insert_default().set_has_excused(me);
+        }
+        if (!moves.is_idle() || map.is_moving(me)) && map.restarted(me) < from {
+            self.unlogged.get_or_insert_default().set_restarted(me, from);
         }
     }
 
-    /// The shards to ask now: those that have not logged this one's latest news.
-    fn due(&mut self, now: Duration, state: &State) -> Vec<ShardId> {
+    /// Puts in the map that the start has ended, and claims the slots that have no epoch yet. Those came with
+    /// `form` or `restore`, and lose to any claim until the shard has begun to serve them.
+    fn mark_service(&mut self, applied: Time, state: &State) {
+        let (me, moves) = (self.me, &state.tables.moves);
+        let map = moves.owners().map();
+        let (start, without_epoch) = (map.start(me), moves.without_epoch());
+        if start.has_ended() && without_epoch.is_empty() {
+            return;
+        }
+        let mut unheard = self.others.iter().filter(|it| it.1.logged.is_none()).map(|it| *it.0);
+        let is_active = |it| map.state_among(it, self.founding_shards) == ShardState::Active;
+        if !(start.has_ended() || start.rests_on_excuse() && unheard.clone().any(is_active)) {
+            let ended = start.began.max(Some(applied));
+            self.unlogged.get_or_insert_default().raise_start(me, Start { ended, ..start });
+        }
+        if !without_epoch.is_empty() {
+            // It may serve without an answer from a shard that was excused, or that its file
+            // lacked at the start. Then its claim must lose to any that this shard may have.
+            let yields = unheard.any(|it| map.state(it) != ShardState::Closed)
+                && Rule::UnheardClaimIsLowest.is_kept();
+            let epoch = if yields { Time::ZERO.next() } else { applied };
+            let claims = self.unlogged.get_or_insert_default();
+            claims.claim_founded(&without_epoch, me, epoch, self.numbered);
+        }
+    }
+
+    /// Whether the logged map says all that the others must know of this start.
+    fn is_marked(&self, state: &State) -> bool {
+        let owners = state.tables.moves.owners();
+        match self.phase {
+            _ if owners.is_restore_untold() => false,
+            Phase::Starting => false,
+            Phase::Asking { from } => owners.map().start(self.me).began >= Some(from),
+            Phase::Cleared { .. } | Phase::Serving => true,
+        }
+    }
+
+    /// The shards to ask now: those that have not logged this one's latest news, that must say so a second time, or that
+    /// may have begun to serve and so can speak for a silent one.
+    fn due(&mut self, now: Duration, as_of: Time, state: &State) -> Vec<ShardId> {
         let moves = &state.tables.moves;
         let news = moves.owners().last_news();
         let is_moving = moves.departure().is_some_and(|it| !it.has_ended());
         let gap = if self.phase == Phase::Serving && !is_moving { REMIND } else { ASK_AGAIN };
+        let is_to_all = self.announcement.as_ref().is_some_and(|it| {
+            !it.is_made
+                && as_of > self.last_asked
+                && it.audience.iter().all(|&shard| self.has_logged(shard, it.confirmations.news()))
+        });
         let asking = self.asking.filter(|it| it.news == news);
-        if asking.is_some_and(|it| now < it.last + gap) {
+        if asking.is_some_and(|it| now < it.last + gap && (it.was_to_all || !is_to_all)) {
             return Vec::new();
         }
-        self.rounds = self.rounds.saturating_add(1);
-        self.asking = Some(Asking { news, first: asking.map_or(now, |it| it.first), last: now });
-        self.others.iter().filter(|(_, logged)| **logged < Some(news)).map(|it| *it.0).collect()
+        let first = asking.map_or(now, |it| it.first);
+        self.asking = Some(Asking { news, first, last: now, was_to_all: is_to_all });
+        (self.last_asked, self.reviewed) = (as_of, None);
+        let seeks_vouchers =
+            self.phase != Phase::Serving && self.others.keys().any(|&it| self.is_silent(it));
+        let mut due = Vec::new();
+        for (&shard, other) in &mut self.others {
+            if other.logged < Some(news) || is_to_all || seeks_vouchers && !other.vouches {
+                other.unanswered = other.unanswered.saturating_add(1);
+                due.push(shard);
+            }
+        }
+        due
     }
 }
 
@@ -355,7 +529,8 @@ impl Replica {
         }
         sync.numbered = numbered;
         let others = listed.iter().filter(|&&shard| shard != sync.me);
-        sync.others = others.map(|&it| (it, sync.others.get(&it).copied().flatten())).collect();
+        sync.others =
+            others.map(|&it| (it, sync.others.get(&it).copied().unwrap_or_default())).collect();
         (sync.asking, sync.reviewed) = (None, None);
     }
 
@@ -367,7 +542,7 @@ impl Replica {
     /// The shards that must log this shard's move before it can give its slots.
     pub fn move_awaits(&self) -> Vec<ShardId> {
         let departure = self.state.tables.moves.departure();
-        departure.into_iter().flat_map(|it| self.map_sync.yet_to_log(it, &self.state)).collect()
+        departure.into_iter().flat_map(|it| self.map_sync.yet_to_log(it)).collect()
     }
 
     /// What other nodes must hear if its shard was added, since an older cluster file lacks that.
@@ -432,6 +607,10 @@ impl Replica {
         if self.map_sync.unlogged.is_none() || now.mono < self.map_sync.next_proposal {
             return;
         }
+        // The first map that a start logs must have its mark.
+        if self.map_sync.phase == Phase::Starting && !self.map_sync.is_alone() {
+            return;
+        }
         self.map_sync.review(self.order.applied_time(), &self.state);
         if let Some(mut heard) = self.map_sync.unlogged.clone()
             && self.term.is_some()
@@ -462,7 +641,7 @@ impl Replica {
         // Its answer has the claims by which it keeps its slots, and a question of its own may not.
         let news = Some(self.state.tables.moves.owners().last_news());
         let has_answered = |shard| {
-            sync.others.get(&shard).is_none_or(|&it| it >= news && sync.unlogged.is_none())
+            sync.others.get(&shard).is_none_or(|it| it.logged >= news && sync.unlogged.is_none())
                 || !Rule::StrangersMustAnswer.is_kept()
         };
         if let Some(latest) = self.clock.at(now.mono).latest
@@ -487,17 +666,33 @@ impl Replica {
         let Some(latest) = latest else { return };
         let (applied, map) = (order.applied_time(), self.state.tables.moves.owners().map());
         sync.review(applied, &self.state);
+        let process = *sync.process.get_or_insert(latest);
 
-        // So of shards that are restored together, each has said so before any other serves.
-        let may_answer = !self.state.tables.moves.owners().is_restore_untold();
+        // So of shards that start or are restored together, each has said so before any other serves.
+        let may_answer = sync.is_marked(&self.state);
+        let is_established =
+            sync.me.0 < sync.founding_shards || map.last_move(sync.me).is_some() || {
+                // Only the end of its first move brings it all that the giver has heard.
+                !sync.questions.is_empty()
+                    && map.owners().any(|it| it == sync.me)
+                    && !map.is_moving(sync.me)
+            };
+        let is_serving = sync.may_serve() || !Rule::OnlyServingShardsVouch.is_kept();
+        let vouches = is_established && is_serving;
         sync.questions.retain(|_, question| {
             let is_due = applied >= *question.floor.get_or_insert(latest)
                 && question.is_logged
                 && may_answer;
             if is_due {
                 let (map, without_epoch) = (map.clone(), self.state.tables.moves.without_epoch());
-                let answer =
-                    MapExchange { map, without_epoch, is_answer: true, ..question.exchange };
+                let answer = MapExchange {
+                    map,
+                    without_epoch,
+                    is_answer: true,
+                    process,
+                    vouches,
+                    ..question.exchange
+                };
                 self.links.send(question.link, Response::MapExchange(answer));
             }
             !is_due
@@ -510,7 +705,7 @@ impl Replica {
             Phase::Starting => Phase::Asking { from: latest },
             Phase::Asking { from } if applied >= from && sync.has_heard_enough(&self.state) => {
                 order.clear();
-                Phase::Serving
+                Phase::Cleared { at: latest }
             }
             Phase::Cleared { at } if applied >= at => Phase::Serving,
             phase => phase,
@@ -520,21 +715,21 @@ impl Replica {
         }
 
         let may_ask = match sync.phase {
-            Phase::Asking { from } => applied >= from,
+            Phase::Asking { from } => applied >= from && may_answer,
             phase => phase == Phase::Serving,
         };
         let link = self.links.open_or_any(self.moving.own_link()).filter(|_| may_ask);
         let Some(link) = link else { return };
-        for asked in sync.due(now.mono, &self.state) {
+        let as_of = applied.max(self.state.tables.stamp);
+        for asked in sync.due(now.mono, as_of, &self.state) {
             let question = MapExchange {
                 asker: sync.me.0 as u32,
                 asker_lane: self.config.lane as u32,
                 asked: asked.0 as u32,
-                as_of: applied.max(self.state.tables.stamp),
+                as_of,
                 map: map.clone(),
-                is_answer: false,
                 is_overdue: sync.asking.is_some_and(|it| it.last >= it.first + OVERDUE),
-                without_epoch: SlotSet::default(),
+                ..MapExchange::default()
             };
             self.links.send(link, Response::MapExchange(question));
         }

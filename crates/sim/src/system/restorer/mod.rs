@@ -5,6 +5,8 @@
 //! slot is ever served by two shards, that each has an owner once the operator has adopted what was
 //! forgotten, and that the jobs of the *other* shards are neither lost nor handed out twice.
 
+pub mod outages;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -49,15 +51,11 @@ struct Restorer<'a> {
 }
 
 /// Returns how often a shard went back. It never does in a cluster of one shard.
-pub fn play(world: &mut World, mut dice: Dice) -> Verdict<u64> {
+pub fn play(world: &mut World, dice: Dice) -> Verdict<u64> {
     if world.file().shards().count() < 2 {
         return Ok(0);
     }
-    world.takers = world.file().shards().collect();
-    let lists = world.plan().plain_tags().map(|tag| (tag.clone(), format!("{tag}jobs"))).collect();
-    let seed = dice.bits();
-    let (rebalancer, mistakes) = (Rebalancer::new(Dice::new(seed)), Dice::new(!seed));
-    let mut restorer = Restorer { world, dice, mistakes, rebalancer, clients: Vec::new(), lists };
+    let mut restorer = Restorer::new(world, dice);
     let deeds = restorer.dice.pick(&[1, 1, 2]);
     (0..deeds).try_for_each(|_| restorer.go_back())?;
     restorer.mend()?;
@@ -66,6 +64,15 @@ pub fn play(world: &mut World, mut dice: Dice) -> Verdict<u64> {
 }
 
 impl Restorer<'_> {
+    fn new(world: &mut World, mut dice: Dice) -> Restorer<'_> {
+        world.takers = world.file().shards().collect();
+        let lists =
+            world.plan().plain_tags().map(|tag| (tag.clone(), format!("{tag}jobs"))).collect();
+        let seed = dice.bits();
+        let (rebalancer, mistakes) = (Rebalancer::new(Dice::new(seed)), Dice::new(!seed));
+        Restorer { world, dice, mistakes, rebalancer, clients: Vec::new(), lists }
+    }
+
     fn go_back(&mut self) -> Verdict {
         use Deed::*;
         let mut deed =
@@ -112,18 +119,36 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    /// Gives up on the jobs in the slots that these shards have, or have a share in.
-    fn stop(&mut self, shards: &[usize]) {
+    /// The slots that these shards have, or have a share in.
+    fn slots_of(&self, shards: &[usize]) -> SlotSet {
         let replicas = self.world.replicas().filter(|(shard, _)| shards.contains(shard));
         let reports = Vec::from_iter(replicas.map(|(_, replica)| replica.slots_report()));
         let parts = reports.iter().flat_map(|it| [&it.owned, &it.in_motion, &it.forgotten]);
-        let slots = SlotSet::from_iter(parts.flat_map(SlotSet::ranges));
+        parts.flat_map(SlotSet::ranges).collect()
+    }
+
+    /// The jobs that these slots have had so far are not judged.
+    fn give_up(&mut self, slots: &SlotSet) {
         for (tag, list) in &mut self.lists {
             if slots.contains(self.world.plan().slot_of(tag)) {
                 list.push('+');
             }
         }
+    }
+
+    fn stop(&mut self, shards: &[usize]) {
+        self.give_up(&self.slots_of(shards));
         shards.iter().for_each(|&shard| self.world.stop_shard(shard));
+    }
+
+    /// Cancels each shard's move through one of its own nodes.
+    fn end_moves(&mut self) -> Verdict {
+        for shard in Vec::from_iter(self.world.file().shards()) {
+            let node = self.world.file().hosts(shard)[0];
+            let client = self.world.connect(node, Reads::Linearizable, Duration::ZERO);
+            self.world.send(client, vec![Ask::Setting(format!("WB.MOVE CANCEL {shard}"))]);
+        }
+        self.world.run_for(self.dice.millis(&[50, 1500, 1500]))
     }
 
     /// Another shard may be out of reach meanwhile, and be the only one that has not gone back.
