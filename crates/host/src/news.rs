@@ -29,7 +29,7 @@ pub const CALL_INTERVAL: Duration = crate::CONNECT_TIMEOUT;
 /// After a change come this many rounds, each with a call in the region and one beyond it.
 const BRISK_ROUNDS: u32 = 4;
 const BRISK_SPEED_UP: u32 = 20;
-/// The most calls in a round of a machine that nobody answers.
+/// The calls in a round of a machine that nobody answers.
 const CALLS_MAX: usize = 16;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -69,8 +69,8 @@ pub struct Spreader {
     calls_made: usize,
     next_round: Duration,
     brisk_rounds_left: u32,
-    /// The calls that have been made since any peer was heard.
-    unanswered: usize,
+    /// From this time on, unless a peer is heard first, each round has all the calls that it may.
+    lonely_from: Duration,
     calls: VecDeque<String>,
 }
 
@@ -86,7 +86,7 @@ impl Spreader {
             calls_made: 0,
             next_round: Duration::ZERO,
             brisk_rounds_left: BRISK_ROUNDS,
-            unanswered: 0,
+            lonely_from: Duration::ZERO,
             calls: VecDeque::new(),
         }
     }
@@ -119,7 +119,7 @@ impl Spreader {
 
     /// Takes in a peer's note, and returns the reply to it, unless the call is over.
     pub fn handle_note(&mut self, now: Duration, note: Note) -> Option<Note> {
-        self.unanswered = 0;
+        self.lonely_from = now + 3 * CALL_INTERVAL;
         if let Some(news) = &note.news {
             self.publish(now, news);
         }
@@ -148,8 +148,8 @@ impl Spreader {
         self.brisk_rounds_left -= u32::from(is_brisk);
         self.next_round = now + CALL_INTERVAL / if is_brisk { BRISK_SPEED_UP } else { 1 };
         let peers = self.queues.iter().map(VecDeque::len).sum();
-        let count = self.unanswered.clamp(1 + usize::from(is_brisk), CALLS_MAX).min(peers);
-        for _ in 0..count {
+        let is_lonely = self.calls_made > 0 && now >= self.lonely_from;
+        for _ in 0..if is_lonely { CALLS_MAX } else { 1 + usize::from(is_brisk) }.min(peers) {
             let turn = self.calls_made % 2;
             let turn = turn ^ usize::from(self.queues[turn].is_empty());
             let queue = &mut self.queues[turn];
@@ -159,7 +159,6 @@ impl Spreader {
             queue.rotate_left(1);
             self.calls_made += 1;
         }
-        self.unanswered = CALLS_MAX.min(self.unanswered + count);
     }
 
     pub fn next_wake(&self) -> Duration {

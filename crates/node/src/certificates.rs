@@ -34,7 +34,7 @@ pub fn create(config: &Config) -> Result<()> {
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = new_key()?;
-    write_pair(folder, "ca", &params.self_signed(&key)?.pem(), &key)?;
+    write_pair(folder, "ca", (params.self_signed(&key)?.pem(), key.serialize_pem()))?;
     config.contacts().iter().try_for_each(|node| issue_to(config, node, USUAL_DAYS))
 }
 
@@ -45,6 +45,11 @@ pub fn issue(config: &Config, seat: NodeId, days: u16) -> Result<()> {
 
 /// Writes a new pair for one node, valid for its hosts and for the cluster's `client_names`.
 pub fn issue_to(config: &Config, node: &Contact, days: u16) -> Result<()> {
+    write_pair(folder(config)?, &node.name, make_for(config, node, days)?)
+}
+
+/// Returns such a certificate and its key, and writes nothing.
+pub(crate) fn make_for(config: &Config, node: &Contact, days: u16) -> Result<(String, String)> {
     let identity = config.certified_name_of(&node.name);
     anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
     let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
@@ -53,7 +58,7 @@ pub fn issue_to(config: &Config, node: &Contact, days: u16) -> Result<()> {
     all.dedup();
     all.extend_from_slice(&config.security.client_names);
     let uses = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    sign(folder(config)?, &node.name, params(&identity, all, days)?, uses)
+    sign(folder(config)?, params(&identity, all, days)?, uses)
 }
 
 /// Writes `USER.user.pem` and `USER.user.key`, with which a client logs in as that user.
@@ -64,20 +69,19 @@ pub fn issue_for_user(config: &Config, name: &str, days: u16) -> Result<()> {
     );
     let params = params(name, [name.to_owned() + &config.certified_user_suffix()], days)?;
     let uses = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    sign(folder(config)?, &format!("{name}.user"), params, uses)
+    write_pair(folder(config)?, &format!("{name}.user"), sign(folder(config)?, params, uses)?)
 }
 
 fn sign(
     folder: &Path,
-    stem: &str,
     mut params: CertificateParams,
     uses: Vec<ExtendedKeyUsagePurpose>,
-) -> Result<()> {
+) -> Result<(String, String)> {
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = uses;
     let key = new_key()?;
-    write_pair(folder, stem, &params.signed_by(&key, &issuer(folder)?)?.pem(), &key)
+    Ok((params.signed_by(&key, &issuer(folder)?)?.pem(), key.serialize_pem()))
 }
 
 /// Loads the authority that `ca.key` belongs to. During a change of authority, `ca.pem` holds two
@@ -117,13 +121,13 @@ fn params(subject: &str, names: impl Into<Vec<String>>, days: u16) -> Result<Cer
     Ok(params)
 }
 
-fn write_pair(folder: &Path, stem: &str, certificate: &str, key: &KeyPair) -> Result<()> {
-    write_file(&folder.join(format!("{stem}.key")), &key.serialize_pem(), 0o600)?;
-    write_file(&folder.join(format!("{stem}.pem")), certificate, 0o644)
+fn write_pair(folder: &Path, stem: &str, (certificate, key): (String, String)) -> Result<()> {
+    write_file(&folder.join(format!("{stem}.key")), &key, 0o600)?;
+    write_file(&folder.join(format!("{stem}.pem")), &certificate, 0o644)
 }
 
 pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .with_context(|| format!("cannot write {}", path.display()))
 }

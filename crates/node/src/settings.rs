@@ -7,6 +7,7 @@ use anyhow::Result;
 use cluster::{Config, NodeId};
 use host::Settings;
 
+use crate::Level;
 use crate::net::hello::Identity;
 use crate::net::tls::ClientTls;
 
@@ -43,6 +44,12 @@ pub fn of(config: &Config, me: NodeId) -> Settings<'_> {
 pub fn cores() -> f64 {
     let share = env::var("WAYBILL_CORES").ok().and_then(|cores| cores.parse().ok());
     share.filter(|&share| share >= 0.001).unwrap_or_else(all_cores)
+}
+
+/// The level of this program. Tests can have a debug build pass for the next release, which computes the same.
+pub fn level() -> Level {
+    let is_later = cfg!(debug_assertions) && env::var_os("WAYBILL_PLAYS_LATER_RELEASE").is_some();
+    Level(Level::OF_THIS_BUILD.0 + u32::from(is_later))
 }
 
 fn all_cores() -> f64 {

@@ -124,7 +124,12 @@ impl Certify {
         let config = cluster::Config::load(&self.config)?;
         if let Some(name) = &self.name {
             let unknown = || cluster::Error::NoSuchNode(name.clone());
-            let (node, _) = config.listed(name).ok_or_else(unknown)?;
+            let listed_in = |config: &cluster::Config| config.listed(name).map(|it| it.0);
+            // Only the running cluster knows of a spare that has joined with a token.
+            let node = match listed_in(&config) {
+                Some(node) => node,
+                None => listed_in(&node::news::locate(&self.config)?).ok_or_else(unknown)?,
+            };
             certificates::issue_to(&config, &node, self.days)?;
             println!("Wrote {name}.pem and {name}.key.");
         } else if let Some(user) = &self.user {

@@ -15,6 +15,7 @@ mod data;
 mod demo;
 mod excuse;
 mod export;
+mod fleet;
 mod history;
 mod import;
 mod init;
@@ -74,6 +75,16 @@ enum Command {
     Drain(seats::Drain),
     /// Give a dead node's seat to a spare now, without waiting for fleet.replace_after
     Replace(seats::Replace),
+    /// Print the cluster file that is in force
+    Config(fleet::apply::Show),
+    /// Send an edited cluster file to every node
+    Apply(fleet::apply::Apply),
+    /// Restart every node with its installed program, a few at a time
+    Restart(fleet::restart::Args),
+    /// Print a token with which a new machine can join as a spare
+    Invite(fleet::join::Invite),
+    /// Run this machine as a spare, given a token
+    Join(fleet::join::Join),
     /// Say how far an upgrade has got, or finish it once every node runs the new release
     Upgrade(upgrade::Args),
     /// Even out the shards' size and load, or drain some of them, by moving slots
@@ -145,6 +156,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drain(drain) => drain.run()?,
         Command::Replace(replace) => replace.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Config(show) => show.run()?,
+        Command::Apply(apply) => apply.run()?,
+        Command::Restart(restart) => restart.run()?,
+        Command::Invite(invite) => invite.run()?,
+        Command::Join(join) => join.run()?,
         Command::Upgrade(upgrade) => upgrade.run()?,
         Command::Adopt(adopt) => adopt.run()?,
         Command::Excuse(excuse) => excuse.run()?,

@@ -12,7 +12,7 @@ const RETIRED: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster file. SIGHUP reloads its addresses, users and certificates
+    /// The cluster file, unless a later one has been applied. SIGHUP reads it and the certificates again
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Which of the file's nodes this is
@@ -57,6 +57,12 @@ impl Watch {
 }
 
 impl LogArgs {
+    /// The same options, for another subcommand's line.
+    pub fn words(&self) -> [String; 2] {
+        let format = self.log_format.to_possible_value().expect("none is skipped");
+        [format!("--log-level={}", self.log_level), format!("--log-format={}", format.get_name())]
+    }
+
     pub fn run_node(&self, config: &Path, name: &str) -> ExitCode {
         let (writer, flush_on_drop) = tracing_appender::non_blocking::NonBlockingBuilder::default()
             // A full disk or a stuck pipe must cost log lines, never heartbeats.

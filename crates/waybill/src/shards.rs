@@ -38,11 +38,11 @@ pub struct Remove {
 
 impl Add {
     pub fn run(self) -> Result<()> {
-        let old = Config::load(&self.config)?;
+        let (old, _) = init::load_to_revise(&self.config)?;
         let new = init::add_shards(&self.config, &old, &self.shards.resolve()?)?;
         let added = Vec::from_iter(new.shard_ids().filter(|&shard| !old.has_shard(shard)));
         println!("Wrote revision {}, which adds {}.", new.revision, words::shards(&added));
-        println!("\nCopy it to every host, and reload the nodes that run (SIGHUP).");
+        println!("\nSend it to the nodes that run, with `waybill apply`.");
         let joining = only_in(&new, &old);
         if !joining.is_empty() {
             let names = words::nodes(&new, &joining);
@@ -55,17 +55,17 @@ impl Add {
 
 impl Remove {
     pub fn run(self) -> Result<()> {
-        let old = Config::load(&self.config)?;
+        let (old, running) = init::load_to_revise(&self.config)?;
         let is_staying = |shard| !self.shards.contains(&shard);
         ensure!(old.shard_ids().any(is_staying), "a cluster needs at least one shard");
-        rebalance::close(&old, &self.login.credentials(), &self.shards)?;
+        rebalance::close(&running, &self.login.credentials(), &self.shards)?;
         let new = init::remove_shards(&self.config, &old, &self.shards)?;
         println!("Wrote revision {}, which removes {}.", new.revision, words::shards(&self.shards));
-        println!("\nCopy it to every host, and reload the nodes that stay (SIGHUP).");
+        println!("\nSend it to the nodes, with `waybill apply`.");
         let leaving = only_in(&old, &new);
         if !leaving.is_empty() {
-            let names = words::nodes(&old, &leaving);
-            println!("Then take {names} out of your balancers, and stop them.");
+            let names = words::nodes(&running, &leaving);
+            println!("That stops {names}, so first take those out of your balancers.");
         }
         Ok(())
     }

@@ -5,14 +5,17 @@ use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, ShardId};
 use monitor::{Levels, words};
 use node::http::{SURVEY_TIMEOUT, survey};
+use node::news::message::Ask;
+use node::news::{Relay, locate};
 
+use crate::fleet::{Roll, list, machines};
 use crate::login::LoginArgs;
 use crate::rebalance::admin::Admin;
 use crate::status::ClusterFile;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Restart the nodes with the new program, one at a time. They go on computing what \
+    after_help = "Install the new program, and run `waybill restart`. The nodes go on computing what \
     the old one did, so any of them can go back. With --finish, this exits with 1 and changes nothing \
     while a node runs an older program or does not answer."
 )]
@@ -28,7 +31,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
+        let (config, credentials) = (locate(&self.cluster.path())?, self.login.credentials());
         node::raise_file_limit();
         let nodes = Vec::from_iter(config.node_ids());
         let levels = Levels::new(&config, &survey(&config, &nodes, SURVEY_TIMEOUT)?);
@@ -52,6 +55,7 @@ impl Args {
             "every node runs an older release, of level {level}, and this one has level {own}. \
              Restart them with it first. Nothing was changed"
         );
+        check_programs(&config, &mut Relay::new(&config, &credentials)?)?;
         let mut admin = Admin::new(&config, &credentials, nodes);
         for shard in levels.unfinished() {
             admin
@@ -61,4 +65,28 @@ impl Args {
         println!("The upgrade is finished: every shard runs at level {level}.");
         Ok(())
     }
+}
+
+/// Reports leave out the spares, and releases of one level. A spare that is down is refused a seat if it proves older.
+fn check_programs(config: &Config, relay: &mut Relay) -> Result<()> {
+    let roll = Roll::call(relay, &machines(config), Ask::Condition(()))?;
+    let release = |name: &String| {
+        let it = &roll.conditions[name];
+        (it.level, Vec::from_iter(it.version.split(['.', '-']).map(|it| it.parse::<u32>().ok())))
+    };
+    let newest = roll.conditions.keys().map(release).max();
+    let older =
+        roll.conditions.keys().filter(|name| Some(release(name)) < newest).cloned().collect();
+    let obstacles = [
+        (older, "an older release runs on"),
+        (roll.silent_holders(config), "there is no answer from"),
+    ];
+    for (names, trouble) in obstacles {
+        let (is_clear, names) = (names.is_empty(), list(&names));
+        ensure!(
+            is_clear,
+            "the upgrade cannot be finished while {trouble} {names}. Nothing was changed"
+        );
+    }
+    Ok(())
 }

@@ -79,6 +79,7 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         formed: false,
         joining: Vec::new(),
         resizer_hash: None,
+        applied_settings: None,
         nodes: BTreeMap::new(),
         helpers: BTreeMap::new(),
         faults: Faults::default(),
@@ -101,7 +102,14 @@ pub(super) fn check_size(size: Size) -> Result<()> {
 }
 
 /// Carries the folder's last run over into `state`. Returns whether its processes go on running.
-fn take_over(old: State, state: &mut State, options: &Options) -> Result<bool> {
+fn take_over(mut old: State, state: &mut State, options: &Options) -> Result<bool> {
+    let is_running = old.nodes.values().any(Process::is_running);
+    if old.formed && !is_running {
+        old.take_in_applied_file(&options.dir)?;
+        state.layout.placement.revision = old.layout.placement.revision;
+    }
+    state.applied_settings =
+        old.applied_settings.filter(|_| old.layout.settings == options.settings);
     if old.formed {
         let server = old.layout.server;
         ensure!(
@@ -110,7 +118,7 @@ fn take_over(old: State, state: &mut State, options: &Options) -> Result<bool> {
         );
         (state.id, state.formed, state.joining) = (old.id, true, old.joining);
     }
-    if !old.nodes.values().any(Process::is_running) {
+    if !is_running {
         process::end(&Vec::from_iter(old.helpers.into_values()), Duration::ZERO)?;
         return Ok(false);
     }

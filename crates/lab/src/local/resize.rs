@@ -28,6 +28,13 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The admin that a cluster with users has while it is resized. Its password is stored nowhere.
 const RESIZER: &str = "waybill-local-resize";
 
+/// The keys of the cluster file, and of its `[security]`, that the layout writes by itself.
+#[rustfmt::skip]
+const LAID_OUT: [&str; 12] = [
+    "cluster", "revision", "edition", "founding_shards", "removed_shards", "node", "spare", "round_trips", "dial",
+    "certificates", "client_tls", "trust_everyone_on_the_network",
+];
+
 impl Cluster {
     /// Brings the cluster to this size. `rebalance` gets an admin's login and the shards to drain,
     /// and must move the slots and close those shards. A second resize of the same folder waits for the first.
@@ -56,6 +63,7 @@ impl Cluster {
         self.change(|state| {
             ensure!(state.layout.server == Server::Waybill, "Redis runs as one shard");
             ensure!(!state.helpers.is_empty(), "the cluster is down; use `waybill local up`");
+            state.take_in_applied_file(&self.dir)?;
             self.plan_extension(state, size)?;
             state.set_resizer(resizer_hash);
             self.publish(state)
@@ -167,8 +175,26 @@ impl State {
         self.resizer_hash = password_hash;
     }
 
+    /// Makes the next cluster file follow any that has been applied, and keep its settings.
+    pub(super) fn take_in_applied_file(&mut self, dir: &std::path::Path) -> Result<()> {
+        let (text, revision) =
+            (self.layout.cluster_file(&self.id)?, self.layout.placement.revision);
+        let applied = node::news::last_applied(&dir.join("cluster.toml"), text);
+        let Some(applied) = applied.filter(|it| it.revision >= revision) else { return Ok(()) };
+        let mut file: DocumentMut = applied.text.parse()?;
+        file.retain(|key, _| !LAID_OUT.contains(&key));
+        if let Some(security) = file.get_mut("security").and_then(Item::as_table_like_mut) {
+            LAID_OUT.iter().for_each(|key| drop(security.remove(key)));
+        }
+        self.applied_settings = Some(file.to_string());
+        self.layout.placement.revision = applied.revision + 1;
+        Ok(())
+    }
+
     pub(super) fn cluster_file(&self) -> Result<String> {
-        let file = self.layout.cluster_file(&self.id)?;
+        let mut layout = self.layout.clone();
+        layout.settings = self.applied_settings.clone().unwrap_or(layout.settings);
+        let file = layout.cluster_file(&self.id)?;
         let Some(hash) = &self.resizer_hash else { return Ok(file) };
         let mut file: DocumentMut = file.parse()?;
         let users = file.remove("user").and_then(|users| users.into_array_of_tables().ok());

@@ -28,6 +28,9 @@ pub(super) struct State {
     /// The hash of the password with which a resize is logged in, if the cluster has users.
     #[serde(default)]
     pub resizer_hash: Option<String>,
+    /// The settings that `waybill apply` has put in place of the layout's.
+    #[serde(default)]
+    pub applied_settings: Option<String>,
     /// The nodes' processes, by name.
     pub nodes: BTreeMap<String, Process>,
     /// The proxies and the keeper, by name.

@@ -143,7 +143,7 @@ impl Reporter {
         self.past().complete(&mut report);
         let Report { cluster, node, region, version, .. } = self.blank.clone();
         let uptime_s = self.clock.mono().as_secs_f64();
-        let level = Some(keyspace::Level::OF_THIS_BUILD.0);
+        let level = Some(crate::settings::level().0);
         Report { cluster, node, region, version, level, uptime_s, ..report }
     }
 

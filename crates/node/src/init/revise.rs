@@ -10,6 +10,19 @@ use toml_edit::{Array, DocumentMut, Item, table, value};
 use super::NewShards;
 use crate::certificates;
 
+/// Reads a file that is about to get the next revision, and also returns it with the present holders. One that is out of
+/// date is refused, since it would then pass for a later one.
+pub fn load_to_revise(path: &Path) -> Result<(Config, Config)> {
+    let (own, running) = (Config::load(path)?, crate::news::locate(path)?);
+    ensure!(
+        own.is_based_on(&running),
+        "revision {} has been applied since {} was written; replace it with what `waybill config` prints",
+        running.revision,
+        path.display()
+    );
+    Ok((own, running))
+}
+
 /// Adds empty shards, and issues the certificates of any new nodes. Returns the new file.
 pub fn add_shards(path: &Path, old: &Config, shards: &NewShards) -> Result<Config> {
     let placed = shards.place(old, &[])?;
@@ -72,17 +85,9 @@ impl<'a> Draft<'a> {
         Ok(new)
     }
 
-    /// A crash leaves the old file or the new one.
     fn save(self) -> Result<Config> {
-        let (path, draft) = (self.path, self.path.with_extension("draft"));
-        ensure!(path != draft, "give the cluster file a name that ends in .toml");
-        // The copy has the file's permissions, which guard its password hashes.
-        let saved = fs::copy(path, &draft)
-            .and_then(|_| fs::write(&draft, self.file.to_string()))
-            .and_then(|()| fs::File::open(&draft)?.sync_all())
-            .and_then(|()| fs::rename(&draft, path));
-        saved.with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Config::load(path)?)
+        super::edit::replace_file(self.path, &self.file.to_string())?;
+        Ok(Config::load(self.path)?)
     }
 }
 

@@ -29,6 +29,7 @@ pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::R
 pub(crate) fn dial(identity: &Identity, channel: Channel) -> io::Result<Stream> {
     let node = channel.node;
     let name = identity.config.holder_name(node);
+    identity.config.check_not_banned(name).map_err(io::Error::other)?;
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, name)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
     identity.adjust_socket((&stream.socket).into(), channel);

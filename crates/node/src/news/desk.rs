@@ -13,12 +13,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use cluster::{Config, Contact, News};
 use host::news::{CALL_INTERVAL, Note, Peer, Spreader};
-use tracing::{debug, error};
+use tracing::{debug, error, info};
 
 use super::message::{Answer, Ask, Condition, File, Request, Response};
 use super::{OwnFile, link, locate};
 use crate::links::STRANGERS_MAX;
-use crate::net::tls::{self, PeerTls};
+use crate::net::tls::PeerTls;
 use crate::net::{IO_TIMEOUT, Stream};
 use crate::transfer::message::read;
 
@@ -117,8 +117,18 @@ impl Desk {
         let (spreading, (answered, first_answer)) = (desk.clone(), mpsc::channel());
         thread::Builder::new().name("news".into()).spawn(move || spreading.spread(answered))?;
         _ = first_answer.recv_timeout(CALL_INTERVAL);
-        let unread = lock(&desk.state).unread.clone();
-        unread.map_or(Ok(desk), |why| Err(anyhow!(why)))
+        let (state, view) = (lock(&desk.state), desk.view());
+        if let Some(why) = &state.unread {
+            bail!("{why}");
+        } else if view.text != state.own.text {
+            let revision = view.config.revision;
+            info!(
+                "revision {revision} has been applied, and is used in place of {}",
+                path.display()
+            );
+        }
+        drop(state);
+        Ok(desk)
     }
 
     pub fn name(&self) -> &str {
@@ -141,7 +151,8 @@ impl Desk {
             awaits_restart: Vec::new(),
             life: self.life,
             version: env!("CARGO_PKG_VERSION").into(),
-            level: crate::Level::OF_THIS_BUILD.0,
+            level: crate::settings::level().0,
+            is_serving: self.view().config.seat_of(&self.name, None).is_none(),
         }
     }
 
@@ -152,6 +163,25 @@ impl Desk {
         let mut config = own.adapt(Some(&self.name), &file.text)?;
         config.check_follows(&view.config).map_err(anyhow::Error::msg)?;
         config.take_in(&view.news);
+        ensure!(
+            config.listed(&self.name).is_some() || config.seat_of(&self.name, None).is_none(),
+            "it removes a spare that holds a seat; `waybill drain` that first"
+        );
+        let (written, security) = (Config::parse(&file.text)?, &view.config.security);
+        ensure!(
+            written.security.certificates.is_some() == security.certificates.is_some(),
+            "turning TLS on or off takes a new file on every host, and a restart of all at once"
+        );
+        ensure!(
+            written.security.http_password_file.is_some() == security.http_password_file.is_some(),
+            "`http_password_file` is a path, so set it in each host's own file, and reload"
+        );
+        let generation =
+            |it: &Config| it.node_id(&self.name).ok().map(|id| it.nodes[id].generation);
+        ensure!(
+            generation(&written) == generation(&own.config),
+            "it changes the `generation` or the kind of table of a node that runs"
+        );
         Ok(config)
     }
 
@@ -310,6 +340,7 @@ impl Desk {
         if name == self.name {
             return Ok(self.answer(ask));
         }
+        self.view().config.check_not_banned(name).map_err(anyhow::Error::msg)?;
         let ask_on = |mut link: Stream| {
             let answer = link::ask(&mut link, ask.clone())?;
             lock(&self.idle_links).insert(name.into(), (Instant::now(), link));
@@ -361,12 +392,12 @@ impl Desk {
     }
 
     fn answer_all(&self, mut link: Stream) -> Result<()> {
+        let banned = self.view().config.security.banned.clone();
         while let Ok(Request { ask }) = read(&mut link) {
-            let config = &self.view().config;
-            let is_caller = |name: &&String| tls::is_certified_as(link.tls(), config, name);
-            if let Some(name) = config.security.banned.iter().find(is_caller) {
-                bail!("{name} has been banned");
-            }
+            ensure!(
+                self.view().config.security.banned == banned,
+                "its dialler must be admitted anew"
+            );
             let answer = ask.map_or_else(unknown_request, |ask| self.answer(ask));
             link::send(&mut link, &Response { answer: Some(answer) })?;
         }
@@ -385,7 +416,7 @@ impl Desk {
                 Some(Answer::File(File { text: view.text.clone(), latest: view.news.file_rank() }))
             }
             Ask::Condition(()) => Some(Answer::Condition(self.condition())),
-            Ask::Seat(_) => None,
+            Ask::Seat(_) | Ask::Restart(_) => None,
             Ask::Check(file) => Some(self.check(file).map(|_| self.condition()).into()),
             Ask::Publish(file) => {
                 // It is passed on even if this disk is full.

@@ -6,7 +6,7 @@ use prost::{Message, Oneof};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 20")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 20")]
     pub ask: Option<Ask>,
 }
 
@@ -25,6 +25,9 @@ pub enum Ask {
     /// To take up a file that a shard has logged, and pass it on.
     #[prost(message, tag = "5")]
     Publish(Edition),
+    /// To restart, if it is one of these processes and its turn has come. It answers with its condition.
+    #[prost(message, tag = "6")]
+    Restart(Lives),
     /// A spare's or an operator's call, which only a holder answers.
     #[prost(message, tag = "20")]
     Seat(Box<host::seats::Call>),
@@ -86,6 +89,15 @@ pub struct Condition {
     /// That of its program.
     #[prost(uint32, tag = "6")]
     pub level: u32,
+    /// It is a spare, or all its replicas have caught up and take writes.
+    #[prost(bool, tag = "7")]
+    pub is_serving: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Lives {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub lives: Vec<u64>,
 }
 
 impl From<anyhow::Error> for Answer {

@@ -19,7 +19,8 @@ mod own_file;
 pub(crate) mod relay;
 
 pub use desk::{Desk, OVERTAKEN};
+pub(crate) use locate::locate_from;
 pub use locate::{locate, locate_for};
 pub(crate) use own_file::OwnFile;
-pub use own_file::last_in_force;
-pub use relay::Relay;
+pub use own_file::{last_applied, last_in_force};
+pub use relay::{NotAnAdmin, PIECE_BYTES, Relay};

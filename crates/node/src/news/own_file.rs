@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use cluster::{Config, News};
+use cluster::{Config, Edition, Joined, News, Spare};
 use prost::Message;
 use store::{Disk, RealDisk};
 use tracing::warn;
@@ -15,12 +15,15 @@ use crate::transfer::message::{read, write};
 
 /// Its name in the data folder.
 const SAVED: &str = "news";
+const JOINED: &str = "joined";
 
 #[derive(Clone)]
 pub struct OwnFile {
     pub path: PathBuf,
     pub text: String,
     pub config: Config,
+    /// If the machine has joined with a token, its cluster file does not list it. A file beside that does.
+    pub joined: Option<Joined>,
 }
 
 #[derive(Message)]
@@ -37,13 +40,37 @@ pub fn last_in_force(path: &Path, name: &str) -> Result<Config> {
     Ok(own.in_force(Some(name), &own.read_news(name)?)?.1)
 }
 
+/// The latest applied file that can be read in any of the data folders which `text` would name at `path`.
+pub fn last_applied(path: &Path, text: String) -> Option<Edition> {
+    let own = OwnFile::with_text(path, text).ok()?;
+    let saved =
+        own.config.contacts().into_iter().filter_map(|it| own.read_saved(&it.name).ok()?.file);
+    saved.max_by_key(Edition::rank)
+}
+
 impl OwnFile {
     /// Refuses a file that every node would refuse.
     pub fn read(path: &Path) -> Result<OwnFile> {
-        let text = Config::read(path)?;
-        let config = Config::parse_at(&text, path)?;
+        OwnFile::with_text(path, Config::read(path)?)
+    }
+
+    pub fn with_text(path: &Path, text: String) -> Result<OwnFile> {
+        let mut config = Config::parse_at(&text, path)?;
         check_hashes(&config.users)?;
-        Ok(OwnFile { path: path.into(), text, config })
+        let beside = path.with_extension(JOINED);
+        let joined = beside.exists().then(|| read::<Joined>(&mut fs::File::open(&beside)?));
+        let joined =
+            joined.transpose().with_context(|| format!("cannot read {}", beside.display()))?;
+        if let Some(it) = joined.as_ref().filter(|it| config.listed(&it.node.name).is_none()) {
+            config.spares.push(Spare::new(it.node.clone(), path.with_file_name("data")));
+        }
+        Ok(OwnFile { path: path.into(), text, config, joined })
+    }
+
+    pub fn save_joined(path: &Path, joined: &Joined) -> Result<()> {
+        let mut file = fs::File::create(path.with_extension(JOINED))?;
+        write(&mut file, joined)?;
+        Ok(file.sync_all()?)
     }
 
     /// The text of the file in force, and its settings with the present holders. A subcommand has no `name`.
@@ -57,6 +84,10 @@ impl OwnFile {
                 (text, config) = (&file.text, applied);
             }
         }
+        // A holder must find its data, even if the file was changed as it took its seat.
+        if news.holders.iter().any(|it| Some(&*it.node.name) == name) {
+            self.keep_spare(name, &mut config);
+        }
         config.take_in(news);
         Ok((text, config))
     }
@@ -66,6 +97,7 @@ impl OwnFile {
         let mut config = Config::parse_at(text, &self.path.with_file_name("(applied)"))?;
         check_hashes(&config.users)?;
         config.keep_paths_of(&self.config);
+        self.keep_spare(self.joined.as_ref().map(|it| &*it.node.name), &mut config);
         // With another generation, a table of this name is that of a machine which replaces this one.
         for (table, own) in config.nodes.iter_mut().zip(&self.config.nodes) {
             if Some(&*own.name) == name && table.generation != own.generation {
@@ -75,8 +107,20 @@ impl OwnFile {
         Ok(config)
     }
 
-    /// A damaged file counts as none, since any other machine has the same.
+    fn keep_spare(&self, name: Option<&str>, config: &mut Config) {
+        let own = self.config.spares.iter().find(|it| Some(&*it.name) == name);
+        config.spares.extend(own.filter(|it| config.listed(&it.name).is_none()).cloned());
+    }
+
     pub fn read_news(&self, name: &str) -> Result<News> {
+        let joined = self.joined.iter().map(|it| (it.node.name.clone(), it.clone())).collect();
+        let mut news = News { joined, ..News::default() };
+        news.merge(&self.read_saved(name)?);
+        Ok(news)
+    }
+
+    /// A damaged file counts as none, since any other machine has the same.
+    fn read_saved(&self, name: &str) -> Result<News> {
         let path = self.data_folder(name)?.join(SAVED);
         let bytes = match fs::read(&path) {
             Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {

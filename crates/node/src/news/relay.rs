@@ -61,6 +61,10 @@ pub(crate) fn carry_out(desk: &Arc<Desk>, order: Bytes) -> Result<Vec<u8>> {
     Ok(outcome.encode_to_vec())
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("this takes an admin's login: give --user and WAYBILL_PASSWORD")]
+pub struct NotAnAdmin;
+
 /// The subcommand's side. If its node fails it goes on through another, so whatever it sends must be safe to repeat.
 pub struct Relay<'a> {
     config: &'a Config,
@@ -141,8 +145,7 @@ impl<'a> Relay<'a> {
             self.seats.rotate_left(1);
             tries_left -= 1;
             if is_about_login(&problem.to_string()) {
-                let advice = "this takes an admin's login: give --user and WAYBILL_PASSWORD";
-                return Err(problem.context(advice));
+                return Err(problem.context(NotAnAdmin));
             } else if tries_left == 0 {
                 return Err(
                     problem.context(format!("no node answers; the last one tried was {node}"))
@@ -157,6 +160,9 @@ impl<'a> Relay<'a> {
             None => {
                 let mut client =
                     redis_client::connect(self.config, self.seats[0], self.credentials)?;
+                // Without a login, a long command would only get an error about its length.
+                client.set_timeout(host::HANDSHAKE_TIMEOUT)?;
+                client.call_ok(&["PING"])?;
                 // A large fleet's file takes a while to reach every machine.
                 let sending = Duration::from_secs(self.seats.len() as u64 / 20);
                 client.set_timeout(crate::net::IO_TIMEOUT + sending)?;

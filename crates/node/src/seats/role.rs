@@ -32,9 +32,9 @@ pub fn run(path: &Path, name: &str) -> Result<Then> {
         Some(seat) if cause == Cause::Start && has_data_of.is_none_or(|it| it == seat) => {
             (seat, config, None)
         }
-        _ => match wait_for_seat(&desk, &mut signals, cause)? {
-            None => return Ok(Then::Exit),
-            Some(appointment) => {
+        _ => match wait_for_seat(path, &desk, &mut signals, cause)? {
+            Err(then) => return Ok(then),
+            Ok(appointment) => {
                 // They refuse its links until they know of it.
                 tell_peers(&desk, appointment.seat);
                 (appointment.seat, desk.config(), Some(appointment))

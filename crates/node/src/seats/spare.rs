@@ -22,6 +22,7 @@ use crate::http::{self, Probe};
 use crate::net::hello::Identity;
 use crate::news::Desk;
 use crate::news::message::{Answer, Ask};
+use crate::sequel::{Leaver, Then};
 use crate::transfer::{self, Progress, Sources};
 use crate::{Retired, sequel, settings, start, storage};
 
@@ -54,15 +55,19 @@ struct Waiting {
     logged: Notice,
 }
 
-/// Runs as a spare until it has a seat. Returns `None` if it is told to stop first.
+/// Runs as a spare until it has a seat. If it is told to stop first, it returns what is to follow.
 pub fn wait_for_seat(
+    path: &std::path::Path,
     desk: &Arc<Desk>,
     signals: &mut Signals,
     cause: Cause,
-) -> Result<Option<Appointment>> {
+) -> Result<Result<Appointment, Then>> {
     let (name, (sender, events)) = (desk.name(), mpsc::channel());
     let bell = sender.clone();
     desk.watch(move || _ = bell.send(Event::News));
+    let bell = sender.clone();
+    let leaver = Leaver::new(Arc::new(move || _ = bell.send(Event::News)));
+    crate::restarts::allow(desk, path, leaver.clone());
     let identity = Arc::new(settings::load(desk.config(), name, None)?.0);
     let config = &identity.config;
     let (contact, data) =
@@ -93,8 +98,11 @@ pub fn wait_for_seat(
         for signal in signals.pending() {
             match signal {
                 SIGHUP => waiting.reread(),
-                _ => return Ok(None),
+                _ => return Ok(Err(Then::Exit)),
             }
+        }
+        if let Some(then) = leaver.asked() {
+            return Ok(Err(then));
         }
         waiting.spare.advance(began.elapsed());
         while let Some(output) = waiting.spare.poll_output() {
@@ -105,7 +113,7 @@ pub fn wait_for_seat(
                 SpareOutput::Publish(holder) => _ = desk.publish(&news_of(&holder)),
                 SpareOutput::Erase => waiting.erase()?,
                 SpareOutput::Start { seat, copies, takes_over } => {
-                    return waiting.take_up(seat, copies, takes_over).map(Some);
+                    return waiting.take_up(seat, copies, takes_over).map(Ok);
                 }
                 SpareOutput::Stop => bail!(Retired),
             }
@@ -117,7 +125,7 @@ pub fn wait_for_seat(
         }
         if !desk.knows(name) {
             warn!("the cluster file no longer has this node");
-            return Ok(None);
+            return Ok(Err(Then::Exit));
         }
     }
 }

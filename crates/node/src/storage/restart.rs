@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::bail;
 use cluster::ShardId;
 use host::storage::Restarted;
-use keyspace::{Keyspace, Level};
+use keyspace::Keyspace;
 use order::Now;
 use replica::Tables;
 use replica::checkpoint::Checkpointer;
@@ -80,7 +80,7 @@ pub(crate) fn read(
 fn load(checkpointer: &Checkpointer) -> store::Result<(Keyspace, Tables)> {
     // The tables come first, since the slots of a later level would look like nonsense.
     let tables = checkpointer.load_tables()?;
-    let readable = Level::OF_THIS_BUILD.check_reads(tables.levels.in_force());
+    let readable = crate::settings::level().check_reads(tables.levels.in_force());
     readable.map_err(|why| store::Error::unintelligible("the checkpoint", why))?;
     let mut keyspace = checkpointer.empty_keyspace();
     let waiting = Mutex::new(checkpointer.saved_slots().collect::<Vec<_>>().into_iter());

@@ -1,6 +1,9 @@
-//! Spares take the seats of nodes that die or are drained, under a job queue. The operator's file never changes.
+//! Spares take the seats of nodes that die or are drained, under a job queue.
 
+mod applying;
+mod joining;
 mod queue;
+mod restarting;
 
 use std::process::Command;
 

@@ -1,0 +1,259 @@
+//! `waybill config` and `waybill apply`.
+//!
+//! An edit is checked by every machine, claimed in a shard's log, and then published. `journal/applying-a-file.md` says
+//! why two edits of one revision never both succeed.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use anstream::{eprintln, print, println};
+use anyhow::{Context, Result, bail, ensure};
+use cluster::{Config, Edition, EditionRank, Role, ShardId};
+use node::http::SURVEY_TIMEOUT;
+use node::init::{Edit, Numbered, REDO};
+use node::news::message::{Ask, File};
+use node::news::{NotAnAdmin, OVERTAKEN, PIECE_BYTES, Relay, locate};
+use resp::Reply;
+use wire::Claim;
+
+use super::{Roll, claim, list, machines};
+use crate::login::LoginArgs;
+use crate::status::ClusterFile;
+
+#[derive(clap::Args)]
+#[command(after_help = "It needs an admin's login, since the file has the hashes of passwords.")]
+pub struct Show {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    #[command(flatten)]
+    login: LoginArgs,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Edit the cluster file, and run this with an admin's login. It raises `revision` in that \
+    file. It exits with 1 and changes nothing if any node refuses the file, or if another edit has been \
+    applied since the file was last current. A node that is down gets the change when it starts."
+)]
+pub struct Apply {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Log the change in this shard, because the lowest is down. It then cannot add or remove nodes or shards
+    #[arg(long, value_name = "N")]
+    via_shard: Option<ShardId>,
+    /// Only have the nodes check the file
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    login: LoginArgs,
+}
+
+impl Show {
+    pub fn run(self) -> Result<()> {
+        let (config, credentials) = (locate(&self.cluster.path())?, self.login.credentials());
+        print!("{}", file_in_force(&mut Relay::new(&config, &credentials)?)?.text);
+        Ok(())
+    }
+}
+
+fn file_in_force(relay: &mut Relay) -> Result<File> {
+    let node = relay.node()?;
+    relay.ask(node, Ask::File(()))?.into_file()
+}
+
+impl Apply {
+    pub fn run(self) -> Result<()> {
+        let (edit, credentials) = (Edit::read(&self.cluster.path())?, self.login.credentials());
+        let config = edit.locate()?;
+        let mut relay = Relay::new(&config, &credentials)?;
+        relay.avoid(&edit.config().security.banned);
+        let File { text, latest } = file_in_force(&mut relay)?;
+        let present = Config::parse(&text).context("this program cannot read the file in force")?;
+        let unchanged = edit.numbered(present.revision, &present)?;
+        if unchanged.is_in_force(&present) {
+            println!("This file is in force already, as revision {}.", present.revision);
+            if !self.dry_run {
+                save(&edit, &unchanged);
+            }
+            return Ok(());
+        }
+        edit.check_follows(&present)?;
+        check_access(edit.config(), &present, unchanged.text.len(), &mut relay)?;
+        check_bans(edit.config(), &config)?;
+        let shard = self.shard(edit.config(), &present)?;
+        let mut names = machines(&config);
+        names.retain(|name| edit.config().check_not_banned(name).is_ok());
+        let mut change = Change { edit: &edit, present, latest, names, shard, relay };
+        if self.dry_run {
+            let roll = change.check(&change.numbered(change.present.revision + 1)?)?;
+            println!("{} nodes would take this file up.", roll.conditions.len());
+            describe(&roll);
+            return Ok(());
+        }
+        change.carry_out()
+    }
+
+    /// The shard that logs the change.
+    fn shard(&self, new: &Config, present: &Config) -> Result<ShardId> {
+        let lowest = present.shard_ids().find(|&it| new.has_shard(it));
+        let lowest = lowest.context("the file has none of the shards that are in use")?;
+        let Some(other) = self.via_shard.filter(|&it| it != lowest) else { return Ok(lowest) };
+        ensure!(present.has_shard(other), "the cluster has no shard {other}");
+        let seats = |it: &Config| Vec::from_iter(it.nodes.iter().map(|it| it.shards.clone()));
+        ensure!(
+            seats(new) == seats(present),
+            "only shard {lowest} can log a change of nodes or shards; leave out --via-shard"
+        );
+        Ok(other)
+    }
+}
+
+/// Refuses a file after which this operator could apply no other.
+fn check_access(new: &Config, present: &Config, bytes: usize, relay: &mut Relay) -> Result<()> {
+    let mut admins = new.users.iter().filter(|user| user.role == Role::Admin);
+    if !present.users.is_empty() {
+        let Reply::Bulk(user) = relay.call(&["ACL", "WHOAMI"])? else { bail!("ACL WHOAMI failed") };
+        ensure!(
+            admins.any(|it| it.name == user),
+            "this file would lock you out, since {} is no admin in it. To remove an admin, log in as \
+             another",
+            user.escape_ascii()
+        );
+    } else {
+        ensure!(
+            new.users.is_empty() || admins.next().is_some(),
+            "this file would lock you out, since none of its users has role = \"admin\""
+        );
+    }
+    let least = (3 * bytes).next_multiple_of(1024);
+    ensure!(
+        new.limits.max_value >= PIECE_BYTES && new.limits.max_request >= least,
+        "this file would lock you out, since no later one could be sent. It needs a limits.max_value \
+         of at least {PIECE_BYTES}, and a limits.max_request of at least {least}"
+    );
+    Ok(())
+}
+
+fn check_bans(new: &Config, running: &Config) -> Result<()> {
+    for shard in running.shard_ids() {
+        let holders = running.hosts(shard).iter().map(|&seat| running.holder_name(seat));
+        let staying = holders.clone().filter(|name| new.check_not_banned(name).is_ok()).count();
+        ensure!(
+            2 * staying > holders.len(),
+            "`security.banned` would leave shard {shard} with no majority; drain those nodes first"
+        );
+    }
+    Ok(())
+}
+
+struct Change<'a> {
+    edit: &'a Edit,
+    present: Config,
+    /// The edition that was edited.
+    latest: Option<EditionRank>,
+    names: Vec<String>,
+    shard: ShardId,
+    relay: Relay<'a>,
+}
+
+impl Change<'_> {
+    fn carry_out(&mut self) -> Result<()> {
+        let (claim, file, checked) = self.claim()?;
+        let revision = claim.revision;
+        let edition = Edition { revision, time: claim.logged.nanos(), text: file.text.clone() };
+        let names = Vec::from_iter(checked.conditions.keys().cloned());
+        let published = Roll::call(&mut self.relay, &names, Ask::Publish(edition));
+        if published.as_ref().is_err_and(|it| it.is::<NotAnAdmin>()) {
+            save(self.edit, &file);
+            println!("Revision {revision} is in force, and has ended this login.");
+            describe(&checked);
+            return Ok(());
+        }
+        let mut roll = published
+            .with_context(|| format!("revision {revision} may be in force; run this again"))?;
+        let last = match claim::make(&mut self.relay, self.shard, claim) {
+            Err(problem) if problem.is::<NotAnAdmin>() => claim,
+            last => last
+                .with_context(|| format!("revision {revision} may be in force; run this again"))?,
+        };
+        ensure!(
+            last == claim || last.base >= revision,
+            "another edit was applied at the same time, and may have replaced this one. See `waybill config`"
+        );
+        save(self.edit, &file);
+        for (name, condition) in roll.conditions.extract_if(.., |_, it| it.revision < revision) {
+            let why = condition.refusal.unwrap_or("it keeps an earlier revision".into());
+            roll.refusals.entry(why).or_default().push(name);
+        }
+        println!("Revision {revision} is in force on {} nodes.", roll.conditions.len());
+        describe(&Roll { silent: [&checked.silent[..], &roll.silent].concat(), ..checked });
+        roll.complaint().map_or(Ok(()), |lines| bail!("some nodes have not taken it up:{lines}"))
+    }
+
+    /// If another claim is in the way, its operator may have died before any node had the file. So this waits for that
+    /// file to show, and otherwise claims the revision after it.
+    fn claim(&mut self) -> Result<(Claim, Numbered, Roll)> {
+        let (base, shard) = (self.present.revision, self.shard);
+        let mut last = base;
+        loop {
+            let revision = last.checked_add(1).context("no revision is left; use --via-shard")?;
+            let file = self.numbered(revision)?;
+            let mut checked = self.check(&file)?;
+            let own = Claim { revision, base, edition: file.edition, ..Claim::default() };
+            let standing = claim::make(&mut self.relay, shard, own).with_context(|| {
+                format!(
+                    "shard {shard} does not log the change, so nothing was changed. If it is down, name \
+                     another with --via-shard"
+                )
+            })?;
+            if standing != (Claim { logged: standing.logged, ..own }) {
+                ensure!(last == base, "{OVERTAKEN}. {REDO}");
+                thread::sleep(2 * SURVEY_TIMEOUT);
+                last = standing.revision;
+                continue;
+            }
+            if last != base {
+                checked = self.check(&file)?;
+                ensure!(
+                    checked.conditions.len() > checked.silent.len(),
+                    "revision {last} may be in force on the nodes that do not answer, so nothing was changed"
+                );
+            }
+            return Ok((standing, file, checked));
+        }
+    }
+
+    fn numbered(&self, revision: u32) -> Result<Numbered> {
+        self.edit.numbered(revision, &self.present)
+    }
+
+    fn check(&mut self, file: &Numbered) -> Result<Roll> {
+        let file = File { text: file.text.clone(), latest: self.latest };
+        let roll = Roll::call(&mut self.relay, &self.names, Ask::Check(file))?;
+        ensure!(!roll.refusals.contains_key(OVERTAKEN), "{OVERTAKEN}. {REDO}");
+        match roll.complaint() {
+            Some(lines) => bail!("the file was refused, and nothing was changed:{lines}"),
+            None => Ok(roll),
+        }
+    }
+}
+
+/// The change stands even if this fails.
+fn save(edit: &Edit, file: &Numbered) {
+    if let Err(problem) = edit.save(file) {
+        eprintln!("warning: {problem:#}. Make your next change in what `waybill config` prints.");
+    }
+}
+
+fn describe(roll: &Roll) {
+    if !roll.silent.is_empty() {
+        println!("No answer from {}. Each gets the file when it is back.", list(&roll.silent));
+    }
+    let waiting = roll.conditions.iter().filter(|(_, it)| !it.awaits_restart.is_empty());
+    let (names, settings): (Vec<_>, Vec<_>) =
+        waiting.map(|(name, it)| (name.clone(), it.awaits_restart.clone())).unzip();
+    if !names.is_empty() {
+        let settings = Vec::from_iter(BTreeSet::from_iter(settings.concat())).join(", ");
+        println!("These wait for `waybill restart` on {}: {settings}.", list(&names));
+    }
+}
