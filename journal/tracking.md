@@ -46,4 +46,6 @@ One node's CPU time in µs a command, for 300,000 keys from one Python pipeline,
 ## A wrong guess
 
 We first made every `EXEC` that only reads into a read. But `MULTI` is the documented way to read with no trust in clocks, and
-`a_read_inside_multi_is_fresh_though_its_region_was_frozen` got an old value. Now only tracking connections take that route, since their copies are not linearizable anyway.
+`a_read_inside_multi_is_fresh_though_its_region_was_frozen` got an old value. For a while tracking connections kept that route, since their copies are not linearizable anyway.
+But an application's own `MULTI` shares those connections, so the promise had a hole, and the route is gone. The table above has its price: each miss of valkey-go and rueidis takes a commit.
+[The patch](trials/read-only-exec.patch) brings it back. It could be kept to a transaction that follows `CLIENT CACHING YES`, if the promises were to make that exception.

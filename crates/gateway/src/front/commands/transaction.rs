@@ -21,14 +21,6 @@ pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
     match call.profile.transaction.exec(call.profile.database) {
         Exec::Reply(reply) => Ok(reply.into()),
         Exec::Send { watches, mut commands, splice } => {
-            // Other connections may count on `MULTI` for a read that trusts no clock.
-            if call.profile.tracking.is_some()
-                && watches.is_empty()
-                && splice.is_empty()
-                && let Some(read) = call.planner().read_together(&commands)
-            {
-                return Ok(Action::Send(read));
-            }
             let mut needs = scripts::Needs::default();
             commands.iter_mut().for_each(|command| needs.admit(call, command));
             let mut groups = commands.iter().map(|it| it.spec().map(|spec| spec.group));
