@@ -181,6 +181,8 @@ fn a_job_for_a_waiter_whose_node_died_is_listed_and_can_be_requeued_once() {
         Some(items(call(&mut producer, "wb.unclaimed q")))
             .filter(|it| it.len() as i64 + listed == 2)
     });
+    // If only one lease had, the first job goes back behind the second.
+    let order = if unclaimed.len() == 1 { ["b", "a"] } else { ["a", "b"] };
     for entry in unclaimed.into_iter().map(items) {
         let Reply::Integer(id) = entry[0] else { panic!("{entry:?}") };
         assert_eq!([text(&entry[3]), text(&entry[4])], ["ap-0", "in-doubt"]);
@@ -191,7 +193,7 @@ fn a_job_for_a_waiter_whose_node_died_is_listed_and_can_be_requeued_once() {
         );
         assert_eq!(call(&mut producer, &format!("wb.drop q {id}")), Reply::Integer(0));
     }
-    assert_eq!(items(call(&mut producer, "lpop q 5")), ["a", "b"].map(Reply::bulk));
+    assert_eq!(items(call(&mut producer, "lpop q 5")), order.map(Reply::bulk));
 }
 
 #[test]
@@ -233,11 +235,14 @@ fn once_runs_once_wherever_and_however_often_it_is_sent() {
         assert!(clients.iter_mut().all(|client| number(&client.receive().unwrap()) == round));
     }
     assert_eq!(call(&mut clients[1], "llen q"), Reply::Integer(2));
-    for shard in 0..2 {
-        let other = format!("wb.once pop-0 incr {}", key_in_shard("k", shard, 2));
-        assert!(is_error(&call(&mut clients[2], &other), "ERR this WB.ONCE id"));
-    }
+    assert!(is_error(&call(&mut clients[2], "wb.once pop-0 incr {q}k"), "ERR this WB.ONCE id"));
     assert_eq!(call(&mut clients[2], "dbsize"), Reply::Integer(1));
+    // Other slots have ids of their own, in either shard.
+    for shard in [0, 1, 0, 1] {
+        let other = format!("wb.once pop-0 incr {}", key_in_shard("k", shard, 2));
+        assert_eq!(call(&mut clients[2], &other), Reply::Integer(1));
+    }
+    assert_eq!(number(&call(&mut clients[3], "wb.once pop-0 lpop q")), 0);
 }
 
 #[test]

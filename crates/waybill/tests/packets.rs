@@ -102,7 +102,7 @@ fn blocked_udp_falls_back_to_tcp_and_returns() {
     eventually("the metric", || {
         (of_link(&cluster, "peer_fallen_back", "eu", "ap") == 1.0).then_some(())
     });
-    assert!(cluster.log("eu-0").contains("link_fell_back"));
+    eventually("the log", || cluster.log("eu-0").contains("link_fell_back").then_some(()));
     pass_values_around(&cluster);
 
     // A node that starts behind the firewall never has QUIC.

@@ -5,7 +5,7 @@
 //!         └─ Call, if silent ──►  Desk of that seat's other replicas     "do you hear it? appoint me"
 //! ```
 //!
-//! Nobody calls a spare. Each [`Desk`] is a notice board, on which spares find each other and the operator's orders.
+//! Nobody calls a spare. Each `Desk` is a notice board, on which spares find each other and the operator's orders.
 //!
 //! ```text
 //! message  calls and replies
