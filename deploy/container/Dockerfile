@@ -9,6 +9,8 @@ FROM debian:bookworm-slim
 RUN useradd --uid 10001 --user-group --no-create-home waybill \
     && install -d -m 700 -o waybill -g waybill /var/lib/waybill
 COPY --from=build /source/target/release/waybill /usr/local/bin/waybill
+# For an archive over HTTPS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY LICENSE /usr/share/doc/waybill/LICENSE
 USER 10001:10001
 WORKDIR /var/lib/waybill

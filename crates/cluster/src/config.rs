@@ -86,6 +86,8 @@ pub struct Config {
     #[serde(default)]
     pub storage: Storage,
     #[serde(default)]
+    pub backup: crate::Backup,
+    #[serde(default)]
     pub links: crate::Links,
     #[serde(default)]
     pub tuning: Tuning,
@@ -174,6 +176,7 @@ impl Config {
         for data in config.nodes.iter_mut().map(|it| &mut it.data).chain(of_spares) {
             *data = folder.join(&data);
         }
+        config.backup.anchor(folder);
         let Security { certificates, http_password_file, .. } = &mut config.security;
         for path in certificates.iter_mut().chain(http_password_file) {
             *path = folder.join(&path);

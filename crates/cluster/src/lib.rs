@@ -4,6 +4,7 @@
 //! placement is ever negotiated at run time.
 
 mod address;
+mod backup;
 mod cache;
 mod config;
 mod database;
@@ -28,6 +29,7 @@ mod stopped_scripts;
 mod validate;
 
 pub use address::Address;
+pub use backup::{Backup, Endpoint, StoreCredentials, StoreUrl};
 pub use cache::Cache;
 pub use config::{Config, Error, Node};
 pub use database::{DATABASES, Database, slot_of_qualified};

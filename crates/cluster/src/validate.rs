@@ -60,6 +60,7 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
     check_settings(config)?;
     crate::security::check(config)?;
     crate::cache::check(config)?;
+    crate::backup::check(config)?;
     crate::holds::check(config)?;
     crate::patience::check(config)?;
     crate::lost::check(config)?;

@@ -32,6 +32,7 @@ mod demand;
 pub mod errors;
 mod guard;
 pub mod history;
+mod increments;
 mod keyspace;
 mod life;
 mod listing;

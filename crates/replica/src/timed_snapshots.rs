@@ -36,6 +36,20 @@ impl TimedSnapshots {
         self.finished.extend(finished.map(|(time, snapshot)| (time, Some(snapshot))));
     }
 
+    pub fn hold(&mut self, time: Time, snapshot: Snapshot) {
+        self.held.push((time, snapshot));
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Its first snapshot, even if the log has ended with some of its lives unsettled.
+    pub fn into_first(self) -> Option<Snapshot> {
+        let finished = self.finished.into_iter().filter_map(|it| it.1);
+        finished.chain(self.held.into_iter().map(|it| it.1)).next()
+    }
+
     fn pop_due(&mut self, applied: Time) -> Option<Time> {
         self.awaited.first().filter(|&&time| time <= applied)?;
         self.awaited.pop_first()
@@ -60,8 +74,9 @@ impl Replica {
 
     /// Takes the snapshots whose times have been reached. Call it before each envelope is applied.
     pub(crate) fn take_due_snapshots(&mut self) {
+        self.roll_tape();
         while let Some(time) = self.timed_snapshots.pop_due(self.order.applied_time()) {
-            self.timed_snapshots.held.push((time, self.snapshot()));
+            self.timed_snapshots.hold(time, self.snapshot());
             self.timed_snapshots.follow(&self.state, Timing::default);
         }
     }

@@ -254,3 +254,24 @@ fn a_state_of_a_later_level_is_refused_before_any_of_its_keys() {
     let refusal = heading.find_map(|piece| receiver.add(piece).err());
     assert!(matches!(refusal, Some(Error::LaterLevel(_))), "{refusal:?}");
 }
+
+#[test]
+fn a_slot_that_has_lost_no_key_is_its_written_keys_on_top_of_its_earlier_state() {
+    let (mut history, mut patches) = (History::new(1), 0);
+    let mut earlier = history.advance(100);
+    for round in 0..300 {
+        let (later, since) = (history.advance(1 + round % 40), earlier.cut.time());
+        let floor = earlier.keyspace.removals_floor(since);
+        for slot in SLOTS.filter(|&it| later.keyspace.slot_changed(it) > since) {
+            if let Some(written) = later.keyspace.clone_slot(slot).written_since(since, floor) {
+                earlier
+                    .keyspace
+                    .set_slot(slot, written.on_top_of(earlier.keyspace.clone_slot(slot)));
+                assert_eq!(earlier.keyspace.slot_digest(slot), later.keyspace.slot_digest(slot));
+                patches += 1;
+            }
+        }
+        earlier = later;
+    }
+    assert!(patches > 500, "{patches}");
+}

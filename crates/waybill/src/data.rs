@@ -24,22 +24,24 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         to: PathBuf,
     },
-    /// Fill a stopped node's folder from a backup, in place of `form`; run it for every node
+    /// Fill a stopped node's folder from a backup or an archive, in place of `form`; run it for every node
     ///
     /// The cluster may have any number of shards. The slots are divided evenly among them.
     Restore {
         #[command(flatten)]
         node: Node,
-        /// The folder that `backup` or `recover` wrote
-        #[arg(long, value_name = "FOLDER")]
+        /// An archive, such as s3://bucket/jobs, or the folder that `backup` or `recover` wrote
+        #[arg(long, value_name = "URL-OR-FOLDER")]
         from: PathBuf,
+        #[command(flatten)]
+        point: crate::archive::PointArgs,
         /// Restore only these shards, with the slots that the running ones know to be theirs
         #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
         shard: Vec<ShardId>,
         /// Set aside the data that the node has now
         #[arg(long)]
         replace: bool,
-        /// Let slots that the folder does not hold begin with no keys
+        /// Let slots that the backup does not hold begin with no keys
         #[arg(long)]
         accept_loss: bool,
         /// Vouch that the backup is of the running cluster, though their calendars differ
@@ -168,16 +170,17 @@ impl Command {
             Command::Restore {
                 node: Node { config, name },
                 from,
+                point,
                 shard,
                 replace,
                 accept_loss,
                 same_cluster,
             } => {
-                let (config, name, from) =
-                    (&locate_for(&config, &name)?, &name[..], from.as_path());
+                let (config, name) = (&locate_for(&config, &name)?, &name[..]);
                 if is_spare(config, name)? {
                     return Ok(());
                 }
+                let from = &point.source(&from, Some(config))?;
                 let restore = backup::Restore {
                     config,
                     name,
@@ -193,8 +196,8 @@ impl Command {
                     println!("To undo this on {name}, run `waybill undo-restore` with --id {id}");
                 }
                 println!(
-                    "Start the nodes once all replicas are stopped and restored from this same \
-                     folder. To mend one node, do not restore it: start it with an empty folder."
+                    "Start the nodes once all replicas are stopped and restored to this same \
+                     state. To mend one node, do not restore it: start it with an empty folder."
                 );
             }
             Command::UndoRestore { node: Node { config, name }, id, shard, to } => {

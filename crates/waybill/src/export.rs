@@ -9,23 +9,25 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use cluster::ShardId;
 use migrate::export::{Exported, export, export_set_aside};
-use node::backup::{self, Saved};
+use node::backup::{self, Saved, Source};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "The file is of one point in the order of writes. Redis 7.0 or later reads it."
 )]
 pub struct Args {
-    /// A folder that `backup` wrote
+    /// An archive, or a folder that `backup` wrote
     #[arg(
         long,
-        value_name = "FOLDER",
+        value_name = "URL-OR-FOLDER",
         required_unless_present = "config",
         conflicts_with = "config"
     )]
     from: Option<PathBuf>,
+    #[command(flatten)]
+    point: crate::archive::PointArgs,
     /// Or the file of a running cluster, which is first backed up beside the output
-    #[arg(long, value_name = "FILE", requires = "name")]
+    #[arg(long, value_name = "FILE", requires = "name", conflicts_with = "at")]
     config: Option<PathBuf>,
     /// The node whose certificate and nearest replicas that backup uses
     #[arg(long, value_name = "NODE", requires = "config")]
@@ -41,8 +43,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let Some((config, name)) = self.config.zip(self.name) else {
-            let folder = self.from.expect("it is required without --config");
-            return write(&folder, self.set_aside, &self.to);
+            let from = self.from.expect("it is required without --config");
+            return write(&self.point.source(&from, None)?, self.set_aside, &self.to);
         };
         ensure!(!self.to.exists(), "{} exists already; name a new file", self.to.display());
         // What a run that was killed has left must not be in the way.
@@ -50,14 +52,14 @@ impl Args {
             .to
             .with_added_extension(format!("{:08x}.backup", RandomState::new().hash_one(()) as u32));
         backup::take(&node::news::locate_for(&config, &name)?, &name, &folder)?;
-        let written = write(&folder, self.set_aside, &self.to);
+        let written = write(&Source::Folder(folder.clone()), self.set_aside, &self.to);
         fs::remove_dir_all(&folder)?;
         written
     }
 }
 
-fn write(folder: &Path, set_aside: Option<ShardId>, to: &Path) -> Result<()> {
-    let saved = Saved::open(folder)?;
+fn write(source: &Source, set_aside: Option<ShardId>, to: &Path) -> Result<()> {
+    let saved = Saved::open(source)?;
     let Exported { keys, bytes, unclaimed } = match set_aside {
         Some(shard) => export_set_aside(&saved, shard, to)?,
         None => export(&saved, to)?,

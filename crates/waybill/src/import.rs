@@ -111,7 +111,7 @@ impl Args {
     }
 }
 
-fn nodes_by_region(config: &Config, first: Option<&str>) -> Result<Vec<Vec<NodeId>>> {
+pub fn nodes_by_region(config: &Config, first: Option<&str>) -> Result<Vec<Vec<NodeId>>> {
     let mut regions = config.regions();
     if let Some(first) = first {
         let place = regions.iter().position(|&region| region == first);

@@ -6,6 +6,7 @@
 
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+mod archive;
 #[cfg(feature = "lab")]
 mod bench;
 #[cfg(feature = "lab")]
@@ -107,6 +108,10 @@ enum Command {
     RemoveShards(shards::Remove),
     #[command(flatten)]
     Data(data::Command),
+    /// List the dates to which an archive can restore its cluster
+    Backups(archive::list::Args),
+    /// Bring keys from an archive or a backup into a running cluster
+    RestoreKeys(Box<archive::keys::Args>),
     /// Copy a running Redis or Redis Cluster into a cluster, and verify the copy
     Import(Box<import::Args>),
     /// Write a cluster's keys, or a backup's, as an RDB file that Redis starts from
@@ -173,6 +178,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::AddShards(add) => add.run()?,
         Command::RemoveShards(remove) => remove.run()?,
         Command::Data(command) => command.run()?,
+        Command::Backups(backups) => backups.run()?,
+        Command::RestoreKeys(restore) => restore.run()?,
         Command::Certify(certify) => certify.run()?,
         Command::HashPassword => init::hash_password()?,
         Command::Completions { shell } => print_completions(shell),

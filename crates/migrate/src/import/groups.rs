@@ -1,6 +1,7 @@
 //! A stream's consumer groups: how they are read from either server, and the commands that make them.
 
 use bytes::Bytes;
+use keyspace::{ConsumerGroup, StreamId};
 use resp::Reply;
 use rustc_hash::FxHashSet;
 
@@ -101,6 +102,29 @@ fn field(fields: &Reply, name: &str) -> Reply {
 }
 
 impl Group {
+    /// That of a saved stream, which `has` some ids. `now` is in Unix milliseconds.
+    pub fn of_saved(
+        name: &[u8],
+        group: &ConsumerGroup,
+        now: i64,
+        has: impl Fn(StreamId) -> bool,
+    ) -> Group {
+        let pending =
+            group.pending_from(StreamId::MIN).filter(|it| has(it.0)).map(|(id, it)| Pending {
+                id: id.to_string().into(),
+                owner: Bytes::copy_from_slice(it.owner.as_deref().unwrap_or_default()),
+                idle: if it.owner.is_some() { (now - it.since as i64).max(0) } else { -1 },
+                deliveries: it.deliveries as i64,
+            });
+        Group {
+            name: Bytes::copy_from_slice(name),
+            last_id: group.cursor.last_id.to_string().into(),
+            entries_read: group.cursor.entries_read.map(|it| it as i64),
+            consumers: group.consumers().map(|it| Bytes::copy_from_slice(it.0)).collect(),
+            pending: pending.collect(),
+        }
+    }
+
     pub fn pending_ids(&self) -> impl Iterator<Item = &Bytes> {
         self.pending.iter().map(|it| &it.id)
     }

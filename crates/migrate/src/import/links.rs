@@ -29,7 +29,8 @@ impl Target {
     pub(super) fn connect(&self, turn: usize, database: Database) -> Result<Connection> {
         let mut failure = None;
         for node in self.nodes.iter().map(|region| region[turn % region.len()]) {
-            match self.connect_to(node, database) {
+            // A node that is cut off from a shard fails `DBSIZE`.
+            match self.connect_to(node, database, b"DBSIZE") {
                 Err(passing @ Failure::Passing(_)) => failure = failure.or(Some(passing)),
                 outcome => return outcome,
             }
@@ -37,12 +38,20 @@ impl Target {
         Err(failure.expect("a cluster has a node"))
     }
 
-    fn connect_to(&self, node: NodeId, database: Database) -> Result<Connection> {
+    /// Makes do with any node that knows the time, should some shard be down.
+    pub(super) fn connect_for_some_keys(&self, database: Database) -> Result<Connection> {
+        self.connect(0, database).or_else(|failure| {
+            let mut nodes =
+                self.nodes.iter().flatten().filter(|_| matches!(failure, Failure::Passing(_)));
+            nodes.find_map(|&node| self.connect_to(node, database, b"TIME").ok()).ok_or(failure)
+        })
+    }
+
+    fn connect_to(&self, node: NodeId, database: Database, probe: &[u8]) -> Result<Connection> {
         let client = redis_client::connect(&self.config, node, &self.credentials);
         let mut server = Connection::new(client, self.config.nodes[node].name.clone())?;
         server.call(&[b"SELECT", database.to_string().as_bytes()])?;
-        // A node that is cut off from a shard fails this.
-        server.call(&[b"DBSIZE"])?;
+        server.call(&[probe])?;
         server.call(&[b"WB.HOLD", HOLD])?;
         Ok(server)
     }

@@ -170,6 +170,7 @@ impl ReplicaPart {
         for hosted in side.hosted_mut() {
             hosted.replica.set_limits(&identity.config.limits);
             hosted.storage.revise(&identity.config.storage);
+            hosted.uploader.configure(&identity.config, identity.me, &mut hosted.replica);
         }
         let clock = settings.clock(rand::random());
         for Hosted { shard, .. } in side.revise(founded, &clock, self.clock.now()) {

@@ -87,7 +87,7 @@ impl Retention {
         (!is_spared).then_some((lane, position))
     }
 
-    fn limit(&self, config: &Config) -> usize {
+    pub fn limit(&self, config: &Config) -> usize {
         config.retained_bytes.max((self.state_bytes as f64 * config.retained_share) as usize)
     }
 

@@ -10,6 +10,7 @@
 //! that decides, from the `host` crate down, is the code that ships.
 
 pub mod adversary;
+pub mod archiving;
 mod backlog_faults;
 mod clients;
 mod clock_faults;

@@ -3,6 +3,7 @@
 
 mod admission;
 mod answer_times;
+mod archive;
 mod backlogs;
 mod clocks;
 mod cluster_address;

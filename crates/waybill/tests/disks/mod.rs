@@ -1,6 +1,7 @@
 //! Real processes whose disks are lost, old, torn, damaged, full, saved and restored.
 
 mod alerts;
+mod archive;
 mod backup;
 mod bound;
 mod catch_up;

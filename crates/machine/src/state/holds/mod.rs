@@ -136,7 +136,7 @@ impl Holds {
         self.flushed = self.flushed.max(part.flushed);
     }
 
-    pub(super) fn keep_only(&mut self, slots: &SlotSet) {
+    pub fn keep_only(&mut self, slots: &SlotSet) {
         self.held.keep_only(slots);
         self.decisions.keep_only(slots);
     }

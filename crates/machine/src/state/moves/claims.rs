@@ -50,6 +50,17 @@ impl Claims {
             && self.map.is_sound()
     }
 
+    /// Whether [`Tables::claims`] would differ from these only in their time. This allocates nothing.
+    pub fn stand_in(&self, Tables { moves, .. }: &Tables) -> bool {
+        let Claims { as_of: _, owned, given, arrivals, map, set_aside } = self;
+        let claimed = arrivals.iter().map(|it| (it.giver, it.id, &it.slots, it.standing));
+        *owned == moves.owned
+            && given.as_ref() == moves.given()
+            && claimed.eq(moves.arrivals.iter().map(Arrival::outline))
+            && map == moves.owners.map()
+            && set_aside == moves.owners.set_aside()
+    }
+
     /// Its move, if it has given the slots and still has their contents.
     pub(crate) fn frozen(&self) -> Option<&Departure> {
         self.given.as_ref().filter(|it| it.phase() == Phase::Given)
@@ -76,11 +87,10 @@ impl Departure {
 
 impl Tables {
     pub fn claims(&self) -> Claims {
-        let has_given = |it: &Departure| matches!(it.phase(), Phase::Given | Phase::Draining);
         Claims {
             as_of: self.stamp,
             owned: self.moves.owned.clone(),
-            given: self.moves.departure.clone().filter(has_given),
+            given: self.moves.given().cloned(),
             arrivals: self.moves.arrivals.iter().map(Arrival::claim).collect(),
             map: self.moves.owners.map().clone(),
             set_aside: self.moves.owners.set_aside().clone(),
@@ -89,6 +99,10 @@ impl Tables {
 }
 
 impl Moves {
+    fn given(&self) -> Option<&Departure> {
+        self.departure.as_ref().filter(|it| matches!(it.phase(), Phase::Given | Phase::Draining))
+    }
+
     /// The moves of a shard that is founded at `time` with `slots`, and that was saved with these.
     /// It takes up only its moves with running shards: `leaving`, and those that it has `taken`.
     pub(in crate::state) fn restored(

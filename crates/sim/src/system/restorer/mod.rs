@@ -188,6 +188,7 @@ impl Restorer<'_> {
         let end = self.world.now() + span;
         while self.world.now() < end {
             self.rebalancer.poll(self.world);
+            self.world.watch_archive()?;
             self.clients.retain(|&client| self.world.is_open(client));
             if self.clients.len() < 8 {
                 let node = self.dice.below(self.world.plan().nodes());

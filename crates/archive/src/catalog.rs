@@ -1,0 +1,228 @@
+//! The times to which each shard, and the whole cluster, can be restored from the objects that a store lists.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::ShardId;
+use order::Time;
+use replica::tape::Context;
+
+use crate::name::{Name, Object, SnapshotId};
+use crate::{Error, Result, Store};
+
+/// One cluster's archive.
+#[derive(Default)]
+pub struct Catalog {
+    /// That is the cluster's name, unless the store was opened above or inside the usual place.
+    pub folder: String,
+    pub(crate) epochs: BTreeMap<(ShardId, Time), Epoch>,
+}
+
+/// What one shard has archived between two cold starts.
+#[derive(Default)]
+pub(crate) struct Epoch {
+    /// Those that have all their parts and bases, by time.
+    pub snapshots: BTreeMap<Time, Listed>,
+    /// In order, without those that lie within another.
+    pub logs: Vec<Span>,
+    pub objects: BTreeMap<Object, u64>,
+}
+
+/// A snapshot in the store.
+#[derive(Clone, Copy)]
+pub struct Listed {
+    pub shard: ShardId,
+    pub context: Context,
+    pub bytes: u64,
+    pub(crate) id: SnapshotId,
+    parts: u32,
+}
+
+impl Listed {
+    pub fn time(&self) -> Time {
+        self.id.time
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.id.is_full()
+    }
+
+    pub(crate) fn manifest(&self) -> Name {
+        let Listed { shard, context, id, parts, .. } = *self;
+        Name { shard, object: Object::Manifest { context, id, parts } }
+    }
+
+    pub(crate) fn parts(&self) -> impl Iterator<Item = Name> + use<> {
+        let Listed { shard, context: Context { epoch, .. }, id, parts, .. } = *self;
+        (0..parts).map(move |index| Name { shard, object: Object::Part { epoch, id, index } })
+    }
+}
+
+/// Order times, with both ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Span {
+    pub from: Time,
+    pub to: Time,
+    pub context: Context,
+}
+
+impl Span {
+    pub fn contains(&self, time: Time) -> bool {
+        (self.from..=self.to).contains(&time)
+    }
+
+    pub fn dates(&self) -> [Time; 2] {
+        [self.from, self.to].map(|it| self.context.calendar.date(it))
+    }
+
+    pub(crate) fn log(&self, shard: ShardId) -> Name {
+        let object = Object::Log { context: self.context, after: self.from, through: self.to };
+        Name { shard, object }
+    }
+}
+
+impl Catalog {
+    /// Those of all clusters that have objects under a folder of the store.
+    pub fn list(store: &dyn Store, folder: &str) -> Result<Vec<Catalog>> {
+        let objects = store.list(folder).map_err(Error::Store)?;
+        let mut clusters = BTreeMap::<&str, BTreeMap<_, Epoch>>::new();
+        for (path, size) in &objects {
+            let Some((folder, Name { shard, object })) = Name::parse(path) else { continue };
+            let epoch = match object {
+                Object::Part { epoch, .. } => epoch,
+                Object::Manifest { context, .. } | Object::Log { context, .. } => context.epoch,
+            };
+            let epoch = clusters.entry(folder).or_default().entry((shard, epoch)).or_default();
+            epoch.objects.insert(object, *size);
+        }
+        let catalogs = clusters.into_iter().map(|(folder, mut epochs)| {
+            epochs.iter_mut().for_each(|(&(shard, _), epoch)| epoch.sort_objects(shard));
+            Catalog { folder: folder.into(), epochs }
+        });
+        Ok(catalogs.collect())
+    }
+
+    pub(crate) fn of_shard(store: &dyn Store, cluster: &str, shard: ShardId) -> Result<Catalog> {
+        let found = Catalog::list(store, &format!("{cluster}/shard-{shard}"))?;
+        Ok(found.into_iter().find(|it| it.folder == cluster).unwrap_or_default())
+    }
+
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        self.epochs.keys().map(|it| it.0).collect()
+    }
+
+    pub fn snapshots(&self, shard: ShardId) -> impl Iterator<Item = &Listed> {
+        self.epochs_of(shard).flat_map(|it| it.snapshots.values())
+    }
+
+    pub fn log_bytes(&self, shard: ShardId) -> u64 {
+        let objects = self.epochs_of(shard).flat_map(|it| &it.objects);
+        objects.filter(|it| matches!(it.0, Object::Log { .. })).map(|it| it.1).sum()
+    }
+
+    /// The times to which one shard can be restored.
+    pub fn spans_of(&self, shard: ShardId) -> impl Iterator<Item = Span> {
+        self.epochs_of(shard).flat_map(Epoch::spans)
+    }
+
+    /// The times to which the whole cluster can, each with the context of its lowest shard.
+    pub fn spans(&self) -> Vec<Span> {
+        let of_shard = |shard| self.spans_of(shard).map(move |span| (shard, span));
+        let mut waiting = Vec::from_iter(self.shards().into_iter().flat_map(of_shard));
+        waiting.sort_by_key(|it| Reverse(it.1.from));
+        let edges = BTreeSet::from_iter(waiting.iter().flat_map(|it| [it.1.from, it.1.to.next()]));
+        let (mut open, mut whole) = (Vec::new(), Vec::new());
+        for (&from, next) in edges.iter().zip(edges.iter().skip(1)) {
+            open.extend(std::iter::from_fn(|| waiting.pop_if(|it| it.1.from <= from)));
+            open.retain(|it| it.1.to >= from);
+            open.sort_by_key(|it| it.1.context.epoch);
+            let shards = BTreeMap::from_iter(open.iter().map(|it| (it.0, it.1.context)));
+            if let Some(&context) = shards.values().next().filter(|_| is_whole(&shards)) {
+                extend(&mut whole, Span { from, to: next.previous(), context });
+            }
+        }
+        whole
+    }
+
+    pub(crate) fn epochs_of(&self, shard: ShardId) -> impl Iterator<Item = &Epoch> {
+        self.epochs.range((shard, Time::ZERO)..=(shard, Time::MAX)).map(|it| it.1)
+    }
+}
+
+/// Whether these are all the shards that had slots, by their own count. A restore goes by their claims instead.
+pub(crate) fn is_whole(shards: &BTreeMap<ShardId, Context>) -> bool {
+    let counts = shards.values().map(|it| it.shards).filter(|&it| it > 0);
+    counts.clone().min().is_some_and(|needed| counts.count() >= needed)
+}
+
+fn extend(spans: &mut Vec<Span>, next: Span) {
+    match spans.last_mut() {
+        Some(last) if last.context == next.context && next.from <= last.to.next() => {
+            last.to = last.to.max(next.to);
+        }
+        _ => spans.push(next),
+    }
+}
+
+impl Epoch {
+    fn sort_objects(&mut self, shard: ShardId) {
+        let mut snapshots = Vec::new();
+        for (&object, &bytes) in &self.objects {
+            match object {
+                Object::Log { context, after, through } if after < through => {
+                    self.logs.push(Span { from: after, to: through, context });
+                }
+                Object::Manifest { context, id, parts } => {
+                    let listed = Listed { shard, context, bytes, id, parts };
+                    let sizes = listed.parts().map(|it| self.objects.get(&it.object));
+                    let sum: Option<u64> = sizes.sum();
+                    snapshots.extend(sum.map(|sum| Listed { bytes: bytes + sum, ..listed }));
+                }
+                _ => {}
+            }
+        }
+        self.logs.sort_by_key(|it| (it.from, Reverse(it.to)));
+        self.logs.dedup_by(|later, earlier| later.to <= earlier.to);
+        snapshots.sort_by_key(|it| it.id);
+        for snapshot in snapshots {
+            if snapshot.is_full() || self.snapshots.contains_key(&snapshot.id.base) {
+                self.snapshots.entry(snapshot.time()).or_insert(snapshot);
+            }
+        }
+    }
+
+    pub fn spans(&self) -> Vec<Span> {
+        let mut spans = Vec::<Span>::new();
+        for (&time, snapshot) in &self.snapshots {
+            if spans.last().is_some_and(|it| time <= it.to) {
+                continue;
+            }
+            let mut from = time;
+            spans.push(Span { from, to: time, context: snapshot.context });
+            for log in self.logs_after(time) {
+                extend(&mut spans, Span { from, ..log });
+                from = log.to;
+            }
+        }
+        spans
+    }
+
+    /// The last snapshot up to `time`, behind all that it builds on.
+    pub fn chain(&self, time: Time) -> Vec<Listed> {
+        let last = self.snapshots.range(..=time).next_back().map(|it| it.1);
+        let base = |it: &&Listed| self.snapshots.get(&it.id.base).filter(|_| !it.is_full());
+        let mut chain = Vec::from_iter(std::iter::successors(last, base).copied());
+        chain.reverse();
+        chain
+    }
+
+    /// The fewest objects that have the log from `reached` on, for as far as it has no gap.
+    pub fn logs_after(&self, mut reached: Time) -> impl Iterator<Item = Span> {
+        std::iter::from_fn(move || {
+            let begun = &self.logs[..self.logs.partition_point(|it| it.from <= reached)];
+            let next = begun.last().filter(|it| it.to > reached)?;
+            reached = next.to;
+            Some(*next)
+        })
+    }
+}

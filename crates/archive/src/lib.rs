@@ -1,0 +1,102 @@
+//! Each shard's archive: snapshots and the log between them, as objects that never change. docs/internals/archive.md
+//! has the format and the reasons.
+//!
+//! ```text
+//! archiver   which replica uploads what, and when
+//! progress   what the replicas tell each other of that
+//! job        carries out one upload
+//! prune      what may be deleted
+//! catalog    the times that a listing of objects covers
+//! point      the shards' states at one of those times
+//! snapshot   a state as parts and a manifest
+//! log        segments as an object
+//! name, seal an object's name, and its checksum
+//! ```
+//!
+//! It reaches a store only through [`Store`], so the simulator runs all of it.
+
+mod archiver;
+mod catalog;
+mod job;
+mod log;
+mod name;
+mod point;
+mod progress;
+mod prune;
+mod seal;
+mod snapshot;
+mod store;
+
+use cluster::{Config, NodeId, ShardId};
+
+pub use archiver::{Archiver, Status};
+pub use catalog::{Catalog, Listed, Span};
+pub use job::{Job, Outcome, Written};
+pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};
+pub use store::{MemoryStore, Store};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Store(String),
+    #[error("cannot read {name}: {why}")]
+    Unreadable { name: String, why: String },
+    #[error(
+        "{name} is damaged: {why}. Move it out of the archive, and `waybill backups` shows what can \
+         be restored without it"
+    )]
+    Damaged { name: String, why: String },
+    #[error("{0} is of a later release than this one")]
+    LaterRelease(String),
+    #[error("another replica has taken over")]
+    Cancelled,
+}
+
+impl Error {
+    fn damaged(name: &name::Name, why: impl ToString) -> Error {
+        Error::Damaged { name: name.to_string(), why: why.to_string() }
+    }
+}
+
+type Result<T> = std::result::Result<T, Error>;
+
+/// What one replica needs of the cluster file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    /// Each cluster has a folder of its own in the store.
+    pub cluster: String,
+    pub shard: ShardId,
+    pub backup: cluster::Backup,
+    /// Its place in the line of writers, from 0.
+    pub rank: u32,
+    pub replicas: u32,
+    /// The removed shards, whose objects this one prunes.
+    pub wards: Vec<ShardId>,
+}
+
+impl Settings {
+    /// Absent unless the file names an archive, and `node` hosts the shard.
+    pub fn of(config: &Config, node: NodeId, shard: ShardId) -> Option<Settings> {
+        let (backup, hosts) = (config.backup.clone(), config.hosts(shard));
+        let lane = backup.to.as_ref().and(config.lane_of(shard, node))?;
+        let is_first = |&it: &NodeId| Some(&config.nodes[it].region) == backup.region.as_ref();
+        let first = hosts.iter().position(is_first).unwrap_or(0);
+        let is_lowest = config.shard_ids().next() == Some(shard);
+        let wards = ShardId::all(config.next_shard().0);
+        Some(Settings {
+            cluster: config.cluster.clone(),
+            shard,
+            backup,
+            rank: ((lane.0 + hosts.len() - first) % hosts.len()) as u32,
+            replicas: hosts.len() as u32,
+            wards: wards.filter(|&it| is_lowest && !config.has_shard(it)).collect(),
+        })
+    }
+
+    /// Tells stores apart.
+    fn destination(&self) -> u64 {
+        let to = self.backup.to.as_ref().map(ToString::to_string).unwrap_or_default();
+        let endpoint = self.backup.endpoint.as_ref().map_or("", |it| it.as_str());
+        xxhash_rust::xxh3::xxh3_64(format!("{endpoint} {to}").as_bytes())
+    }
+}

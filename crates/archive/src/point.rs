@@ -1,0 +1,130 @@
+//! The shards' states at one order time, which together are a state that the cluster was in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::ShardId;
+use order::{Calendar, Time};
+use replica::tape::Context;
+use replica::{Claims, Level, Playback, Snapshot};
+
+use crate::catalog::{Catalog, Listed, Span, is_whole};
+use crate::log::Log;
+use crate::seal::{Folder, check_level};
+use crate::snapshot::{self, Manifest};
+use crate::{Error, Result, Store};
+
+/// Two calendars of one cluster differ by less than this, unless its wall clocks have stepped.
+pub const CALENDARS_AGREE_WITHIN_MS: u64 = 1000;
+
+/// How many objects past its time a replay may read.
+const LOGS_BEYOND: usize = 8;
+
+pub struct Point {
+    pub time: Time,
+    /// The one by which that time has the date that was asked for.
+    pub calendar: Calendar,
+    folder: String,
+    recipes: BTreeMap<ShardId, Recipe>,
+}
+
+/// The objects that give one shard's state.
+struct Recipe {
+    chain: Vec<Listed>,
+    /// They go a little past the time if they can. See [`Playback::apply`].
+    logs: Vec<Span>,
+}
+
+impl Catalog {
+    /// The point with this date, of all shards that cover it. Absent if none does.
+    pub fn point_at(&self, date: Time) -> Option<Point> {
+        let time_by = |it: Calendar| Calendar::from_millis(it.millis().saturating_neg()).date(date);
+        let spans = self.shards().into_iter().flat_map(|shard| {
+            // Where a shard has lived through a date twice, the later time counts.
+            Vec::from_iter(self.spans_of(shard)).into_iter().rev()
+        });
+        let mut tried = BTreeSet::new();
+        let calendars = spans.filter(|it| it.contains(time_by(it.context.calendar)));
+        let calendars = calendars.map(|it| it.context.calendar).filter(|&it| tried.insert(it));
+        let calendar = calendars.min_by_key(|&it| !is_whole(&self.covering(time_by(it), it)))?;
+        Some(self.point(time_by(calendar), calendar))
+    }
+
+    /// The point at an order time, which the cluster had with about this calendar.
+    pub fn point(&self, time: Time, calendar: Calendar) -> Point {
+        let recipe = |(shard, context): (ShardId, Context)| {
+            let epoch = &self.epochs[&(shard, context.epoch)];
+            let chain = epoch.chain(time);
+            let base = chain.last().expect("a span begins with a snapshot").time();
+            let needed = epoch.logs_after(base).take_while(|it| it.to < time).count() + 1;
+            let logs = epoch.logs_after(base).take(needed + LOGS_BEYOND).collect();
+            (shard, Recipe { chain, logs })
+        };
+        let recipes = self.covering(time, calendar).into_iter().map(recipe).collect();
+        Point { time, calendar, folder: self.folder.clone(), recipes }
+    }
+
+    fn covering(&self, time: Time, calendar: Calendar) -> BTreeMap<ShardId, Context> {
+        let agrees = |it: &Context| {
+            it.calendar.millis().abs_diff(calendar.millis()) <= CALENDARS_AGREE_WITHIN_MS
+        };
+        let latest = |shard| {
+            let contexts = self.spans_of(shard).filter(|it| it.contains(time)).map(|it| it.context);
+            Some((shard, contexts.max_by_key(|it| (agrees(it), it.epoch))?))
+        };
+        self.shards().into_iter().filter_map(latest).collect()
+    }
+}
+
+impl Point {
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.recipes.keys().copied()
+    }
+
+    /// The epoch from which a shard's state comes.
+    pub fn epoch(&self, shard: ShardId) -> Time {
+        self.recipes[&shard].chain[0].context.epoch
+    }
+
+    /// What one of its shards claimed. This reads a single object.
+    pub fn claims(&self, store: &dyn Store, shard: ShardId) -> Result<Claims> {
+        let (folder, Recipe { chain, logs }) = (self.folder(store), &self.recipes[&shard]);
+        let last = chain[chain.len() - 1];
+        let log = logs.iter().find(|it| it.contains(self.time) && last.time() < self.time);
+        let (name, claims) = match log.map(|it| it.log(shard)) {
+            Some(name) => (name, folder.get::<Log>(name)?.claims_at(&name, self.time)?),
+            None => (last.manifest(), folder.get::<Manifest>(last.manifest())?.claims),
+        };
+        if claims.is_sound() {
+            Ok(claims)
+        } else {
+            Err(Error::damaged(&name, "it has wrong slots"))
+        }
+    }
+
+    /// The state of one of its shards. Beside that, it holds a few objects in memory at a time.
+    pub fn state(&self, store: &dyn Store, shard: ShardId, build: Level) -> Result<Snapshot> {
+        let (folder, Recipe { chain, logs }) = (self.folder(store), &self.recipes[&shard]);
+        let base = snapshot::read(folder, chain, build)?;
+        let mut count = base.cut.count();
+        let mut playback = Playback::new(shard, base, self.time, build);
+        'logs: for log in folder.get_all::<Log>(logs.iter().map(|it| it.log(shard)).collect()) {
+            let (name, log) = log?;
+            check_level(&name, log.level, build)?;
+            let known = count.checked_sub(log.count);
+            let known = known.ok_or_else(|| Error::damaged(&name, "it follows another log"))?;
+            playback.set_stops(log.stops());
+            for entry in log.entries(&name).skip(known as usize) {
+                let entry = entry?;
+                count += 1;
+                if !playback.apply(entry.time, entry.payload) {
+                    break 'logs;
+                }
+            }
+        }
+        Ok(playback.finish())
+    }
+
+    fn folder<'a>(&'a self, store: &'a dyn Store) -> Folder<'a> {
+        Folder { store, path: &self.folder }
+    }
+}

@@ -1,0 +1,146 @@
+//! Writes single keys of a backup or an archive to a running cluster, as an import writes a large key.
+
+use bytes::Bytes;
+use cluster::{Database, SlotSet};
+use keyspace::{Contents, Kind, Listed};
+use smallvec::smallvec;
+
+use super::connection::{Connection, Result, integer};
+use super::groups::Group;
+use super::links::Target;
+use super::read::Whole;
+use super::value::{Head, Item, Marks};
+use super::write::{Upload, Written, send_whole};
+use crate::saved::Reader;
+use node::backup::Saved;
+
+/// How many items are copied out of the saved state at a time.
+const PAGE_ITEMS: usize = 4096;
+
+pub struct RestoreKeys {
+    pub target: Target,
+    pub database: Database,
+    pub replace: bool,
+    /// Whether the keys lose their TTLs.
+    pub persist: bool,
+}
+
+impl RestoreKeys {
+    /// Each pair has a saved key, and the name that it gets. It holds one saved shard in memory at a time.
+    pub fn run(
+        &self,
+        saved: &Saved,
+        pairs: &[(Bytes, Bytes)],
+        mut report: impl FnMut(&(Bytes, Bytes), Written),
+    ) -> anyhow::Result<()> {
+        // A wrong password should show before a shard has been read.
+        self.target.connect_for_some_keys(self.database)?;
+        let slot = |pair: &(Bytes, Bytes)| self.database.slot_of(&pair.0);
+        let wanted = SlotSet::from_iter(pairs.iter().map(|it| slot(it)..slot(it) + 1));
+        let missing = saved.layout.missing().intersection(&wanted);
+        if !missing.is_empty() {
+            saved.check_covered()?;
+            anyhow::bail!("no saved shard has slots {missing}");
+        }
+        let mut reader = Reader::new(saved, saved.layout.held());
+        for (&shard, slots) in saved.layout.held().iter().filter(|it| !it.1.is_disjoint(&wanted)) {
+            let snapshot = reader.read(shard, &slots.intersection(&wanted))?;
+            let calendar = snapshot.tables.calendar_for_lives();
+            let mut target = self.target.connect_for_some_keys(self.database)?;
+            for pair in pairs.iter().filter(|it| slots.contains(slot(it))) {
+                let mut keys = snapshot.keyspace.list_slot(slot(pair), saved.time, calendar);
+                let written = match keys.find(|it| it.key == pair.0) {
+                    Some(listed) => self.write(&mut target, &pair.1, listed)?,
+                    None => Err(format!("there was no such key in database {}", self.database)),
+                };
+                report(pair, written);
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, target: &mut Connection, name: &Bytes, saved: Listed) -> Result<Written> {
+        let (now, expiry) =
+            (target.time()?, saved.expiry.filter(|_| !self.persist).map(|it| it as i64));
+        if expiry.is_some_and(|it| it <= now) {
+            return Ok(Err(
+                "its TTL has run out since. To restore it without one, add --persist".into()
+            ));
+        }
+        let exists = |target: &mut Connection| Ok(integer(target.call(&[b"EXISTS", name])?)? > 0);
+        let is_taken = Err("that key exists. Give another name with --as, or add --replace".into());
+        if !self.replace && exists(target)? {
+            return Ok(is_taken);
+        }
+        let (kind, mut items, marks) = itemize(saved.contents, now);
+        let head = Head { kind, expiry, bytes: 0 };
+        let last = if kind == Kind::String {
+            Ok(send_whole(
+                target,
+                name,
+                &Whole { head, items: items.collect(), marks },
+                self.replace,
+            ))
+        } else {
+            let mut upload = Upload::new(name, head);
+            let pages = std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(PAGE_ITEMS)));
+            pages.take_while(|it| !it.is_empty()).try_for_each(|page| upload.add(target, &page))?;
+            upload.publish(target, marks.as_ref(), self.replace)?
+        };
+        Ok(match last.map_or_else(|refusal| Ok(Err(refusal)), |it| it.was_placed(target))? {
+            Ok(true) if kind == Kind::Hash && !exists(target)? => {
+                Err("all its fields have expired since".into())
+            }
+            Ok(false) => is_taken,
+            placed => placed.map(drop),
+        })
+    }
+}
+
+type Items<'a> = Box<dyn Iterator<Item = Item> + 'a>;
+
+/// `now` is in Unix milliseconds.
+fn itemize(contents: Contents<'_>, now: i64) -> (Kind, Items<'_>, Option<Marks>) {
+    fn text(value: impl ToString) -> Bytes {
+        value.to_string().into()
+    }
+    let copy = Bytes::copy_from_slice;
+    let single = move |it| smallvec![copy(it)];
+    match contents {
+        Contents::String(string) => {
+            (Kind::String, Box::new([string].into_iter().map(single)), None)
+        }
+        Contents::List((_, items)) => (Kind::List, Box::new(items.map(single)), None),
+        Contents::Set((_, members)) => (Kind::Set, Box::new(members.map(single)), None),
+        Contents::Hash((count, fields)) => {
+            let fields = Box::new(fields.map(|(name, value)| (name, value, None)));
+            itemize(Contents::ExpiringHash((count, fields)), now)
+        }
+        Contents::ExpiringHash((_, fields)) => {
+            let items = fields.map(move |(name, value, expiry)| {
+                [copy(name), copy(value)].into_iter().chain(expiry.map(text)).collect()
+            });
+            (Kind::Hash, Box::new(items), None)
+        }
+        Contents::SortedSet((_, members)) => {
+            let items = members
+                .map(move |(member, score)| smallvec![text(format!("{score:e}")), copy(member)]);
+            (Kind::SortedSet, Box::new(items), None)
+        }
+        Contents::Stream((_, records), marks, (_, groups)) => {
+            let records = Vec::from_iter(records);
+            let has = |id| records.binary_search_by_key(&id, |it| it.id()).is_ok();
+            let groups =
+                Vec::from_iter(groups.map(|(name, group)| Group::of_saved(name, group, now, has)));
+            let marks = Marks {
+                last_id: text(marks.last_id),
+                history: Some((marks.added as i64, text(marks.last_deleted))),
+                has_groups: !groups.is_empty(),
+                groups,
+            };
+            let items = (records.into_iter())
+                .map(move |it| [text(it.id())].into_iter().chain(it.strings().map(copy)).collect());
+            (Kind::Stream, Box::new(items), Some(marks))
+        }
+    }
+}

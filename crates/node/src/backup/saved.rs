@@ -1,0 +1,97 @@
+//! A cluster's state at one time, in a backup's folder or in an archive.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use bucket::Access;
+use cluster::{ShardId, SlotSet};
+use order::{Calendar, Time};
+use replica::{Layout, Snapshot};
+
+use super::archived::{Archive, Archived, in_words};
+use super::folder::{Header, read_headers, read_shard};
+
+pub enum Source {
+    /// One that `backup` wrote, or that holds the files of one or more runs of `recover`.
+    Folder(PathBuf),
+    /// `cluster` is the one that is meant, should several share the store.
+    Archive { access: Access, date: Time, cluster: Option<String> },
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Source::Folder(path) => path.display().fmt(formatter),
+            Source::Archive { access, .. } => access.url.fmt(formatter),
+        }
+    }
+}
+
+pub struct Saved {
+    shards: Shards,
+    pub layout: Layout,
+    /// The latest of its shards' times.
+    pub time: Time,
+    pub date: Time,
+    pub calendar: Calendar,
+}
+
+enum Shards {
+    InFolder(PathBuf, BTreeMap<ShardId, Header>),
+    Archived(Archived),
+}
+
+impl Saved {
+    pub fn open(source: &Source) -> Result<Saved> {
+        let (access, date, cluster) = match source {
+            Source::Folder(folder) => return Saved::open_folder(folder),
+            Source::Archive { access, date, cluster } => (access, *date, cluster.as_deref()),
+        };
+        let archived = Archive::open(access)?.at(date, cluster)?;
+        let claims = archived.claims().with_context(|| format!("cannot restore from {source}"))?;
+        let (time, calendar) = (archived.point.time, archived.point.calendar);
+        Ok(Saved {
+            shards: Shards::Archived(archived),
+            layout: Layout::new(claims),
+            time,
+            date,
+            calendar,
+        })
+    }
+
+    fn open_folder(folder: &Path) -> Result<Saved> {
+        let headers = read_headers(folder)
+            .with_context(|| format!("cannot read a backup in {}", folder.display()))?;
+        let claims = headers.iter().map(|(&shard, header)| (shard, header.claims.clone()));
+        let last = headers.values().max_by_key(|header| header.time).expect("there is a header");
+        let (time, calendar) = (last.time, last.calendar);
+        Ok(Saved {
+            layout: Layout::new(claims.collect()),
+            shards: Shards::InFolder(folder.into(), headers),
+            time,
+            date: calendar.date(time),
+            calendar,
+        })
+    }
+
+    /// One saved shard's tables, and at least the contents of `slots`.
+    pub fn read(&self, shard: ShardId, slots: &SlotSet) -> Result<Snapshot> {
+        match &self.shards {
+            Shards::InFolder(folder, headers) => read_shard(folder, &headers[&shard], slots),
+            Shards::Archived(archived) => archived.read(shard),
+        }
+    }
+
+    /// Fails if this is a date that only some shards have archived.
+    pub fn check_covered(&self) -> Result<()> {
+        let Shards::Archived(Archived { alternatives, .. }) = &self.shards else { return Ok(()) };
+        self.layout.check_whole().map_err(|why| {
+            anyhow!(
+                "the archive covers {} only in part: {why}. {alternatives}",
+                in_words(self.date)
+            )
+        })
+    }
+}

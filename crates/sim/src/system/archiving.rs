@@ -1,0 +1,266 @@
+//! The shards' archive, in a store that is slow, fails and loses its answers, and the judge of that archive.
+//!
+//! The judge keeps asking replicas for their states at exact times, as `waybill backup` does. Whatever the archive
+//! covers of those must restore to the same.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use archive::{Archiver, Catalog, Job, MemoryStore, Point, Settings, Store};
+use bytes::Bytes;
+use cluster::{Config, NodeId, ShardId, StoreUrl};
+use order::{Now, Time};
+use replica::tape::last_multiple;
+use replica::{Layout, Replica, Snapshot, transfer};
+
+use super::network::Network;
+use super::upgrader::LATER;
+use super::{Plan, Verdict, World, promise};
+use crate::dice::Dice;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Gives the plan a `[backup]` table by which a short run sees increments and pruning.
+pub fn add_to(plan: &mut Plan, dice: &mut Dice) {
+    plan.backup = cluster::Backup {
+        to: Some(StoreUrl::Folder("/archive".into())),
+        every: dice.millis(&[1000, 1500, 4000]),
+        full_every: dice.millis(&[3000, 1_000_000]),
+        keep: dice.millis(&[4000, 10_000, 1_000_000]),
+        log_every: dice.millis(&[300, 500, 1000]),
+        keep_log: dice.millis(&[1000, 4000, 1_000_000]),
+        ..Default::default()
+    };
+    plan.store_failures = dice.pick(&[0.0, 0.02, 0.1]);
+    plan.store_seed = dice.bits();
+}
+
+pub struct Archive {
+    pub store: MemoryStore,
+    /// The nodes that cannot reach the store.
+    pub unreachable_from: Vec<usize>,
+    /// How many restored states have equalled a replica's.
+    pub restored: u64,
+    dice: Dice,
+    next_look: Duration,
+    samples: Vec<Sample>,
+}
+
+struct Sample {
+    shard: ShardId,
+    time: Time,
+    state: Snapshot,
+    was_covered: bool,
+}
+
+impl Archive {
+    pub(super) fn new(seed: u64) -> Archive {
+        let (store, unreachable_from, samples) = Default::default();
+        let dice = Dice::new(seed);
+        Archive { store, unreachable_from, restored: 0, dice, next_look: Duration::ZERO, samples }
+    }
+
+    pub fn catalog(&self) -> Catalog {
+        Catalog::list(&self.store, "").expect("it is in memory").pop().unwrap_or_default()
+    }
+}
+
+/// The store as one job finds it: a write fails after so many, and that write may still take effect.
+struct Failing<'a> {
+    store: &'a MemoryStore,
+    writes_left: AtomicUsize,
+    takes_effect: bool,
+}
+
+impl Failing<'_> {
+    fn write(&self, write: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
+        if self.writes_left.load(Relaxed) > 0 {
+            self.writes_left.fetch_sub(1, Relaxed);
+            return write();
+        }
+        self.takes_effect.then(write);
+        Err("the connection broke".into())
+    }
+}
+
+impl Store for Failing<'_> {
+    fn put(&self, name: &str, contents: Bytes) -> Result<(), String> {
+        self.write(|| self.store.put(name, contents))
+    }
+
+    fn get(&self, names: Vec<String>) -> Box<dyn Iterator<Item = Result<Bytes, String>> + '_> {
+        self.store.get(names)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, String> {
+        self.store.list(folder)
+    }
+
+    fn delete(&self, names: &[String]) -> Result<(), String> {
+        names.chunks(1).try_for_each(|name| self.write(|| self.store.delete(name)))
+    }
+}
+
+/// One replica's archiver, with its jobs and when each ends.
+#[derive(Default)]
+pub struct Uploads {
+    archiver: Option<Archiver>,
+    running: Vec<(Duration, Job)>,
+}
+
+impl Uploads {
+    pub fn configure(&mut self, config: &Config, node: usize, shard: usize, replica: &mut Replica) {
+        let settings = Settings::of(config, NodeId(node), ShardId(shard));
+        let settings = settings.map(|it| Settings { cluster: "simulated".into(), ..it });
+        if !Archiver::configure(&mut self.archiver, settings, replica) {
+            self.running.clear();
+        }
+    }
+
+    pub fn advance(&mut self, now: Now, node: usize, replica: &mut Replica, net: &mut Network) {
+        let (Some(archiver), Archive { store, dice, unreachable_from, .. }) =
+            (&mut self.archiver, &mut net.archive)
+        else {
+            return;
+        };
+        for (_, job) in self.running.extract_if(.., |(end, _)| now.mono >= *end) {
+            let writes =
+                if dice.chance(net.plan.store_failures) { dice.below(4) } else { usize::MAX };
+            let store =
+                Failing { store, writes_left: writes.into(), takes_effect: dice.chance(0.5) };
+            let outcome = match unreachable_from.contains(&node) {
+                true => job.fail("no route to the store".into()),
+                false => job.run(&store, dice.bits() as u32, |_| archiver.wants_snapshot(replica)),
+            };
+            archiver.handle_outcome(now, replica, &outcome);
+        }
+        while let Some(job) = archiver.poll_job(now, replica) {
+            let longest =
+                if dice.chance(net.plan.store_failures) { 6 * SECOND } else { SECOND / 5 };
+            self.running.push((now.mono + dice.up_to(longest), job));
+        }
+    }
+}
+
+impl World {
+    pub fn archive(&mut self) -> &mut Archive {
+        &mut self.net.archive
+    }
+
+    /// What each running replica says of its shard's archive.
+    pub fn archive_statuses(&self) -> impl Iterator<Item = archive::Status> {
+        self.hosted().filter_map(|it| Some(it.uploads.archiver.as_ref()?.status(&it.replica)))
+    }
+
+    /// Now and then samples the shards' states, and judges those that the archive has come to cover.
+    pub fn watch_archive(&mut self) -> Verdict {
+        if self.plan().backup.to.is_none() || self.now() < self.net.archive.next_look {
+            return Ok(());
+        }
+        let applied = self.replicas().map(|(_, it)| it.order().applied_time()).max();
+        let (Archive { dice, samples, next_look, .. }, every) =
+            (&mut self.net.archive, self.net.plan.backup.every);
+        *next_look = self.net.now + dice.up_to(2 * SECOND);
+        let soon = applied.unwrap_or_default() + dice.up_to(SECOND);
+        let time = dice.pick(&[soon, soon, last_multiple(soon, every) + every]);
+        let processes = self.nodes.iter_mut().filter_map(|it| it.process.as_mut());
+        for hosted in processes.flat_map(|it| it.replica_side.hosted_mut()) {
+            let shard = ShardId(hosted.shard);
+            while let Some((time, state)) = hosted.replica.poll_snapshot() {
+                let is_new = !samples.iter().any(|it| (it.shard, it.time) == (shard, time));
+                let sample = state.map(|state| Sample { shard, time, state, was_covered: false });
+                samples.extend(sample.filter(|_| is_new));
+            }
+            hosted.replica.snapshot_at(time);
+        }
+        self.judge_samples(|it| !it.was_covered)
+    }
+
+    /// Waits until the archive covers the present, and judges all that it has covered. No fault may be left.
+    pub fn judge_archive(&mut self) -> Verdict {
+        if self.plan().backup.to.is_none() {
+            return Ok(());
+        }
+        self.net.plan.store_failures = 0.0;
+        let applied = self.replicas().map(|(_, it)| it.order().applied_time()).max();
+        let deadline = self.now() + 60 * SECOND;
+        while self.net.archive.catalog().spans().last().map(|it| it.to) < applied {
+            let statuses = Vec::from_iter(self.archive_statuses());
+            promise!(
+                "archive",
+                self.now() < deadline,
+                "it never gets to {applied:?}: {statuses:?}"
+            );
+            self.run_for(SECOND / 4)?;
+        }
+        self.judge_samples(|_| true)
+    }
+
+    fn judge_samples(&mut self, is_due: impl Fn(&Sample) -> bool) -> Verdict {
+        let (catalog, backup) = (self.net.archive.catalog(), &self.net.plan.backup);
+        let Archive { store, samples, restored, .. } = &mut self.net.archive;
+        let whole = catalog.spans();
+        for sample in samples.iter_mut().filter(|it| is_due(it)) {
+            let Sample { shard, time, .. } = *sample;
+            let point = catalog.point(time, sample.state.tables.calendar());
+            if !point.shards().any(|it| it == shard) {
+                let age = catalog
+                    .snapshots(shard)
+                    .map(|it| it.time().since(time))
+                    .max()
+                    .unwrap_or_default();
+                let is_kept = age <= backup.keep
+                    && (age <= backup.keep_log || time == last_multiple(time, backup.every));
+                promise!(
+                    "archive",
+                    !(sample.was_covered && is_kept),
+                    "shard {shard} has lost {time}, at {age:?}"
+                );
+                continue;
+            }
+            sample.was_covered = true;
+            let outcome = compare(store, &point, sample).and_then(|()| {
+                if self.has_lost_disks || !whole.iter().any(|it| it.contains(time)) {
+                    return Ok(());
+                }
+                let claims =
+                    point.shards().map(|it| point.claims(store, it).map(|claims| (it, claims)));
+                Ok(Layout::new(claims.collect::<Result<BTreeMap<_, _>, _>>()?).check_whole()?)
+            });
+            promise!(
+                "archive",
+                outcome.is_ok(),
+                "shard {shard} at {time}: {}",
+                outcome.unwrap_err()
+            );
+            *restored += 1;
+        }
+        Ok(())
+    }
+}
+
+fn compare(
+    store: &MemoryStore,
+    point: &Point,
+    sample: &Sample,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let (restored, real) = (point.state(store, sample.shard, LATER)?, &sample.state);
+    let claims = point.claims(store, sample.shard)?;
+    if claims != real.tables.claims() || claims != restored.tables.claims() {
+        return Err("it has other claims".into());
+    }
+    let digest = |it: &Snapshot| transfer::digest(&it.keyspace, 0..cluster::ALL_SLOTS as u16);
+    if digest(&restored) == digest(real) && restored.tables.encode() == real.tables.encode() {
+        return Ok(());
+    }
+    // The archived log may end before the last lives have been timed. A restore then begins those anew.
+    let tables = &restored.tables;
+    let is_unsettled =
+        tables.lives.first_unsettled().is_some() || tables.finding().at < tables.stamp;
+    let size =
+        |it: &Snapshot| (it.keyspace.key_count(), it.keyspace.used_bytes(), it.tables.bytes());
+    let is_excused =
+        is_unsettled && tables.lives != real.tables.lives && size(&restored) == size(real);
+    if is_excused { Ok(()) } else { Err("it has another state".into()) }
+}

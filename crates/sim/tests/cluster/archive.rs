@@ -1,0 +1,141 @@
+//! Who writes the archive when nodes or the store fail, and that its judge can say no.
+
+use waybill_sim::dice::Dice;
+use waybill_sim::system::{Crash, Plan, archiving};
+
+use super::script::{Script, millis, write};
+
+/// One shard in four regions, with 200 keys of 1 KB.
+fn start(adjust: impl FnOnce(&mut Plan)) -> Script {
+    let mut plan = Plan::new(1, 4);
+    archiving::add_to(&mut plan, &mut Dice::new(1));
+    let (to, every, log_every) = (plan.backup.to.take(), millis(2000), millis(500));
+    plan.backup = cluster::Backup { to, every, log_every, ..Default::default() };
+    (plan.store_failures, plan.retained_bytes) = (0.0, 1 << 20);
+    adjust(&mut plan);
+    let mut script = Script::new(plan);
+    fill(&mut script, 0..200);
+    script
+}
+
+fn fill(script: &mut Script, keys: std::ops::Range<usize>) {
+    let (client, tag, mut dice) =
+        (script.client(3), script.tag(0), Dice::new(script.now().as_millis() as u64));
+    let mut value = || String::from_iter((0..64).map(|_| format!("{:016x}", dice.bits())));
+    let calls =
+        script.send(client, keys.map(|key| write(format!("SET {tag}{key} {}", value()))).collect());
+    script.finish(calls.clone());
+    assert!(script.all_succeeded(calls));
+    script.hang_up(client, false);
+}
+
+/// Changes a key twice a second, under the judge's eyes.
+fn work(script: &mut Script, seconds: u64) {
+    let end = script.now() + millis(1000 * seconds);
+    while script.now() < end {
+        let key = script.now().as_millis() as usize % 200;
+        fill(script, key..key + 1);
+        script.wait(350);
+        script.watch_archive().unwrap();
+    }
+}
+
+fn writers(script: &Script) -> Vec<bool> {
+    script.archive_statuses().map(|it| it.is_writer).collect()
+}
+
+fn stretches(script: &mut Script) -> usize {
+    script.judge_archive().unwrap();
+    let spans = script.archive().catalog().spans();
+    spans.chunk_by(|a, b| a.to.next() == b.from).count()
+}
+
+#[test]
+fn the_next_region_stands_in_for_one_that_dies_or_loses_the_store_and_leaves_no_gap() {
+    let mut script = start(|_| {});
+    work(&mut script, 5);
+    assert_eq!(writers(&script), [true, false, false, false]);
+    script.crash(0, Crash::PowerLoss);
+    script.wait(2000);
+    work(&mut script, 8);
+    assert_eq!(writers(&script), [true, false, false]);
+    script.archive().unreachable_from = vec![1];
+    work(&mut script, 12);
+    assert_eq!(writers(&script), [true, true, false]);
+    assert!(script.archive_statuses().all(|it| !it.is_late));
+    script.start(0);
+    work(&mut script, 10);
+    assert_eq!(writers(&script), [true, false, false, false]);
+    // Its checkpoint is past what it has uploaded, so only its peers have the rest.
+    script.crash(0, Crash::Kill);
+    script.start(0);
+    script.wait(10_000);
+    assert_eq!(stretches(&mut script), 1);
+    assert!(script.archive().restored > 10);
+}
+
+#[test]
+fn a_store_that_stays_away_costs_bounded_memory_and_one_gap() {
+    let mut script = start(|_| {});
+    work(&mut script, 3);
+    script.archive().unreachable_from = vec![0, 1, 2, 3];
+    for _ in 0..15 {
+        fill(&mut script, 0..200);
+        script.wait(1000);
+        assert!(script.archive_statuses().all(|it| it.backlog_bytes < 5 << 18));
+    }
+    assert!(script.archive_statuses().all(|it| it.is_late && it.gaps > 0));
+    script.archive().unreachable_from.clear();
+    work(&mut script, 6);
+    assert!(script.archive_statuses().all(|it| !it.is_late && it.problem.is_none()));
+    assert_eq!(stretches(&mut script), 2);
+}
+
+#[test]
+fn pruning_bounds_the_archive_and_keeps_the_log_to_a_snapshot_that_was_missed() {
+    let mut script = start(|plan| {
+        (plan.backup.keep, plan.backup.keep_log) = (millis(20_000), millis(2000));
+        plan.backup.full_every = millis(10_000);
+    });
+    work(&mut script, 40);
+    script.crash(0, Crash::PowerLoss);
+    script.wait(2000);
+    work(&mut script, 10);
+    script.judge_archive().unwrap();
+    let spans = script.archive().catalog().spans();
+    let end = replica::tape::last_multiple(spans.last().unwrap().to, millis(2000));
+    let is_covered = |age| spans.iter().any(|it| it.contains(end - millis(age)));
+    assert!((0..=10).all(|it| is_covered(2000 * it)) && is_covered(1000), "{spans:?}");
+    assert!(!is_covered(19_000) && !is_covered(34_000), "{spans:?}");
+    assert!(script.archive().store.objects().len() < 60);
+}
+
+#[test]
+fn an_outage_longer_than_the_kept_time_does_not_empty_the_archive() {
+    let mut script = start(|plan| plan.backup.keep = millis(20_000));
+    work(&mut script, 6);
+    let before = script.archive().catalog().spans()[0];
+    script.stop_shard(0);
+    script.wait(60_000);
+    script.start_shard(0);
+    script.wait(8000);
+    assert_eq!(stretches(&mut script), 2);
+    assert!(script.archive().catalog().spans()[0].contains(before.from));
+}
+
+#[test]
+fn the_judge_notices_a_point_that_is_lost() {
+    let mut script = start(|_| {});
+    work(&mut script, 8);
+    script.archive().store.objects().retain(|name, _| !name.contains("/log/"));
+    assert!(script.judge_archive().unwrap_err().detail.contains("has lost"));
+}
+
+#[cfg(feature = "mutations")]
+#[test]
+fn the_judge_notices_a_replay_that_goes_on_past_its_time() {
+    let mut script = start(|_| {});
+    work(&mut script, 8);
+    switch::take_out([replica::Rule::PlaybackStopsOnTime]);
+    assert!(script.judge_archive().unwrap_err().detail.contains("it has"));
+}

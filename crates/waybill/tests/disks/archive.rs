@@ -1,0 +1,255 @@
+//! Shards that archive themselves, and clusters and keys that are restored from that.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use lab::Client;
+use lab::local::{free_ports, key_in_shard};
+use resp::Reply;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::regrouping::patient;
+use super::rig::*;
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
+
+fn command(cluster: &TestCluster, words: &str) -> Command {
+    let mut command = Command::new(WAYBILL);
+    command.args(words.split(' ')).arg("--config").arg(cluster.config_path());
+    command
+}
+
+fn json(cluster: &TestCluster, subcommand: &str) -> Value {
+    let output = command(cluster, &format!("{subcommand} --json")).output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap_or_default()
+}
+
+/// The cluster's date, as `--at` takes it.
+fn now(client: &mut Client) -> String {
+    let Reply::Array(time) = call(client, "TIME") else { panic!() };
+    let [seconds, micros] = [0, 1].map(|it| text(&time[it]).parse().unwrap());
+    let since = Duration::from_secs(seconds) + Duration::from_micros(micros);
+    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + since).to_string()
+}
+
+/// Returns the last date that the archive covers, once that is past `date`.
+fn await_cover(cluster: &TestCluster, date: &str) -> String {
+    eventually("the archive to cover a date", || {
+        let listed = json(cluster, "backups");
+        let end = listed[0]["covers"].as_array()?.last()?["to"].as_str()?;
+        (end > date).then(|| end.to_owned())
+    })
+}
+
+fn number(client: &mut Client, command: &str) -> i64 {
+    match call(client, command) {
+        Reply::Integer(number) => number,
+        Reply::Nil => 0,
+        other => text(&other).parse().unwrap(),
+    }
+}
+
+/// Ends the clients' threads, even if the test fails.
+struct Stop<'a>(&'a AtomicBool);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn a_flushed_cluster_comes_back_as_it_was_amid_a_move_after_the_writing_region_died() {
+    let store = TempDir::new().unwrap();
+    let url = format!("file://{}/jobs", store.path().display());
+    let schedule = "backup.every = '4s'\nbackup.log_every = '1s'\nbackup.region = 'us-west'";
+    let cluster = start(2, &format!("backup.to = '{url}'\n{schedule}"));
+    let mut admin = patient(&cluster, "eu");
+    fill(&cluster, "eu", 0..1000);
+    let began = await_cover(&cluster, "");
+    // Only the slot of `{b}` moves, so these two stay apart.
+    let pair = [0, 1].map(|shard| key_in_shard("pair", shard, 2));
+    let is_done = AtomicBool::new(false);
+    let (date, earliest, latest) = std::thread::scope(|scope| {
+        let _stop = Stop(&is_done);
+        scope.spawn(|| {
+            let mut client = patient(&cluster, "ap");
+            for job in (0..).take_while(|_| !is_done.load(Relaxed)) {
+                assert_eq!(number(&mut client, &format!("RPUSH {{b}}jobs {job}")), job.min(5) + 1);
+                assert!(job < 5 || number(&mut client, "LPOP {b}jobs") == job - 5);
+            }
+        });
+        scope.spawn(|| {
+            let mut client = patient(&cluster, "us-east");
+            for round in (1..).take_while(|_| !is_done.load(Relaxed)) {
+                let write = format!("MSET {} {round} {} {round}", pair[0], pair[1]);
+                eventually(&write, || (call(&mut client, &write) == Reply::OK).then_some(()));
+            }
+        });
+        let look = |it: &mut Client| {
+            ["LINDEX {b}jobs -1", &format!("GET {}", pair[0])].map(|read| number(it, read))
+        };
+        eventually("some jobs", || (look(&mut admin)[0] > 10).then_some(()));
+        cluster.kill("us-west").unwrap();
+        let start = "WB.MOVE START 0 1 3300";
+        eventually(start, || (call(&mut admin, start) == Reply::OK).then_some(()));
+        // Each write takes longer than the clock can be wrong.
+        let earliest = look(&mut admin);
+        fill(&cluster, "eu", 0..400);
+        let date = now(&mut admin);
+        fill(&cluster, "eu", 0..400);
+        (date, earliest, look(&mut admin))
+    });
+    eventually("a flush", || (call(&mut admin, "FLUSHALL") == Reply::OK).then_some(()));
+    await_cover(&cluster, &now(&mut admin));
+    let covers = &json(&cluster, "backups")[0]["covers"];
+    let unbroken_since = covers.as_array().unwrap().last().unwrap()["from"].as_str().unwrap();
+    assert!(*unbroken_since <= *began, "{covers}");
+
+    let point = format!("--from {url} --at {date}");
+    let restore_key = |rest| command(&cluster, &format!("restore-keys {point} {rest}"));
+    succeeds(restore_key("--key {b}jobs --as saved"));
+    is_refused(restore_key("--key key:7 --as saved"), "that key exists");
+    is_refused(restore_key("--key absent"), "no such key");
+    let saved = call(&mut admin, "LRANGE saved 0 -1");
+    assert_eq!(number(&mut admin, "DBSIZE"), 1);
+
+    cluster.kill("all").unwrap();
+    let restore = |node: &str, point: &str| {
+        command(&cluster, &format!("restore --name {node} {point} --replace"))
+    };
+    is_refused(restore("eu-0", &format!("--from {url}")), "The latest is --at 20");
+    is_refused(restore("eu-0", &format!("--from {url} --at @1000000000")), "The first date");
+    let (objects, before) =
+        (contents(store.path()), contents(&cluster.data_dir("eu-0").join("shard-0")));
+    for (path, bytes) in objects.iter().filter(|it| it.0.ends_with("part_0")) {
+        fs::write(path, &bytes[..bytes.len() - 1]).unwrap();
+    }
+    is_refused(restore("eu-0", &point), "part_0 is damaged");
+    assert!(before == contents(&cluster.data_dir("eu-0").join("shard-0")));
+    objects.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+
+    cluster.nodes().unwrap().iter().for_each(|node| drop(succeeds(restore(&node.name, &point))));
+    cluster.start("all").unwrap();
+    cluster.wait_ready("all").unwrap();
+    let mut client = patient(&cluster, "us-west");
+    assert_has(&mut client, 0..1000);
+    assert_eq!(number(&mut client, "DBSIZE"), 1003);
+    let [a, b] = pair.map(|key| number(&mut client, &format!("GET {key}")));
+    assert!(a == b && (earliest[1]..=latest[1]).contains(&a), "{a}, {b}, {earliest:?}, {latest:?}");
+    assert_eq!(call(&mut client, "LRANGE {b}jobs 0 -1"), saved);
+    let Reply::Array(jobs) = saved else { panic!() };
+    let jobs = Vec::from_iter(jobs.iter().map(|it| text(it).parse::<i64>().unwrap()));
+    assert!((5..=6).contains(&jobs.len()) && jobs.windows(2).all(|it| it[0] + 1 == it[1]));
+    assert!(
+        (earliest[0]..=latest[0]).contains(jobs.last().unwrap()),
+        "{jobs:?}, {earliest:?}, {latest:?}"
+    );
+    await_cover(&cluster, &now(&mut client));
+}
+
+/// `rclone serve s3` on loopback, with the one bucket `backups`.
+struct S3 {
+    program: String,
+    folder: TempDir,
+    address: String,
+}
+
+impl S3 {
+    fn new() -> Option<S3> {
+        let program = std::env::var("WAYBILL_RCLONE").ok()?;
+        let folder = TempDir::new().unwrap();
+        fs::create_dir_all(folder.path().join("buckets/backups")).unwrap();
+        Some(S3 { program, folder, address: format!("127.0.0.1:{}", free_ports(1).unwrap()) })
+    }
+
+    fn start(&self) -> Process {
+        let mut command = Command::new(&self.program);
+        command.current_dir(&self.folder).stdout(Stdio::null());
+        command.args([
+            "serve",
+            "s3",
+            "buckets",
+            "--auth-key",
+            "waybill,secret",
+            "--addr",
+            &self.address,
+        ]);
+        command.args(["--config", "", "--cache-dir", "cache"]);
+        let server = Process::logging_to(command, tempfile::tempfile().unwrap());
+        eventually("the store", || TcpStream::connect(&self.address).ok());
+        server
+    }
+}
+
+#[test]
+fn an_s3_archive_gets_small_increments_and_a_stopped_store_fails_no_write() {
+    let Some(s3) = S3::new() else { return eprintln!("SKIPPED: WAYBILL_RCLONE is not set") };
+    let (server, keys) = (s3.start(), s3.folder.path().join("s3.env"));
+    fs::write(&keys, "export AWS_ACCESS_KEY_ID=waybill\nexport AWS_SECRET_ACCESS_KEY='wrong'\n")
+        .unwrap();
+    let settings = format!(
+        "backup.to = 's3://backups/my jobs'\nbackup.endpoint = 'http://{}'\nbackup.credentials = '{}'\n\
+         backup.every = '2s'\nbackup.log_every = '500ms'\nbackup.keep_log = '2s'\nbackup.full_every = '100y'",
+        s3.address,
+        keys.display()
+    );
+    let cluster = start(1, &settings);
+    let mut client = patient(&cluster, "eu");
+    let write = |client: &mut Client, step| {
+        for key in (0..2000).step_by(step) {
+            let value = Vec::from_iter(rand::random_iter::<u8>().take(1000));
+            client.queue(&[b"SET", format!("key:{key}").as_bytes(), &value]);
+        }
+        (0..2000).step_by(step).for_each(|_| assert_eq!(client.receive().unwrap(), Reply::OK));
+    };
+    write(&mut client, 1);
+    await_log(&cluster, "us-east-0", "SignatureDoesNotMatch");
+    fs::write(&keys, "AWS_ACCESS_KEY_ID=waybill\nAWS_SECRET_ACCESS_KEY=secret\n").unwrap();
+    let snapshots_past = |date: String| {
+        eventually("a snapshot", || {
+            let all = json(&cluster, "backups")[0]["shards"][0]["snapshots"].as_array()?.clone();
+            (*all.last()?["date"].as_str()? > *date).then_some(all)
+        })
+    };
+    let before = snapshots_past(await_cover(&cluster, ""));
+    write(&mut client, 100);
+    call(&mut client, "DEL key:1");
+    let after = snapshots_past(now(&mut client));
+    let size = |it: &Value| it["bytes"].as_u64().unwrap();
+    let added: u64 =
+        after.iter().filter(|it| it["kind"] == "increment" && !before.contains(it)).map(size).sum();
+    assert!((20_000..size(&before[0]) / 20).contains(&added), "{after:?}");
+
+    drop(server);
+    let mut jobs = 0;
+    eventually("the finding", || {
+        jobs += 1;
+        assert_eq!(number(&mut client, &format!("RPUSH jobs {jobs}")), jobs);
+        let status = json(&cluster, "status");
+        status["findings"].as_array()?.iter().find(|it| it["kind"] == "backup-late").map(drop)
+    });
+    let _server = s3.start();
+    snapshots_past(now(&mut client));
+    eventually("health", || {
+        (!json(&cluster, "status").to_string().contains("backup-late")).then_some(())
+    });
+    eventually("pruning", || {
+        (json(&cluster, "backups")[0]["covers"].as_array()?.len() > 2).then_some(())
+    });
+    let kept = call(&mut client, "MGET key:0 key:1 key:2");
+    cluster.kill("all").unwrap();
+
+    let (lone, date) = (Lone::new(), await_cover(&cluster, ""));
+    let mut restore = lone.waybill("restore", &format!("--at {date}"));
+    restore.args(["--from", "s3://backups/my jobs"]).env_clear();
+    restore.env("AWS_ENDPOINT_URL", format!("http://{}", s3.address));
+    restore.env("AWS_ACCESS_KEY_ID", "waybill").env("AWS_SECRET_ACCESS_KEY", "secret");
+    succeeds(restore);
+    let (_node, mut client) = lone.run();
+    assert_eq!(call(&mut client, "MGET key:0 key:1 key:2"), kept);
+    assert_eq!(["DBSIZE", "LLEN jobs"].map(|it| number(&mut client, it)), [2000, jobs]);
+}
