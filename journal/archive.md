@@ -1,0 +1,1 @@
+# Each shard archives itself
