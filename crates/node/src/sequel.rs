@@ -4,8 +4,8 @@
 //! running its program anew. It keeps its process id, and whoever supervises it sees nothing of that.
 
 use std::os::unix::process::CommandExt;
-use std::sync::{Arc, Mutex};
-use std::{env, io, process};
+use std::sync::{Arc, Mutex, mpsc};
+use std::{env, io, process, thread};
 
 use rustix::process::{WaitOptions, wait};
 
@@ -24,8 +24,18 @@ pub enum Then {
 }
 
 impl Then {
-    /// Runs the installed program with the same arguments, unless this is [`Then::Exit`]. Flush the log first.
-    pub fn carry_out(self) -> io::Result<()> {
+    /// Returns a function that runs the installed program with the same arguments, unless it is given [`Then::Exit`].
+    /// Call this before the node starts, since a program inherits the priority of the thread that runs it.
+    pub fn prepare() -> impl FnOnce(Then) -> io::Result<()> {
+        let (sender, asked) = mpsc::channel();
+        let thread = thread::spawn(move || asked.recv().map_or(Ok(()), Then::carry_out));
+        move |then| {
+            _ = sender.send(then);
+            thread.join().expect("it does not panic")
+        }
+    }
+
+    fn carry_out(self) -> io::Result<()> {
         if self == Then::Exit {
             return Ok(());
         }

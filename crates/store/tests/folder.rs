@@ -88,3 +88,30 @@ fn a_later_revision_may_add_and_drop_shards_and_there_is_no_way_back_to_before_a
     open(2, &[(1, 1), (2, 0)]).unwrap();
     assert!(matches!(open(1, &[(0, 1), (1, 1)]), Err(FolderError::LaterRevision(2))));
 }
+
+#[test]
+fn a_folder_takes_another_seat_only_once_its_own_node_has_erased_the_last() {
+    let path = tempfile::tempdir().unwrap();
+    let (path, as_spare) = (path.path(), |node| Folder::open_as_spare(path.path(), "a", node));
+    let first = Identity { lanes: [(0, 2)].into(), ..identity() };
+    let second = Identity { seat: Some("eu-1".into()), lanes: [(1, 2)].into(), ..identity() };
+    Folder::open(path, &first).unwrap().shard(0).unwrap().create("log").unwrap();
+    assert!(matches!(Folder::open(path, &second), Err(FolderError::OtherSeat(it)) if it == "eu-0"));
+    assert!(matches!(as_spare("eu-spare-0"), Err(FolderError::OtherNode { .. })));
+
+    let folder = as_spare("eu-0").unwrap();
+    assert_eq!(Folder::seat_at(path).as_deref(), Some("eu-0"));
+    let kept_by_a_restore = folder.keep_aside(0).unwrap();
+    folder.shard(0).unwrap().create("log").unwrap();
+    folder.erase_seat().unwrap();
+    assert_eq!((Folder::seat_at(path), folder.shard_path(0).exists()), (None, false));
+    assert!(kept_by_a_restore.join("log").exists());
+    drop(folder);
+
+    let folder = Folder::open(path, &second).unwrap();
+    assert_eq!(Folder::seat_at(path).as_deref(), Some("eu-1"));
+    folder.shard(1).unwrap().create("log").unwrap();
+    let kept = folder.keep_seat_aside().unwrap();
+    folder.erase_seat().unwrap();
+    assert!(kept[0].join("log").exists());
+}

@@ -76,10 +76,11 @@ impl LogArgs {
             Format::Text => log.init(),
             Format::Json => log.json().flatten_event(true).init(),
         }
+        let carry_out = node::Then::prepare();
         let error = match node::run(config, name) {
             Ok(then) => {
                 drop(flush_on_drop);
-                let Err(error) = then.carry_out() else { return ExitCode::SUCCESS };
+                let Err(error) = carry_out(then) else { return ExitCode::SUCCESS };
                 anstream::eprintln!("error: cannot run this program anew: {error}");
                 return ExitCode::FAILURE;
             }

@@ -213,8 +213,9 @@ impl Spare {
         let is_needless = |&mut seat: &mut NodeId| {
             let Some(node) = self.config.nodes.get(seat.0) else { return false };
             let has_settled = self.lookout.reply_of(seat).is_some_and(|it| it.is_settled);
-            self.config.holder_name(seat) != self.notice.node.name
-                && (has_settled || node.is_removed() || !Rule::DataOutlastsTheChange.is_kept())
+            let has_changed_hands = self.config.holder_name(seat) != self.notice.node.name;
+            node.is_removed()
+                || has_changed_hands && (has_settled || !Rule::DataOutlastsTheChange.is_kept())
         };
         if self.has_data_of.take_if(is_needless).is_some() {
             self.outputs.push_back(SpareOutput::Erase);

@@ -46,6 +46,7 @@ impl Cluster {
         launch::check_size(size)?;
         raise_file_limit();
         let _lock = state::lock_resizing(&self.dir)?;
+        self.check_keeps_holders(size)?;
         let has_users = self.layout().has_users();
         let password = has_users.then(|| format!("{:032x}", rand::random::<u128>()));
         let hash = password.as_ref().map(|it| node::hash_password(it.as_bytes())).transpose()?;
@@ -55,6 +56,25 @@ impl Cluster {
         // After a failure, no shard is removed.
         let finished = self.finish(moved.is_ok().then_some(size));
         moved.and(finished)
+    }
+
+    /// A column is removed with its machines, and one of those may have taken a seat in another.
+    fn check_keeps_holders(&self, size: Size) -> Result<()> {
+        let layout = self.layout();
+        if layout.server != Server::Waybill {
+            return Ok(());
+        }
+        let config = node::news::locate(&self.config_path())?;
+        let stays =
+            |node: usize| layout.column(node) < size.shards && layout.region(node) < size.regions;
+        for name in layout.nodes().filter(|&it| !stays(it)).map(|it| layout.name(it)) {
+            let is_needed = config.seat_of(&name, None).is_some_and(|seat| stays(seat.0));
+            ensure!(
+                !is_needed,
+                "{name} would go, but holds a seat that stays; `waybill drain` it first"
+            );
+        }
+        Ok(())
     }
 
     /// Adds the nodes and the empty shards that a cluster of this size lacks, and starts them.
@@ -138,7 +158,12 @@ impl Cluster {
                 process.signal(Signal::HUP);
             }
             is_current
-        })
+        })?;
+        let state = State::require(&self.dir)?;
+        let has_no_seat = |&node: &usize| config.seat_of(&state.layout.name(node), None).is_none();
+        let spares = state.layout.processes().filter(has_no_seat);
+        spares.filter_map(|node| state.running(node)).for_each(|it| it.signal(Signal::HUP));
+        Ok(())
     }
 
     /// Asks each running node for reports until `is_done` accepts one.

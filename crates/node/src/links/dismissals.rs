@@ -1,4 +1,4 @@
-//! Decides when to believe that this node has been replaced.
+//! Decides when to believe that this node has been replaced by hand, of which no news tells it.
 //!
 //! A node whose cluster file gives another a later generation refuses that one's links, and says
 //! why. One file can be wrong, and several nodes of a host share it. So a node retires only when it

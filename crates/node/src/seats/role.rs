@@ -41,32 +41,32 @@ pub fn run(path: &Path, name: &str) -> Result<Then> {
             }
         },
     };
-    if config.holder_name(seat) != name {
+    // More news may have come since the spare decided.
+    if tenure(&config, name).is_none_or(|(held, _)| held != seat) {
         return Ok(Then::Restart);
     }
-    match start::hold(path, desk.clone(), signals, config.clone(), seat, appointment)? {
-        Then::Retire => after_retirement(path, &desk, &config, seat),
+    match start::hold(path, desk, signals, config.clone(), seat, appointment)? {
+        Then::Retire => after_retirement(path, name, &config, seat),
         then => Ok(then),
     }
 }
 
 /// `began_with` has the settings with which the node took up the seat.
-fn after_retirement(path: &Path, desk: &Desk, began_with: &Config, seat: NodeId) -> Result<Then> {
-    let (name, own) = (desk.name(), &began_with.nodes[seat]);
+fn after_retirement(path: &Path, name: &str, began_with: &Config, seat: NodeId) -> Result<Then> {
+    let own = &began_with.nodes[seat];
     let is_successor = |it: &Holder| (it.generation, &it.node.name[..]) != (own.generation, name);
+    let has_successor = |config: &Config| config.holders().get(seat).is_some_and(is_successor);
     // If it has been replaced by hand, its file may by now describe the new machine.
-    let would_be_the_same = |file: Config| {
-        file.listed(name) == began_with.listed(name)
-            && tenure(&file, name) == Some((seat, own.generation))
+    let would_be_the_same = |saved: &Config| {
+        saved.listed(name) == began_with.listed(name)
+            && tenure(saved, name) == Some((seat, own.generation))
     };
-    let then = if desk.config().holders().get(seat).is_some_and(is_successor) {
-        Then::Restart
-    } else if own.shards.iter().all(|&shard| began_with.hosts(shard).len() >= 3)
-        && last_in_force(path, name).is_ok_and(would_be_the_same)
-    {
-        Then::Retire
-    } else {
-        bail!(Retired);
+    let can_change_hands = own.shards.iter().all(|&shard| began_with.hosts(shard).len() >= 3);
+    // News may come at any moment, so one reading must answer both questions.
+    let then = match last_in_force(path, name) {
+        Ok(saved) if has_successor(&saved) => Then::Restart,
+        Ok(saved) if can_change_hands && would_be_the_same(&saved) => Then::Retire,
+        _ => bail!(Retired),
     };
     warn!(event = "unseated", "this node has lost its seat, and closes its connections");
     Ok(then)

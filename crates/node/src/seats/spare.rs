@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use cluster::{Config, Holder, NodeId, ShardId};
+use host::HANDSHAKE_TIMEOUT;
 use host::seats::{Call, Cause, Notice, Reply, Spare, SpareOutput};
 use host::storage::Fetch;
 use monitor::report::{Activity, Report, Transfer};
@@ -52,7 +53,9 @@ struct Waiting {
     /// The holders that have yet to answer a call. Each call has a thread, so a dead one delays no other.
     calling: HashSet<String>,
     transfer: Option<Transfer>,
-    logged: Notice,
+    /// What it last reported, and since when that has had hindrances which the log lacks.
+    reported: Notice,
+    held_since: Option<Instant>,
 }
 
 /// Runs as a spare until it has a seat. If it is told to stop first, it returns what is to follow.
@@ -88,7 +91,8 @@ pub fn wait_for_seat(
         events: sender,
         calling: HashSet::new(),
         transfer: None,
-        logged: Notice::default(),
+        reported: Notice::default(),
+        held_since: None,
         began,
         folder,
     };
@@ -219,22 +223,36 @@ impl Waiting {
     }
 
     fn erase(&self) -> Result<()> {
+        let config = &self.identity().config;
+        // Only the file says so, and a node that starts cannot check that those shards were closed.
+        if storage::has_data_of(config, self.desk.name())
+            .is_some_and(|it| config.nodes[it].is_removed())
+        {
+            for kept in self.folder.keep_seat_aside().context("cannot put a removed shard aside")? {
+                info!("its shard has been removed, so {} may be deleted", kept.display());
+            }
+        }
         self.folder.erase_seat().context("cannot delete the data of this node's former seat")?;
-        info!(event = "erased", "deleted the data of its former seat, whose holder has caught up");
+        info!(event = "erased", "deleted the data of its former seat");
         Ok(())
     }
 
     fn report(&mut self) {
         let (config, notice) = (&self.identity().config, self.spare.notice());
         let name_of = |seat: u32| &config.nodes[seat as usize].name;
-        if let Some(seat) = notice.taking.filter(|_| notice.taking != self.logged.taking) {
+        if let Some(seat) = notice.taking.filter(|_| notice.taking != self.reported.taking) {
             info!(seat = name_of(seat), event = "taking", "getting ready to take a seat");
         }
-        for held in notice.held.iter().filter(|it| !self.logged.held.contains(it)) {
+        if notice.held != self.reported.held {
+            self.held_since = Some(Instant::now());
+        }
+        // It is held for a moment whenever it first calls the other regions.
+        let has_lasted = self.held_since.take_if(|it| it.elapsed() >= HANDSHAKE_TIMEOUT).is_some();
+        for held in notice.held.iter().filter(|_| has_lasted) {
             let (seat, why) = (name_of(held.seat), held.why());
             warn!(seat, event = "replacement_held", "may not take the seat: {why}");
         }
-        self.logged = notice.clone();
+        self.reported = notice.clone();
         self.probe.speak_for_spare(Report {
             activity: Activity::Spare,
             revision: config.revision,

@@ -17,6 +17,9 @@ use crate::news::message::Ask;
 use crate::redis_client::Credentials;
 use crate::storage::describe_spare;
 
+/// How often the spares may give up a copy and begin again.
+const COPY_RETRIES: usize = 3;
+
 #[derive(PartialEq)]
 enum Stage {
     NoSpare,
@@ -73,6 +76,7 @@ pub fn vacate(
     let order = Ask::Seat(Call::vacate(seat, old.generation, accepts_risk).into());
     let (mut known, mut names) = (Holders::from(&old), Vec::from_iter(all.clone()));
     let (mut last, mut since) = (Stage::Waiting, Instant::now());
+    let (mut is_told, mut failed_copies) = (false, 0);
     loop {
         let answers = relay.ask_all(&names, order.clone())?.into_iter();
         let answers = answers.filter_map(|(name, it)| Some((name, it.ok()?.into_seat().ok()?)));
@@ -89,10 +93,15 @@ pub fn vacate(
             None => stage_of(&replies, seat.0 as u32),
         };
         if stage != last {
-            tell(stage.describe(&old));
-            (last, since) = (stage, Instant::now());
+            failed_copies += usize::from(stage == Stage::Held(Hindrance::CopyFails));
+            (last, since, is_told) = (stage, Instant::now(), false);
         }
-        if since.elapsed() >= HANDSHAKE_TIMEOUT * last.patience() {
+        // A spare is held for a moment as it first calls the other regions.
+        let is_worth_a_line = last.patience() == u32::MAX || since.elapsed() >= HANDSHAKE_TIMEOUT;
+        if is_worth_a_line && !std::mem::replace(&mut is_told, true) {
+            tell(last.describe(&old));
+        }
+        if since.elapsed() >= HANDSHAKE_TIMEOUT * last.patience() || failed_copies > COPY_RETRIES {
             let why = last.describe(&old);
             ensure!(successor.is_none(), "{why}. Start it, or replace it in its turn");
             let may_waive =

@@ -258,3 +258,33 @@ fn a_node_that_was_only_paused_closes_its_connections_and_becomes_a_spare() {
     await_state(&cluster, "eu-0", "spare");
     assert_eq!(cluster.pid("eu-0"), pid);
 }
+
+#[test]
+fn a_spare_whose_seat_is_removed_is_a_spare_again() {
+    let cluster = start(2, 1, NEVER);
+    succeeds(&cluster, "drain eu-1");
+    let resize = ["local", "resize", "--shards", "1", "--dir"];
+    assert!(Command::new(WAYBILL).args(resize).arg(cluster.dir()).status().unwrap().success());
+    await_state(&cluster, "eu-spare-0", "spare");
+    assert!(succeeds(&cluster, "drain eu-0").contains("eu-spare-0 holds seat eu-0"));
+    assert!(cluster.data_dir("eu-spare-0").join("shard-1.removed-1").exists());
+}
+
+#[test]
+fn init_gives_each_spare_a_table_its_own_ports_and_a_certificate() {
+    let folder = tempfile::tempdir().unwrap();
+    let words = "init --region a=a1 --region b=b1 --region c=c1 --spares a=a1,a2 --dir";
+    assert!(
+        Command::new(WAYBILL)
+            .args(words.split(' '))
+            .arg(folder.path())
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    let config = cluster::Config::load(&folder.path().join("cluster.toml")).unwrap();
+    let spares = Vec::from_iter(config.spares.iter().map(|it| (&it.name[..], it.client.as_str())));
+    assert_eq!(spares, [("a-spare-0", "a1:6383"), ("a-spare-1", "a2:6379")]);
+    assert!(folder.path().join("certs/a-spare-1.key").exists());
+}
