@@ -103,7 +103,9 @@ impl UploadWindow {
         if now >= self.next_send && weight(in_flight_bytes) >= self.limit.floor() {
             self.next_send = now + SLACK / 2;
         }
-        let has_turn = self.turns.apply(now, applicant);
+        // Only the shortest upload keeps a place, so another scrap could be passed again and again.
+        let is_scrap = applicant.unsent_bytes <= applicant.fragment_bytes.min(FRAGMENT_BYTES / 16);
+        let has_turn = self.turns.apply(now, applicant) || is_scrap;
         if now < self.next_send || !has_turn {
             let until = if now < self.next_send { self.next_send } else { now + SPACING_MIN };
             self.turns.note_deferred(applicant.client, until);
