@@ -327,6 +327,19 @@ impl Op {
         matches!(kind_of(encoded), Some(TRANSACTION | LARGE_TRANSACTION))
     }
 
+    /// Whether they hold one that watches keys.
+    pub fn is_watched(encoded: &Bytes) -> bool {
+        // The count of its watches comes first, unless it has a screen.
+        let decoded = || Op::decode(encoded.clone());
+        Op::is_transaction(encoded)
+            && match encoded[0] & !FLAGS {
+                SCREENED => {
+                    matches!(decoded(), Ok((Op::Transaction { watches, .. }, _)) if !watches.is_empty())
+                }
+                _ => encoded.get(header_bytes(encoded[0])).is_some_and(|&count| count > 0),
+            }
+    }
+
     /// Whether they hold one with more than [`TRANSACTION_ARGUMENTS_MAX`] arguments.
     pub fn is_large_transaction(encoded: &[u8]) -> bool {
         kind_of(encoded) == Some(LARGE_TRANSACTION)

@@ -227,3 +227,19 @@ fn no_watch_outlasts_a_change_that_a_majority_has_lost_while_one_replica_ran() -
     }
     Ok(())
 }
+
+/// Cluster seed 53000182.
+#[test]
+fn a_transaction_that_waits_for_its_turn_is_not_refused_for_a_later_write_to_another_shard() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let [key, other] = [0, 1].map(|it| script.tag(it));
+    let loser = Watcher::new(&mut script, 1, &key);
+    assert_eq!(loser.ask(&mut script, &[&format!("SET {key} 1")]), "OK");
+    assert_eq!(loser.ask(&mut script, &["MULTI", &format!("SET {key} 2"), "EXEC"]), "nil");
+    let Watcher(client) = Watcher::new(&mut script, 0, &key);
+    let commands =
+        ["MULTI".into(), format!("SET {key} 3"), "EXEC".into(), format!("SET {other} 4")];
+    let calls = script.send(client, commands.map(Ask::Setting).into());
+    assert!(script.finish(calls.clone()) > millis(250), "it did not wait");
+    assert!(script.all_succeeded(calls));
+}

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use super::model::{Model, tried_as_read};
 use super::pace::Pace;
-use crate::system::history::{Ask, Call, CallId};
+use super::pipelines::only_slot;
+use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::troubles::{Span, Spells};
 use crate::system::workload::{large, scripted};
 use crate::system::{History, Plan, Verdict, promise};
@@ -21,6 +22,9 @@ const CATCHING_UP: Duration = Duration::from_secs(1);
 /// A reply to a client that has closed would cause a reset. So one that has stopped sending gets those behind a popped
 /// item only when that has been acknowledged, and no reset has followed. That takes up to two looks at its socket.
 const DELIVERY: Duration = Duration::from_millis(500);
+
+/// A key that has given a node a job counts as busy there for at least this long after the reply.
+const BUSY_FOR: Duration = Duration::from_millis(1000);
 
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     // On narrow links and behind tiny queues, the load decides how long a call takes.
@@ -60,6 +64,8 @@ struct Ahead {
     write_answered: Duration,
     /// The end of the reads since the last write, if they stay out of the log.
     reads_end: Duration,
+    /// The slot and the answer of the last watched transaction. That may wait for its turn, so no write elsewhere goes sooner.
+    watched: (Option<u16>, Duration),
     is_strict: bool,
 }
 
@@ -105,6 +111,9 @@ impl<'a> Judge<'a> {
             }
             leaves =
                 leaves.max(if ahead.is_strict { ahead.write_answered } else { ahead.write_leaves });
+            if only_slot(self.model, call).is_none_or(|it| Some(it) != ahead.watched.0) {
+                leaves = leaves.max(ahead.watched.1);
+            }
             let follows_write = leaves < ahead.write_answered;
             leaves = if follows_write { leaves } else { leaves.max(ahead.reads_end) };
             let changes = if call.sent < ahead.write_answered {
@@ -113,16 +122,23 @@ impl<'a> Judge<'a> {
                 Duration::ZERO
             };
             // A wrong guess that it will change nothing costs a read.
-            if !follows_write && tried_as_read(call).is_some() {
+            if !follows_write && self.may_be_tried(id) {
                 leaves += pace.read;
             }
             // A watched transaction is sent again for as long as it may wait for its turn.
-            if let Ask::Transaction { guard: Some(guard), .. } = call.ask {
+            if let Ask::Transaction { guard: Some(guard), .. } = call.ask
+                && self.has_rival(call)
+            {
                 let turn = replica::Level::SECOND.lifetimes().turn();
                 leaves = leaves.max(self.history.calls[guard].answered() + turn + pace.commit);
             }
             returns = leaves + changes + pace.commit;
             (ahead.write_leaves, ahead.write_answered) = (leaves, call.answered());
+            if matches!(call.ask, Ask::Transaction { guard: Some(_), .. })
+                && self.plan.all_shards() > 1
+            {
+                ahead.watched = (only_slot(self.model, call), call.answered());
+            }
         } else {
             leaves = leaves.max(ahead.write_answered);
             // An answer that is older than the one ahead of it is read again.
@@ -138,6 +154,43 @@ impl<'a> Judge<'a> {
             ahead.barrier = call.answered();
         }
         Schedule { call, leaves, returns }
+    }
+
+    /// No pop is tried from a key that has lately given its node a job.
+    fn may_be_tried(&self, id: CallId) -> bool {
+        let (history, call) = (self.history, &self.history.calls[id]);
+        let process = |it: &Call| (history.node_of(it), history.connections[it.connection].boot);
+        let is_lone_pop = |id| {
+            tried_as_read(&history.calls[id]).is_some_and(|it| it.effect == history::Effect::Pop)
+                && !history.compounds.contains(&id)
+        };
+        let has_got_job = |other: CallId| {
+            let it = &history.calls[other];
+            it.success().is_some_and(|(at, _)| at <= call.sent && call.answered() < at + BUSY_FOR)
+                && (process(it), it.ask.key()) == (process(call), call.ask.key())
+                && is_lone_pop(other)
+                && self.model.effect_of(other).is_some_and(|(_, it)| !it.took.is_empty())
+        };
+        let mut recent =
+            (0..id).rev().take_while(|&it| call.sent < history.calls[it].sent + BUSY_FOR);
+        tried_as_read(call).is_some() && !(is_lone_pop(id) && recent.any(has_got_job))
+    }
+
+    /// Whether a transaction of another node may have lost its watch on the same key, and still have its place in line.
+    fn has_rival(&self, call: &Call) -> bool {
+        let (history, turn) = (self.history, replica::Level::SECOND.lifetimes().turn());
+        let watched = |it: &Call| match it.ask {
+            Ask::Transaction { guard: Some(guard), .. } => history.calls[guard].ask.key(),
+            _ => None,
+        };
+        let mut earlier = history.calls.iter().take_while(|it| it.sent < call.answered());
+        earlier.any(|it| {
+            watched(it).is_some_and(|key| Some(key) == watched(call))
+                && history.node_of(it) != history.node_of(call)
+                && it
+                    .success()
+                    .is_none_or(|(at, answer)| *answer == Answer::Nil && call.sent < at + turn)
+        })
     }
 
     /// The other calls have only the limits in `contract`.
