@@ -4,6 +4,7 @@ use cluster::ReadProof;
 use waybill_sim::bandwidth::Bandwidth;
 use waybill_sim::system::judge::overload::{check_goodput, check_recovery, check_unnoticed};
 use waybill_sim::system::load::{Command, Traffic};
+use waybill_sim::system::troubles::Span;
 use waybill_sim::system::{Capacity, Plan};
 
 use super::scene::Scene;
@@ -55,11 +56,31 @@ fn many_loaders_at_one_gateway_take_turns() {
     }
 }
 
-/// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
+/// One checkpoint falls in the overload, and none is under way as that ends.
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
-    // A checkpoint slows such a disk at any load. So one falls in the overload, and none in the two spans that are compared.
-    let mut scene = Scene::new(Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) });
+    let plan = Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) };
+    run_at_twice_the_load(plan, |scene| scene.run(6500));
+}
+
+/// A checkpoint takes half of such a disk, which leaves just enough for the usual load. One of the backlog takes about
+/// four seconds, and pops are as quick as ever a second after a majority has finished it.
+#[test]
+fn it_does_so_too_if_the_overload_ends_during_a_checkpoint() {
+    run_at_twice_the_load(Plan::finite(2, 4), |scene| {
+        let (ended, saved) = (scene.now(), scene.checkpoints());
+        while scene.checkpoints() < saved + 3 {
+            assert!(scene.run(100).end < ended + millis(6000), "the checkpoints take too long");
+        }
+        let end = scene.run(2500).end.max(ended + millis(6500));
+        scene.run((end - scene.now()).as_millis() as u64 + 1);
+        end - millis(6500)..end
+    });
+}
+
+/// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
+fn run_at_twice_the_load(plan: Plan, recover: fn(&mut Scene) -> Span) {
+    let mut scene = Scene::new(plan);
     let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
     (0..4).for_each(|node| scene.set_capacity(node, capacity));
     for node in 0..8 {
@@ -80,7 +101,7 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
         spans.push(scene.run(time));
     }
     scene.load.scale_rate(|it| it.shard == 0, 1.0 / 1.9 / 2.2);
-    let after = scene.run(6500);
+    let after = recover(&mut scene);
     scene.run(500);
 
     let (load, history) = (&scene.load, &scene.history);
