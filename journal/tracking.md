@@ -47,5 +47,9 @@ One node's CPU time in µs a command, for 300,000 keys from one Python pipeline,
 
 We first made every `EXEC` that only reads into a read. But `MULTI` is the documented way to read with no trust in clocks, and
 `a_read_inside_multi_is_fresh_though_its_region_was_frozen` got an old value. For a while tracking connections kept that route, since their copies are not linearizable anyway.
-But an application's own `MULTI` shares those connections, so the promise had a hole, and the route is gone. The table above has its price: each miss of valkey-go and rueidis takes a commit.
-[The patch](trials/read-only-exec.patch) brings it back. It could be kept to a transaction that follows `CLIENT CACHING YES`, if the promises were to make that exception.
+But an application's own `MULTI` shares those connections, so the promise had a hole.
+
+| | A miss of valkey-go | A read inside `MULTI`, in a frozen region |
+|---|---|---|
+| Log every `EXEC`, which was built first | 144 ms, and a logged write | Always fresh |
+| **Log every `EXEC` that does not follow `CLIENT CACHING YES`** | 0.19 ms | Fresh, unless its client has asked for a copy. That is as safe as a plain read, and is invalidated afterwards |

@@ -597,7 +597,25 @@ impl Planner<'_> {
         self.write(command, Some(once))
     }
 
-    /// `EXEC`. Even one that only reads goes through the log, which makes it atomic and lets it trust no clock.
+    /// An `EXEC` with no `WATCH`, if it is short and only reads one slot. Some libraries send one for each miss of their caches.
+    pub fn read_together(&self, commands: &[DataCommand]) -> Option<Planned> {
+        const COMMANDS_MAX: usize = 256;
+        let is_plain_read = |command: &DataCommand| {
+            command.spec.is_some_and(|it| {
+                let is_plain = !matches!(it.group, Group::PubSub | Group::Scripting);
+                is_plain && !command.is_write && it.scope.is_keyed() && !it.has_subcommands
+            })
+        };
+        if commands.len() > COMMANDS_MAX || !commands.iter().all(is_plain_read) {
+            return None;
+        }
+        let slot =
+            self.confine(&Vec::from_iter(commands.iter().flat_map(DataCommand::keys))).ok()??;
+        let commands = commands.iter().map(|command| command.args.clone()).collect();
+        Some(Planned::Read { slot, op: Op::Transaction { watches: Vec::new(), commands } })
+    }
+
+    /// Any other `EXEC`. It goes through the log, which makes it atomic.
     pub fn transaction(
         &self,
         watches: Vec<Watch>,

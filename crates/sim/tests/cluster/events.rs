@@ -77,7 +77,7 @@ fn a_writers_own_invalidation_comes_ahead_of_its_reply_unless_it_has_asked_for_n
 }
 
 #[test]
-fn a_transaction_that_only_reads_takes_one_commit_and_misses_no_write() {
+fn a_transaction_that_only_reads_takes_no_commit_and_misses_no_write() {
     let mut script = Script::new(Plan::new(2, 4));
     let (line, key) = (script.tracker(0, "OPTIN"), script.tag(1));
     for value in ["1", "2"] {
@@ -88,7 +88,7 @@ fn a_transaction_that_only_reads_takes_one_commit_and_misses_no_write() {
         let mut heard = script.hear(line, if value == "1" { 5 } else { 6 });
         heard.retain(|it| !it.starts_with("invalidate"));
         assert_eq!(heard, ["OK", "OK", "QUEUED", "QUEUED", &format!("-1 {value}")]);
-        assert!(script.now() < began + millis(130));
+        assert!(script.now() < began + millis(30));
     }
 }
 

@@ -21,6 +21,14 @@ pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
     match call.profile.transaction.exec(call.profile.database) {
         Exec::Reply(reply) => Ok(reply.into()),
         Exec::Send { watches, mut commands, splice } => {
+            // Any other transaction may be a read that is meant to trust no clock.
+            if call.profile.tracking.as_ref().is_some_and(|it| it.asks_to_cache())
+                && watches.is_empty()
+                && splice.is_empty()
+                && let Some(read) = call.planner().read_together(&commands)
+            {
+                return Ok(Action::Send(read));
+            }
             let mut needs = scripts::Needs::default();
             commands.iter_mut().for_each(|command| needs.admit(call, command));
             let mut groups = commands.iter().map(|it| it.spec().map(|spec| spec.group));

@@ -53,6 +53,11 @@ impl Tracker {
         }
     }
 
+    /// Whether `CLIENT CACHING YES` came just before the current command or transaction.
+    pub fn asks_to_cache(&self) -> bool {
+        self.mode == TrackingMode::OptIn && self.is_tracked
+    }
+
     /// A script counts as reading the keys that it declares.
     pub fn note_command(
         &mut self,
