@@ -190,8 +190,11 @@ impl UploadWindow {
     }
 
     /// By how much the last commit, or a fragment that has `waited` so long, is behind the quickest.
-    pub fn lag(&self, waited: Duration) -> Duration {
-        self.latest.max(waited).saturating_sub(self.quickest)
+    /// On a narrow link, those in flight will commit no faster than the last ones did.
+    pub fn lag(&self, waited: Duration, in_flight_bytes: usize) -> Duration {
+        let growth = weight(in_flight_bytes) / self.commits.len().max(1) as f64;
+        let expected = self.latest.mul_f64(if self.is_narrow { growth.max(1.0) } else { 1.0 });
+        expected.max(waited).saturating_sub(self.quickest)
     }
 
     /// Fragments take another path from now on.
