@@ -179,8 +179,9 @@ impl<'a> Judge<'a> {
     /// Whether a transaction of another node may have lost its watch on the same key, and still have its place in line.
     fn has_rival(&self, call: &Call) -> bool {
         let (history, turn) = (self.history, replica::Level::SECOND.lifetimes().turn());
+        // A guard is the `GET` of the watched key.
         let watched = |it: &Call| match it.ask {
-            Ask::Transaction { guard: Some(guard), .. } => history.calls[guard].ask.key(),
+            Ask::Transaction { guard: Some(guard), .. } => Some(&history.calls[guard].ask),
             _ => None,
         };
         let mut earlier = history.calls.iter().take_while(|it| it.sent < call.answered());
