@@ -18,6 +18,9 @@ use rand::RngExt;
 use redis::{Connection, Redis, Server, name_of};
 use resp::{Protocol, Reply};
 
+/// On a busy machine most nodes can stall for a second, and a read then rightly gets `TRYAGAIN`, which Redis never says.
+const PATIENT: &str = "clients.hold = '50s'";
+
 type Script = Vec<Vec<Bytes>>;
 
 fn words(line: &str) -> Vec<Bytes> {
@@ -203,7 +206,9 @@ fn compare_connection_commands(pair: &mut Pair) {
 }
 
 fn compare_everything(shards: usize) {
-    let cluster = TestCluster::start_with(shards, |options| options.rtt = RoundTrips::uniform(0));
+    let cluster = TestCluster::start_with(shards, |options| {
+        (options.rtt, options.settings) = (RoundTrips::uniform(0), PATIENT.into());
+    });
     let redis = Redis::start();
     let seed: u64 = std::env::var("WAYBILL_DIFFERENTIAL_SEED").map_or(0, |it| it.parse().unwrap());
     for (seed, protocol) in [(100 * seed, Protocol::Resp2), (100 * seed + 50, Protocol::Resp3)] {
@@ -229,7 +234,7 @@ fn three_shards_agree_with_redis() {
 
 #[test]
 fn tools_learn_what_they_need_about_the_server() {
-    let cluster = TestCluster::start(1);
+    let cluster = TestCluster::start_with(1, |it| it.settings = PATIENT.into());
     let redis = Redis::start();
     let Pair { mut theirs, mut ours } = Pair::connect(&redis, &cluster, Protocol::Resp3);
     for line in ["hello", "time"] {

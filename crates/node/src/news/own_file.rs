@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use cluster::{Config, Edition, Joined, News, Spare};
 use prost::Message;
-use store::{Disk, RealDisk};
+use store::{Disk, FolderError, RealDisk};
 use tracing::warn;
 
 use crate::passwords::check_hashes;
@@ -121,7 +121,8 @@ impl OwnFile {
 
     /// A damaged file counts as none, since any other machine has the same.
     fn read_saved(&self, name: &str) -> Result<News> {
-        let path = self.data_folder(name)?.join(SAVED);
+        let folder = self.data_folder(name)?;
+        let path = folder.join(SAVED);
         let bytes = match fs::read(&path) {
             Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Ok(News::default());
@@ -130,7 +131,12 @@ impl OwnFile {
         };
         let saved = read::<Saved>(&mut &bytes[..])
             .inspect_err(|why| warn!("{} is damaged, and is ignored: {why}", path.display()));
-        Ok(saved.ok().filter(|it| it.cluster == self.config.cluster).unwrap_or_default().news)
+        let Ok(Saved { cluster: found, news }) = saved else { return Ok(News::default()) };
+        if found != self.config.cluster {
+            let error = FolderError::OtherCluster { found, wanted: self.config.cluster.clone() };
+            return Err(error).context(format!("cannot use the data folder {}", folder.display()));
+        }
+        Ok(news)
     }
 
     pub fn save_news(&self, name: &str, news: &News) -> Result<()> {

@@ -68,6 +68,10 @@ impl Apply {
         let mut relay = Relay::new(&config, &credentials)?;
         relay.avoid(&edit.config().security.banned);
         let File { text, latest } = file_in_force(&mut relay)?;
+        ensure!(
+            !text.starts_with(crate::serve::HEADING),
+            "`waybill serve` takes its settings from its options; start it again with --set"
+        );
         let present = Config::parse(&text).context("this program cannot read the file in force")?;
         let unchanged = edit.numbered(present.revision, &present)?;
         if unchanged.is_in_force(&present) {
