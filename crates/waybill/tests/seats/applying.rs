@@ -224,7 +224,10 @@ fn shards_come_and_go_and_a_file_that_is_out_of_date_adds_none() {
     let add = format!("add-shards {}", regions.join(" "));
     Queue::under(&cluster, "eu-0", 0, |_| {
         operator.runs(&add, 0, "revision 2");
-        operator.runs("apply", 0, "Revision 2");
+        // It hears of the shard only later, so it must not found it.
+        cluster.cut("us-west", None).unwrap();
+        operator.runs("apply", 0, "No answer from us-west-0");
+        cluster.heal().unwrap();
         other.runs(&add, 1, "`waybill config`");
         await_health(&cluster);
         other.runs("rebalance --drain 0", 0, "");
