@@ -32,7 +32,7 @@ pub struct Status {
     pub backlog_bytes: usize,
     pub uploaded_bytes: u64,
     pub failures: u64,
-    /// How often it has dropped its backlog.
+    /// How often it has dropped its backlog while it was a writer.
     pub gaps: u64,
     /// Why its last upload failed, if it is still trying.
     pub problem: Option<String>,
@@ -65,7 +65,7 @@ pub struct Archiver {
     snapshots: Line,
     still: Option<Box<Still>>,
     /// That of the last snapshot that it has begun.
-    snapshot_epoch: Time,
+    snapshot_timeline: Time,
     /// The applied time at which its replica first served.
     began: Option<Time>,
     counts: Status,
@@ -82,7 +82,7 @@ impl Archiver {
             log: Line::default(),
             snapshots: Line::default(),
             still: None,
-            snapshot_epoch: Time::ZERO,
+            snapshot_timeline: Time::ZERO,
             began: None,
             counts: Status::default(),
         }
@@ -135,11 +135,16 @@ impl Archiver {
 
     /// Whether a snapshot that is being written should be finished.
     pub fn wants_snapshot(&self, replica: &Replica) -> bool {
-        self.is_writer() && replica.epoch() == Some(self.snapshot_epoch)
+        self.is_writer() && replica.timeline() == Some(self.snapshot_timeline)
     }
 
     fn is_writer(&self) -> bool {
         self.settings.rank == 0 || self.is_standing_in
+    }
+
+    /// See [`Status::gaps`].
+    pub fn gaps(&self) -> u64 {
+        self.counts.gaps
     }
 
     pub fn status(&self, replica: &Replica) -> Status {
@@ -187,7 +192,7 @@ impl Archiver {
             // The rest would be of no use without its beginning.
             self.backlog.clear();
             self.counts.backlog_bytes = 0;
-            self.counts.gaps += 1;
+            self.counts.gaps += u64::from(self.is_writer());
             since = segment.after;
         }
         self.unbroken = Some((since, segment.through));
@@ -260,13 +265,13 @@ impl Archiver {
         let log_begins = self.known.around(self.unbroken_since(replica.taping_after()?)).after;
         let applied = replica.order().applied_time();
         let due = last_multiple(applied, self.settings.backup.every).max(log_begins);
-        // Each replica may log a cold start of its own, so the first epochs last only a moment.
+        // Each replica may log a cold start of its own, so the first timelines last only a moment.
         if self.known.snapshot >= due || applied < log_begins.max(self.began?) + TURN / 5 {
             return None;
         }
         let still = punctual.or_else(|| replica.still().map(Box::new))?;
         self.snapshots.is_busy = true;
-        self.snapshot_epoch = still.context.epoch;
+        self.snapshot_timeline = still.context.timeline;
         Some(Work::Snapshot(still))
     }
 }

@@ -15,12 +15,12 @@ use crate::{Error, Result, Store};
 pub struct Catalog {
     /// That is the cluster's name, unless the store was opened above or inside the usual place.
     pub folder: String,
-    pub(crate) epochs: BTreeMap<(ShardId, Time), Epoch>,
+    pub(crate) timelines: BTreeMap<(ShardId, Time), Timeline>,
 }
 
 /// What one shard has archived between two cold starts.
 #[derive(Default)]
-pub(crate) struct Epoch {
+pub(crate) struct Timeline {
     /// Those that have all their parts and bases, by time.
     pub snapshots: BTreeMap<Time, Listed>,
     /// In order, without those that lie within another.
@@ -53,8 +53,8 @@ impl Listed {
     }
 
     pub(crate) fn parts(&self) -> impl Iterator<Item = Name> + use<> {
-        let Listed { shard, context: Context { epoch, .. }, id, parts, .. } = *self;
-        (0..parts).map(move |index| Name { shard, object: Object::Part { epoch, id, index } })
+        let Listed { shard, context: Context { timeline, .. }, id, parts, .. } = *self;
+        (0..parts).map(move |index| Name { shard, object: Object::Part { timeline, id, index } })
     }
 }
 
@@ -85,19 +85,20 @@ impl Catalog {
     /// Those of all clusters that have objects under a folder of the store.
     pub fn list(store: &dyn Store, folder: &str) -> Result<Vec<Catalog>> {
         let objects = store.list(folder).map_err(Error::Store)?;
-        let mut clusters = BTreeMap::<&str, BTreeMap<_, Epoch>>::new();
+        let mut clusters = BTreeMap::<&str, BTreeMap<_, Timeline>>::new();
         for (path, size) in &objects {
             let Some((folder, Name { shard, object })) = Name::parse(path) else { continue };
-            let epoch = match object {
-                Object::Part { epoch, .. } => epoch,
-                Object::Manifest { context, .. } | Object::Log { context, .. } => context.epoch,
+            let timeline = match object {
+                Object::Part { timeline, .. } => timeline,
+                Object::Manifest { context, .. } | Object::Log { context, .. } => context.timeline,
             };
-            let epoch = clusters.entry(folder).or_default().entry((shard, epoch)).or_default();
-            epoch.objects.insert(object, *size);
+            let timeline =
+                clusters.entry(folder).or_default().entry((shard, timeline)).or_default();
+            timeline.objects.insert(object, *size);
         }
-        let catalogs = clusters.into_iter().map(|(folder, mut epochs)| {
-            epochs.iter_mut().for_each(|(&(shard, _), epoch)| epoch.sort_objects(shard));
-            Catalog { folder: folder.into(), epochs }
+        let catalogs = clusters.into_iter().map(|(folder, mut timelines)| {
+            timelines.iter_mut().for_each(|(&(shard, _), timeline)| timeline.sort_objects(shard));
+            Catalog { folder: folder.into(), timelines }
         });
         Ok(catalogs.collect())
     }
@@ -108,21 +109,21 @@ impl Catalog {
     }
 
     pub fn shards(&self) -> BTreeSet<ShardId> {
-        self.epochs.keys().map(|it| it.0).collect()
+        self.timelines.keys().map(|it| it.0).collect()
     }
 
     pub fn snapshots(&self, shard: ShardId) -> impl Iterator<Item = &Listed> {
-        self.epochs_of(shard).flat_map(|it| it.snapshots.values())
+        self.timelines_of(shard).flat_map(|it| it.snapshots.values())
     }
 
     pub fn log_bytes(&self, shard: ShardId) -> u64 {
-        let objects = self.epochs_of(shard).flat_map(|it| &it.objects);
+        let objects = self.timelines_of(shard).flat_map(|it| &it.objects);
         objects.filter(|it| matches!(it.0, Object::Log { .. })).map(|it| it.1).sum()
     }
 
     /// The times to which one shard can be restored.
     pub fn spans_of(&self, shard: ShardId) -> impl Iterator<Item = Span> {
-        self.epochs_of(shard).flat_map(Epoch::spans)
+        self.timelines_of(shard).flat_map(Timeline::spans)
     }
 
     /// The times to which the whole cluster can, each with the context of its lowest shard.
@@ -135,7 +136,7 @@ impl Catalog {
         for (&from, next) in edges.iter().zip(edges.iter().skip(1)) {
             open.extend(std::iter::from_fn(|| waiting.pop_if(|it| it.1.from <= from)));
             open.retain(|it| it.1.to >= from);
-            open.sort_by_key(|it| it.1.context.epoch);
+            open.sort_by_key(|it| it.1.context.timeline);
             let shards = BTreeMap::from_iter(open.iter().map(|it| (it.0, it.1.context)));
             if let Some(&context) = shards.values().next().filter(|_| is_whole(&shards)) {
                 extend(&mut whole, Span { from, to: next.previous(), context });
@@ -144,8 +145,8 @@ impl Catalog {
         whole
     }
 
-    pub(crate) fn epochs_of(&self, shard: ShardId) -> impl Iterator<Item = &Epoch> {
-        self.epochs.range((shard, Time::ZERO)..=(shard, Time::MAX)).map(|it| it.1)
+    pub(crate) fn timelines_of(&self, shard: ShardId) -> impl Iterator<Item = &Timeline> {
+        self.timelines.range((shard, Time::ZERO)..=(shard, Time::MAX)).map(|it| it.1)
     }
 }
 
@@ -164,7 +165,7 @@ fn extend(spans: &mut Vec<Span>, next: Span) {
     }
 }
 
-impl Epoch {
+impl Timeline {
     fn sort_objects(&mut self, shard: ShardId) {
         let mut snapshots = Vec::new();
         for (&object, &bytes) in &self.objects {

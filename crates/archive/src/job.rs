@@ -91,8 +91,8 @@ fn write_snapshot(
 /// objects mends itself.
 fn choose_base(folder: Folder, settings: &Settings, still: &Still) -> Result<Option<Base>> {
     let catalog = Catalog::of_shard(folder.store, folder.path, settings.shard)?;
-    let epoch = catalog.epochs.get(&(settings.shard, still.context.epoch));
-    let mut chain = epoch.map(|it| it.chain(still.time.previous())).unwrap_or_default();
+    let timeline = catalog.timelines.get(&(settings.shard, still.context.timeline));
+    let mut chain = timeline.map(|it| it.chain(still.time.previous())).unwrap_or_default();
     if chain.len() >= CHAIN_MAX {
         chain.truncate(1);
     }

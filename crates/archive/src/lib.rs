@@ -48,6 +48,12 @@ pub enum Error {
     Damaged { name: String, why: String },
     #[error("{0} is of a later release than this one")]
     LaterRelease(String),
+    #[error(
+        "two clusters of one name were both writing shard {shard} then, to its folders {earlier} and \
+         {later}. The second began later, as a copy of the cluster would. Move the wrong one out of \
+         the archive"
+    )]
+    TwoHistories { shard: ShardId, earlier: u64, later: u64 },
     #[error("another replica has taken over")]
     Cancelled,
 }

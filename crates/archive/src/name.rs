@@ -1,9 +1,9 @@
 //! An object's name says all that is needed to plan a restore or a pruning, so neither has to read any.
 //!
 //! ```text
-//! CLUSTER/shard-N/EPOCH/log/THROUGH_AFTER_CALENDAR_SHARDS
-//! CLUSTER/shard-N/EPOCH/full_TIME_0_ATTEMPT/part_INDEX
-//! CLUSTER/shard-N/EPOCH/increment_TIME_BASE_ATTEMPT/manifest_PARTS_CALENDAR_SHARDS
+//! CLUSTER/shard-N/TIMELINE/log/THROUGH_AFTER_CALENDAR_SHARDS
+//! CLUSTER/shard-N/TIMELINE/full_TIME_0_ATTEMPT/part_INDEX
+//! CLUSTER/shard-N/TIMELINE/increment_TIME_BASE_ATTEMPT/manifest_PARTS_CALENDAR_SHARDS
 //! ```
 
 use std::fmt;
@@ -30,7 +30,7 @@ impl SnapshotId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Object {
     Manifest { context: Context, id: SnapshotId, parts: u32 },
-    Part { epoch: Time, id: SnapshotId, index: u32 },
+    Part { timeline: Time, id: SnapshotId, index: u32 },
     Log { context: Context, after: Time, through: Time },
 }
 
@@ -50,18 +50,18 @@ impl Name {
     pub fn parse(path: &str) -> Option<(&str, Name)> {
         let mut steps = path.rsplitn(5, '/');
         let (file, kind) = (fields(steps.next()?), fields(steps.next()?));
-        let epoch = time(steps.next()?)?;
+        let timeline = time(steps.next()?)?;
         let shard = ShardId(steps.next()?.strip_prefix("shard-")?.parse().ok()?);
         let context = |calendar: &str, shards: &str| {
             let calendar = Calendar::from_millis(calendar.parse().ok()?);
-            Some(Context { epoch, calendar, shards: shards.parse().ok()? })
+            Some(Context { timeline, calendar, shards: shards.parse().ok()? })
         };
         let id = || {
             let [_, at, base, attempt] = kind[..] else { return None };
             Some(SnapshotId { time: time(at)?, base: time(base)?, attempt: attempt.parse().ok()? })
         };
         let object = match file[..] {
-            ["part", index] => Object::Part { epoch, id: id()?, index: index.parse().ok()? },
+            ["part", index] => Object::Part { timeline, id: id()?, index: index.parse().ok()? },
             ["manifest", parts, calendar, shards] => {
                 let context = context(calendar, shards)?;
                 Object::Manifest { context, id: id()?, parts: parts.parse().ok()? }
@@ -96,15 +96,21 @@ impl fmt::Display for Name {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "shard-{}/", self.shard)?;
         let context = match self.object {
-            Object::Part { epoch, id, index } => {
-                return write!(out, "{}/{id}/part_{index}", epoch.nanos());
+            Object::Part { timeline, id, index } => {
+                return write!(out, "{}/{id}/part_{index}", timeline.nanos());
             }
             Object::Manifest { context, id, parts } => {
-                write!(out, "{}/{id}/manifest_{parts}", context.epoch.nanos())?;
+                write!(out, "{}/{id}/manifest_{parts}", context.timeline.nanos())?;
                 context
             }
             Object::Log { context, after, through } => {
-                write!(out, "{}/log/{}_{}", context.epoch.nanos(), through.nanos(), after.nanos())?;
+                write!(
+                    out,
+                    "{}/log/{}_{}",
+                    context.timeline.nanos(),
+                    through.nanos(),
+                    after.nanos()
+                )?;
                 context
             }
         };

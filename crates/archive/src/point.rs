@@ -32,6 +32,8 @@ struct Recipe {
     chain: Vec<Listed>,
     /// They go a little past the time if they can. See [`Playback::apply`].
     logs: Vec<Span>,
+    /// Another timeline that has the same time on the same date.
+    rival: Option<Time>,
 }
 
 impl Catalog {
@@ -52,27 +54,32 @@ impl Catalog {
     /// The point at an order time, which the cluster had with about this calendar.
     pub fn point(&self, time: Time, calendar: Calendar) -> Point {
         let recipe = |(shard, context): (ShardId, Context)| {
-            let epoch = &self.epochs[&(shard, context.epoch)];
-            let chain = epoch.chain(time);
+            let timeline = &self.timelines[&(shard, context.timeline)];
+            let chain = timeline.chain(time);
             let base = chain.last().expect("a span begins with a snapshot").time();
-            let needed = epoch.logs_after(base).take_while(|it| it.to < time).count() + 1;
-            let logs = epoch.logs_after(base).take(needed + LOGS_BEYOND).collect();
-            (shard, Recipe { chain, logs })
+            let needed = timeline.logs_after(base).take_while(|it| it.to < time).count() + 1;
+            let logs = timeline.logs_after(base).take(needed + LOGS_BEYOND).collect();
+            let others = self
+                .spans_of(shard)
+                .filter(|it| it.contains(time) && agree(it.context.calendar, context.calendar));
+            let rival = others.map(|it| it.context.timeline).find(|&it| it != context.timeline);
+            (shard, Recipe { chain, logs, rival })
         };
         let recipes = self.covering(time, calendar).into_iter().map(recipe).collect();
         Point { time, calendar, folder: self.folder.clone(), recipes }
     }
 
     fn covering(&self, time: Time, calendar: Calendar) -> BTreeMap<ShardId, Context> {
-        let agrees = |it: &Context| {
-            it.calendar.millis().abs_diff(calendar.millis()) <= CALENDARS_AGREE_WITHIN_MS
-        };
         let latest = |shard| {
             let contexts = self.spans_of(shard).filter(|it| it.contains(time)).map(|it| it.context);
-            Some((shard, contexts.max_by_key(|it| (agrees(it), it.epoch))?))
+            Some((shard, contexts.max_by_key(|it| (agree(it.calendar, calendar), it.timeline))?))
         };
         self.shards().into_iter().filter_map(latest).collect()
     }
+}
+
+fn agree(a: Calendar, b: Calendar) -> bool {
+    a.millis().abs_diff(b.millis()) <= CALENDARS_AGREE_WITHIN_MS
 }
 
 impl Point {
@@ -80,15 +87,14 @@ impl Point {
         self.recipes.keys().copied()
     }
 
-    /// The epoch from which a shard's state comes.
-    pub fn epoch(&self, shard: ShardId) -> Time {
-        self.recipes[&shard].chain[0].context.epoch
-    }
-
     /// What one of its shards claimed. This reads a single object.
     pub fn claims(&self, store: &dyn Store, shard: ShardId) -> Result<Claims> {
-        let (folder, Recipe { chain, logs }) = (self.folder(store), &self.recipes[&shard]);
+        let (folder, Recipe { chain, logs, rival }) = (self.folder(store), &self.recipes[&shard]);
         let last = chain[chain.len() - 1];
+        if let Some(rival) = rival {
+            let (earlier, later) = (rival.nanos(), last.context.timeline.nanos());
+            return Err(Error::TwoHistories { shard, earlier, later });
+        }
         let log = logs.iter().find(|it| it.contains(self.time) && last.time() < self.time);
         let (name, claims) = match log.map(|it| it.log(shard)) {
             Some(name) => (name, folder.get::<Log>(name)?.claims_at(&name, self.time)?),
@@ -103,7 +109,7 @@ impl Point {
 
     /// The state of one of its shards. Beside that, it holds a few objects in memory at a time.
     pub fn state(&self, store: &dyn Store, shard: ShardId, build: Level) -> Result<Snapshot> {
-        let (folder, Recipe { chain, logs }) = (self.folder(store), &self.recipes[&shard]);
+        let (folder, Recipe { chain, logs, .. }) = (self.folder(store), &self.recipes[&shard]);
         let base = snapshot::read(folder, chain, build)?;
         let mut count = base.cut.count();
         let mut playback = Playback::new(shard, base, self.time, build);

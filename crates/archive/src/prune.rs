@@ -10,7 +10,7 @@ use cluster::Backup;
 use order::Time;
 use replica::tape::last_multiple;
 
-use crate::catalog::{Catalog, Epoch};
+use crate::catalog::{Catalog, Timeline};
 use crate::name::{Name, Object};
 use crate::{Error, Result, Settings, Store};
 
@@ -27,8 +27,8 @@ pub fn run(store: &dyn Store, settings: &Settings, now: Time) -> Result<()> {
     let horizons = horizons(&own, &settings.backup, now);
     let wards = settings.wards.iter().map(|&it| Catalog::of_shard(store, &settings.cluster, it));
     for catalog in [Ok(own)].into_iter().chain(wards) {
-        for (&(shard, _), epoch) in &catalog?.epochs {
-            let objects = needless(epoch, horizons, settings.backup.every);
+        for (&(shard, _), timeline) in &catalog?.timelines {
+            let objects = needless(timeline, horizons, settings.backup.every);
             let names = objects.map(|object| Name { shard, object }.within(&settings.cluster));
             store.delete(&Vec::from_iter(names)).map_err(Error::Store)?;
         }
@@ -43,29 +43,33 @@ fn horizons(catalog: &Catalog, backup: &Backup, now: Time) -> Horizons {
         let count = (keep.as_millis() / every.as_millis()) as usize;
         times.into_iter().nth_back(count).unwrap_or_default().min(now - keep)
     };
-    let epochs = || catalog.epochs.values();
-    let snapshots = epochs().flat_map(|it| it.snapshots.keys().copied()).collect();
+    let timelines = || catalog.timelines.values();
+    let snapshots = timelines().flat_map(|it| it.snapshots.keys().copied()).collect();
     let snapshots = horizon(snapshots, backup.keep, backup.every);
-    let logs = epochs().flat_map(|it| &it.logs).map(|it| it.to).collect();
+    let logs = timelines().flat_map(|it| &it.logs).map(|it| it.to).collect();
     let log = horizon(logs, backup.keep_log.min(backup.keep), backup.log_every);
     Horizons { snapshots, log: log.max(snapshots) }
 }
 
-fn needless(epoch: &Epoch, horizons: Horizons, every: Duration) -> impl Iterator<Item = Object> {
-    let end = epoch.spans().last().map(|it| it.to);
-    // The first kept point from this time on, if the epoch lasts until then.
+fn needless(
+    timeline: &Timeline,
+    horizons: Horizons,
+    every: Duration,
+) -> impl Iterator<Item = Object> {
+    let end = timeline.spans().last().map(|it| it.to);
+    // The first kept point from this time on, if the timeline lasts until then.
     let next_point = move |time: Time| {
         let multiple = last_multiple(time.max(horizons.snapshots).previous(), every) + every;
         Some(multiple.min(horizons.log)).filter(|&it| Some(it) <= end)
     };
-    let kept = epoch.snapshots.range(horizons.snapshots..).map(|it| *it.0);
-    let chains = kept.chain(next_point(Time::ZERO)).flat_map(|time| epoch.chain(time));
+    let kept = timeline.snapshots.range(horizons.snapshots..).map(|it| *it.0);
+    let chains = kept.chain(next_point(Time::ZERO)).flat_map(|time| timeline.chain(time));
     let needed = BTreeSet::from_iter(chains.map(|it| it.id));
-    epoch.objects.keys().copied().filter(move |object| match *object {
+    timeline.objects.keys().copied().filter(move |object| match *object {
         Object::Log { through, .. } if through > horizons.log => false,
         // The object that begins at a point settles its lives.
         Object::Log { after, through, .. } => next_point(after).is_none_or(|point| {
-            through <= point && epoch.snapshots.range(through..=point).next().is_some()
+            through <= point && timeline.snapshots.range(through..=point).next().is_some()
         }),
         // Until then it may be an attempt that another replica is still at.
         Object::Manifest { id, .. } | Object::Part { id, .. } => {

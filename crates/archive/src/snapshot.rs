@@ -92,7 +92,7 @@ pub fn write(
         part.chunks.push(chunk);
         if filled >= OBJECT_BYTES || is_last {
             pace(mem::take(&mut filled))?;
-            let object = Object::Part { epoch: context.epoch, id, index: parts };
+            let object = Object::Part { timeline: context.timeline, id, index: parts };
             stored += folder.put(Name { shard, object }, &mem::take(&mut part))?;
             parts += 1;
         }

@@ -10,7 +10,7 @@ use crate::Config;
 
 /// The tables whose settings concern only how one node behaves. To ignore a setting of any other could
 /// let a stranger in, or place data elsewhere than the peers do.
-const LENIENT_TABLES: [&str; 5] = ["clients", "limits", "storage", "links", "tuning"];
+const LENIENT_TABLES: [&str; 6] = ["backup", "clients", "limits", "storage", "links", "tuning"];
 
 pub fn parse(text: &str) -> Result<Config, Error> {
     #[derive(Deserialize)]

@@ -1,8 +1,8 @@
 //! Records the applied envelopes in *segments*, and takes the snapshots that they can be replayed on. The `archive`
 //! crate decides what becomes of them.
 //!
-//! An *epoch* lasts from one cold start of the shard to the next, and is named by the time that the shard logs for
-//! that. Only at a cold start can a shard have been restored or have gone back. So within an epoch, all replicas
+//! A *timeline* lasts from one cold start of the shard to the next, and is named by the time that the shard logs for
+//! that. Only at a cold start can a shard have been restored or have gone back. So within a timeline, all replicas
 //! record the same.
 
 use std::collections::VecDeque;
@@ -28,7 +28,7 @@ pub struct Cadence {
 /// Where in its cluster's life a segment or a snapshot stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Context {
-    pub epoch: Time,
+    pub timeline: Time,
     pub calendar: Calendar,
     /// How many shards may have slots. Zero if this is none of them.
     pub shards: usize,
@@ -122,7 +122,7 @@ impl Replica {
         Some(self.tape.as_ref()?.open.as_ref()?.after)
     }
 
-    /// The present state, unless that is between two envelopes of one time, or its epoch may be over.
+    /// The present state, unless that is between two envelopes of one time, or its timeline may be over.
     pub fn still(&self) -> Option<Still> {
         self.still_at(self.order.applied_time())
     }
@@ -134,8 +134,8 @@ impl Replica {
         }
     }
 
-    pub fn epoch(&self) -> Option<Time> {
-        self.state.tables.epoch()
+    pub fn timeline(&self) -> Option<Time> {
+        self.state.tables.timeline()
     }
 
     pub fn can_append(&self) -> bool {
@@ -149,7 +149,7 @@ impl Replica {
         Some(Still { context, time, snapshot: self.snapshot() })
     }
 
-    /// Whether the applied state is surely of the present epoch. Until then, a time without envelopes may be one in
+    /// Whether the applied state is surely of the present timeline. Until then, a time without envelopes may be one in
     /// which the shard had others, and has lost them.
     fn is_tape_live(&self) -> bool {
         self.tape.as_ref().is_some_and(|tape| tape.began.is_some_and(|it| tape.last > it))
@@ -209,7 +209,7 @@ impl Replica {
         let before = std::mem::replace(&mut tape.last, envelope.time);
         tape.finished.extend(payload::archived(envelope.ops.clone()).map(Taped::News));
         let Some(open) = &mut tape.open else { return };
-        if tables.epoch() != Some(open.context.epoch) {
+        if tables.timeline() != Some(open.context.timeline) {
             return self.finish_segment(before.min(envelope.time.previous()));
         }
         let claims = (!tape.claims.stand_in(tables)).then(|| tables.claims());
@@ -229,8 +229,8 @@ impl Replica {
     fn begin_segment(&mut self, after: Time) {
         let (Some(tape), tables) = (&mut self.tape, &self.state.tables) else { return };
         tape.claims = tables.claims();
-        tape.open = tables.epoch().map(|epoch| Segment {
-            context: Context { epoch, calendar: tables.calendar(), shards: 0 },
+        tape.open = tables.timeline().map(|timeline| Segment {
+            context: Context { timeline, calendar: tables.calendar(), shards: 0 },
             after,
             through: after,
             count: self.order.cut().count(),

@@ -72,7 +72,11 @@ impl Uploader {
             }
             self.logged_problem = problem;
         }
+        let gaps = archiver.gaps();
         let jobs = Vec::from_iter(std::iter::from_fn(|| archiver.poll_job(now, replica)));
+        if archiver.gaps() > gaps {
+            warn!(%shard, "the log has outgrown tuning.retain_for_peers, so the archive gets a gap");
+        }
         self.wants_snapshot.store(archiver.wants_snapshot(replica), Relaxed);
         for job in jobs {
             let (access, opened, wants_snapshot) =

@@ -205,11 +205,12 @@ impl World {
             let Sample { shard, time, .. } = *sample;
             let point = catalog.point(time, sample.state.tables.calendar());
             if !point.shards().any(|it| it == shard) {
-                let age = catalog
-                    .snapshots(shard)
-                    .map(|it| it.time().since(time))
-                    .max()
-                    .unwrap_or_default();
+                // The lowest shard prunes for one that has been removed.
+                let is_removed = self.file.hosts(shard.0).is_empty();
+                let pruners = catalog.shards().into_iter().filter(|&it| it == shard || is_removed);
+                let ages =
+                    pruners.flat_map(|it| catalog.snapshots(it)).map(|it| it.time().since(time));
+                let age = ages.max().unwrap_or_default();
                 let is_kept = age <= backup.keep
                     && (age <= backup.keep_log || time == last_multiple(time, backup.every));
                 promise!(

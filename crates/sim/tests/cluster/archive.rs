@@ -84,7 +84,8 @@ fn a_store_that_stays_away_costs_bounded_memory_and_one_gap() {
         script.wait(1000);
         assert!(script.archive_statuses().all(|it| it.backlog_bytes < 5 << 18));
     }
-    assert!(script.archive_statuses().all(|it| it.is_late && it.gaps > 0));
+    assert!(script.archive_statuses().all(|it| it.is_late));
+    assert!(script.archive_statuses().next().unwrap().gaps > 0);
     script.archive().unreachable_from.clear();
     work(&mut script, 6);
     assert!(script.archive_statuses().all(|it| !it.is_late && it.problem.is_none()));

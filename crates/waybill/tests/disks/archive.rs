@@ -151,6 +151,37 @@ fn a_flushed_cluster_comes_back_as_it_was_amid_a_move_after_the_writing_region_d
     await_cover(&cluster, &now(&mut client));
 }
 
+/// `archive-1` is of format 1, and has a full snapshot, an increment and the log of one shard. Never make it anew.
+#[test]
+fn an_archive_of_the_first_format_gives_each_of_its_moments() {
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks/archive-1");
+    let dates = fs::read_to_string(format!("{sample}/dates.txt")).unwrap();
+    assert_eq!(dates.lines().count(), 3);
+    for (date, step) in dates.lines().zip(1..) {
+        let (lone, point) = (Lone::new(), ["--from", sample, "--at", date]);
+        let mut restore = lone.waybill("restore", "");
+        restore.args(point);
+        succeeds(restore);
+        let (_node, mut client) = lone.run();
+        let mut restore = Command::new(WAYBILL);
+        restore.args(["restore-keys", "--config"]).arg(&lone.config).args(point);
+        let reads = ["GET", "LLEN", "HLEN", "SCARD", "ZCARD", "XLEN"];
+        for read in reads {
+            restore.args(["--key", &format!("{{a}}{read}"), "--as", read]);
+        }
+        succeeds(restore);
+        for read in reads {
+            assert_eq!(number(&mut client, &format!("{read} {{a}}{read}")), step, "{read}");
+            assert_eq!(
+                call(&mut client, &format!("DUMP {read}")),
+                call(&mut client, &format!("DUMP {{a}}{read}"))
+            );
+        }
+        assert_eq!(number(&mut client, "STRLEN {a}kept"), 20_000);
+        assert_eq!(number(&mut client, "EXISTS {b}1 {b}2 {b}3 {b}4"), 4 - step);
+    }
+}
+
 /// `rclone serve s3` on loopback, with the one bucket `backups`.
 struct S3 {
     program: String,
