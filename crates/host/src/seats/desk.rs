@@ -255,7 +255,8 @@ impl Desk {
         let holder = Holder::new(seat, latest.saturating_add(1), spare.node.clone());
         // An envelope that lacks a majority could commit much later, with the vote of the holder that it replaces.
         let asked = *self.asked.entry(seat).or_insert(now);
-        let is_borne_out = has_majority_without(replica, lane, |it| it.voted_after >= asked);
+        let is_borne_out = has_majority_without(replica, lane, |it| it.voted_after >= asked)
+            || !Rule::AppointmentsAwaitEchoes.is_kept();
         if check_majority(replica, lane).is_err() {
             // Only an operator's word has let it come this far.
             self.learn(&holder);

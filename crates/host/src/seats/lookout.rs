@@ -145,7 +145,10 @@ impl Lookout {
         }
         // The spare stands in for the silent seat, so that a region of one node can have a spare.
         let near = 1 + self.watches.keys().filter(|seat| self.replies.contains_key(seat)).count();
-        if 2 * near <= self.watches.len() && !vacancy.is_ordered() {
+        if 2 * near <= self.watches.len()
+            && !vacancy.is_ordered()
+            && Rule::SparesHearTheirRegion.is_kept()
+        {
             return Err(Hindrance::RegionUnheard);
         }
         let could_start = |&shard: &ShardId| {

@@ -47,6 +47,10 @@ fn lapse(fleet: &Fleet) -> Duration {
 pub enum Rule {
     /// A seat's silence counts only while the spare hears most of its region and the seat's other replicas.
     SilenceNeedsWitnesses,
+    /// A spare that hears only a minority of its region takes nothing.
+    SparesHearTheirRegion,
+    /// An appointment is logged only after a majority without the seat has answered anew.
+    AppointmentsAwaitEchoes,
     /// No seat is vacant while one of its other replicas hears its holder.
     PeersMustMissTheHolder,
     /// With more than `max_missing` seats silent, a spare waits for `replace_many_after`.

@@ -218,5 +218,7 @@ mod tests {
         log.announce_all(LATER);
         assert!(log.1.raise_to(LATER));
         assert!(!log.appoint(1, 1, Level::OF_THIS_BUILD));
+        switch::take_out([Rule::AppointmentsRespectLevels]);
+        assert!(log.appoint(1, 1, Level::OF_THIS_BUILD));
     }
 }

@@ -38,6 +38,7 @@ mod resizer;
 pub mod restorer;
 mod rollback;
 pub mod scale;
+mod seats;
 mod sockets;
 mod storage;
 pub mod tearing;

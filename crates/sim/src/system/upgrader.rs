@@ -17,7 +17,7 @@ use crate::dice::Dice;
 pub const LATER: Level = Level(Level::OF_THIS_BUILD.0 + 1);
 
 /// Which release each node has.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Releases {
     /// The nodes on which the later one is installed.
     upgraded: BTreeSet<usize>,
@@ -34,6 +34,11 @@ impl Releases {
         Releases { upgraded, started: BTreeMap::new() }
     }
 
+    pub fn install(&mut self, node: usize, level: Level) {
+        self.upgraded.remove(&node);
+        self.upgraded.extend((level == LATER).then_some(node));
+    }
+
     /// Notes that a replica starts, and returns the level of its build.
     pub fn start(&mut self, node: usize, shard: usize) -> Level {
         let level = if self.upgraded.contains(&node) { LATER } else { Level::OF_THIS_BUILD };
@@ -46,6 +51,13 @@ impl Releases {
     /// Its shard may not have heard of that yet, which is why `waybill upgrade` asks the nodes themselves.
     fn has_any_gone_back(&self) -> bool {
         self.started.values().any(|&level| level < LATER)
+    }
+}
+
+impl World {
+    /// The node runs this release from its next start.
+    pub fn install_release(&mut self, node: usize, level: Level) {
+        self.net.releases.install(node, level);
     }
 }
 

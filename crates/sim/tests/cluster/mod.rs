@@ -53,6 +53,7 @@ mod script;
 pub mod script_behind_oom;
 mod seeds;
 mod shrinking;
+mod spares;
 pub mod stalls;
 mod streams;
 mod subscribers;
