@@ -40,11 +40,14 @@ impl SeatFaults {
                 world.install_on_spare(station, LATER);
             }
         }
-        let all = [Destroy, Destroy, Isolate, Pause, Drain, Restart];
+        let all = [Destroy, Isolate, Pause, Drain, Restart];
         let deeds = match weather {
             Weather::Calm | Weather::Ticking => Vec::new(),
             Weather::Rolling => vec![Drain, Restart],
-            Weather::Stormy => (0..dice.pick(&[2, 3, 6])).map(|_| dice.pick(&all)).collect(),
+            Weather::Stormy => {
+                let lasting = dice.pick(&[Destroy, Drain]);
+                (0..dice.pick(&[0, 1, 5])).map(|_| dice.pick(&all)).chain([lasting]).collect()
+            }
         };
         let (gap, ambushes) = (dice.millis(&[1000, 3000, 10_000]), dice.pick(&[0.0, 0.001, 0.005]));
         SeatFaults { dice, deeds, gap, next_deed: world.now(), ambushes, ends: Vec::new() }
@@ -107,9 +110,10 @@ impl SeatFaults {
 
     /// Sees the seats of the dead filled, and then lets the next heal start those machines.
     pub fn finish(self, world: &mut World) -> Verdict {
-        world.withdraw_orders();
+        world.fleet.restarts.clear();
         world.end_holdups();
         world.expect_replacements()?;
+        world.withdraw_orders();
         world.fleet.stations.iter_mut().for_each(|it| it.is_dead = false);
         Ok(())
     }

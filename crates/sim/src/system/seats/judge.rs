@@ -188,7 +188,7 @@ impl World {
         Ok(())
     }
 
-    /// Heals all but the dead, and waits for spares to take each of their seats that the promises cover.
+    /// Heals all but the dead, and waits for spares to take their seats and those to be drained, as far as the promises go.
     pub fn expect_replacements(&mut self) -> Verdict {
         let fleet = &self.plan().fleet;
         let Some((wait, longer)) = fleet.replace_after.zip(fleet.replace_many_after) else {
@@ -203,7 +203,12 @@ impl World {
         {
             self.heal();
             self.run_for(Duration::from_millis(100))?;
-            if std::mem::replace(&mut appointments, self.appointments()) < appointments {
+            // A holder that steps aside first waits for its clients.
+            let is_in_grace = self.now() < earliest_end + gateway::GRACE_PERIOD
+                && seats.clone().any(|seat| self.needs_grace(seat));
+            if std::mem::replace(&mut appointments, self.appointments()) < appointments
+                || is_in_grace
+            {
                 since.clear();
             }
             since.retain(|&seat, _| self.is_replaceable(seat));
@@ -219,11 +224,12 @@ impl World {
         Ok(())
     }
 
-    /// Whether the last machine to be appointed to the seat is dead.
+    /// Whether the last machine to be appointed to the seat is dead, or is to be drained.
     fn is_vacant(&self, seat: usize) -> bool {
         let appointed = self.fleet.record.latest.get(NodeId(seat));
         let station = appointed.map_or(seat, |it| self.station_named(&it.node.name));
-        self.file.has_node(seat) && self.fleet.stations[station].is_dead
+        let is_dead = self.fleet.stations[station].is_dead;
+        self.file.has_node(seat) && (is_dead || self.fleet.orders.contains_key(&seat))
     }
 
     fn is_replaceable(&self, seat: usize) -> bool {
@@ -235,7 +241,8 @@ impl World {
         let lacks_only_one = |shard| {
             let serving =
                 replicas(shard).filter(|it| it.is_serving() && it.order().open_term().is_some());
-            serving.count() + 1 == self.file.hosts(shard).len().max(3)
+            serving.filter(|it| it.lane() != region).count() + 1
+                == self.file.hosts(shard).len().max(3)
         };
         let level = self.file.shards_on(seat).flat_map(replicas).map(|it| it.level().0).max();
         let can_take = |station: usize| {
