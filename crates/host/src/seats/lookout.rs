@@ -33,6 +33,8 @@ struct Watch {
     last_sign: Duration,
     /// Since when it has been silent, while the spare has heard all those that it must.
     missed_since: Duration,
+    /// Since when the spare has been asking its other replicas about it.
+    asked_since: Duration,
 }
 
 pub struct Lookout {
@@ -105,10 +107,16 @@ impl Lookout {
             {
                 self.watches.entry(seat).and_modify(|it| it.missed_since = now);
             }
-            prospects.extend(vacancy.zip(hearing).map(|(vacancy, hearing)| {
-                let standing = hearing.and_then(|()| self.standing(now, config, vacancy));
-                Prospect { vacancy, standing: standing.unwrap_or_else(Standing::Held) }
-            }));
+            let Some((vacancy, hearing)) = vacancy.zip(hearing) else {
+                self.watches.entry(seat).and_modify(|it| it.asked_since = now);
+                continue;
+            };
+            let may_yet_answer = now <= self.watches[&seat].asked_since + lapse;
+            let standing = match hearing.and_then(|()| self.standing(now, config, vacancy)) {
+                Err(Hindrance::PeersUnheard) if may_yet_answer => Standing::Waiting,
+                standing => standing.unwrap_or_else(Standing::Held),
+            };
+            prospects.push(Prospect { vacancy, standing });
         }
         prospects
     }
@@ -123,7 +131,7 @@ impl Lookout {
         self.watches.retain(|&seat, it| generation_of(seat) == Some(it.generation));
         for seat in config.node_ids().filter(|&seat| config.nodes[seat].region == self.region) {
             let generation = config.nodes[seat].generation;
-            let new = Watch { generation, last_sign: now, missed_since: now };
+            let new = Watch { generation, last_sign: now, missed_since: now, asked_since: now };
             let watch = self.watches.entry(seat).or_insert(new);
             watch.last_sign =
                 self.replies.get(&seat).map(sent).unwrap_or_default().max(watch.last_sign);
