@@ -189,4 +189,4 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [A machine that its nodes fill](crowded-machine.md)
 - [This version on 16 machines](sixteen-machines.md)
 - [Subscribers and tools go on without a shard that is down](dead-shards.md)
-- [Packed collections](trials/packed-collections.patch), which are built but have not been swept
+- [Packed collections](packed-collections.md)

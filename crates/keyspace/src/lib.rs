@@ -84,7 +84,9 @@ pub use taken::{Origin, Taken};
 pub use tombstones::Change;
 pub use undo::UndoLog;
 pub use value::end_of;
-pub use value::{Consumer, ConsumerGroup, Kind, Pending, Record, Score, StreamId, StreamMarks};
+pub use value::{
+    Consumer, ConsumerGroup, Kind, Name, Pending, Record, Score, StreamId, StreamMarks,
+};
 pub use versions::{VERSIONS_KEPT_FOR, Versions};
 
 /// All the causal metadata that a key has: the order time of its last change.

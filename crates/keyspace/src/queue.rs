@@ -4,14 +4,15 @@ use cluster::Database;
 use timestamp::Time;
 
 use crate::access::{Reader, Writer};
-use crate::collections::{End, List};
+use crate::collections::End;
 use crate::history::Recorder;
+use crate::value::{ListMut, Name};
 use crate::{Context, Keyspace, Meter, Origin};
 
 /// Its user pays for each item, and gives each popped one a receipt.
 pub struct Queue<'a> {
     key: &'a [u8],
-    list: &'a mut List,
+    list: ListMut<'a>,
     history: &'a mut Recorder,
 }
 
@@ -23,7 +24,7 @@ impl Keyspace {
         end: End,
         time: Time,
         meter: &'a Meter,
-    ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    ) -> impl Iterator<Item = Name<'a>> + use<'a> {
         let entry = Reader::new(self, database, time.nanos(), 0, meter).get(key).ok().flatten();
         entry.and_then(|it| it.list().ok()).into_iter().flat_map(move |it| it.scan(end, meter))
     }

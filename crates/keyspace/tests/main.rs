@@ -8,6 +8,7 @@ mod generate;
 mod groups;
 mod levels;
 mod notifications;
+mod packing;
 mod places;
 #[path = "support/redis.rs"]
 mod redis;

@@ -54,6 +54,16 @@ pub mod format {
     pub const SCRIPT_CACHE_BYTES: usize = 16 << 20;
 }
 
+/// The most that a packed list, set or sorted set holds. Checkpoints have them in that form.
+pub mod packing {
+    pub const ITEMS_MAX: usize = 128;
+    /// For a set that has nothing else.
+    pub const INTEGERS_MAX: usize = 512;
+    pub const MEMBER_BYTES_MAX: usize = 7800;
+    /// A queue changes often, and a large list wastes little.
+    pub const LIST_BYTES_MAX: usize = 2000;
+}
+
 /// A replica compiles the scripts of a checkpoint again, perhaps under a later level, and must
 /// succeed as its peers once did. So compiling has these limits, and the first level's prices.
 pub mod compiling {

@@ -306,7 +306,7 @@ impl Traces {
                     found.gaps.push(Span { after: 0, through: holder.changed().nanos() });
                 }
                 let trails =
-                    holder.items().map(|it| self.identity.trail(Database::of_slot(slot), it));
+                    holder.items().map(|it| self.identity.trail(Database::of_slot(slot), &it));
                 let wanted = trails.filter(|it| self.jobs.contains(&it.job));
                 found.waiting.extend(wanted.map(|it| Trail { time: holder.changed(), ..it }));
             }

@@ -59,7 +59,7 @@ impl Edit<'_> {
     }
 }
 
-/// Whether the one can be sent as edits of the other. Small strings and packed hashes go whole.
+/// Whether the one can be sent as edits of the other. Small strings and packed collections go whole.
 pub fn is_possible(entry: &Entry, earlier: &Entry) -> bool {
     entry.kind() == earlier.kind() && entry.value().has_parts() && earlier.value().has_parts()
 }

@@ -6,9 +6,9 @@ use super::sorted_sets::{assemble, listing};
 use super::{count, name_reply, store};
 use crate::access::{Reader, Writer};
 use crate::command::Outcome;
-use crate::errors::{self, SYNTAX, WRONG_TYPE, error};
+use crate::errors::{self, SYNTAX, error};
 use crate::meter::{Excess, Meter};
-use crate::value::{Entry, Member, Score, Set, SortedSet, Value};
+use crate::value::{Entry, Name, Score, Set, SetView, SortedSetView};
 use bytes::Bytes;
 use level::Prices;
 use resp::Reply;
@@ -25,8 +25,8 @@ pub enum Operation {
 #[derive(Clone, Copy)]
 enum Source<'a> {
     Absent,
-    Set(&'a Set),
-    SortedSet(&'a SortedSet),
+    Set(SetView<'a>),
+    SortedSet(SortedSetView<'a>),
 }
 
 impl<'a> Source<'a> {
@@ -38,17 +38,14 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// The members with their hashes, in that order.
-    fn members(
-        self,
-        meter: &'a Meter,
-    ) -> Box<dyn Iterator<Item = (u64, (&'a Member, Score))> + 'a> {
+    /// The members with their hashes.
+    fn members(self, meter: &'a Meter) -> Box<dyn Iterator<Item = (u64, (Name<'a>, Score))> + 'a> {
         match self {
             Source::Absent => Box::new(std::iter::empty()),
             Source::Set(set) => {
-                Box::new(set.scan(0, meter).map(|(at, name)| (at, (name, Score::ONE))))
+                Box::new(set.hashed(meter).map(|(at, name)| (at, (name, Score::ONE))))
             }
-            Source::SortedSet(set) => Box::new(set.scan(0, meter)),
+            Source::SortedSet(set) => Box::new(set.hashed(meter)),
         }
     }
 
@@ -128,15 +125,14 @@ impl<'a> Expression<'a> {
         mut lookup: impl Lookup<'a>,
     ) -> Result<Self, Reply> {
         let operands = keys.iter().map(|key| {
-            let source = match lookup(key)?.map(Entry::value) {
+            let source = match lookup(key)?.map(|entry| (entry.set(), entry.sorted_set())) {
                 None => Source::Absent,
-                Some(Value::Set(set)) => Source::Set(set),
-                Some(Value::SortedSet(set)) if takes_sorted_sets => Source::SortedSet(set),
-                Some(_) => return Err(WRONG_TYPE),
+                Some((_, Ok(set))) if takes_sorted_sets => Source::SortedSet(set),
+                Some((set, _)) => Source::Set(set?),
             };
             Ok(Operand { source, weight: 1.0 })
         });
-        let operands = operands.collect::<Result<_, _>>()?;
+        let operands = operands.collect::<Result<_, Reply>>()?;
         let aggregate = Aggregate::Sum;
         Ok(Expression { operation, operands, aggregate, with_scores: false, limit: 0, meter })
     }
@@ -190,8 +186,8 @@ impl<'a> Expression<'a> {
         Ok(())
     }
 
-    /// The members of the result, in the order of their hashes.
-    fn evaluate(mut self) -> Vec<(&'a Member, Score)> {
+    /// The members of the result.
+    fn evaluate(mut self) -> Vec<(Name<'a>, Score)> {
         if self.operation != Operation::Difference {
             // An intersection walks its smallest operand. Redis also adds up scores in this order,
             // which shows in their last digits.
@@ -204,7 +200,7 @@ impl<'a> Expression<'a> {
         }
     }
 
-    fn union(&self) -> Vec<(&'a Member, Score)> {
+    fn union(&self) -> Vec<(Name<'a>, Score)> {
         let total: usize = self.operands.iter().map(|operand| operand.source.len()).sum();
         self.meter.expect(Excess::Work, total.saturating_mul(self.meter.prices().next_entry()));
         let mut all = Vec::new();
@@ -229,12 +225,12 @@ impl<'a> Expression<'a> {
         members.collect()
     }
 
-    fn intersection(&self) -> Vec<(&'a Member, Score)> {
+    fn intersection(&self) -> Vec<(Name<'a>, Score)> {
         let (first, others) = self.operands.split_first().expect("the arity demands a key");
         let members = first.source.members(self.meter).filter_map(|(_, (name, score))| {
             let start = or_zero(self.aggregate.weigh(first.weight, score));
             let total = others.iter().try_fold(start, |total, other| {
-                let score = other.source.score(name, self.meter)?;
+                let score = other.source.score(&name, self.meter)?;
                 Some(self.aggregate.combine(total, self.aggregate.weigh(other.weight, score)))
             });
             Some((name, total?))
@@ -242,12 +238,13 @@ impl<'a> Expression<'a> {
         members.take(if self.limit == 0 { usize::MAX } else { self.limit }).collect()
     }
 
-    fn difference(&self) -> Vec<(&'a Member, Score)> {
+    fn difference(&self) -> Vec<(Name<'a>, Score)> {
         let (first, others) = self.operands.split_first().expect("the arity demands a key");
         // Looking in an absent key is free, so it must not be done for each member.
         let others: Vec<_> = others.iter().map(|it| it.source).filter(|it| it.len() > 0).collect();
         let members = first.source.members(self.meter).map(|(_, member)| member);
-        let is_kept = |name| others.iter().all(|other| other.score(name, self.meter).is_none());
+        let is_kept =
+            |name: &[u8]| others.iter().all(|other| other.score(name, self.meter).is_none());
         members.filter(|(name, _)| is_kept(name)).collect()
     }
 }
@@ -261,14 +258,14 @@ pub fn of_sets(db: &mut Reader, args: &[Bytes], operation: Operation) -> Outcome
     let meter = db.meter;
     let members =
         Expression::new(operation, &args[1..], false, meter, |key: &[u8]| db.get(key))?.evaluate();
-    Ok(Reply::Set(members.into_iter().map(|(name, _)| name_reply(name, meter)).collect()))
+    Ok(Reply::Set(members.into_iter().map(|(name, _)| name_reply(&name, meter)).collect()))
 }
 
 pub fn store_set(db: &mut Writer, args: &[Bytes], operation: Operation) -> Outcome {
     let (view, meter) = (&*db, db.meter());
     let lookup = |key: &[u8]| Ok(view.get(view.place(key)?));
     let members = Expression::new(operation, &args[2..], false, meter, lookup)?.evaluate();
-    let members = members.into_iter().map(|(name, _)| name.clone());
+    let members = members.into_iter().map(|(name, _)| name.member());
     let set: Set =
         members.take_while(|name| meter.charge(sorting_cost(name, db.prices()))).collect();
     store(db, &args[1], set.len(), |label| Entry::of_set(label, set))
@@ -298,7 +295,7 @@ pub fn of_sorted_sets(db: &mut Reader, args: &[Bytes], operation: Operation) -> 
     let with_scores = expression.with_scores;
     let mut members = expression.evaluate();
     if members.iter().all(|(name, _)| meter.charge(sorting_cost(name, db.prices()))) {
-        members.sort_unstable_by_key(|&(name, score)| (score.position(), &name[..]));
+        members.sort_unstable_by_key(|&(name, score)| (score.position(), name));
     }
     Ok(listing(members, with_scores, meter))
 }

@@ -127,7 +127,7 @@ fn encoding(contents: Contents) -> &'static str {
             return if is_packed { "listpackex" } else { "hashtable" };
         }
         Contents::SortedSet((count, mut members)) => {
-            (count <= 128 && members.all(|it| is_short(it.0)), "skiplist")
+            (count <= 128 && members.all(|it| is_short(&it.0)), "skiplist")
         }
     };
     if is_packed { "listpack" } else { unpacked }

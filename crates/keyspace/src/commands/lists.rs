@@ -8,16 +8,16 @@ use crate::command::Outcome;
 use crate::errors::{NO_SUCH_KEY, SYNTAX, error};
 use crate::meter::Excess;
 use crate::taken::Origin;
-use crate::value::Entry;
+use crate::value::{Entry, ListView};
 use bytes::Bytes;
 use resp::Reply;
 use std::ops::Range;
 
-fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a List>, Reply> {
+fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<ListView<'a>>, Reply> {
     db.get(key)?.map(Entry::list).transpose()
 }
 
-fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<&'a List>, Reply> {
+fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<ListView<'a>>, Reply> {
     db.get(place).map(Entry::list).transpose()
 }
 
@@ -44,8 +44,8 @@ fn extend(
 ) -> Result<Option<usize>, Reply> {
     db.charge_request(items.len() * db.prices().push());
     db.edit(place, |entry| {
-        let list = entry.list_mut()?;
-        items.iter().for_each(|item| list.push(end, item));
+        let mut list = entry.list_mut()?;
+        list.extend(end, items);
         Ok(list.len())
     })
 }
@@ -66,7 +66,7 @@ pub fn pushx(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
 }
 
 pub fn llen(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(count(read(db, &args[1])?.map_or(0, List::len)))
+    Ok(count(read(db, &args[1])?.map_or(0, ListView::len)))
 }
 
 pub fn lindex(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -106,14 +106,13 @@ pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {
             ));
         }
     }
-    let empty = List::default();
-    let list = read(db, &args[1])?.unwrap_or(&empty);
+    let list = read(db, &args[1])?.unwrap_or(ListView::EMPTY);
     let unless_zero = |limit| if limit == 0 { usize::MAX } else { limit };
     let items = list.scan(if rank > 0 { End::Left } else { End::Right }, db.meter);
     let mut matches = items
         .take(unless_zero(reach))
         .enumerate()
-        .filter(|(_, item)| *item == args[2])
+        .filter(|(_, item)| **item == args[2])
         .skip(usize::try_from(rank.unsigned_abs() - 1).unwrap_or(usize::MAX))
         .take_while(|_| db.meter.charge_copy(0))
         .map(|(steps, _)| count(if rank > 0 { steps } else { list.len() - 1 - steps }));
@@ -130,7 +129,7 @@ pub fn lset(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let index = resolve(integer(&args[2])?, list.len()).ok_or(error("ERR index out of range"))?;
     db.meter().charge(list.seek_cost(index, prices) + list.rewrite_cost(prices));
     db.removing_ranks(place, std::slice::from_ref(&(index..index + 1)), |db| {
-        db.edit(place, |entry| entry.list_mut().map(|list| list.set(index, &args[3])))
+        db.edit(place, |entry| entry.list_mut().map(|mut list| list.set(index, &args[3])))
     })?;
     Ok(Reply::OK)
 }
@@ -143,11 +142,11 @@ pub fn linsert(db: &mut Writer, args: &[Bytes]) -> Outcome {
     }
     let place = db.place(&args[1])?;
     let list = current(db, place)?.ok_or(count(0))?;
-    let pivot = list.scan(End::Left, db.meter()).position(|item| item == args[3]);
+    let pivot = list.scan(End::Left, db.meter()).position(|item| *item == args[3]);
     let index = pivot.ok_or(Reply::Integer(-1))? + usize::from(after);
     let len = list.len() + 1;
     db.meter().charge(list.seek_cost(index, prices) + list.rewrite_cost(prices));
-    db.edit(place, |entry| entry.list_mut().map(|list| list.insert(index, &args[4])))?;
+    db.edit(place, |entry| entry.list_mut().map(|mut list| list.insert(index, &args[4])))?;
     Ok(count(len))
 }
 
@@ -163,7 +162,7 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     for item in list.scan(end, db.meter()) {
         passed += 1;
         bytes += item.len();
-        copies += usize::from(item == args[3]);
+        copies += usize::from(*item == args[3]);
         if Some(copies) == limit {
             break;
         }
@@ -177,7 +176,7 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     db.before_removing(place, |removals, _, meter| {
         removals.note_copies(place.key, &args[3], copies, meter)
     });
-    db.edit(place, |entry| Ok(entry.list_mut()?.remove(&args[3], end, copies)))?;
+    db.edit(place, |entry| entry.list_mut().map(|mut list| list.remove(&args[3], end, copies)))?;
     (0..copies).for_each(|_| db.context.carried.history.note(place.key, Origin::List, &args[3]));
     Ok(count(copies))
 }
@@ -185,7 +184,7 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
 pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (start, stop) = (integer(&args[2])?, integer(&args[3])?);
     let place = db.place(&args[1])?;
-    let len = db.get(place).and_then(|entry| entry.list().ok()).map_or(0, List::len);
+    let len = db.get(place).and_then(|entry| entry.list().ok()).map_or(0, ListView::len);
     let kept = resolve_range(start, stop, len);
     let gone = [0..kept.start, kept.end..len];
     db.before_removing(place, |removals, entry, meter| {
@@ -193,11 +192,10 @@ pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     });
     let trimmed = db.removing_ranks(place, &gone, |db| {
         db.edit(place, |entry| {
-            let list = entry.list_mut()?;
-            let size = list.size();
-            list.trim(End::Right, len - kept.end);
-            list.trim(End::Left, kept.start);
-            Ok((len - list.len(), size - list.size()))
+            let mut list = entry.list_mut()?;
+            let size = list.view().size();
+            list.keep(kept);
+            Ok((len - list.len(), size - list.view().size()))
         })
     })?;
     // Only the items of two blocks are dropped one by one, and the rest a group at a time.

@@ -9,7 +9,7 @@ use crate::access::{Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{SYNTAX, error};
 use crate::meter::{Excess, Meter};
-use crate::value::{Entry, Member, Score, SortedSet};
+use crate::value::{Entry, Member, Score, SortedSet, SortedSetView};
 use bytes::Bytes;
 use resp::Reply;
 use std::ops::Range;
@@ -50,7 +50,7 @@ impl<'a> Boundary<'a> {
     }
 
     /// How many members come before it.
-    fn rank(&self, set: &SortedSet, meter: &Meter) -> usize {
+    fn rank(&self, set: SortedSetView, meter: &Meter) -> usize {
         match *self {
             Boundary::BeforeAll => 0,
             Boundary::AfterAll => set.len(),
@@ -79,7 +79,7 @@ impl<'a> Span<'a> {
         Ok(Span::Between(min, max))
     }
 
-    fn ranks(&self, set: &SortedSet, meter: &Meter) -> Range<usize> {
+    fn ranks(&self, set: SortedSetView, meter: &Meter) -> Range<usize> {
         match self {
             Span::Ranks { start, stop } => resolve_range(*start, *stop, set.len()),
             Span::Between(min, max) => {
@@ -150,7 +150,7 @@ impl<'a> Query<'a> {
     }
 
     /// The ranks that it selects, counted from the lowest score whatever the direction.
-    fn ranks(&self, set: &SortedSet, meter: &Meter) -> Range<usize> {
+    fn ranks(&self, set: SortedSetView, meter: &Meter) -> Range<usize> {
         let ranks = self.span.ranks(set, meter);
         let (whole, page) = match self.span {
             Span::Ranks { .. } => (0..set.len(), ranks),
@@ -222,7 +222,7 @@ pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
             Excess::Work,
             gone.len().saturating_sub(1) * SortedSet::change_cost(b"", prices),
         );
-        let names: Vec<Member> = set.range(gone, meter).map(|(name, _)| name.clone()).collect();
+        let names: Vec<Member> = set.range(gone, meter).map(|(name, _)| name.member()).collect();
         charge_members(meter, names.iter().map(|name| SortedSet::change_cost(name, prices)));
         return sorted_sets::remove(db, place, &names);
     }

@@ -8,24 +8,23 @@ use crate::command::Outcome;
 use crate::errors::SYNTAX;
 use crate::meter::Excess;
 use crate::taken::Origin;
-use crate::value::{Entry, Kind, Member, Set};
+use crate::value::{Entry, Kind, Member, Set, SetView};
 use bytes::Bytes;
 use resp::Reply;
 
-fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a Set>, Reply> {
+fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<SetView<'a>>, Reply> {
     db.get(key)?.map(Entry::set).transpose()
 }
 
 /// Adds members, making the set if need be, and counts the new ones. The caller pays.
 fn add(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
-    let members = || names.iter().map(|name| Member::from(&name[..]));
     let edited = db.edit(place, |entry| {
-        let set = entry.set_mut()?;
-        let added = members().filter(|member| set.insert(member.clone())).count();
+        let mut set = entry.set_mut()?;
+        let added = names.iter().filter(|name| set.insert(name)).count();
         if added > 0 { Ok(added) } else { Err(count(0)) }
     })?;
     Ok(edited.unwrap_or_else(|| {
-        let set: Set = members().collect();
+        let set: Set = names.iter().map(|name| Member::from(&name[..])).collect();
         let added = set.len();
         db.put(place, Entry::of_set(db.label(place, None), set));
         added
@@ -35,7 +34,7 @@ fn add(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
 /// Removes members and counts them. The caller pays.
 fn remove(db: &mut Writer, place: Place, names: &[Bytes]) -> Result<usize, Reply> {
     let removed = db.take_from(place, |entry, history| {
-        let set = entry.set_mut()?;
+        let mut set = entry.set_mut()?;
         let removed = names.iter().filter(|name| set.remove(name));
         let removed = removed.inspect(|name| history.note(place.key, Origin::Set, name)).count();
         if removed > 0 { Ok(removed) } else { Err(count(0)) }
@@ -72,7 +71,7 @@ pub fn smove(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn scard(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(count(read(db, &args[1])?.map_or(0, Set::len)))
+    Ok(count(read(db, &args[1])?.map_or(0, SetView::len)))
 }
 
 pub fn sismember(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -89,7 +88,7 @@ pub fn smembers(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let prices = db.prices();
     let set = read(db, &args[1])?.ok_or(Reply::Set(Vec::new()))?;
     db.meter.expect(Excess::Reply, set.len() * (prices.next_entry() + prices.copy(0)));
-    Ok(Reply::Set(set.scan(0, db.meter).map(|(_, name)| name_reply(name, db.meter)).collect()))
+    Ok(Reply::Set(set.members(db.meter).map(|name| name_reply(&name, db.meter)).collect()))
 }
 
 pub fn srandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -97,11 +96,10 @@ pub fn srandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
         return Err(SYNTAX);
     }
     let (sample, meter) = (Sample::parse(&args[2..], "")?, db.meter);
-    let empty = Set::default();
-    let set = read(db, &args[1])?.unwrap_or(&empty);
+    let set = read(db, &args[1])?.unwrap_or(SetView::EMPTY);
     let reply = |rank| {
         let name = meter.charge(meter.prices().lookup()).then(|| set.nth(rank)).flatten();
-        name.map_or(Reply::Nil, |name| name_reply(name, meter))
+        name.map_or(Reply::Nil, |name| name_reply(&name, meter))
     };
     Ok(match sample {
         Some(sample) => Reply::Array(sample.ranks(db, set.len())?.into_iter().map(reply).collect()),

@@ -8,22 +8,22 @@ use crate::command::Outcome;
 use crate::errors::{NOT_FLOAT, SYNTAX, error};
 use crate::meter::Meter;
 use crate::taken::Origin;
-use crate::value::{Entry, Kind, Member, Score, SortedSet};
+use crate::value::{Entry, Kind, Name, Score, SortedSet, SortedSetMut, SortedSetView};
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
 
-pub fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a SortedSet>, Reply> {
+pub fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<SortedSetView<'a>>, Reply> {
     db.get(key)?.map(Entry::sorted_set).transpose()
 }
 
 /// Members as a reply, with or without their scores.
 pub fn listing<'a>(
-    members: impl IntoIterator<Item = (&'a Member, Score)>,
+    members: impl IntoIterator<Item = (Name<'a>, Score)>,
     with_scores: bool,
     meter: &Meter,
 ) -> Reply {
-    let members = members.into_iter().map(|(name, score)| (name_reply(name, meter), score));
+    let members = members.into_iter().map(|(name, score)| (name_reply(&name, meter), score));
     if with_scores {
         Reply::Pairs(members.map(|(name, score)| (name, score.to_reply(meter))).collect())
     } else {
@@ -33,14 +33,14 @@ pub fn listing<'a>(
 
 /// Makes a sorted set of members that belong to others, unless the meter is exhausted.
 pub fn assemble<'a>(
-    members: impl IntoIterator<Item = (&'a Member, Score)>,
+    members: impl IntoIterator<Item = (Name<'a>, Score)>,
     meter: &Meter,
 ) -> SortedSet {
     // No snapshot shares the new trees, and their nodes are in the processor's cache.
     let members = members.into_iter();
     let members = members
         .take_while(|(name, _)| meter.charge(SortedSet::change_cost(name, meter.prices()) / 2));
-    members.map(|(name, score)| (name.clone(), score)).collect()
+    members.map(|(name, score)| (name.member(), score)).collect()
 }
 
 /// The options of `ZADD`.
@@ -109,14 +109,14 @@ impl Conditions {
     }
 
     /// Only an increment can fail, and it has one member, so a failure has changed nothing.
-    fn apply(self, set: &mut SortedSet, members: &[(&[u8], Score)]) -> Result<Tally, Reply> {
+    fn apply(self, mut set: SortedSetMut, members: &[(&[u8], Score)]) -> Result<Tally, Reply> {
         let mut tally = Tally::default();
         for &(name, given) in members {
             let old = set.unmetered_score(name);
             let Some(new) = self.new_score(old, given)? else { continue };
             tally.score = Some(new);
             if old != Some(new) {
-                set.insert(name.into(), new);
+                set.insert(name, new);
                 tally.changed += 1;
                 tally.added += usize::from(old.is_none());
             }
@@ -166,13 +166,14 @@ pub fn add_members(
     );
     // The new score is not known yet, so an increment pays for the text of the costliest.
     db.charge_request(if conditions.increments { Score::TEXT_COST_MAX } else { 0 });
-    let change = |set: &mut SortedSet| conditions.outcome(conditions.apply(set, members)?);
-    if let Some(reply) = db.edit(place, |entry| change(entry.sorted_set_mut()?))? {
+    let change =
+        |entry: &mut Entry| conditions.outcome(conditions.apply(entry.sorted_set_mut()?, members)?);
+    if let Some(reply) = db.edit(place, change)? {
         return Ok(reply);
     }
-    let mut set = SortedSet::default();
-    let reply = change(&mut set)?;
-    db.put(place, Entry::of_sorted_set(db.label(place, None), set));
+    let mut entry = Entry::of_sorted_set(db.label(place, None), SortedSet::default());
+    let reply = change(&mut entry)?;
+    db.put(place, entry);
     Ok(reply)
 }
 
@@ -191,7 +192,7 @@ pub fn zrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
 /// Removes members, and replies with how many there were. The caller pays.
 pub fn remove<T: AsRef<[u8]>>(db: &mut Writer, place: Place, names: &[T]) -> Outcome {
     let removed = db.take_from(place, |entry, history| {
-        let set = entry.sorted_set_mut()?;
+        let mut set = entry.sorted_set_mut()?;
         let mut removed = 0;
         for name in names.iter().map(T::as_ref) {
             if let Some(score) = set.unmetered_score(name) {
@@ -205,10 +206,10 @@ pub fn remove<T: AsRef<[u8]>>(db: &mut Writer, place: Place, names: &[T]) -> Out
 }
 
 pub fn zcard(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(count(read(db, &args[1])?.map_or(0, SortedSet::len)))
+    Ok(count(read(db, &args[1])?.map_or(0, SortedSetView::len)))
 }
 
-fn score_or_nil(set: Option<&SortedSet>, name: &[u8], meter: &Meter) -> Reply {
+fn score_or_nil(set: Option<SortedSetView>, name: &[u8], meter: &Meter) -> Reply {
     set.and_then(|set| set.score(name, meter)).map_or(Reply::Nil, |score| score.to_reply(meter))
 }
 
@@ -237,11 +238,10 @@ pub fn zrank(db: &mut Reader, args: &[Bytes], is_reversed: bool) -> Outcome {
 
 pub fn zrandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let (sample, meter) = (Sample::parse(&args[2..], "withscores")?, db.meter);
-    let empty = SortedSet::default();
-    let set = read(db, &args[1])?.unwrap_or(&empty);
+    let set = read(db, &args[1])?.unwrap_or(SortedSetView::EMPTY);
     let nth = |rank| meter.charge(meter.prices().lookup()).then(|| set.nth(rank)).flatten();
     let Some(sample) = sample else {
-        return Ok(nth(db.draw(set.len())).map_or(Reply::Nil, |(name, _)| name_reply(name, meter)));
+        return Ok(nth(db.draw(set.len())).map_or(Reply::Nil, |(name, _)| name_reply(&name, meter)));
     };
     let members = sample.ranks(db, set.len())?.into_iter().map_while(nth);
     Ok(listing(members, sample.has_values, meter))

@@ -124,7 +124,7 @@ impl<'a> Holder<'a> {
         Time::from_nanos(self.0.label().stamp)
     }
 
-    pub fn items(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    pub fn items(&self) -> impl Iterator<Item = crate::Name<'a>> + use<'a> {
         self.0.value().items_from(0).map(|(_, item)| item)
     }
 
@@ -133,7 +133,7 @@ impl<'a> Holder<'a> {
     pub fn for_each_text(&self, mut visit: impl FnMut(&[u8])) {
         const SMALL_HASH: usize = 128;
         visit(self.key());
-        self.items().for_each(&mut visit);
+        self.items().for_each(|item| visit(&item));
         let mut visit_fields = |strings: &[&[u8]]| {
             strings.iter().for_each(|it| visit(it));
             visit(&strings.join(&b' '));

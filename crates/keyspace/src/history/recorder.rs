@@ -216,7 +216,7 @@ impl Recording {
                 return self.add(key, Event::Unlisted((ranks.end - rank) as u64));
             };
             self.bulk_bytes_left = left;
-            self.add(key, Event::Removed(origin, item));
+            self.add(key, Event::Removed(origin, &item));
         }
     }
 

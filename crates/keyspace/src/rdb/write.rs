@@ -85,7 +85,9 @@ impl<W: Write> Rdb<W> {
         key.into_iter().try_for_each(|key| self.string(key))?;
         match contents {
             Contents::String(string) => self.string(string),
-            Contents::List(items) | Contents::Set(items) => self.each(items, Self::string),
+            Contents::List(items) | Contents::Set(items) => {
+                self.each(items, |rdb, item| rdb.string(&item))
+            }
             Contents::Hash(fields) => self.each(fields, |rdb, (name, value)| {
                 rdb.string(name)?;
                 rdb.string(value)
@@ -101,7 +103,7 @@ impl<W: Write> Rdb<W> {
                 })
             }
             Contents::SortedSet(members) => self.each(members, |rdb, (name, score)| {
-                rdb.string(name)?;
+                rdb.string(&name)?;
                 rdb.bytes(&score.to_le_bytes())
             }),
             Contents::Stream((_, records), marks, groups) => {

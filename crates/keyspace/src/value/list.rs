@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed as mix;
 
-use super::{Builder, Decoded, Entry, Items, Label, Type};
+use super::{Builder, Decoded, Entry, Items, Label, Name, Type};
 use crate::chunks::edits::{self, KEEP, MISFIT, PUSH};
 use crate::chunks::{ChunkError, Pieces, counted, put_string, take_string};
 use crate::collections::{End, List};
@@ -32,7 +32,7 @@ impl<'a> Type<'a> for &'a List {
     }
 
     fn export(self) -> Contents<'a> {
-        Contents::List((self.len(), Box::new(self.unmetered())))
+        Contents::List((self.len(), Box::new(self.unmetered().map(Name::Plain))))
     }
 
     #[inline]
@@ -41,7 +41,7 @@ impl<'a> Type<'a> for &'a List {
     }
 
     fn items_from(self, rank: usize) -> Items<'a> {
-        Box::new(self.unmetered_from(rank).map(|item| (Origin::List, item)))
+        Box::new(self.unmetered_from(rank).map(|item| (Origin::List, Name::Plain(item))))
     }
 
     fn tag(self) -> u8 {

@@ -3,6 +3,8 @@
 mod entry;
 mod hash;
 mod list;
+mod name;
+mod packed;
 mod score;
 mod set;
 mod sorted_set;
@@ -13,6 +15,8 @@ mod types;
 pub use entry::end_of;
 pub use entry::{Entry, Label};
 pub use hash::{Hash, Table};
+pub use name::Name;
+pub use packed::{ListMut, ListView, SetView, SortedSetMut, SortedSetView};
 pub use score::Score;
 pub(crate) use score::refuse_hexadecimal;
 pub use set::{Member, Set};

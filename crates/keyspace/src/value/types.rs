@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use resp::Reply;
 
-use super::{Blob, Entry, Hash, Label, Set, SortedSet, Stream, Table};
+use super::packed::Packed;
+use super::{Blob, Entry, Hash, Label, Name, Set, SortedSet, Stream, Table};
 use crate::chunks::{ChunkError, Pieces};
 use crate::collections::List;
 use crate::errors::WRONG_TYPE;
@@ -59,7 +60,7 @@ pub trait Type<'a>: Copy {
     fn decode_edits(self, input: &mut &[u8]) -> Result<Box<dyn Builder>, ChunkError>;
 }
 
-pub type Items<'a> = Box<dyn Iterator<Item = (Origin, &'a [u8])> + 'a>;
+pub type Items<'a> = Box<dyn Iterator<Item = (Origin, Name<'a>)> + 'a>;
 
 pub enum Decoded {
     Whole(Entry),
@@ -131,6 +132,8 @@ macro_rules! types {
         pub enum Value<'a> {
             String(Blob<'a>),
             Hash(Hash<'a>),
+            /// A small list, set or sorted set.
+            Packed(Packed<'a>),
             $($variant(&'a $variant),)*
         }
 
@@ -140,26 +143,27 @@ macro_rules! types {
                 match self {
                     Value::String(_) => Kind::String,
                     Value::Hash(_) => Kind::Hash,
+                    Value::Packed(packed) => packed.kind(),
                     $(Value::$variant(_) => Kind::$variant,)*
                 }
             }
         }
 
         impl<'a> Type<'a> for Value<'a> {
-            forward! { [String Hash $($variant)*] weight() -> usize }
-            forward! { [String Hash $($variant)*] allocations() -> usize }
-            forward! { [String Hash $($variant)*] is_hollow() -> bool }
-            forward! { [String Hash $($variant)*] digest() -> u64 }
-            forward! { [String Hash $($variant)*] export() -> Contents<'a> }
-            forward! { [String Hash $($variant)*] item_count() -> usize }
-            forward! { [String Hash $($variant)*] items_from(rank: usize) -> Items<'a> }
-            forward! { [String Hash $($variant)*] tag() -> u8 }
-            forward! { [String Hash $($variant)*] encode(out: &mut Vec<u8>) -> Pieces<'a> }
-            forward! { [String Hash $($variant)*] has_parts() -> bool }
-            forward! { [String Hash $($variant)*] decode_edits(input: &mut &[u8]) -> Result<Box<dyn Builder>, ChunkError> }
+            forward! { [String Hash Packed $($variant)*] weight() -> usize }
+            forward! { [String Hash Packed $($variant)*] allocations() -> usize }
+            forward! { [String Hash Packed $($variant)*] is_hollow() -> bool }
+            forward! { [String Hash Packed $($variant)*] digest() -> u64 }
+            forward! { [String Hash Packed $($variant)*] export() -> Contents<'a> }
+            forward! { [String Hash Packed $($variant)*] item_count() -> usize }
+            forward! { [String Hash Packed $($variant)*] items_from(rank: usize) -> Items<'a> }
+            forward! { [String Hash Packed $($variant)*] tag() -> u8 }
+            forward! { [String Hash Packed $($variant)*] encode(out: &mut Vec<u8>) -> Pieces<'a> }
+            forward! { [String Hash Packed $($variant)*] has_parts() -> bool }
+            forward! { [String Hash Packed $($variant)*] decode_edits(input: &mut &[u8]) -> Result<Box<dyn Builder>, ChunkError> }
 
             fn decode(tag: u8, label: Label, input: &mut &[u8]) -> Result<Option<Decoded>, ChunkError> {
-                for decode in [Blob::decode, Hash::decode, $(<&$variant>::decode,)*] {
+                for decode in [Blob::decode, Hash::decode, Packed::decode, $(<&$variant>::decode,)*] {
                     if let Some(decoded) = decode(tag, label, input)? {
                         return Ok(Some(decoded));
                     }
@@ -212,8 +216,8 @@ macro_rules! forward {
 
 // A large type is boxed, or it would make every list and large string take more memory.
 types! {
-    List(List) = 0, "list", of_list, list, list_mut;
-    Set(Set) = 3, "set", of_set, set, set_mut;
-    SortedSet(Box<SortedSet>) = 4, "zset", of_sorted_set, sorted_set, sorted_set_mut;
+    List(List) = 0, "list", of_list, large_list, large_list_mut;
+    Set(Set) = 3, "set", of_set, large_set, large_set_mut;
+    SortedSet(Box<SortedSet>) = 4, "zset", of_sorted_set, large_sorted_set, large_sorted_set_mut;
     Stream(Box<Stream>) = 5, "stream", of_stream, stream, stream_mut;
 }

@@ -129,13 +129,15 @@ impl State {
             && let Some(item) = waiting.next()
             && own.charge(self.prices().compare(item.len()))
         {
-            if let Some(count @ 1..) = missing.get_mut(item) {
+            if let Some(count @ 1..) = missing.get_mut(&item[..]) {
                 (*count, left) = (*count - 1, left - 1);
             }
         }
         meter.charge(own.work());
         items.retain(|item| {
-            missing.get_mut(item).is_some_and(|it| std::mem::replace(it, it.saturating_sub(1)) > 0)
+            missing
+                .get_mut(&item[..])
+                .is_some_and(|it| std::mem::replace(it, it.saturating_sub(1)) > 0)
         });
     }
 

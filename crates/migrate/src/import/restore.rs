@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet};
-use keyspace::{Contents, Kind, Listed};
+use keyspace::{Contents, Kind, Listed, Name};
 use smallvec::smallvec;
 
 use super::connection::{Connection, Result, integer};
@@ -104,11 +104,11 @@ fn itemize(contents: Contents<'_>, now: i64) -> (Kind, Items<'_>, Option<Marks>)
     fn text(value: impl ToString) -> Bytes {
         value.to_string().into()
     }
-    let copy = Bytes::copy_from_slice;
-    let single = move |it| smallvec![copy(it)];
+    let copy = |it: &[u8]| Bytes::copy_from_slice(it);
+    let single = move |it: Name| smallvec![copy(&it)];
     match contents {
         Contents::String(string) => {
-            (Kind::String, Box::new([string].into_iter().map(single)), None)
+            (Kind::String, Box::new([Name::Plain(string)].into_iter().map(single)), None)
         }
         Contents::List((_, items)) => (Kind::List, Box::new(items.map(single)), None),
         Contents::Set((_, members)) => (Kind::Set, Box::new(members.map(single)), None),
@@ -124,7 +124,7 @@ fn itemize(contents: Contents<'_>, now: i64) -> (Kind, Items<'_>, Option<Marks>)
         }
         Contents::SortedSet((_, members)) => {
             let items = members
-                .map(move |(member, score)| smallvec![text(format!("{score:e}")), copy(member)]);
+                .map(move |(member, score)| smallvec![text(format!("{score:e}")), copy(&member)]);
             (Kind::SortedSet, Box::new(items), None)
         }
         Contents::Stream((_, records), marks, (_, groups)) => {

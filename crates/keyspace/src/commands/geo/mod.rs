@@ -13,7 +13,7 @@ use crate::access::{Reader, Writer};
 use crate::command::Outcome;
 use crate::errors::{NOT_FLOAT, SYNTAX, error};
 use crate::meter::Meter;
-use crate::value::{Score, SortedSet};
+use crate::value::{Score, SortedSetView};
 use bytes::Bytes;
 use earth::Point;
 use resp::Reply;
@@ -38,7 +38,7 @@ fn point_at(score: Score) -> Point {
     Point::of_code(score.get() as u64)
 }
 
-fn locate(set: Option<&SortedSet>, member: &[u8], meter: &Meter) -> Option<Point> {
+fn locate(set: Option<SortedSetView>, member: &[u8], meter: &Meter) -> Option<Point> {
     set?.score(member, meter).map(point_at)
 }
 

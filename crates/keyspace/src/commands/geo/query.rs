@@ -5,7 +5,7 @@ use super::{locate, parse_point, parse_unit};
 use crate::commands::args::{integer, is, value};
 use crate::errors::{SYNTAX, error, quote};
 use crate::meter::Meter;
-use crate::value::{Score, SortedSet};
+use crate::value::{Score, SortedSetView};
 use bytes::Bytes;
 use resp::Reply;
 use std::slice::Iter;
@@ -61,7 +61,7 @@ pub struct Options<'a> {
 
 struct Parser<'a, 's> {
     words: Iter<'a, Bytes>,
-    set: Option<&'s SortedSet>,
+    set: Option<SortedSetView<'s>>,
     meter: &'s Meter,
 }
 
@@ -110,7 +110,7 @@ impl<'a> Query<'a> {
         args: &'a [Bytes],
         form: Form,
         may_store: bool,
-        set: Option<&SortedSet>,
+        set: Option<SortedSetView>,
         meter: &Meter,
     ) -> Result<Query<'a>, Reply> {
         let mut parser = Parser { words: args[form.source_at() + 1..].iter(), set, meter };

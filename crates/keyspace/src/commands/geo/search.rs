@@ -8,7 +8,7 @@ use crate::command::Outcome;
 use crate::commands::sorted_sets::{assemble, read};
 use crate::commands::{name_reply, store};
 use crate::meter::Meter;
-use crate::value::{Entry, Member, Score, SortedSet};
+use crate::value::{Entry, Name, Score, SortedSetView};
 use bytes::Bytes;
 use resp::Reply;
 use smallvec::SmallVec;
@@ -18,7 +18,7 @@ use std::ops::Range;
 const FEW: usize = 48;
 
 struct Hit<'a> {
-    name: &'a Member,
+    name: Name<'a>,
     score: Score,
     rank: usize,
     metres: f64,
@@ -27,7 +27,7 @@ struct Hit<'a> {
 type Ranks = SmallVec<[Range<usize>; 16]>;
 
 struct Search<'a, 'q> {
-    set: &'a SortedSet,
+    set: SortedSetView<'a>,
     query: &'q Query<'q>,
     meter: &'a Meter,
 }
@@ -79,7 +79,7 @@ impl<'a> Search<'a, '_> {
     }
 }
 
-fn find<'a>(set: Option<&'a SortedSet>, query: &Query, meter: &'a Meter) -> Vec<Hit<'a>> {
+fn find<'a>(set: Option<SortedSetView<'a>>, query: &Query, meter: &'a Meter) -> Vec<Hit<'a>> {
     let Some(set) = set else { return Vec::new() };
     let (search, Options { is_nearest_first, count, takes_any, .. }) =
         (Search { set, query, meter }, &query.options);
@@ -104,7 +104,7 @@ fn find<'a>(set: Option<&'a SortedSet>, query: &Query, meter: &'a Meter) -> Vec<
 
 fn listing(hits: Vec<Hit>, Query { unit, options, .. }: &Query, meter: &Meter) -> Reply {
     let replies = hits.into_iter().take_while(|_| meter.check().is_ok()).map(|hit| {
-        let name = name_reply(hit.name, meter);
+        let name = name_reply(&hit.name, meter);
         if !options.has_details() {
             return name;
         }

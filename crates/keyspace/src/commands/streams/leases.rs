@@ -218,7 +218,7 @@ pub fn take(db: &mut Writer, args: &[Bytes]) -> Outcome {
         let pop = |entry: &mut Entry| {
             entry
                 .list_mut()
-                .map(|list| Vec::from_iter((0..fresh).filter_map(|_| list.pop(End::Left))))
+                .map(|mut list| Vec::from_iter((0..fresh).filter_map(|_| list.pop(End::Left))))
         };
         let items = db.edit(source, pop)?.unwrap_or_default();
         db.moving_to(take.taken, |db| {

@@ -1,4 +1,4 @@
-//! Sets. One of any size is a tree, in the order of its members' hashes.
+//! Large sets. One is a tree, in the order of its members' hashes.
 
 mod stored;
 
@@ -6,10 +6,10 @@ use crate::collections::{Named, Tree, position_of};
 use crate::meter::Meter;
 use level::Prices;
 use level::fixed::size;
-use triomphe::Arc;
 
 /// The name of a member of a set or sorted set. Those that are computed from others share it.
-pub type Member = Arc<[u8]>;
+/// It takes one word, which holds up to seven bytes itself. A longer name has only two bytes of header.
+pub type Member = inline_array::InlineArray;
 
 /// Hashing a member's name, finding it, and comparing it with a few others.
 pub fn lookup_cost(name: &[u8], prices: Prices) -> usize {

@@ -7,7 +7,7 @@ use crate::chunks::edits::{self, Edit, MISFIT, PUT, REMOVE};
 use crate::chunks::{ChunkError, Pieces, counted, put_string, take_string};
 use crate::listing::Contents;
 use crate::taken::Origin;
-use crate::value::{Builder, Decoded, Entry, Items, Label, Type};
+use crate::value::{Builder, Decoded, Entry, Items, Label, Name, Type};
 
 const TAG: u8 = 5;
 
@@ -32,7 +32,7 @@ impl<'a> Type<'a> for &'a Set {
     }
 
     fn export(self) -> Contents<'a> {
-        Contents::Set((self.len(), Box::new(self.unmetered())))
+        Contents::Set((self.len(), Box::new(self.unmetered().map(Name::Plain))))
     }
 
     #[inline]
@@ -41,7 +41,7 @@ impl<'a> Type<'a> for &'a Set {
     }
 
     fn items_from(self, rank: usize) -> Items<'a> {
-        Box::new(self.unmetered().skip(rank).map(|name| (Origin::Set, name)))
+        Box::new(self.unmetered().skip(rank).map(|name| (Origin::Set, Name::Plain(name))))
     }
 
     fn tag(self) -> u8 {

@@ -1,4 +1,4 @@
-//! Sorted sets. One of any size is two trees that share its members' names. The first is in the
+//! Large sorted sets. One is two trees that share its members' names. The first is in the
 //! order of their hashes, for lookups and scans. The second is in the order of their scores, and
 //! since a tree counts its items, every range comes down to a range of ranks.
 
@@ -72,40 +72,12 @@ impl SortedSet {
         self.by_score.rank(score.position() + u64::from(or_equal))
     }
 
-    /// Counts by name, provided that the names are in order, as they are if all scores are equal.
-    /// Otherwise the count means little, but it still depends on the contents alone.
-    pub fn count_below_name(&self, name: &[u8], or_equal: bool, meter: &Meter) -> usize {
-        let prices = meter.prices();
-        let (mut low, mut high) = (0, self.len());
-        while low < high && meter.charge(prices.next_entry() + prices.compare(name.len())) {
-            let middle = low.midpoint(high);
-            let order = self.nth(middle).expect("it is below the length").0[..].cmp(name);
-            if order.is_lt() || or_equal && order.is_eq() {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        low
-    }
-
     /// The member of this rank. The caller pays for finding it.
     pub fn nth(&self, rank: usize) -> Option<(&Member, Score)> {
         self.by_score.nth(rank).map(with_score)
     }
 
-    /// The members of these ranks, lowest first.
-    pub fn range(
-        &self,
-        ranks: Range<usize>,
-        meter: &Meter,
-    ) -> impl Iterator<Item = (&Member, Score)> {
-        let prices = meter.prices();
-        meter.charge(prices.lookup());
-        self.unmetered_range(ranks).take_while(move |_| meter.charge(prices.next_entry()))
-    }
-
-    /// For checkpoints and digests, and for a caller that pays to change each member.
+    /// The members of these ranks, lowest first. The caller pays.
     pub fn unmetered_range(&self, ranks: Range<usize>) -> impl Iterator<Item = (&Member, Score)> {
         self.by_score.iter_from(ranks.start).reading_ahead().take(ranks.len()).map(with_score)
     }
@@ -225,7 +197,8 @@ mod tests {
                 let mut sorted: Vec<_> = model.iter().map(|(name, n)| (*n, *name)).collect();
                 sorted.sort();
                 let meter = Meter::default();
-                let ours = set.range(0..set.len(), &meter).map(|(name, score)| (score, &name[..]));
+                let ours =
+                    set.unmetered_range(0..set.len()).map(|(name, score)| (score, &name[..]));
                 assert!(ours.eq(sorted.iter().map(|(number, name)| (score(*number), &name[..]))));
                 assert_eq!(set.rank(&name, &meter), sorted.iter().position(|it| it.1 == name));
                 let below = sorted.iter().filter(|it| it.0 <= number).count();

@@ -11,7 +11,7 @@ use crate::chunks::{
 };
 use crate::listing::Contents;
 use crate::taken::Origin;
-use crate::value::{Builder, Decoded, Entry, Items, Label, Score, Type};
+use crate::value::{Builder, Decoded, Entry, Items, Label, Name, Score, Type};
 
 const TAG: u8 = 6;
 
@@ -45,7 +45,7 @@ impl<'a> Type<'a> for &'a SortedSet {
     }
 
     fn export(self) -> Contents<'a> {
-        let members = members(self, 0).map(|(name, score)| (name, score.get()));
+        let members = members(self, 0).map(|(name, score)| (Name::Plain(name), score.get()));
         Contents::SortedSet((self.len(), Box::new(members)))
     }
 
@@ -55,7 +55,9 @@ impl<'a> Type<'a> for &'a SortedSet {
     }
 
     fn items_from(self, rank: usize) -> Items<'a> {
-        Box::new(members(self, rank).map(|(name, score)| (Origin::SortedSet(score), name)))
+        Box::new(
+            members(self, rank).map(|(name, score)| (Origin::SortedSet(score), Name::Plain(name))),
+        )
     }
 
     fn tag(self) -> u8 {

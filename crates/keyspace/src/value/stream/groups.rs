@@ -4,9 +4,9 @@
 //! backup. A wrong date can only have an entry claimed sooner or later.
 
 use super::StreamId;
+use super::Title;
 use super::keys::{ById, ByName};
 use crate::collections::{Named, Tree};
-use crate::value::Member;
 use level::Prices;
 use level::fixed::size;
 
@@ -51,7 +51,7 @@ pub struct ConsumerTimes {
 #[derive(Clone, PartialEq)]
 pub struct Pending {
     /// Absent if it has been handed back.
-    pub owner: Option<Member>,
+    pub owner: Option<Title>,
     /// When it was last delivered, or zero if it has been handed back.
     pub since: u64,
     pub deliveries: u64,

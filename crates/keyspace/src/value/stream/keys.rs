@@ -1,8 +1,8 @@
 //! Trees in the order of ids or of names, which is the order of Redis's replies.
 
 use super::StreamId;
+use super::Title;
 use crate::collections::{Named, Tree};
-use crate::value::Member;
 use bytes::Bytes;
 
 /// Items in the order of their entries' ids.
@@ -76,7 +76,7 @@ impl<T: Clone> ById<T> {
 pub struct ByName<T>(Tree<Called<T>>);
 
 #[derive(Clone)]
-struct Called<T>(Member, T);
+struct Called<T>(Title, T);
 
 impl<T: Clone> Named for Called<T> {
     const IS_BUNCHED: bool = true;
@@ -111,11 +111,11 @@ impl<T: Clone> ByName<T> {
     }
 
     /// The item, and its name to share.
-    pub fn get_mut(&mut self, name: &[u8]) -> Option<(&Member, &mut T)> {
+    pub fn get_mut(&mut self, name: &[u8]) -> Option<(&Title, &mut T)> {
         self.0.get_mut(start_of(name), name).map(|it| (&it.0, &mut it.1))
     }
 
-    pub fn insert(&mut self, name: Member, item: T) {
+    pub fn insert(&mut self, name: Title, item: T) {
         self.0.insert(start_of(&name), &name, Called(name.clone(), item));
     }
 
@@ -123,7 +123,7 @@ impl<T: Clone> ByName<T> {
         self.0.remove(start_of(name), name).map(|it| it.1)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&Member, &T)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&Title, &T)> {
         self.0.iter().map(|(_, it)| (&it.0, &it.1))
     }
 

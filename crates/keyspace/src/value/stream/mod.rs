@@ -20,6 +20,9 @@ use level::Prices;
 use smallvec::SmallVec;
 use std::fmt;
 
+/// The name of a group, a consumer, a producer or its message. Any number of entries may share it.
+type Title = triomphe::Arc<[u8]>;
+
 /// Milliseconds in the high half, and a sequence number in the low.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId(u128);

@@ -1,8 +1,8 @@
 //! What a stream remembers of `XADD IDMP`, so that an entry which is sent again is added once.
 
 use super::StreamId;
+use super::Title;
 use super::keys::{ById, ByName};
-use crate::value::Member;
 use level::Prices;
 use level::fixed::size;
 
@@ -36,8 +36,8 @@ impl Default for Idempotence {
 
 #[derive(Clone, PartialEq)]
 pub(super) struct Sent {
-    pub producer: Member,
-    pub message: Member,
+    pub producer: Title,
+    pub message: Title,
 }
 
 #[derive(Clone, Default)]
