@@ -2,6 +2,7 @@
 
 mod entry;
 mod hash;
+mod key;
 mod list;
 mod name;
 mod packed;
@@ -15,6 +16,7 @@ mod types;
 pub use entry::end_of;
 pub use entry::{Entry, Label};
 pub use hash::{Hash, Table};
+pub use key::Key;
 pub use name::Name;
 pub use packed::{ListMut, ListView, SetView, SortedSetMut, SortedSetView};
 pub use score::Score;

@@ -4,7 +4,8 @@
 
 use bytes::Bytes;
 
-use super::{Field, Table};
+use super::Table;
+use super::run::{Field, Run};
 use crate::collections::{Named, Tree, position_of};
 use crate::meter::Meter;
 use crate::value::end_of;
@@ -24,7 +25,7 @@ pub(super) struct Lives {
 }
 
 #[derive(Clone)]
-struct Ending(Field);
+struct Ending(Run);
 
 impl Named for Ending {
     const IS_BUNCHED: bool = true;
@@ -58,21 +59,17 @@ impl Lives {
 
 impl Table {
     /// Lists a field that is being added at this position.
-    pub(super) fn add_life(&mut self, position: u64, field: &Field) {
-        let Some(expiry) = field.expiry() else { return };
+    pub(super) fn add_life(&mut self, position: u64, field: &Run) {
+        let Some(expiry) = field.first().expiry else { return };
         let new = || Box::new(Lives { endings: Tree::default(), first: expiry, last: expiry });
         let lives = self.lives.get_or_insert_with(new);
         lives.endings.insert(place_of(expiry, position), field.name(), Ending(field.clone()));
         (lives.first, lives.last) = (lives.first.min(expiry), lives.last.max(expiry));
     }
 
-    pub(super) fn remove_life(&mut self, position: u64, field: &Field) {
+    pub(super) fn remove_life(&mut self, position: u64, name: &[u8], expiry: u64) {
         let Some(lives) = &mut self.lives else { return };
-        let Some(expiry) = field.expiry() else { return };
-        lives
-            .endings
-            .remove(place_of(expiry, position), field.name())
-            .expect("every expiry is listed");
+        lives.endings.remove(place_of(expiry, position), name).expect("every expiry is listed");
         let Some(last_rank) = lives.endings.len().checked_sub(1) else { return self.lives = None };
         if expiry == lives.first {
             lives.first = lives.expiry_at(0).expect("some are left");
@@ -122,14 +119,7 @@ impl Table {
 
     /// The expiry of a field, though it may have ended.
     pub fn expiry_of(&self, name: &[u8]) -> Option<u64> {
-        self.lives.as_ref().and_then(|_| self.fields.get(position_of(name), name)?.expiry())
-    }
-
-    /// Sets or clears the expiry of a field that is stored.
-    pub fn set_expiry(&mut self, name: &[u8], expiry: Option<u64>) {
-        let position = position_of(name);
-        let field = self.fields.get(position, name).expect("the caller found it");
-        self.put(position, name, field.with_expiry(expiry.map(|it| it.min(EXPIRY_MAX))));
+        self.lives.as_ref().and_then(|_| self.get(name)?.expiry)
     }
 
     /// Frees the first field that has ended by this age, and returns the length of its name.
@@ -153,7 +143,7 @@ impl Table {
         &'a self,
         age: u64,
         meter: &Meter,
-    ) -> impl Fn(usize) -> Option<&'a Field> + use<'a> {
+    ) -> impl Fn(usize) -> Option<Field<'a>> + use<'a> {
         let ended = self.ended_count(age);
         let of_all = self.lives.as_ref().filter(|_| self.last_end().is_some());
         let passed = self.ended(age).take_while(|(name, _)| {
@@ -165,9 +155,9 @@ impl Table {
         alive_before.sort_unstable();
         alive_before.iter_mut().enumerate().for_each(|(index, rank)| *rank -= index);
         move |number| match of_all {
-            Some(lives) => Some(&lives.endings.nth(ended + number)?.1.0),
+            Some(lives) => Some(lives.endings.nth(ended + number)?.1.0.first()),
             None => {
-                Some(self.fields.nth(number + alive_before.partition_point(|&it| it <= number))?.1)
+                self.starting_at(number + alive_before.partition_point(|&it| it <= number)).next()
             }
         }
     }

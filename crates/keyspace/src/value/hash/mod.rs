@@ -1,17 +1,18 @@
 //! Hashes. A small one is packed into its entry, in the order its fields were added, as in Redis.
 //! One that outgrows that, or in which a field gets an expiry, becomes a tree, and stays one.
 
-mod field;
 mod lives;
+mod run;
 mod stored;
+mod table;
 
-use super::{Blob, SHARED_BYTES_MIN, end_of};
-use crate::collections::{Named, Tree, framing, position_of};
+use super::{Blob, SHARED_BYTES_MIN};
+use crate::collections::framing;
 use crate::meter::{Excess, Meter};
-use field::Field;
 use level::fixed::format::{PACKED_BYTES_MAX, PACKED_FIELDS_MAX};
-use lives::{EXPIRY_MAX, Lives};
+use run::Field;
 use smallvec::SmallVec;
+pub use table::Table;
 
 /// A stored hash.
 #[derive(Clone, Copy)]
@@ -71,13 +72,10 @@ impl<'a> Hash<'a> {
                 (packed_fields(bytes).find(|field| field.0 == name).map(|it| it.1), None)
             }
             Hash::Table(table, age) if meter.charge(meter.prices().lookup()) => {
-                let field = table.fields.get(position_of(name), name);
-                let expiry = field.and_then(Field::expiry);
+                let field = table.get(name);
                 (
-                    field
-                        .filter(|_| expiry.is_none_or(|it| age < end_of(it)))
-                        .map(|it| it.parts().1),
-                    expiry,
+                    field.filter(|it| it.is_alive(age)).map(|it| it.value),
+                    field.and_then(|it| it.expiry),
                 )
             }
             _ => (None, None),
@@ -137,91 +135,4 @@ fn packed_fields(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], Blob<'_>)> {
     std::iter::from_fn(move || {
         Some((framing::take(&mut bytes)?, Blob::Packed(framing::take(&mut bytes)?)))
     })
-}
-
-/// A hash that is too large to pack.
-#[derive(Clone, Default)]
-pub struct Table {
-    fields: Tree<Field>,
-    weight: usize,
-    lives: Option<Box<Lives>>,
-}
-
-impl Table {
-    fn alive(&self, age: u64) -> impl Iterator<Item = &Field> {
-        self.fields.iter().reading_ahead().map(|it| it.1).filter(move |it| it.is_alive(age))
-    }
-
-    /// The fields at `position` and above, with their positions. One that has ended by this age has only that.
-    pub fn scan(
-        &self,
-        position: u64,
-        age: u64,
-        meter: &Meter,
-    ) -> impl Iterator<Item = (u64, Option<(&[u8], Blob<'_>)>)> {
-        let fields = self.fields.iter_from(self.fields.rank(position)).reading_ahead();
-        let fields = fields.take_while(|(_, field)| charge_field(field.parts(), meter));
-        fields.map(move |(at, field)| (at, field.is_alive(age).then(|| field.parts())))
-    }
-
-    /// Calls `visit` with the name of each field in which the two differ, and that field in this one.
-    fn compare<'a>(
-        &'a self,
-        earlier: &'a Table,
-        mut visit: impl FnMut(&'a [u8], Option<&'a Field>),
-    ) {
-        self.fields.compare(&earlier.fields, |_, new, old| {
-            let is_same = |(new, old): (&Field, &Field)| {
-                let [a, b] = [new, old].map(|it| it.parts().1.as_slice());
-                new.expiry() == old.expiry() && (std::ptr::eq(a, b) || a == b)
-            };
-            if !new.zip(old).is_some_and(is_same) {
-                visit(new.or(old).expect("one has it").name(), new);
-            }
-        });
-    }
-
-    /// Returns whether the field is new at this age.
-    #[inline]
-    pub fn set(&mut self, name: &[u8], value: &[u8], expiry: Option<u64>, age: u64) -> bool {
-        let field = Field::new(name, value, expiry.map(|it| it.min(EXPIRY_MAX)));
-        self.put(position_of(name), name, field).is_none_or(|old| !old.is_alive(age))
-    }
-
-    /// Returns whether no such field was stored.
-    pub fn insert(&mut self, name: &[u8], value: &[u8]) -> bool {
-        self.set(name, value, None, 0)
-    }
-
-    fn put(&mut self, position: u64, name: &[u8], field: Field) -> Option<Field> {
-        let expiry = field.expiry();
-        self.weight += field.weight();
-        self.add_life(position, &field);
-        let old = self.fields.insert(position, name, field)?;
-        self.weight -= old.weight();
-        // With the same expiry, the new field has taken the old one's place among the lives too.
-        if old.expiry() != expiry {
-            self.remove_life(position, &old);
-        }
-        Some(old)
-    }
-
-    /// Returns whether such a field was stored.
-    pub fn remove(&mut self, name: &[u8]) -> bool {
-        let position = position_of(name);
-        let Some(old) = self.fields.remove(position, name) else { return false };
-        self.weight -= old.weight();
-        self.remove_life(position, &old);
-        true
-    }
-}
-
-impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
-    fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(fields: I) -> Table {
-        let mut table = Table::default();
-        for (name, value) in fields {
-            table.insert(name, value);
-        }
-        table
-    }
 }

@@ -19,9 +19,9 @@ fn fields(hash: Hash<'_>) -> impl Iterator<Item = (&[u8], &[u8])> {
     hash.unmetered().map(|(name, value)| (name, value.as_slice()))
 }
 
-fn edit_for(field: &Field) -> Edit<'_> {
+fn edit_for(field: Field<'_>) -> Edit<'_> {
     let (name, value) = field.parts();
-    match field.expiry() {
+    match field.expiry {
         Some(expiry) => Edit::ExpiringField(name, value.as_slice(), expiry),
         None => Edit::Field(name, value.as_slice()),
     }
@@ -29,7 +29,7 @@ fn edit_for(field: &Field) -> Edit<'_> {
 
 impl<'a> Hash<'a> {
     /// Its fields, if any has an expiry.
-    fn with_expiries(self) -> Option<impl Iterator<Item = &'a Field>> {
+    fn with_expiries(self) -> Option<impl Iterator<Item = Field<'a>>> {
         let Hash::Table(table, age) = self else { return None };
         (table.expiring_count() > table.ended_count(age)).then(|| table.alive(age))
     }
@@ -40,8 +40,8 @@ impl<'a> Hash<'a> {
             return Contents::Hash((self.len(), Box::new(fields(self))));
         };
         let dated = all.map(move |field| {
-            let date = field.expiry().map(|it| calendar.unix_millis(it as i64).max(0) as u64);
-            (field.parts().0, field.parts().1.as_slice(), date)
+            let date = field.expiry.map(|it| calendar.unix_millis(it as i64).max(0) as u64);
+            (field.name, field.value.as_slice(), date)
         });
         Contents::ExpiringHash((self.len(), Box::new(dated)))
     }
@@ -72,7 +72,7 @@ impl<'a> Type<'a> for Hash<'a> {
     /// A sum, because equal hashes may hold their fields in different orders.
     fn digest(self) -> u64 {
         let lives = (self.with_expiries().into_iter().flatten())
-            .filter_map(|it| Some(mix(it.parts().0, it.expiry()?)));
+            .filter_map(|it| Some(mix(it.name, it.expiry?)));
         fields(self)
             .map(|(name, value)| mix(value, mix(name, 3)))
             .chain(lives)
