@@ -12,6 +12,7 @@ mod packing;
 mod places;
 #[path = "support/redis.rs"]
 mod redis;
+mod shortcuts;
 mod sketches;
 mod state_machine;
 

@@ -8,6 +8,7 @@ mod decode;
 mod inline;
 mod parser;
 mod reply;
+mod sink;
 
 pub use decode::DEPTH_MAX;
 pub use parser::{Args, Limits, Parser, Words};
@@ -15,6 +16,7 @@ pub use reply::{
     Protocol, Reply, encode_bulk, encode_bulk_start, encode_command, encode_length,
     encode_push_start,
 };
+pub use sink::{Shape, Sink};
 
 /// Input that is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

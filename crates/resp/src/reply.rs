@@ -185,7 +185,7 @@ pub fn encode_push_start(
 }
 
 #[inline]
-fn write_header(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
+pub(crate) fn write_header(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
     out.push(marker);
     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
     out.extend_from_slice(b"\r\n");

@@ -4,7 +4,7 @@
 //! a bulk string with the replies to the first so many, each behind its length. A replica that does not know it gives an error.
 
 use bytes::Bytes;
-use resp::{Args, Protocol, Reply, Words};
+use resp::{Args, Words};
 
 use crate::Op;
 
@@ -27,13 +27,18 @@ pub fn reads(op: &Op) -> Option<impl Iterator<Item = Op>> {
     }))
 }
 
+/// Adds the reply that `write` appends, unless that fails.
 #[inline]
-pub fn push_reply(reply: &Reply, protocol: Protocol, out: &mut Vec<u8>) {
+pub fn push_reply<T, E>(
+    out: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>) -> Result<T, E>,
+) -> Result<T, E> {
     out.extend_from_slice(&[0; 4]);
     let start = out.len();
-    reply.encode(protocol, out);
+    let result = write(out);
     let length = (out.len() - start) as u32;
     out[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    result.inspect_err(|_| out.truncate(start - 4))
 }
 
 /// The replies in the encoded reply to a bunch.

@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use resp::{Protocol, Reply};
+use resp::{Protocol, Reply, Sink};
 
 use crate::{Answer, Op, Time};
 
 /// A replica that holds still, so that any number of threads can read it.
 pub trait StillReplica: Sync {
-    /// Loads what these keys hold into the processor's cache.
-    fn warm(&self, keys: &[(cluster::Database, &[u8])]);
+    /// Loads what these keys of these slots hold into the processor's cache, and sets the [`Question::trail`] of each.
+    fn warm(&self, keys: &[(u16, &[u8])], trails: &mut [Option<u64>]);
 
-    /// Returns `None` if the read would have to wait.
-    fn answer(&self, question: Question, outlay: &mut Outlay) -> Option<Found>;
+    /// Returns `None` if the read would have to wait. If it writes to the sink, that takes the place of [`Found::reply`].
+    fn answer(
+        &self,
+        question: Question,
+        sink: Option<&mut Sink>,
+        outlay: &mut Outlay,
+    ) -> Option<Found>;
 
     /// Whether it has work of its own, so that the visit should end.
     fn is_wanted(&self) -> bool {
@@ -46,6 +51,8 @@ pub struct Question<'a> {
     pub floor: Time,
     /// Varies the answers of commands that pick at random.
     pub salt: u64,
+    /// Spares the replica a second search for its first key.
+    pub trail: Option<u64>,
     /// A reading of the node's monotonic clock that was taken after the request had arrived.
     pub arrived: Duration,
 }

@@ -312,14 +312,17 @@ impl Op {
         prost::Message::decode_length_delimited(encoded.get(header_bytes(*tag) + 1..)?).ok()
     }
 
-    /// The word that follows the name of an [`Op::Command`], which is usually its key, without the cost of decoding it.
+    /// What is most likely the first key of an [`Op::Command`], without the cost of decoding it.
     #[inline]
-    pub fn second_word(encoded: &[u8]) -> Option<&[u8]> {
+    pub fn likely_key(encoded: &[u8]) -> Option<&[u8]> {
         let tag = encoded.first().filter(|&tag| tag & !FLAGS == COMMAND)?;
         let mut rest = encoded.get(1 + usize::from(tag & HAS_DATABASE != 0)..)?;
         get_length(&mut rest).ok()?;
         let mut word = || get_length(&mut rest).ok().and_then(|length| rest.split_off(..length));
-        word().and_then(|_| word())
+        if crate::ScriptCommand::is_eval(word()?) {
+            word().and(word());
+        }
+        word()
     }
 
     /// Whether these bytes hold an [`Op::Transaction`], without decoding them.

@@ -19,7 +19,7 @@ pub fn push_op(ops: &mut Vec<u8>, op: &[u8]) {
 }
 
 /// Yields each encoded op in `ops`. It ends early if `ops` is malformed.
-pub fn split_ops(mut ops: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn split_ops(mut ops: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
     let next = move || {
         let length = if ops.is_empty() { None } else { get_length(&mut ops).ok() }?;
         ops.split_off(..length)

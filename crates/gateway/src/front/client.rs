@@ -584,7 +584,8 @@ impl Client {
         }
         let (shard, database) = (shards.map().owner(slot), self.profile.database);
         let floor = shards.floor().max(self.pipeline.vouched_floor());
-        let question = Question { op, database, floor, salt: server.stats.commands, arrived };
+        let question =
+            Question { op, database, floor, salt: server.stats.commands, trail: None, arrived };
         let found = local::ask(shard, question, local_work, local)?;
         if !shards.witnesses().may_show(shard, found.stamp) || found.valid_until < found.stamp {
             return None;

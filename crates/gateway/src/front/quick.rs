@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Database, ShardId, SlotMap, slot_of};
+use cluster::{Database, ShardId, SlotMap};
 use keyspace::{Access, Command, Group, Guard, KeySpec, Meter, Scope};
 use resp::{Args, Limits, Words};
 use smallvec::SmallVec;
@@ -39,6 +39,8 @@ pub struct PlainRead {
     /// Where its first key is in the input, and where it ends.
     pub key: Range<usize>,
     pub end: usize,
+    /// Those of its first key.
+    pub slot: u16,
     pub shard: ShardId,
 }
 
@@ -64,20 +66,20 @@ impl PlainRead {
             (Scope::EachKey(_), _) => true,
             _ => return None,
         };
-        let owner = |key: &Range<usize>| match database.is_undivided() {
-            true => map.owner(database.slots().start),
-            false => map.owner(slot_of(&input[key.clone()])),
-        };
+        let slot_of = |key: &Range<usize>| database.slot_of(&input[key.clone()]);
+        let owner =
+            |slot| map.owner(if database.is_undivided() { database.slots().start } else { slot });
         let key = words.next()?;
-        let shard = owner(&key);
+        let slot = slot_of(&key);
+        let shard = owner(slot);
         take(key.clone());
         for word in words.by_ref() {
-            if has_only_keys && owner(&word) != shard {
+            if has_only_keys && owner(slot_of(&word)) != shard {
                 return None;
             }
             take(word);
         }
-        Some(PlainRead { spec, key, end: words.end()?, shard })
+        Some(PlainRead { spec, key, end: words.end()?, slot, shard })
     }
 }
 
@@ -131,31 +133,50 @@ pub struct Route<'a> {
     pub patient_since: Duration,
 }
 
-struct Parsed {
-    run: usize,
-    read: PlainRead,
+/// Reads whose keys are loaded together.
+#[derive(Default)]
+struct Batch<'a> {
+    /// Each with its run, and how many words follow its name.
+    reads: SmallVec<[(PlainRead, usize, usize); BATCH]>,
+    keys: SmallVec<[(u16, &'a [u8]); BATCH]>,
+    /// Where those words are in their run's input.
+    words: SmallVec<[Range<usize>; 4 * BATCH]>,
+}
+
+/// The op of the read that is being answered. Its words are slices of a copy of its run's input.
+struct Current {
     op: Op,
+    run: Option<usize>,
+    text: Bytes,
 }
 
 impl Route<'_> {
     pub fn answer(&self, runs: &mut [Run]) {
-        let mut batch = SmallVec::<[Parsed; BATCH]>::new();
+        let batch = &mut Batch::default();
+        let current = &mut Current { op: Op::Command(Args::new()), run: None, text: Bytes::new() };
         for index in 0..runs.len() {
             let Run { profile, input, .. } = runs[index];
-            let text = Bytes::copy_from_slice(window(input, self.limits));
-            let mut start = 0;
-            while runs[index].progress.stop == Stop::Other
-                && let Some((read, op)) = self.parse(&text, start, profile)
-            {
+            let (input, mut start) = (window(input, self.limits), 0);
+            while runs[index].progress.stop == Stop::Other && start < input.len() {
+                let before = batch.words.len();
+                let take = |word| batch.words.push(word);
+                let read = PlainRead::at(input, start, (profile.database, self.map), take);
+                let Some(read) = read.filter(|it| it.shard == self.shard) else {
+                    batch.words.truncate(before);
+                    break;
+                };
+                if start == 0 {
+                    runs[index].progress.reads.reserve(BATCH.min(input.len() / read.end));
+                }
                 start = read.end;
-                batch.push(Parsed { run: index, read, op });
-                if batch.len() == BATCH {
-                    self.answer_batch(&batch, runs);
-                    batch.clear();
+                batch.keys.push((read.slot, &input[read.key.clone()]));
+                batch.reads.push((read, index, batch.words.len() - before));
+                if batch.reads.len() == BATCH {
+                    self.answer_batch(batch, current, runs);
                 }
             }
         }
-        self.answer_batch(&batch, runs);
+        self.answer_batch(batch, current, runs);
         for Run { input, progress, .. } in runs {
             let seen = window(input, self.limits).len();
             if progress.stop == Stop::Other && seen < input.len() && progress.bytes > seen / 2 {
@@ -164,56 +185,69 @@ impl Route<'_> {
         }
     }
 
-    #[inline]
-    fn parse(&self, text: &Bytes, start: usize, profile: &Profile) -> Option<(PlainRead, Op)> {
-        let mut args = Args::new();
-        args.push(Bytes::new());
-        let take = |word| args.push(text.slice(word));
-        let read = PlainRead::at(text, start, (profile.database, self.map), take)?;
-        args[0] = Bytes::from_static(read.spec.name.as_bytes());
-        let is_allowed = profile.permissions.as_ref().is_none_or(|it| {
-            Guard::new(it, &Meter::default()).check(profile.database, read.spec, &args).is_ok()
-        });
-        (read.shard == self.shard && is_allowed).then_some((read, Op::Command(args)))
-    }
-
-    fn answer_batch(&self, batch: &[Parsed], runs: &mut [Run]) {
-        if batch.len() > 1 {
-            let key = |it: &Parsed| {
-                let run = &runs[it.run];
-                (run.profile.database, &run.input[it.read.key.clone()])
-            };
-            self.replica.warm(&SmallVec::<[_; BATCH]>::from_iter(batch.iter().map(key)));
+    /// Leaves the batch empty.
+    fn answer_batch(&self, batch: &mut Batch, current: &mut Current, runs: &mut [Run]) {
+        let mut trails = [None; BATCH];
+        if batch.keys.len() > 1 {
+            self.replica.warm(&batch.keys, &mut trails);
         }
         let (allowed, mut work) = (self.work_max.saturating_sub(self.work.load(Relaxed)), 0);
-        for Parsed { run, read, op } in batch {
-            let Run { profile, ref mut output, floor, arrived, ref mut progress, .. } = runs[*run];
-            if progress.stop != Stop::Other {
+        let mut all_words = &batch.words[..];
+        for (&(ref read, index, count), &trail) in batch.reads.iter().zip(&trails) {
+            let (run, words) =
+                (&mut runs[index], all_words.split_off(..count).expect("they were counted"));
+            if run.progress.stop != Stop::Other {
                 continue;
             } else if self.replica.is_wanted()
-                || work >= allowed && arrived > self.patient_since
-                || progress.output_bytes > OUTPUT_BYTES
+                || work >= allowed && run.arrived > self.patient_since
+                || run.progress.output_bytes > OUTPUT_BYTES
             {
-                progress.stop = Stop::Yielded;
+                run.progress.stop = Stop::Yielded;
                 continue;
             }
-            let salt = profile.id.rotate_left(20) ^ (output.written() + output.len() as u64);
-            let question = Question { op, database: profile.database, floor, salt, arrived };
-            let before = progress.outlay.work;
-            let found =
-                (work < allowed).then(|| self.replica.answer(question, &mut progress.outlay));
-            work += progress.outlay.work - before;
-            match &found {
-                Some(Some(it)) if it.stamp <= it.valid_until && (self.may_show)(it.stamp) => {
-                    let unwritten = output.len();
-                    output.push_reply(&it.reply, profile.protocol);
-                    progress.output_bytes += output.len() - unwritten;
-                    progress.reads.push((read.spec, read.key.clone()));
-                    (progress.bytes, progress.stamp) = (read.end, progress.stamp.max(it.stamp));
-                }
-                _ => progress.stop = Stop::Declined,
+            if current.run.replace(index) != Some(index) {
+                current.text = Bytes::copy_from_slice(window(run.input, self.limits));
             }
+            let Op::Command(args) = &mut current.op else { unreachable!("it is made so") };
+            args.clear();
+            args.push(Bytes::from_static(read.spec.name.as_bytes()));
+            words.iter().for_each(|word| args.push(current.text.slice(word.clone())));
+            let is_allowed = run.profile.permissions.as_ref().is_none_or(|it| {
+                Guard::new(it, &Meter::default())
+                    .check(run.profile.database, read.spec, args)
+                    .is_ok()
+            });
+            let before = run.progress.outlay.work;
+            if !(is_allowed && work < allowed && self.answer_one(read, &current.op, trail, run)) {
+                run.progress.stop = Stop::Declined;
+            }
+            work += run.progress.outlay.work - before;
         }
         self.work.fetch_add(work, Relaxed);
+        batch.reads.clear();
+        batch.keys.clear();
+        batch.words.clear();
+    }
+
+    /// Returns false if the read has no answer that may be shown now.
+    #[inline]
+    fn answer_one(&self, read: &PlainRead, op: &Op, trail: Option<u64>, run: &mut Run) -> bool {
+        let Run { profile, ref mut output, floor, arrived, ref mut progress, .. } = *run;
+        let unwritten = output.len();
+        let salt = profile.id.rotate_left(20) ^ (output.written() + unwritten as u64);
+        let question = Question { op, database: profile.database, floor, salt, trail, arrived };
+        let is_answered = output.push_from(profile.protocol, |sink| {
+            let found = self.replica.answer(question, Some(sink), &mut progress.outlay)?;
+            (found.stamp <= found.valid_until && (self.may_show)(found.stamp)).then(|| {
+                progress.stamp = progress.stamp.max(found.stamp);
+                found.reply
+            })
+        });
+        if is_answered {
+            progress.output_bytes += output.len() - unwritten;
+            progress.reads.push((read.spec, read.key.clone()));
+            progress.bytes = read.end;
+        }
+        is_answered
     }
 }

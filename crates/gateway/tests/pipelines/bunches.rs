@@ -34,7 +34,11 @@ fn answer(rig: &mut Rig, (replica, read): (ReplicaId, Read), most: usize) {
     let value = |op: &Op| Reply::Integer((op.commands()[0][1].last().unwrap() - b'0').into());
     let (op, mut replies) = (Op::decode(read.op).unwrap().0, Vec::new());
     for op in bunch::reads(&op).into_iter().flatten().take(most) {
-        bunch::push_reply(&value(&op), Protocol::Resp2, &mut replies);
+        let write = |out: &mut Vec<u8>| {
+            value(&op).encode(Protocol::Resp2, out);
+            Ok::<(), ()>(())
+        };
+        bunch::push_reply(&mut replies, write).unwrap();
     }
     let reply = if replies.is_empty() { value(&op) } else { Reply::Bulk(Bytes::from(replies)) };
     let found = Found { reply, stamp: Time::ZERO, valid_until: Time::MAX };

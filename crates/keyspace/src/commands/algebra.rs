@@ -297,7 +297,7 @@ pub fn of_sorted_sets(db: &mut Reader, args: &[Bytes], operation: Operation) -> 
     if members.iter().all(|(name, _)| meter.charge(sorting_cost(name, db.prices()))) {
         members.sort_unstable_by_key(|&(name, score)| (score.position(), name));
     }
-    Ok(listing(members, with_scores, meter))
+    Ok(listing(db, members.len(), members, with_scores))
 }
 
 pub fn store_sorted_set(db: &mut Writer, args: &[Bytes], operation: Operation) -> Outcome {

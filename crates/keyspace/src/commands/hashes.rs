@@ -3,14 +3,15 @@
 use super::args::{self, integer};
 use super::float::Float;
 use super::sample::Sample;
-use super::{blob_or_nil, count, flag};
+use super::{count, flag};
 use crate::access::{Place, Reader, Writer};
 use crate::command::Outcome;
+use crate::composer::Composer;
 use crate::errors::{NOT_FINITE, NOT_FLOAT, OVERFLOW, error};
 use crate::value::Kind;
 use crate::value::{Blob, Entry, Hash, Label, Table, end_of};
 use bytes::Bytes;
-use resp::Reply;
+use resp::{Reply, Shape};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -233,13 +234,16 @@ fn field<'a>(db: &mut Reader<'a>, args: &[Bytes]) -> Result<Option<Blob<'a>>, Re
 }
 
 pub fn hget(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    field(db, args).map(blob_or_nil)
+    field(db, args).map(|value| db.reply_with(value))
 }
 
 pub fn hmget(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let entry = db.get(&args[1])?;
-    let values = args[2..].iter().map(|name| value(db, entry, name).map(blob_or_nil));
-    values.collect::<Result<_, _>>().map(Reply::Array)
+    let mut reply = db.compose(Shape::Array, args.len() - 2);
+    for name in &args[2..] {
+        reply.blob_or_nil(value(db, entry, name)?);
+    }
+    Ok(reply.finish())
 }
 
 pub fn hexists(db: &mut Reader, args: &[Bytes]) -> Outcome {
@@ -255,16 +259,31 @@ pub fn hstrlen(db: &mut Reader, args: &[Bytes]) -> Outcome {
 }
 
 pub fn hgetall(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(Reply::Map(pairs(read(db, &args[1])?.fields(db.meter))))
+    show_all(db, &args[1], Shape::Map, |reply, name, value| {
+        reply.string(name);
+        reply.blob(value);
+    })
 }
 
 pub fn hkeys(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    Ok(names(read(db, &args[1])?.fields(db.meter)))
+    show_all(db, &args[1], Shape::Array, |reply, name, _| reply.string(name))
 }
 
 pub fn hvals(db: &mut Reader, args: &[Bytes]) -> Outcome {
-    let fields = read(db, &args[1])?.fields(db.meter);
-    Ok(Reply::Array(fields.map(|(_, value)| value.to_reply()).collect()))
+    show_all(db, &args[1], Shape::Array, |reply, _, value| reply.blob(value))
+}
+
+#[inline]
+fn show_all(
+    db: &mut Reader,
+    key: &[u8],
+    shape: Shape,
+    show: impl Fn(&mut Composer, &[u8], Blob),
+) -> Outcome {
+    let hash = read(db, key)?;
+    let mut reply = db.compose(shape, hash.len());
+    hash.fields(db.meter).for_each(|(name, value)| show(&mut reply, name, value));
+    Ok(reply.finish())
 }
 
 fn names<'a>(fields: impl Iterator<Item = (&'a [u8], Blob<'a>)>) -> Reply {

@@ -10,7 +10,7 @@ use crate::meter::Excess;
 use crate::taken::Origin;
 use crate::value::{Entry, ListView};
 use bytes::Bytes;
-use resp::Reply;
+use resp::{Reply, Shape};
 use std::ops::Range;
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<ListView<'a>>, Reply> {
@@ -83,7 +83,9 @@ pub fn lrange(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let range = resolve_range(start, stop, list.len());
     db.meter.expect(Excess::Reply, range.len() * (prices.copy(0) + prices.reply(&Reply::Nil)));
     let items = list.items_from(range.start, db.meter).take(range.len());
-    Ok(Reply::Array(items.map(Reply::bulk).collect()))
+    let mut reply = db.compose(Shape::Array, range.len());
+    items.for_each(|item| reply.string(&item));
+    Ok(reply.finish())
 }
 
 pub fn lpos(db: &mut Reader, args: &[Bytes]) -> Outcome {

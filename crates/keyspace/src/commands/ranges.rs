@@ -179,7 +179,7 @@ pub fn zrange(db: &mut Reader, args: &[Bytes], implied: Implied) -> Outcome {
     if query.direction == Direction::Down {
         members.reverse();
     }
-    Ok(listing(members, query.with_scores, db.meter))
+    Ok(listing(db, members.len(), members, query.with_scores))
 }
 
 pub fn zrangestore(db: &mut Writer, args: &[Bytes]) -> Outcome {

@@ -10,7 +10,7 @@ use crate::meter::Excess;
 use crate::taken::Origin;
 use crate::value::{Entry, Kind, Member, Set, SetView};
 use bytes::Bytes;
-use resp::Reply;
+use resp::{Reply, Shape};
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<SetView<'a>>, Reply> {
     db.get(key)?.map(Entry::set).transpose()
@@ -88,7 +88,9 @@ pub fn smembers(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let prices = db.prices();
     let set = read(db, &args[1])?.ok_or(Reply::Set(Vec::new()))?;
     db.meter.expect(Excess::Reply, set.len() * (prices.next_entry() + prices.copy(0)));
-    Ok(Reply::Set(set.members(db.meter).map(|name| name_reply(&name, db.meter)).collect()))
+    let mut reply = db.compose(Shape::Set, set.len());
+    set.members(db.meter).for_each(|name| reply.member(&name));
+    Ok(reply.finish())
 }
 
 pub fn srandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {

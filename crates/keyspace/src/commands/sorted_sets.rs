@@ -10,25 +10,29 @@ use crate::meter::Meter;
 use crate::taken::Origin;
 use crate::value::{Entry, Kind, Name, Score, SortedSet, SortedSetMut, SortedSetView};
 use bytes::Bytes;
-use resp::Reply;
+use resp::{Reply, Shape};
 use smallvec::SmallVec;
 
 pub fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<SortedSetView<'a>>, Reply> {
     db.get(key)?.map(Entry::sorted_set).transpose()
 }
 
-/// Members as a reply, with or without their scores.
+/// So many members as the command's reply, with or without their scores.
+#[inline]
 pub fn listing<'a>(
+    db: &mut Reader,
+    count: usize,
     members: impl IntoIterator<Item = (Name<'a>, Score)>,
     with_scores: bool,
-    meter: &Meter,
 ) -> Reply {
-    let members = members.into_iter().map(|(name, score)| (name_reply(&name, meter), score));
-    if with_scores {
-        Reply::Pairs(members.map(|(name, score)| (name, score.to_reply(meter))).collect())
-    } else {
-        Reply::Array(members.map(|(name, _)| name).collect())
-    }
+    let mut reply = db.compose(if with_scores { Shape::Pairs } else { Shape::Array }, count);
+    members.into_iter().for_each(|(name, score)| {
+        reply.member(&name);
+        if with_scores {
+            reply.score(score);
+        }
+    });
+    reply.finish()
 }
 
 /// Makes a sorted set of members that belong to others, unless the meter is exhausted.
@@ -243,6 +247,6 @@ pub fn zrandmember(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let Some(sample) = sample else {
         return Ok(nth(db.draw(set.len())).map_or(Reply::Nil, |(name, _)| name_reply(&name, meter)));
     };
-    let members = sample.ranks(db, set.len())?.into_iter().map_while(nth);
-    Ok(listing(members, sample.has_values, meter))
+    let ranks = sample.ranks(db, set.len())?;
+    Ok(listing(db, ranks.len(), ranks.into_iter().map_while(nth), sample.has_values))
 }

@@ -71,14 +71,22 @@ impl Score {
 
     /// As C's `%.17g`.
     pub fn text(self) -> Bytes {
-        if let Some(whole) = self.whole() {
-            return Bytes::copy_from_slice(itoa::Buffer::new().format(whole).as_bytes());
-        }
-        self.fraction_text().unwrap_or_else(|| self.any_text())
+        self.with_text(Bytes::copy_from_slice)
     }
 
-    /// The text of a fraction of ordinary size, for which 128 bits are exact.
-    fn fraction_text(self) -> Option<Bytes> {
+    #[inline]
+    pub(crate) fn with_text<R>(self, take: impl FnOnce(&[u8]) -> R) -> R {
+        if let Some(whole) = self.whole() {
+            take(itoa::Buffer::new().format(whole).as_bytes())
+        } else if let Some(text) = self.fraction_text(&mut [b'0'; 22]) {
+            take(text)
+        } else {
+            take(&self.any_text())
+        }
+    }
+
+    /// The text of a fraction of ordinary size, for which 128 bits are exact. It is written over zeros.
+    fn fraction_text(self, padded: &mut [u8; 22]) -> Option<&[u8]> {
         let size = Some(self.0.abs()).filter(|size| (1e-3..1e15).contains(size))?;
         let mantissa = u128::from(size.to_bits() & ((1 << 52) - 1) | 1 << 52);
         let shift = 1075 - (size.to_bits() >> 52);
@@ -86,7 +94,7 @@ impl Score {
         let scaled = mantissa * u128::from(10u64.pow(decimals));
         // A tie goes to the even digit.
         let rounded = (scaled + (1 << (shift - 1)) - 1 + (scaled >> shift & 1)) >> shift;
-        let (mut buffer, mut padded) = (itoa::Buffer::new(), [b'0'; 22]);
+        let mut buffer = itoa::Buffer::new();
         let digits = buffer.format(rounded as u64).as_bytes();
         let (start, point) = (padded.len() - digits.len(), padded.len() - decimals as usize);
         padded[start..].copy_from_slice(digits);
@@ -94,8 +102,7 @@ impl Score {
         let first = start.min(point - 1);
         padded.copy_within(first..point, first - 1);
         (padded[first - 2], padded[point - 1]) = (b'-', b'.');
-        let text = &padded[first - 1 - usize::from(self.0 < 0.0)..end - usize::from(end == point)];
-        Some(Bytes::copy_from_slice(text))
+        Some(&padded[first - 1 - usize::from(self.0 < 0.0)..end - usize::from(end == point)])
     }
 
     fn any_text(self) -> Bytes {

@@ -1,7 +1,8 @@
 //! Answers a [bunch](wire::bunch) of reads, each by the usual rule.
 
+use keyspace::ReadOptions;
 use order::Time;
-use resp::Reply;
+use resp::{Reply, Sink};
 use wire::{Found, Op, Outlay, bunch};
 
 use super::{Decoded, Obstacle, Reads, TURN_WORK, View, Wishes, is_scattered};
@@ -31,18 +32,27 @@ impl Reads {
             batch.extend(ops.by_ref().take(BATCH));
             self.budget.reads = self.budget.reads.saturating_sub(batch.len());
             let keys = batch.iter().flat_map(Op::commands).filter_map(|args| args.get(1));
-            ground.state.keyspace.warm(keys.map(|key| (database, &key[..])));
-            for op in &batch {
+            let mut trails = [None; BATCH];
+            ground.state.keyspace.warm_in(keys.map(|key| (database, &key[..])), &mut trails);
+            for (op, &trail) in batch.iter().zip(&trails) {
                 let salt = self.waits.answered + outlay.answered;
-                match self.look((database, op), floor, wishes, salt, &ground, &mut outlay) {
-                    Ok(found) if is_scattered(&found) => break 'all,
-                    Ok(found) if replies.len() + found.reply.weight() <= REPLY_BYTES_MAX => {
-                        bunch::push_reply(&found.reply, protocol, &mut replies);
-                        (stamp, valid_until) =
-                            (stamp.max(found.stamp), valid_until.min(found.valid_until));
+                let found = bunch::push_reply(&mut replies, |out| {
+                    let start = out.len();
+                    let found = Sink::lend(out, protocol, |sink| {
+                        let options = ReadOptions { salt, trail, sink: Some(sink) };
+                        self.look((database, op), floor, wishes, options, &ground, &mut outlay)
+                    })?;
+                    if is_scattered(&found) || out.len() + found.reply.weight() > REPLY_BYTES_MAX {
+                        return Err(None);
+                    } else if out.len() == start {
+                        found.reply.encode(protocol, out);
                     }
-                    Err(Obstacle::Write(time)) => last_write = last_write.max(Some(time)),
-                    _ => break 'all,
+                    Ok((found.stamp, found.valid_until))
+                });
+                match found {
+                    Ok(it) => (stamp, valid_until) = (stamp.max(it.0), valid_until.min(it.1)),
+                    Err(Some(Obstacle::Write(time))) => last_write = last_write.max(Some(time)),
+                    Err(_) => break 'all,
                 }
                 if outlay.work > TURN_WORK {
                     break 'all;

@@ -3,7 +3,8 @@
 use std::sync::OnceLock;
 
 use clock::Proof;
-use cluster::Database;
+use keyspace::ReadOptions;
+use resp::Sink;
 use wire::{Found, Op, Outlay, Question, StillReplica, Visit};
 
 use super::{Ground, Obstacle, Reads, View, Wishes, hurry_horizon, is_scattered};
@@ -36,18 +37,24 @@ impl Reads {
 }
 
 impl StillReplica for Still<'_> {
-    fn warm(&self, keys: &[(Database, &[u8])]) {
-        self.ground.state.keyspace.warm(keys.iter().copied());
+    fn warm(&self, keys: &[(u16, &[u8])], trails: &mut [Option<u64>]) {
+        self.ground.state.keyspace.warm(keys, trails);
     }
 
-    fn answer(&self, question: Question, outlay: &mut Outlay) -> Option<Found> {
-        let Question { op, database, floor, salt, arrived } = question;
+    fn answer(
+        &self,
+        question: Question,
+        sink: Option<&mut Sink>,
+        outlay: &mut Outlay,
+    ) -> Option<Found> {
+        let Question { op, database, floor, salt, trail, arrived } = question;
         let floor = self.reads.floor(floor, self.clock.at(arrived))?;
         if floor > self.ground.known_through {
             return None;
         }
         let (wishes, ground) = (Wishes::default(), &self.ground);
-        let found = self.reads.look((database, op), floor, wishes, salt, ground, outlay);
+        let options = ReadOptions { salt, trail, sink };
+        let found = self.reads.look((database, op), floor, wishes, options, ground, outlay);
         if let Err(Obstacle::Length(_)) = found {
             self.long.get_or_init(|| op.clone());
         }

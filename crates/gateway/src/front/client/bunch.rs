@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cluster::{ShardId, slot_of};
+use cluster::ShardId;
 use keyspace::{Command as Spec, Merge};
 use smallvec::SmallVec;
 
@@ -88,7 +88,7 @@ impl Client {
         let mut groups = SmallVec::<[(ShardId, u16, Vec<u8>); 4]>::new();
         let (mut reads, mut places, mut start) = (Vec::new(), Vec::new(), 0);
         while reads.len() < READS_MAX
-            && let Some(PlainRead { spec, key, end, shard }) =
+            && let Some(PlainRead { spec, key, end, slot, shard }) =
                 PlainRead::at(input, start, (database, shards.map()), drop)
         {
             let part = groups.iter().position(|it| it.0 == shard).unwrap_or(groups.len());
@@ -96,11 +96,7 @@ impl Client {
                 if !is_near(shard) {
                     break;
                 }
-                let slot = if database.is_undivided() {
-                    database.slots().start
-                } else {
-                    slot_of(&input[key.clone()])
-                };
+                let slot = if database.is_undivided() { database.slots().start } else { slot };
                 groups.push((shard, slot, Vec::with_capacity(READS_MIN * (end - start))));
             }
             groups[part].2.extend_from_slice(&input[start..end]);

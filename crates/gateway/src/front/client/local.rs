@@ -185,7 +185,7 @@ pub(super) fn ask(
     }
     let (mut found, mut outlay) = (None, Outlay::default());
     let visitor = &mut |replica: &dyn StillReplica| {
-        found = replica.answer(question, &mut outlay);
+        found = replica.answer(question, None, &mut outlay);
         outlay
     };
     local(shard, Visit { floor: question.floor, arrived: question.arrived, visitor });

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use resp::{Protocol, Reply};
+use resp::{Protocol, Reply, Sink};
 
 use crate::delivery::popped::Popped;
 use crate::node::error_counts::ErrorCounts;
@@ -125,6 +125,31 @@ impl Output {
             _ => reply.encode(protocol, &mut self.buffer),
         }
         self.review_buffer();
+    }
+
+    /// Adds the reply that `answer` writes, or else the one that it returns. Returns false if it has none.
+    #[inline]
+    pub fn push_from(
+        &mut self,
+        protocol: Protocol,
+        answer: impl FnOnce(&mut Sink) -> Option<Reply>,
+    ) -> bool {
+        let start = self.buffer.len();
+        let Ok(reply) = Sink::lend(&mut self.buffer, protocol, |sink| answer(sink).ok_or(()))
+        else {
+            if start == 0 && self.buffer.capacity() > IDLE_BUFFER_BYTES {
+                self.buffer = Vec::new();
+            }
+            return false;
+        };
+        if self.buffer.len() == start {
+            self.push_reply(&reply, protocol);
+        } else if self.drops_reply() {
+            self.buffer.truncate(start);
+            self.buffer.shrink_to(PIECE_BYTES);
+        }
+        self.review_buffer();
+        true
     }
 
     fn push_uncopied(&mut self, bytes: &Bytes) {

@@ -68,7 +68,7 @@ fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a Stream>, Reply
 }
 
 fn id_reply(id: StreamId) -> Reply {
-    Reply::Bulk(id.to_string().into())
+    Reply::bulk(id.text())
 }
 
 /// An entry's id, and its fields and values.

@@ -45,6 +45,15 @@ impl StreamId {
         self.0 as u64
     }
 
+    /// As it is displayed.
+    #[inline]
+    pub(crate) fn text(self) -> SmallVec<[u8; 64]> {
+        let mut text = SmallVec::from_slice(itoa::Buffer::new().format(self.millis()).as_bytes());
+        text.push(b'-');
+        text.extend_from_slice(itoa::Buffer::new().format(self.sequence()).as_bytes());
+        text
+    }
+
     pub fn to_bytes(self) -> [u8; ID_BYTES] {
         self.0.to_be_bytes()
     }
