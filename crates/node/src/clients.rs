@@ -2,28 +2,35 @@
 
 use std::io::{self, IoSlice, Write};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use gateway::{Entrance, Gateway, Hands};
+use gateway::{Entrance, Gateway};
 use host::{ClientSocket, Clients, Connection};
 use mio::Registry;
 use mio::net::TcpStream;
 
 use crate::net::tls::{ClientTls, is_invalid_certificate};
-use crate::net::{ReadBuffer, Socket};
+use crate::net::{ReadBuffer, Senders, Socket};
 use crate::poller::Source;
 
 pub struct Reception {
     registry: Registry,
     tls: Option<ClientTls>,
     limit: usize,
+    senders: Arc<dyn Senders>,
     /// The thread's links read into this too.
     pub buffer: ReadBuffer,
 }
 
 impl Reception {
-    pub fn new(registry: Registry, tls: Option<ClientTls>, limit: usize) -> Reception {
-        Reception { registry, tls, limit, buffer: ReadBuffer::default() }
+    pub fn new(
+        registry: Registry,
+        tls: Option<ClientTls>,
+        limit: usize,
+        senders: Arc<dyn Senders>,
+    ) -> Reception {
+        Reception { registry, tls, limit, senders, buffer: ReadBuffer::default() }
     }
 
     pub fn revise(&mut self, tls: Option<ClientTls>, limit: usize) {
@@ -47,6 +54,7 @@ impl Reception {
         }
         let tls = self.tls.as_ref().map(ClientTls::accept).transpose()?;
         let mut socket = Socket::new(stream, tls)?;
+        socket.senders = Some(self.senders.clone());
         let id = gateway.handle_connect(now, from, entrance);
         if let Err(error) = socket.register(&self.registry, Source::Client(id).token()) {
             gateway.handle_closed(now, id);
@@ -90,15 +98,7 @@ impl ClientSocket for Socket {
         Socket::write(self, pieces).map(drop)
     }
 
-    fn begin_read(&mut self) {
-        Socket::begin_read(self);
-    }
-
-    fn share<T: Send>(
-        hands: &(dyn Hands + 'static),
-        jobs: &mut [(&mut Self, T)],
-        work: fn(&mut Self, &mut T),
-    ) {
-        hands.share(jobs, 1, |jobs| jobs.iter_mut().for_each(|(socket, job)| work(socket, job)));
+    fn write_soon(&mut self, pieces: &[IoSlice]) -> io::Result<()> {
+        Socket::write_soon(self, pieces).map(drop)
     }
 }

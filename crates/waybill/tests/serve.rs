@@ -1,7 +1,7 @@
 //! `waybill serve`, from an empty folder.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
@@ -120,4 +120,32 @@ fn unfinished_commands_leave_no_freed_pages_resident() {
         let kib: usize = resident.trim_end_matches("kB").trim().parse().unwrap();
         (kib < 512 << 10).then_some(())
     });
+}
+
+/// With two cores or more, other threads send most of these replies.
+#[test]
+fn a_flood_of_readers_get_every_reply_in_order_up_to_their_quit() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+    let (_server, mut client) = serve(&folder, port, "");
+    let value = |key: usize| format!("{key}.").repeat(1 + key % 40);
+    let pairs = String::from_iter((0..1000).map(|key| format!(" k{key} {}", value(key))));
+    call(&mut client, &format!("mset{pairs}"));
+    let flood = |reader: usize| {
+        let (mut requests, mut replies) = (Vec::new(), Vec::new());
+        for key in (0..1 + reader * 5).map(|it| (it * 37 + reader) % 1000) {
+            resp::encode_command(&["get", &format!("k{key}")], &mut requests);
+            resp::encode_bulk(value(key).as_bytes(), &mut replies);
+        }
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        let mut received = replies.clone();
+        for _ in 0..400 {
+            socket.write_all(&requests).and_then(|()| socket.read_exact(&mut received)).unwrap();
+            assert!(received == replies);
+        }
+        received.clear();
+        socket.write_all(&[&requests[..], b"quit\r\n"].concat()).unwrap();
+        socket.read_to_end(&mut received).unwrap();
+        assert!(received == [&replies[..], b"+OK\r\n"].concat());
+    };
+    std::thread::scope(|scope| (0..24).for_each(|reader| _ = scope.spawn(move || flood(reader))));
 }

@@ -2,8 +2,6 @@
 
 use std::io::{self, IoSlice};
 
-use gateway::Hands;
-
 /// A non-blocking TCP connection, with or without TLS, that remembers its own readiness.
 /// All positions count the plain bytes of output since it opened.
 pub trait Connection {
@@ -33,14 +31,14 @@ pub trait Connection {
         false
     }
 
-    /// Whether TLS holds records that the kernel has not taken.
+    /// Whether some of what was written has yet to reach the kernel.
     fn has_unflushed(&self) -> bool {
         false
     }
 }
 
 /// A connection that a client has opened.
-pub trait ClientSocket: Connection + Sized {
+pub trait ClientSocket: Connection {
     /// What all sockets share for reading, so that an idle connection needs no buffer.
     type Reader;
 
@@ -57,15 +55,8 @@ pub trait ClientSocket: Connection + Sized {
     /// send several records before one fails.
     fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()>;
 
-    /// Does the part of a read that needs nothing but the socket. [`ClientSocket::read`] must follow before the next poll.
-    fn begin_read(&mut self) {}
-
-    /// Has `work` done for each socket, on several threads if sockets of this kind can be used so.
-    fn share<T: Send>(
-        _: &(dyn Hands + 'static),
-        jobs: &mut [(&mut Self, T)],
-        work: fn(&mut Self, &mut T),
-    ) {
-        jobs.iter_mut().for_each(|(socket, job)| work(socket, job));
+    /// As [`ClientSocket::write`], for replies whose moment of leaving does not matter. Another thread may send them.
+    fn write_soon(&mut self, pieces: &[IoSlice]) -> io::Result<()> {
+        self.write(pieces)
     }
 }

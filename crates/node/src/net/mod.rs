@@ -5,6 +5,7 @@ pub mod far;
 pub mod frame;
 pub mod hello;
 mod listener;
+mod outlet;
 mod resolve;
 mod socket;
 mod stream;
@@ -12,8 +13,9 @@ pub mod tls;
 mod udp;
 
 pub(crate) use listener::Listener;
+pub(crate) use outlet::Outlet;
 pub(crate) use resolve::Resolver;
-pub(crate) use socket::{ReadBuffer, Socket};
+pub(crate) use socket::{ReadBuffer, Senders, Socket};
 pub(crate) use stream::{IO_TIMEOUT, dial};
 pub use stream::{Stream, dial_transfer};
 pub(crate) use udp::Udp;

@@ -7,6 +7,7 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use host::Connection;
@@ -15,11 +16,20 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::Stream;
+use super::{Outlet, Stream};
 
 const READ_BYTES: usize = 64 << 10;
-/// Many sockets are read together in this way, and must not bring much more than one other read may.
-const BEGUN_BYTES: usize = 4 << 10;
+/// More is sent at once, since copying it for another thread would cost a good part of the send.
+const DEFERRED_BYTES_MAX: usize = 64 << 10;
+
+/// Threads that send what has been left in outlets.
+pub trait Senders: Send + Sync {
+    /// Whether they are at work, and keep up.
+    fn take_more(&self) -> bool;
+
+    /// Has [`Outlet::send`] called soon.
+    fn take(&self, outlet: Arc<Outlet>);
+}
 
 /// The read buffer that all sockets of one loop share, so that an idle connection needs none.
 pub struct ReadBuffer {
@@ -34,7 +44,8 @@ impl Default for ReadBuffer {
 }
 
 pub struct Socket {
-    stream: TcpStream,
+    outlet: Arc<Outlet>,
+    pub senders: Option<Arc<dyn Senders>>,
     tls: Option<Box<Session>>,
     readable: bool,
     writable: bool,
@@ -45,14 +56,12 @@ pub struct Socket {
     failed: bool,
     /// Bytes that the caller has written.
     written: u64,
-    /// What [`Socket::begin_read`] has got.
-    begun: Option<io::Result<Vec<u8>>>,
 }
 
 struct Session {
     connection: rustls::Connection,
     wire_written: u64,
-    /// The latest point in the output at which every TLS record had been given to the kernel.
+    /// The latest point in the output at which every TLS record had been given to the outlet.
     flushed: Mark,
     /// An earlier value of `flushed`, which is kept until it is acknowledged. On a socket that is
     /// never idle, `flushed` itself would always be ahead of the acknowledgements.
@@ -86,7 +95,8 @@ impl Socket {
             })
         });
         Ok(Socket {
-            stream,
+            outlet: Arc::new(Outlet::new(stream)),
+            senders: None,
             tls,
             readable: false,
             writable: false,
@@ -94,12 +104,12 @@ impl Socket {
             ended: false,
             failed: false,
             written: 0,
-            begun: None,
         })
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+        let outlet = Arc::get_mut(&mut self.outlet).expect("nothing has been written");
+        registry.register(&mut outlet.stream, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -110,30 +120,20 @@ impl Socket {
     }
 
     pub fn peer_address(&self) -> io::Result<SocketAddr> {
-        self.stream.peer_addr()
+        self.outlet.stream.peer_addr()
     }
 
     pub fn options(&self) -> SockRef<'_> {
-        SockRef::from(&self.stream)
+        SockRef::from(&self.outlet.stream)
     }
 
     pub fn tls(&self) -> Option<&rustls::Connection> {
         self.tls.as_ref().map(|session| &session.connection)
     }
 
-    /// Makes the system call of the next [`Socket::read`], which must come before the next event.
-    pub fn begin_read(&mut self) {
-        let mut bytes = [0; BEGUN_BYTES];
-        self.begun = Some(self.stream.read(&mut bytes).map(|count| bytes[..count].to_vec()));
-    }
-
     /// Reads once. The result may be empty, and more may follow while it is readable.
     pub fn read<'a>(&mut self, buffer: &'a mut ReadBuffer) -> io::Result<&'a [u8]> {
-        let (result, asked) = match self.begun.take() {
-            Some(begun) => (begun.and_then(|it| it.as_slice().read(&mut buffer.wire)), BEGUN_BYTES),
-            None => (self.stream.read(&mut buffer.wire), READ_BYTES),
-        };
-        let count = match result {
+        let count = match (&self.outlet.stream).read(&mut buffer.wire) {
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(&[]),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -146,7 +146,7 @@ impl Socket {
             }
         };
         self.ended = count == 0;
-        self.readable = count == asked || self.hung_up;
+        self.readable = count == READ_BYTES || self.hung_up;
         let Some(session) = &mut self.tls else { return Ok(&buffer.wire[..count]) };
         buffer.plain.clear();
         match session.open(&buffer.wire[..count], &mut buffer.plain) {
@@ -163,30 +163,54 @@ impl Socket {
     /// Writes once, and returns how much was taken.
     pub fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         self.flush()?;
+        self.take(slices, false)
+    }
+
+    /// As [`Socket::write`], but its senders may make the system call.
+    pub fn write_soon(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.flush()?;
+        let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
+        let defers = self.writable
+            && (1..=DEFERRED_BYTES_MAX).contains(&bytes)
+            && self.senders.as_ref().is_some_and(|it| it.take_more());
+        let count = self.take(slices, defers)?;
+        if defers && let Some(senders) = &self.senders {
+            senders.take(self.outlet.clone());
+        }
+        Ok(count)
+    }
+
+    /// It must just have been flushed.
+    fn take(&mut self, slices: &[IoSlice], defers: bool) -> io::Result<usize> {
         if !self.writable || slices.iter().all(|slice| slice.is_empty()) {
             return Ok(0);
         }
-        let count = match (&mut self.tls, slices) {
-            (Some(session), _) if session.connection.is_handshaking() => 0,
+        let count = match &mut self.tls {
+            Some(session) if session.connection.is_handshaking() => 0,
             // It takes at most 64 KiB, which bounds what a stalled socket holds inside TLS.
-            (Some(session), _) => session.connection.writer().write_vectored(slices)?,
-            (None, slices) => {
-                let result = match slices {
-                    [slice] => self.stream.write(slice),
-                    _ => self.stream.write_vectored(slices),
-                };
+            Some(session) => session.connection.writer().write_vectored(slices)?,
+            None => {
+                let result = self.outlet.writer(defers).write_vectored(slices);
                 self.judge_write(result)?
             }
         };
         self.written += count as u64;
-        self.flush()?;
+        self.flush_records(defers)?;
         Ok(count)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        while self.writable && self.has_unflushed() {
-            let session = self.tls.as_mut().expect("only TLS holds output");
-            let result = session.connection.write_tls(&mut self.stream);
+        while self.writable && self.outlet.has_unsent() {
+            self.judge_write(self.outlet.send().map(|()| 0))?;
+        }
+        self.flush_records(false)
+    }
+
+    fn flush_records(&mut self, defers: bool) -> io::Result<()> {
+        while self.writable
+            && let Some(session) = self.tls.as_mut().filter(|it| it.connection.wants_write())
+        {
+            let result = session.connection.write_tls(&mut self.outlet.writer(defers));
             session.wire_written += result.as_ref().map_or(0, |&count| count as u64);
             self.judge_write(result)?;
         }
@@ -212,14 +236,15 @@ impl Socket {
     }
 
     /// Takes the socket off the loop, for a thread of its own.
-    pub fn into_blocking(mut self, registry: &Registry) -> io::Result<Stream> {
-        registry.deregister(&mut self.stream)?;
-        Stream::new(self.stream.into(), self.tls.map(|session| session.connection))
+    pub fn into_blocking(self, registry: &Registry) -> io::Result<Stream> {
+        let mut stream = Arc::into_inner(self.outlet).expect("a link has no senders").stream;
+        registry.deregister(&mut stream)?;
+        Stream::new(stream.into(), self.tls.map(|session| session.connection))
     }
 
     /// Whether the kernel holds input, whatever the poll has reported.
     pub fn has_unread_bytes(&self) -> bool {
-        self.stream.peek(&mut [0]).is_ok_and(|count| count > 0)
+        self.outlet.stream.peek(&mut [0]).is_ok_and(|count| count > 0)
     }
 }
 
@@ -249,7 +274,9 @@ impl Connection for Socket {
     }
 
     fn acknowledged(&mut self) -> u64 {
-        let Ok(unacknowledged) = unacknowledged_bytes(&self.stream) else { return 0 };
+        let unsent = self.outlet.unsent();
+        let Ok(in_kernel) = unacknowledged_bytes(&self.outlet.stream) else { return 0 };
+        let unacknowledged = in_kernel + unsent.len() as u64;
         let Some(session) = &mut self.tls else {
             return self.written.saturating_sub(unacknowledged);
         };
@@ -272,7 +299,8 @@ impl Connection for Socket {
     }
 
     fn abort(self) {
-        let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+        self.outlet.unsent().clear();
+        let _ = SockRef::from(&self.outlet.stream).set_linger(Some(Duration::ZERO));
     }
 
     fn is_handshaking(&self) -> bool {
@@ -280,7 +308,7 @@ impl Connection for Socket {
     }
 
     fn has_unflushed(&self) -> bool {
-        self.tls().is_some_and(|connection| connection.wants_write())
+        self.outlet.has_unsent() || self.tls().is_some_and(|connection| connection.wants_write())
     }
 }
 
@@ -311,3 +339,6 @@ fn unacknowledged_bytes(stream: &TcpStream) -> io::Result<u64> {
     }
     u64::try_from(bytes).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests;

@@ -67,14 +67,10 @@ pub struct GatewayPart {
 }
 
 impl Handler for GatewayPart {
-    fn set_circumstances(
-        &mut self,
-        Circumstances { rest, readers_gather, is_busy, .. }: Circumstances,
-    ) {
+    fn set_circumstances(&mut self, Circumstances { rest, readers_gather, .. }: Circumstances) {
         // A few readers would share nothing, and only be slowed.
         let worthwhile = rest * (self.clients.count() / 8) as u32;
         self.clients.set_pace(rest, readers_gather.min(worthwhile));
-        self.readers.is_gateway_apart = is_busy;
     }
 
     fn handle_ready(&mut self, source: Source, event: &mio::event::Event) {
@@ -125,8 +121,11 @@ impl Handler for GatewayPart {
         }
     }
 
-    fn write(&mut self, _: Duration, now: Duration) {
+    fn write(&mut self, polled: Duration, now: Duration) {
         self.links.write(now);
+        if !self.clients.has_work() && self.gathering.last_input() < polled {
+            self.readers.stand_in();
+        }
         self.clients.write(now, self.side.gateway_mut(), || self.clock.mono());
         self.clients.look(self.side.gateway_mut(), || self.clock.mono());
         // Writing can itself release a client's next commands, or end a connection.
@@ -135,7 +134,10 @@ impl Handler for GatewayPart {
 
     fn next_wake(&self) -> Duration {
         let may_accept = self.listeners.iter().any(|(_, it)| it.is_ready());
-        let has_work = may_accept || self.clients.has_work() || self.links.has_work();
+        let has_work = may_accept
+            || self.clients.has_work()
+            || self.links.has_work()
+            || self.readers.have_unsent();
         if has_work { Duration::ZERO } else { self.side.next_wake() }
     }
 

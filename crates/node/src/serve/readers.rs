@@ -1,6 +1,7 @@
-//! Threads that join in a busy gateway's turns: in its readers' system calls, and in their local reads.
+//! Threads that help a busy gateway. They send its readers' replies while it goes on, and join in its local reads.
 //!
-//! They own nothing. The gateway's thread offers a task, runs it too, and waits only for those that have begun it.
+//! They own nothing, and nothing waits for one that has not begun. The gateway's thread runs the reads that it offers too,
+//! and sends replies itself whenever it has nothing else to do. See journal/serving-reads.md.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
@@ -8,13 +9,18 @@ use std::sync::{Arc, RwLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use crossbeam_queue::ArrayQueue;
 use gateway::Hands;
 
 use super::BusyTime;
-use super::shared::SPIN_MAX;
+use crate::net::{Outlet, Senders};
 
-/// They join a gateway that has its own thread, and spends this much of that in its turns. Each read then costs more CPU.
-const BUSY_SHARE: f64 = 0.9;
+/// They join a gateway whose turns would otherwise take this much of the time. Each read then costs more CPU.
+const BUSY_SHARE: f64 = 0.75;
+/// One more is woken for each so many replies that wait.
+const REPLIES_EACH: usize = 8;
+/// While so many wait, the gateway sends its next ones itself.
+const REPLIES_MAX: usize = 256;
 /// With more, the parts of a turn that are not shared would be most of it.
 const THREADS_MAX: usize = 4;
 
@@ -22,9 +28,8 @@ type Task<'a> = &'a (dyn Fn() + Sync);
 
 pub struct Readers {
     team: Arc<Team>,
-    pub is_gateway_apart: bool,
     busy: BusyTime,
-    /// The time of the last review, and the gateway's busy time by then.
+    /// The time of the last review, and the busy time of the gateway and the readers by then.
     reviewed: (Duration, Duration),
 }
 
@@ -34,17 +39,20 @@ struct Team {
     are_needed: AtomicBool,
 }
 
-#[derive(Default)]
 struct Offer {
     /// A reader holds the lock for as long as it runs the task.
     task: RwLock<Option<Task<'static>>>,
     number: AtomicU64,
+    outlets: ArrayQueue<Arc<Outlet>>,
+    /// The nanoseconds for which the readers have worked.
+    worked: AtomicU64,
 }
 
 impl Readers {
     /// Starts one for each whole core beyond the first. They last as long as the process.
     pub fn start(cores: f64, busy: BusyTime) -> io::Result<Readers> {
-        let offer = Arc::<Offer>::default();
+        let (task, number, worked) = Default::default();
+        let offer = Arc::new(Offer { task, number, outlets: ArrayQueue::new(REPLIES_MAX), worked });
         let count = thread::available_parallelism()?.get().min(cores as usize).min(THREADS_MAX);
         let spawn = |_| {
             let offer = offer.clone();
@@ -54,18 +62,44 @@ impl Readers {
         };
         let threads = (1..count).map(spawn).collect::<io::Result<_>>()?;
         let team = Arc::new(Team { offer, threads, are_needed: false.into() });
-        Ok(Readers { team, is_gateway_apart: false, busy, reviewed: Default::default() })
+        Ok(Readers { team, busy, reviewed: Default::default() })
     }
 
     pub fn hands(&self) -> Arc<dyn Hands> {
         self.team.clone()
     }
 
+    pub fn senders(&self) -> Arc<dyn Senders> {
+        self.team.clone()
+    }
+
+    pub fn have_unsent(&self) -> bool {
+        !self.team.offer.outlets.is_empty()
+    }
+
+    /// Sends two of the replies that wait for a reader. More would keep the gateway from its input.
+    pub fn stand_in(&self) {
+        (0..2).for_each(|_| self.team.offer.send_next());
+    }
+
     /// Call this at each tick.
     pub fn review(&mut self, now: Duration) {
-        let (then, busy_then) = std::mem::replace(&mut self.reviewed, (now, self.busy.total()));
-        let share = (self.reviewed.1 - busy_then).div_duration_f64(now - then);
-        self.team.are_needed.store(self.is_gateway_apart && share > BUSY_SHARE, Relaxed);
+        let busy = self.busy.total() + Duration::from_nanos(self.team.offer.worked.load(Relaxed));
+        let (then, busy_then) = std::mem::replace(&mut self.reviewed, (now, busy));
+        let share = (busy - busy_then).div_duration_f64(now - then);
+        self.team.are_needed.store(share > BUSY_SHARE, Relaxed);
+    }
+}
+
+impl Senders for Team {
+    fn take_more(&self) -> bool {
+        self.count() > 1 && !self.offer.outlets.is_full()
+    }
+
+    fn take(&self, outlet: Arc<Outlet>) {
+        assert!(self.offer.outlets.push(outlet).is_ok(), "only the gateway adds any");
+        let wanted = self.offer.outlets.len().div_ceil(REPLIES_EACH);
+        self.threads.iter().take(wanted).for_each(Thread::unpark);
     }
 }
 
@@ -100,18 +134,24 @@ impl Offer {
         }
     }
 
+    /// The socket's owner meets any error again.
+    fn send_next(&self) {
+        self.outlets.pop().map(|outlet| outlet.send());
+    }
+
     fn help(&self) {
-        let (mut seen, mut idle_since) = (0, Instant::now());
+        let mut seen = 0;
         loop {
-            let number = self.number.load(SeqCst);
+            let (number, began) = (self.number.load(SeqCst), Instant::now());
             if std::mem::replace(&mut seen, number) != number {
                 self.task.try_read().iter().flat_map(|it| **it).for_each(|task| task());
-                idle_since = Instant::now();
-            } else if idle_since.elapsed() < SPIN_MAX / 2 {
-                thread::yield_now();
+            } else if !self.outlets.is_empty() {
+                self.send_next();
             } else {
                 thread::park();
+                continue;
             }
+            self.worked.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         }
     }
 }
