@@ -22,6 +22,10 @@ held: []
 # Set this if `waybill init` was given --http-login.
 httpLogin: false
 
+# A secret whose entries the nodes get as variables, such as AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY
+# and AWS_REGION for the archive. See docs/backups.md.
+envSecret: ""
+
 # These suit the default limits.max_memory of 8 GiB. See "Sizing" in docs/operations.md.
 resources:
   requests: { cpu: 2, memory: 17Gi }

@@ -2,6 +2,9 @@
 
 {{- define "waybill.container" -}}
 image: {{ required "set `image` to the one that you built" .root.Values.image | quote }}
+{{- with .root.Values.envSecret }}
+envFrom: [{ secretRef: { name: {{ . | quote }} } }]
+{{- end }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true

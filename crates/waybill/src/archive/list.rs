@@ -18,7 +18,7 @@ pub struct Args {
     /// The archive, such as s3://bucket/jobs or file:///mnt/jobs [default: the cluster file's]
     #[arg(long, value_name = "URL", required_unless_present = "config")]
     from: Option<PathBuf>,
-    /// A cluster file, for its [backup] table
+    /// A cluster file, for its `[backup]` table
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
