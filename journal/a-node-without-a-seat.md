@@ -38,6 +38,9 @@ Sixteen clients pushed and popped through four other nodes, and checked every an
 
 In the last, the spare copied 152 MB in 11.1 s while the holder still served, and then 67 KB as the holder. So copying first spared the shard 11 s without a replica.
 
+Four runs of three minutes then struck one shard's nodes with random kills, pauses, cuts and drains, up to three at once, under `replace_after = "1s"`.
+Its seats changed hands 60 times, and none of 32,000 jobs was lost or repeated. In one run the shard took no writes for 43 s: a peer died as a successor was appointed, whose bid then waited for that peer.
+
 ## Wrong guesses
 
 - A node that had retired always ran anew, to ask who had its seat. But after a replacement by hand its file may describe the new machine, and it then began as that one.
