@@ -183,6 +183,16 @@ impl World {
         }
     }
 
+    /// Spares take up each revision of the operator's file at once.
+    pub(super) fn revise_spares(&mut self) {
+        for station in 0..self.fleet.stations.len() {
+            let config = self.config_of(station);
+            if let Some(Run { spare: Some(spare), .. }) = &mut self.fleet.stations[station].run {
+                spare.set_config(config);
+            }
+        }
+    }
+
     /// The operator's file, with the holders that the station has saved.
     fn config_of(&self, station: usize) -> Config {
         let Station { region, saved, .. } = &self.fleet.stations[station];

@@ -18,7 +18,7 @@ impl World {
     pub(in crate::system) fn tick_fleet(&mut self) -> Verdict {
         for station in 0..self.fleet.stations.len() {
             let machine = self.machine_at(station);
-            if machine.is_some_and(|it| !self.is_up(it)) {
+            if self.notice_of(station).is_none() && machine.is_none_or(|it| !self.is_up(it)) {
                 self.fleet.stations[station].run = None;
             }
             if self.is_awake(station) {
