@@ -74,6 +74,23 @@ fn the_next_region_stands_in_for_one_that_dies_or_loses_the_store_and_leaves_no_
     assert!(script.archive().restored > 10);
 }
 
+/// Its first segment once began where its old state had ended, and so said that the shard had been idle.
+#[test]
+fn a_writer_that_copies_a_peer_archives_nothing_of_what_it_has_skipped() {
+    let mut script = start(|plan| plan.retained_bytes = 512 << 10);
+    work(&mut script, 3);
+    script.crash(0, Crash::PowerLoss);
+    script.wait(5000);
+    for _ in 0..6 {
+        fill(&mut script, 0..200);
+        work(&mut script, 1);
+    }
+    script.start(0);
+    work(&mut script, 6);
+    assert_eq!(stretches(&mut script), 1);
+    assert!(script.transfers > 0);
+}
+
 #[test]
 fn a_store_that_stays_away_costs_bounded_memory_and_one_gap() {
     let mut script = start(|_| {});
