@@ -52,7 +52,7 @@ The client is redis-py, in threads of one process.
 | 32 send `set_many`, `delete_many`, `get_many` and `set` on 20 keys | 40 writes | 254 to 719 | 1,633 | 2 `TRYAGAIN` |
 | 8 pipeline four `SET`s and 8 send `DEL`, on 20 keys | 8 and 12 | 163 and 697 | 1,594 | **66 of about 105 pipelines** |
 
-The last row is the design's real cost. A pipelined write that meets a hold is void, while the next has gone ahead in another shard. Parking it until the release is no cure:
+The last row was the design's real cost, until [holds gave notice](waiting-at-held-keys.md). A pipelined write that meets a hold is void, while the next has gone ahead in another shard. Parking it until the release is no cure:
 the request may be decided after that next write has been seen. Name such keys in `cache.keys`, and nothing holds them.
 
 With 5,000 workers that each took a job and booked it with `WB.DONE`, `HINCRBY`, `EXPIRE` and `RPUSH`, there were 12,900 bookings a second, with a p99 of 343 ms. A lone `WB.DONE` had 34,800 and 174 ms.

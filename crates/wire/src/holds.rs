@@ -2,6 +2,8 @@
 //!
 //! All its keys are in database 0, since no other is divided among shards.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use prost::{Enumeration, Message, Oneof};
 use resp::{Protocol, Reply};
@@ -38,6 +40,45 @@ pub struct Attempt {
     /// That of the next attempt, should this one be turned away.
     #[prost(uint32, tag = "4")]
     pub next_anchor: u32,
+    #[prost(uint32, tag = "5")]
+    pub notice_ms: u32,
+    /// The request has only one slot, and goes this way to share a hold that it has met.
+    #[prost(bool, tag = "6")]
+    pub is_plain: bool,
+}
+
+impl Attempt {
+    /// A little more than a commit takes in any region.
+    pub fn notice(&self) -> Duration {
+        Duration::from_millis(self.notice_ms.into())
+    }
+}
+
+/// The keys that a shard holds or may be about to, as fingerprints. It has only what has changed since the link's last.
+#[derive(Clone, PartialEq, Message)]
+pub struct Notices {
+    /// Any key of these [families](family_of) may be held at any time. This is always whole.
+    #[prost(fixed64, tag = "1")]
+    pub families: u64,
+    #[prost(fixed32, repeated, tag = "2")]
+    pub given: Vec<u32>,
+    #[prost(fixed32, repeated, tag = "3")]
+    pub ended: Vec<u32>,
+}
+
+impl Notices {
+    /// A notice that is not given again may be forgotten after this long.
+    pub const LIFE: Duration = crate::ERRAND_LIFE;
+}
+
+/// One bit, which stands for all the keys that begin with the same word, as `job:17` and `{job:18}:log` do.
+#[inline]
+pub fn family_of(key: &[u8]) -> u64 {
+    let start = key.iter().take(32).skip_while(|it| !it.is_ascii_alphabetic());
+    let word = start.take_while(|it| it.is_ascii_alphabetic());
+    let hash =
+        word.fold(0u64, |hash, &it| (hash ^ u64::from(it)).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    1 << (hash >> 58)
 }
 
 /// What a request needs of a key. Each includes those before it.
@@ -61,6 +102,7 @@ pub struct Wanted {
 }
 
 /// Asks a shard to hold all these keys, or none. The reply is a [`Loan`], or nil if it is worth asking again.
+/// If they have not had notice for long enough, it is the milliseconds that are lacking.
 #[derive(Clone, PartialEq, Message)]
 pub struct Hold {
     #[prost(message, required, tag = "1")]
@@ -73,6 +115,9 @@ pub struct Hold {
     /// The request may add data.
     #[prost(bool, tag = "4")]
     pub grows: bool,
+    /// These are the deciding shard's own keys. It holds none, and only says whether it is the request's turn at them.
+    #[prost(bool, tag = "5")]
+    pub only_asks: bool,
 }
 
 /// A place among the decisions of one anchor.
@@ -254,11 +299,14 @@ pub enum Step {
     /// A read about an attempt that can no longer be decided. The reply is the same verdict, with any values.
     #[prost(message, tag = "5")]
     Inquire(Verdict),
+    /// Keeps new holds away for a flush that has waited since this time. It is put off until there are none.
+    #[prost(message, tag = "6")]
+    Bar(Time),
 }
 
 #[derive(Message)]
 struct StepFrame {
-    #[prost(oneof = "Step", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "Step", tags = "1, 2, 3, 4, 5, 6")]
     step: Option<Step>,
 }
 
@@ -274,12 +322,14 @@ impl Step {
             Step::Release(it) | Step::Inquire(it) => it.anchor,
             Step::Forget(it) => it.anchor,
             Step::Peek(it) => it.anchor,
+            Step::Bar(_) => 0,
         }
     }
 
     /// The slot by which it is routed, unless it goes to the shard of its keys.
     pub fn slot(&self) -> Option<u16> {
-        (!matches!(self, Step::Hold(_) | Step::Release(_))).then(|| self.anchor() as u16)
+        (!matches!(self, Step::Hold(_) | Step::Release(_) | Step::Bar(_)))
+            .then(|| self.anchor() as u16)
     }
 
     pub fn into_op(self) -> Bytes {

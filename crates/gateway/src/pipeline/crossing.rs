@@ -3,6 +3,7 @@
 //! An *attempt* holds the keys of all other shards, and then sends the request to that one as an ordinary write.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{ShardId, SlotMap, slot_of};
@@ -37,6 +38,11 @@ pub struct Crossing {
     pub attempts: u16,
     /// It has been turned away since it last had all its holds.
     pub awaits_turn: bool,
+    /// See [`Attempt::is_plain`].
+    pub is_plain: bool,
+    /// When its last attempt began, and in which epoch of the slot map.
+    pub asked_at: Duration,
+    epoch: u32,
     holding: Option<Holding>,
 }
 
@@ -83,14 +89,8 @@ impl Crossing {
                 // It is a command on the ledger.
                 None => [args.get(1)?].into_iter().collect(),
             };
-            let travels = |it: &&keyspace::Command| {
-                matches!(
-                    it.group,
-                    Group::String | Group::Bitmap | Group::HyperLogLog | Group::Hash | Group::Key
-                )
-            };
             for (index, key) in keys.into_iter().enumerate() {
-                let need = match spec.filter(travels).map(|it| it.uses(args, index)) {
+                let need = match spec.filter(|it| it.travels()).map(|it| it.uses(args, index)) {
                     Some(Uses::Nothing) => Need::Nothing,
                     Some(Uses::Presence) => Need::Presence,
                     None if *pinned.get_or_insert(slot_of(key)) != slot_of(key) => return None,
@@ -118,8 +118,45 @@ impl Crossing {
             seniority: None,
             attempts: 0,
             awaits_turn: false,
+            is_plain: false,
+            asked_at: Duration::ZERO,
+            epoch: 0,
             holding: None,
         }))
+    }
+
+    /// Absent unless any shard could run this op.
+    pub fn of_plain_write(request: &Bytes) -> Option<Box<Crossing>> {
+        let (op, _) = Op::decode(request.clone())
+            .ok()
+            .filter(|_| !Op::database_of(request).is_undivided())?;
+        let watches = match &op {
+            Op::Command(_) => &[][..],
+            Op::Transaction { watches, .. } => watches,
+            _ => return None,
+        };
+        let mut crossing = Crossing::of(op.commands().iter().map(|it| &it[..]), watches)?;
+        (crossing.request, crossing.is_plain) = (request.clone(), true);
+        (crossing.pinned.is_none() && !crossing.keys.is_empty()).then_some(crossing)
+    }
+
+    /// Has a plain write decided by its own shard after all, if another has refused it. Returns whether that is so.
+    pub fn goes_home_after(&mut self, reply: &[u8]) -> bool {
+        let is_refusal =
+            || reply.starts_with(b"-") && reply.windows(9).any(|it| it == b"CROSSSLOT");
+        let goes_home = self.is_plain && self.pinned.is_none() && is_refusal();
+        self.pinned = self.pinned.or(goes_home.then(|| self.keys[0].slot));
+        goes_home
+    }
+
+    /// Whether slots have moved since its last attempt. A plain write then goes to its own shard, where moves upset it least.
+    pub fn note_epoch(&mut self, epoch: u32) -> bool {
+        let has_moved = std::mem::replace(&mut self.epoch, epoch) != epoch && self.attempts > 0;
+        self.awaits_turn |= has_moved;
+        if has_moved && self.is_plain {
+            self.pinned = Some(self.keys[0].slot);
+        }
+        has_moved
     }
 
     /// Has it decided in this key's slot, where a repeat under `WB.ONCE` looks for its reply.
@@ -169,8 +206,15 @@ impl Crossing {
         self.holding.as_ref().is_some_and(|it| it.holds.iter().all(|hold| hold.loan.is_some()))
     }
 
-    /// Makes the [`Crossing::holds`] of a new attempt. It needs none if one shard has all its keys.
-    pub fn begin(&mut self, attempt: Attempt, grows: bool, map: &SlotMap) -> Progress {
+    /// Makes the [`Crossing::holds`] of a new attempt. It needs none if one shard has all its keys. Among rivals it
+    /// asks the deciding shard too, so that it has a place in the line of every key.
+    pub fn begin(
+        &mut self,
+        attempt: Attempt,
+        grows: bool,
+        has_rivals: bool,
+        map: &SlotMap,
+    ) -> Progress {
         let mut by_shard = BTreeMap::<ShardId, (Vec<Wanted>, Vec<Watch>)>::new();
         for Key { name, slot, need } in &self.keys {
             let wanted = Wanted { key: name.clone(), need: *need as i32 };
@@ -179,19 +223,29 @@ impl Crossing {
         for watch in &self.watches {
             by_shard.entry(map.owner(slot_of(&watch.key))).or_default().1.push(watch.clone());
         }
-        by_shard.remove(&map.owner(attempt.anchor as u16));
+        let decider = map.owner(attempt.anchor as u16);
+        if !has_rivals || by_shard.len() == 1 {
+            by_shard.remove(&decider);
+        }
         let holds = by_shard.into_iter().map(|(shard, (wanted, watches))| {
-            let keys = wanted.iter().map(|it| it.key.clone()).collect();
+            let only_asks = shard == decider;
+            let keys = wanted.iter().filter(|_| !only_asks).map(|it| it.key.clone()).collect();
             let watches = match watches.is_empty() {
                 true => Bytes::new(),
                 false => Op::Transaction { watches, commands: Vec::new() }.encode(Protocol::Resp2),
             };
-            let op = Step::Hold(Hold { attempt, keys: wanted, watches, grows }).into_op();
+            let op =
+                Step::Hold(Hold { attempt, keys: wanted, watches, grows, only_asks }).into_op();
             SentHold { shard, op, keys, loan: None }
         });
         self.attempts = self.attempts.wrapping_add(1);
         self.holding = Some(Holding { attempt, holds: holds.collect() });
         self.progress()
+    }
+
+    /// That hold needs no release.
+    pub fn note_refused(&mut self, part: usize) {
+        self.holding.as_mut().expect("it has asked").holds[part].keys.clear();
     }
 
     pub fn take_loan(&mut self, part: usize, loan: Loan) -> Progress {
@@ -210,7 +264,8 @@ impl Crossing {
         }
         let Holding { attempt, holds } = self.holding.as_mut().expect("it is ready");
         let loans = holds.iter_mut().filter_map(|it| it.loan.as_mut().map(std::mem::take));
-        let terms = Terms { attempt: *attempt, loans: loans.collect() };
+        let terms =
+            Terms { attempt: *attempt, loans: loans.filter(|it| !it.guests.is_empty()).collect() };
         let guests = terms.loans.iter().flat_map(|it| &it.guests);
         if guests.map(|it| it.packed.len()).sum::<usize>() > LOANS_BYTES_MAX {
             return Progress::TooLarge;

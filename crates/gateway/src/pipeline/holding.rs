@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use level::{Level, Lifetimes};
 use resp::Reply;
 use wire::holds::{Attempt, Seniority, Verdict, from_reply};
 use wire::{Time, UploadId};
@@ -14,14 +15,17 @@ use wire::{Time, UploadId};
 use super::Pipeline;
 use super::command::{Command, Stage};
 use super::crossing::{Crossing, Progress};
+use super::deadlines::Deferral;
 use super::dispatch::Wait;
 use super::failure::Failure;
-use super::plan::{Growth, Work};
-use crate::shards::{Order, Purpose, ShardResult, Shards, View, Write};
+use super::plan::Growth;
+use crate::shards::{Order, Purpose, Shard, ShardResult, Shards, View, Write};
 
 /// Holds are taken for no more commands than this ahead of the next to be sent, nor for more bytes of requests.
 const AHEAD_COMMANDS: u64 = 2048;
 const AHEAD_BYTES: usize = 256 << 10;
+
+const LIFETIMES: Lifetimes = Level::OF_THIS_BUILD.lifetimes();
 
 const TOO_LARGE: &str = "CROSSSLOT a request across slots may use 8 MiB of existing values; give the \
     keys a common {tag}, or split the request";
@@ -43,27 +47,43 @@ pub struct Crossings {
     troubled: Option<u64>,
     /// The time of the latest hold.
     floor: Time,
+    /// No attempt begins before this, since its keys would not have had notice.
+    resume_at: Duration,
+    /// Until then its requests expect rivals, since one has met some.
+    rivals_until: Duration,
+    /// No command below this one will be turned away from a held key.
+    pub cleared: u64,
+    /// The shards have been told of the families of all commands below this one.
+    pub told: u64,
+    /// It has been turned away from a hold that it may share.
+    pub sharer: Option<u64>,
+    /// Until then a flush can rely on its bars.
+    pub barred_until: Duration,
 }
 
-/// Whether it is a write to all keys, which any hold puts off. So nothing goes ahead behind it either.
-#[inline]
-pub fn awaits_all_holds(command: &Command, shards: &Shards) -> bool {
-    let plan = command.plan();
-    matches!(plan.work, Work::Everywhere { .. })
-        && plan.is_write()
-        && shards.map().shard_count() > 1
+/// How long a hold that is asked for now must have had notice. No gateway knows the other regions' commits, so this has room for a slower one.
+fn notice_in(shard: &Shard) -> Duration {
+    let rtt = Duration::from_millis(shard.writer_status().map_or(0, |it| it.peers_rtt_ms.into()));
+    let commit = shard.window().recent_commit().clamp(rtt, rtt + LIFETIMES.chore_interval());
+    LIFETIMES.claim().min(commit * 5 / 4 + LIFETIMES.chore_interval() / 4)
 }
 
 impl Crossings {
     pub fn note_pushed(&mut self, number: u64) {
-        self.end = number + 1;
+        self.end = self.end.max(number + 1);
+    }
+
+    pub fn note_rival(&mut self, now: Duration) {
+        self.rivals_until = now + LIFETIMES.long_request();
+    }
+
+    /// An op of the next command's setup has been answered. If that was a bar, half of its life is left for the flush's commit.
+    pub fn note_setup(&mut self, now: Duration) {
+        self.barred_until = now + LIFETIMES.claim() / 2;
     }
 
     #[inline]
-    pub fn note_sent(&mut self, number: u64, command: &Command, shards: &Shards) {
-        if awaits_all_holds(command, shards) {
-            self.sent_end = number + 1;
-        }
+    pub fn note_sent(&mut self, number: u64, command: &Command) {
         match &command.plan().crossing {
             None => self.others_end = number + 1,
             Some(crossing) => {
@@ -86,8 +106,9 @@ impl Pipeline {
         if self.queue.cursor() >= self.crossings.end {
             return false;
         }
-        let next =
-            self.next_to_hold(shards).filter(|&it| self.await_holders(now, it, shards).is_ok());
+        let next = self
+            .next_to_hold(now, shards)
+            .filter(|&it| self.await_holders(now, it, shards).is_ok());
         next.map(|number| self.begin_attempt(now, number, shards)).is_some()
     }
 
@@ -114,7 +135,7 @@ impl Pipeline {
     }
 
     /// Finds the next request whose turn it is to take holds, and chooses its anchor.
-    fn next_to_hold(&mut self, shards: &Shards) -> Option<u64> {
+    fn next_to_hold(&mut self, now: Duration, shards: &Shards) -> Option<u64> {
         let (head, cursor, state) = (self.queue.head(), self.queue.cursor(), &mut self.crossings);
         if state.next <= cursor {
             (state.next, state.ahead_bytes) = (cursor, 0);
@@ -123,6 +144,10 @@ impl Pipeline {
             state.next += 1;
         }
         let (number, map) = (state.next, shards.map());
+        // A hand-over has used up its time.
+        if self.queue.update(number, |it| Some(it.crossing_mut()?.note_epoch(map.epoch())))? {
+            self.extension.note_deferral(now, Deferral::Turn);
+        }
         let crossing = self.queue.at(number).plan().crossing.as_ref()?;
         let overlaps = state.sent_end > head || state.ahead_bytes > 0;
         let is_far = number >= cursor + AHEAD_COMMANDS || state.ahead_bytes >= AHEAD_BYTES;
@@ -134,7 +159,7 @@ impl Pipeline {
             return None;
         }
         let anchor =
-            if overlaps { state.anchor } else { crossing.anchor(crossing.attempts > 0, shards) };
+            if overlaps { state.anchor } else { crossing.anchor(now < state.rivals_until, shards) };
         state.anchor = anchor;
         self.queue.update(number, |command| command.route_to(anchor));
         self.cut_of(number).is_none().then_some(number)
@@ -153,20 +178,28 @@ impl Pipeline {
                 return Err(Wait::Shard(shard));
             }
         }
+        if now < self.crossings.resume_at {
+            return Err(Wait::Until(self.crossings.resume_at));
+        }
         if self.is_late(now, self.queue.at(number)) { Err(Wait::Results) } else { Ok(()) }
     }
 
     fn begin_attempt(&mut self, now: Duration, number: u64, shards: &mut View) {
         let (id, anchor) = (shards.next_attempt(), self.crossings.anchor);
-        let born = shards.get(shards.map().owner(anchor)).next_time(now);
+        let decider = shards.get(shards.map().owner(anchor));
+        let (born, notice_ms) = (decider.next_time(now), notice_in(decider).as_millis() as u32);
         let change = self.queue.at(number).plan().change.as_ref();
         let grows = change.is_some_and(|it| it.growth == Growth::Likely);
+        let has_rivals = now < self.crossings.rivals_until;
         let progress = self.update_crossing(number, |crossing| {
             let next_anchor = crossing.anchor(true, shards).into();
             let seniority = *crossing.seniority.get_or_insert(Seniority { born, first: id });
+            let is_plain = crossing.is_plain;
+            crossing.asked_at = now;
             crossing.begin(
-                Attempt { id, seniority, anchor: anchor.into(), next_anchor },
+                Attempt { id, seniority, anchor: anchor.into(), next_anchor, notice_ms, is_plain },
                 grows,
+                has_rivals,
                 shards.map(),
             )
         });
@@ -191,9 +224,8 @@ impl Pipeline {
         if self.hold_to_resend(number, attempt, part).is_none() {
             return;
         }
-        if matches!(result, ShardResult::Deferred { .. }) {
-            self.extension.note_deferral(now);
-        }
+        self.note_turn(now, &result, shards);
+        let is_in_line = matches!(result, ShardResult::Deferred { .. });
         let reply = if let ShardResult::Answered(it) = result { it.reply } else { Bytes::new() };
         if wire::is_oom(&reply) {
             self.fail(now, number, Failure::Full, shards);
@@ -203,12 +235,27 @@ impl Pipeline {
             if self
                 .update_crossing(number, |it| it.is_ready() && std::mem::take(&mut it.awaits_turn))
             {
-                self.extension.note_deferral(now);
+                self.extension.note_deferral(now, Deferral::Turn);
             }
             self.go_on(number, progress, shards);
         } else {
-            self.update_crossing(number, |it| it.awaits_turn = true);
+            let asked_at = self.update_crossing(number, |it| {
+                it.note_refused(part.into());
+                it.asked_at
+            });
+            let troubled = self.crossings.troubled;
             self.hold_again_from(number, shards);
+            if let Ok(Some((Reply::Integer(lacking), _))) = Reply::decode(&reply) {
+                let pause = Duration::from_millis(lacking.unsigned_abs()).min(LIFETIMES.claim());
+                self.crossings.resume_at = asked_at + pause;
+                self.crossings.troubled = troubled;
+                if self.crossing(number).is_some_and(|it| it.awaits_turn) {
+                    self.extension.note_deferral(now, Deferral::Turn);
+                }
+            } else {
+                self.update_crossing(number, |it| it.awaits_turn |= is_in_line);
+                self.crossings.note_rival(now);
+            }
         }
     }
 
@@ -255,6 +302,7 @@ impl Pipeline {
     /// from before the request could run.
     pub(super) fn take_verdict(
         &mut self,
+        now: Duration,
         number: u64,
         result: &mut ShardResult,
         shards: &mut View,
@@ -263,10 +311,18 @@ impl Pipeline {
             ShardResult::Answered(answer) => {
                 Verdict::split_off_trailer(&mut answer.reply).unwrap_or_default()
             }
-            ShardResult::Void { .. } | ShardResult::Deferred { .. } => Verdict::default(),
+            ShardResult::Void { .. } | ShardResult::Deferred { .. } => {
+                self.crossings.note_rival(now);
+                Verdict::default()
+            }
             _ => return,
         };
         self.end_attempt(number, Some(verdict), shards);
+        if let ShardResult::Answered(answer) = result
+            && self.update_crossing(number, |it| it.goes_home_after(&answer.reply))
+        {
+            *result = ShardResult::Deferred { time: answer.time, may_share: false };
+        }
     }
 
     /// Releases the command's holds, unless it may yet be decided. Its holders' replicas find that out in the end.
@@ -287,6 +343,7 @@ impl Pipeline {
         }
         let state = &mut self.crossings;
         (state.next, state.troubled) = (number, Some(number));
+        state.cleared = state.cleared.min(number);
         (state.sent_end, state.others_end) =
             (state.sent_end.min(number), state.others_end.min(number));
     }

@@ -110,6 +110,16 @@ impl Queue {
         result
     }
 
+    /// As [`Queue::update`], for a change to the size of an unsent command.
+    pub fn replan(&mut self, number: u64, change: impl FnOnce(&mut Command)) {
+        assert!(number >= self.cursor);
+        let before = self.at(number).request_bytes();
+        self.update(number, change);
+        let after = self.at(number).request_bytes();
+        self.request_bytes = self.request_bytes + after - before;
+        self.unsent_bytes = self.unsent_bytes + after - before;
+    }
+
     pub fn advance_cursor(&mut self) {
         self.unsent_bytes -= self.at(self.cursor).request_bytes();
         self.cursor += 1;

@@ -76,6 +76,8 @@ pub enum ShardResult {
     /// As `Void`, for a script that the shard is rehearsing, or a write that waits for its turn at held keys.
     Deferred {
         time: Time,
+        /// See [`wire::Outcome::Held`].
+        may_share: bool,
     },
     /// The op may have taken effect, or may yet, but not after the order time `lapses_at`.
     Unknown {

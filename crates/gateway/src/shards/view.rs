@@ -32,6 +32,8 @@ pub enum Order {
     TakeRemnant(ShardId, Bytes),
     /// Has the keys of a request across shards released.
     Release(wire::holds::Verdict),
+    /// See [`wire::Request::Pipelined`].
+    TellOfPipeline(ShardId, u64),
 }
 
 struct ReadOrder {
@@ -182,6 +184,10 @@ impl Shards {
                 }
                 Order::AwaitShowing(client, time, now) => {
                     self.witnesses.await_showing(now, time, Some(client))
+                }
+                Order::TellOfPipeline(id, families) => {
+                    let (shard, outbox) = self.change(id);
+                    shard.tell_of_pipeline(families, outbox)
                 }
                 Order::Release(verdict) => self.verdicts.push(verdict),
                 Order::KeepRemnant(remnant, now) => self.remnants.keep(now, remnant),

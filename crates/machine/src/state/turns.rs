@@ -83,7 +83,8 @@ impl State {
         commands: &[Args],
         context: &mut Context,
     ) -> Option<Reply> {
-        if watches.is_empty() || self.level() == level::Level::FIRST {
+        let of_guests = self.watches_on_guests().first().cloned();
+        if watches.is_empty() && of_guests.is_none() || self.level() == level::Level::FIRST {
             return Some(self.run_transaction(watches, commands, context));
         }
         let (database, now) = (context.database, self.tables.stamp);
@@ -93,11 +94,19 @@ impl State {
             let seen = (stamp.is_none(), stamp.unwrap_or(*began));
             self.keyspace.change_since((database, key), seen, now) != Change::Untouched
         });
-        let keys = BTreeSet::from_iter(contended.iter().map(|it| hash(database, &it.key)));
+        let lost =
+            lost.or(of_guests.as_ref().filter(|_| self.change_of_guests() != Change::Untouched));
+        let all = || contended.iter().chain(self.watches_on_guests());
+        let read_at = all().next().map_or(now, |it| it.read_at);
+        let keys = BTreeSet::from_iter(
+            all().take(self.limits().contended_keys()).map(|it| hash(database, &it.key)),
+        );
         let places = || keys.iter().flat_map(|&key| self.tables.turns.line(key, now));
         let since = places().filter(|it| it.session == session).map(|it| it.since).min();
-        let (since, age) = (since.unwrap_or(now), now.since(watches[0].read_at));
-        let longest = self.lifetimes().turn();
+        let (since, age) = (since.unwrap_or(now), now.since(read_at));
+        // Each attempt at a request across shards takes two commits.
+        let longest =
+            if of_guests.is_some() { self.lifetimes().hold() } else { self.lifetimes().turn() };
         if let Some(Watch { key, .. }) = lost {
             // Its client hears of the loss in no more time than this attempt took, and the next takes as long again.
             let (key, until) = (hash(database, key), now + longest.min(2 * age));
@@ -106,6 +115,7 @@ impl State {
             let ahead = places().filter(|it| (it.since, it.session) < (since, session));
             let ahead = BTreeSet::from_iter(ahead.map(|it| it.key));
             if age < longest && !ahead.is_empty() && self.writes_any(database, commands, &ahead) {
+                self.is_taking_turns = of_guests.is_some();
                 return None;
             }
             keys.iter().for_each(|&key| self.tables.turns.remove(key, session));

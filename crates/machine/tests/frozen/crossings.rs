@@ -4,6 +4,7 @@ use cluster::SlotSet;
 use level::Level;
 use prost::Message;
 use resp::{Protocol, Reply};
+use waybill_machine::payload::Payload;
 use waybill_machine::state::moves::{self, Action};
 use wire::holds::{
     Attempt, AttemptId, Decide, Fate, Forget, Form, Guest, Hold, Loan, Need, Seniority, Step,
@@ -18,7 +19,13 @@ const GIVEN: u16 = 3300;
 
 fn attempt(log: &Recorder, anchor: u32) -> Attempt {
     let id = AttemptId { session: CLIENT, number: log.log.len() as u64 };
-    Attempt { id, seniority: Seniority { born: log.time, first: id }, anchor, next_anchor: anchor }
+    Attempt {
+        id,
+        seniority: Seniority { born: log.time, first: id },
+        anchor,
+        next_anchor: anchor,
+        ..Attempt::default()
+    }
 }
 
 fn send(log: &mut Recorder, step: Step) -> Option<Reply> {
@@ -87,4 +94,14 @@ pub fn crossings(log: &mut Recorder) {
     log.wait_until(log.time + life);
     hold(log, 1, &[("kept", Need::Value)]);
     log.run("incr kept");
+    log.run("lpop kept");
+    send(log, Step::Bar(log.time));
+    log.wait_until(log.time + life);
+    log.apply(Payload { pipelined: u64::MAX, ..Payload::empty() });
+    let attempt = Attempt { notice_ms: 200, ..attempt(log, 1) };
+    let keys = vec![Wanted { key: "kept:2".into(), need: Need::Value as i32 }];
+    for _ in 0..2 {
+        send(log, Step::Hold(Hold { attempt, keys: keys.clone(), ..Hold::default() }));
+        log.wait_until(log.time + attempt.notice());
+    }
 }

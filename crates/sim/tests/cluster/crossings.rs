@@ -6,9 +6,12 @@ use waybill_sim::system::{Crash, History, Plan, World};
 
 use super::script::{Script, millis, read, write};
 
-/// Three shards in three regions, each replica on a node of its own, and a key in each shard.
+/// Three shards in three regions, each replica on a node of its own, and a key in each shard, whose family has notice.
 fn start() -> (Script, [String; 3]) {
-    let script = Script::new(Plan::new(3, 3));
+    let mut script = Script::new(Plan::new(3, 3));
+    let (client, kin) = (script.client(0), [0, 1, 2].map(|it| script.tag(it) + "joint-to-joint"));
+    script.ask(client, append(&kin, 0));
+    script.wait(1500);
     let keys = [0, 1, 2].map(|shard| script.tag(shard) + "joint");
     (script, keys)
 }
@@ -56,6 +59,69 @@ fn rivals_on_the_same_keys_each_take_two_commits_and_a_read_takes_none() {
     let calls = script.send(clients[0], vec![append(&near, 201)]);
     assert!(near.len() > 1 && script.finish(calls) < commit * 9 / 8);
     script.end();
+}
+
+/// Sends a pipeline across shards so long after a request that holds its first key. Returns how many of its calls fail.
+fn failures_beside_holds(length: usize, take_out: fn()) -> usize {
+    let (mut script, keys) = start();
+    take_out();
+    let [crosser, piper] = [0, 2].map(|region| script.client(script.file().hosts(0)[region]));
+    let ends_notice = keys.iter().rev().map(|key| write(format!("APPEND {key} first,")));
+    let calls = script.send(piper, ends_notice.collect());
+    script.finish(calls);
+    let mut failures = 0;
+    for delay in (0..240).step_by(15) {
+        let held = script.send(crosser, vec![append(&keys, delay)]);
+        script.wait(delay as u64);
+        let each = |it: usize| write(format!("APPEND {} {delay}.{it},", keys[2 - it % 3]));
+        let calls = script.send(piper, (0..length).map(each).collect());
+        until(&mut script, |world| world.unanswered(piper) == 0);
+        script.finish(held);
+        failures += calls.filter(|&it| script.history.calls[it].success().is_none()).count();
+        script.wait(1500);
+    }
+    if failures == 0 {
+        script.end();
+    }
+    failures
+}
+
+#[test]
+fn a_pipeline_that_meets_a_hold_waits_for_it_whenever_it_comes() {
+    assert_eq!([3, 12].map(|it| failures_beside_holds(it, || {})), [0, 0]);
+}
+
+#[cfg(feature = "mutations")]
+#[test]
+fn it_needs_a_notice_for_that_and_must_heed_it() {
+    assert!(
+        failures_beside_holds(3, || switch::take_out([gateway::Rule::NothingPassesHeldKeys])) > 0
+    );
+    assert!(failures_beside_holds(3, || switch::take_out([replica::Rule::HoldsGiveNotice])) > 0);
+}
+
+/// Slots could move between parts that ran at different times, and the flush would then get `UNKNOWN`.
+#[cfg(feature = "mutations")]
+#[test]
+fn a_flush_beside_a_hold_runs_in_all_shards_at_one_time() {
+    let spread = |is_kept| {
+        let (mut script, keys) = start();
+        switch::set(gateway::Rule::FlushesBarHoldsFirst, is_kept);
+        let [crosser, flusher] = [0, 4].map(|node| script.client(node));
+        let held = script.send(crosser, vec![append(&keys, 1)]);
+        await_holds(&mut script);
+        let calls =
+            script.send(flusher, vec![Ask::Flush { command: "FLUSHALL".into(), is_first: true }]);
+        script.finish(calls);
+        script.finish(held);
+        script.wind_down().unwrap();
+        let steps = script.history.trails.iter().flat_map(|it| it.values().flatten());
+        let flushes =
+            steps.filter(|it| it.op.windows(5).any(|word| word.eq_ignore_ascii_case(b"FLUSH")));
+        let times = std::collections::BTreeSet::from_iter(flushes.map(|it| it.stamp));
+        times.last().unwrap().since(*times.first().unwrap())
+    };
+    assert!(spread(true) < millis(1) && spread(false) > millis(1));
 }
 
 /// Returns the promise that is broken, if any.

@@ -9,7 +9,7 @@ use keyspace::{Change, Command, Context, Life, Meter, Unpacked, Uses};
 use resp::{Protocol, Reply};
 use timestamp::Time;
 use wire::holds::{Decide, Fate, Forget, Form, Guest, Loan, Need, Terms, Value, Verdict};
-use wire::{LedgerCommand, Op};
+use wire::{LedgerCommand, Op, Watch};
 
 use super::{CHEAP_BYTES_MAX, deadline};
 use crate::Rule;
@@ -37,6 +37,8 @@ pub struct Visit {
     guests: BTreeMap<Bytes, Lodged>,
     /// What the request has made of them, once it has finished.
     changes: Vec<Fate>,
+    /// The request's watches on them.
+    watches: Vec<Watch>,
 }
 
 /// A guest as the request found it.
@@ -89,10 +91,10 @@ impl State {
             self.claim(own.into_iter(), attempt);
             return Err(NotRun::PutOff);
         }
-        own.iter().for_each(|key| self.tables.holds.turns.note_admitted(key, attempt));
+        own.iter().for_each(|key| self.tables.holds.turns.note_used(key, Some(attempt)));
 
         let (vacated, lives) = (self.keyspace.vacate(&slots), context.effects.lives.len());
-        let result = self.lodge_all(&terms.loans).ok_or(NotRun::PutOff).and_then(|visit| {
+        let result = self.lodge_all(&terms.loans).ok_or(NotRun::PutOff).and_then(|mut visit| {
             let (request, change) = visit.without_watches_on_guests(request, &terms.loans);
             self.visit = Some((Box::new(visit), change));
             self.run_op(session, encoded_request, &Ok((request, protocol)), parking, context, out)
@@ -142,7 +144,7 @@ impl State {
             let lodged = self.lodge(loan, guest, loan.written_off.saturating_sub(behind))?;
             Some((guest.wanted.key.clone(), lodged))
         };
-        Some(Visit { guests: guests.map(lodge).collect::<Option<_>>()?, changes: Vec::new() })
+        Some(Visit { guests: guests.map(lodge).collect::<Option<_>>()?, ..Visit::default() })
     }
 
     /// `shift` turns the holder's expiries into this shard's.
@@ -189,6 +191,10 @@ impl State {
     /// What has become of the watched keys that other shards hold.
     pub(in crate::state) fn change_of_guests(&self) -> Change {
         self.visit.as_ref().map_or(Change::Untouched, |(_, change)| *change)
+    }
+
+    pub(in crate::state) fn watches_on_guests(&self) -> &[Watch] {
+        self.visit.as_ref().map_or(&[], |(visit, _)| &visit.watches)
     }
 
     /// Stops the request if the command needs more of a guest than has come.
@@ -262,7 +268,7 @@ impl State {
 
 impl Visit {
     /// Also returns what has become of those guests. Their holders have checked the watches up to the holds.
-    fn without_watches_on_guests(&self, request: &Op, loans: &[Loan]) -> (Op, Change) {
+    fn without_watches_on_guests(&mut self, request: &Op, loans: &[Loan]) -> (Op, Change) {
         let at_holder = |loan: &Loan| match loan.has_changed {
             Some(true) => Change::Changed,
             Some(false) => Change::Untouched,
@@ -276,6 +282,7 @@ impl Visit {
                 if guest.is_some_and(|it| it.is_newer) && Rule::DecisionsBreakWatches.is_kept() {
                     change = Change::Changed;
                 }
+                self.watches.extend(guest.map(|_| watch.clone()));
                 guest.is_none()
             });
         }

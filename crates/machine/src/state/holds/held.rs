@@ -30,6 +30,10 @@ pub struct Held {
     /// Oldest first. There is at least one.
     #[prost(message, repeated, tag = "5")]
     members: Vec<Member>,
+    /// When a request with keys in several slots last wanted it. Plain writes share the hold only for a while after
+    /// that, or those of a hot key would keep each other holding it for good.
+    #[prost(message, required, tag = "6")]
+    pub crossed: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -87,13 +91,23 @@ impl HeldKeys {
     /// The key must be free, or held for the attempt's anchor. Returns its version and its drift.
     pub fn join(&mut self, key: &[u8], attempt: &Attempt, since: Time) -> (Version, i64) {
         let member = Member { id: attempt.id, since };
+        let crossed = if attempt.is_plain { Time::ZERO } else { since };
         if let Some(held) = self.keys.get_mut(key) {
-            Arc::make_mut(held).members.push(member);
+            let held = Arc::make_mut(held);
+            held.members.push(member);
+            held.crossed = held.crossed.max(crossed);
             self.bytes += size::HOLD;
             return (held.version, held.drift);
         }
         let (anchor, version) = (attempt.anchor, Version { time: since, index: 0 });
-        self.insert(Held { key: detached(key), anchor, version, drift: 0, members: vec![member] });
+        self.insert(Held {
+            key: detached(key),
+            anchor,
+            version,
+            drift: 0,
+            members: vec![member],
+            crossed,
+        });
         (version, 0)
     }
 

@@ -5,20 +5,44 @@ use cluster::Database;
 use keyspace::errors::NO_ROOM;
 use keyspace::{Access, Change, Command, Context, Excess, Kind, Meter};
 use level::Level;
-use resp::Reply;
+use resp::{Args, Reply};
 use timestamp::Time;
 use wire::Op;
 use wire::holds::{Attempt, Fate, Form, Guest, Hold, Loan, Need, Verdict, Wanted, to_reply};
 
+use super::{Holds, deadline};
 use crate::Rule;
 use crate::state::State;
-use crate::state::execute::STAMP_LEAD;
+use crate::state::execute::{Decoded, STAMP_LEAD};
 
-/// Whether a request that is turned away at `time` gets more time: the holds that it has waited for have been followed
-/// by others, or are so new that it could not outlast them. Neither stays true once their deciding shard is down.
-fn is_line_moving(waiting_since: Time, oldest_hold: Time, time: Time, level: Level) -> bool {
-    let life = level.lifetimes().hold();
-    waiting_since.clamp(time - life, time - life / 4) < oldest_hold
+/// Whether the op that is running could come again as a request across shards, to share a hold that it meets.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sharing {
+    Impossible,
+    Possible,
+    /// It has met one, and is to do so.
+    Offered,
+}
+
+impl Sharing {
+    #[inline]
+    pub fn of(op: &Decoded, holds: &Holds) -> Sharing {
+        let travels = |args: &Args| keyspace::lookup(&args[0]).is_some_and(Command::travels);
+        match op {
+            Ok((op @ (Op::Command(_) | Op::Transaction { .. }), _))
+                if holds.has_any() && op.commands().iter().all(travels) =>
+            {
+                Sharing::Possible
+            }
+            _ => Sharing::Impossible,
+        }
+    }
+}
+
+/// Whether a request that is turned away at `time` gets more time. It does not once a hold is overdue, since that one's
+/// deciding shard may be down.
+fn is_line_moving(oldest_hold: Time, time: Time, level: Level) -> bool {
+    time <= oldest_hold + level.lifetimes().claim()
 }
 
 impl State {
@@ -62,39 +86,55 @@ impl State {
         Err(Excess::DueKey.reply())
     }
 
-    /// Whether an ordinary command may use these keys of database 0. It claims those that are held.
+    /// Whether an ordinary command may use these keys of database 0. If not, it gets a place in their lines.
     pub(in crate::state) fn admit_keys<'a>(
         &mut self,
         keys: impl Iterator<Item = &'a Bytes>,
     ) -> bool {
-        let (time, life, may_claim) =
-            (self.tables.stamp, self.lifetimes().claim(), self.has_room());
-        let level = self.level();
-        let (holds, mut is_free) = (&mut self.tables.holds, true);
+        let (time, level, has_room) = (self.tables.stamp, self.level(), self.has_room());
+        let (Holds { held, turns, .. }, mut is_free) = (&mut self.tables.holds, true);
         for key in keys {
-            let Some(held) = holds.held.get(key) else {
-                holds.turns.note_command_admitted(key, time);
+            let Some(held) = held.get(key) else {
+                turns.note_used(key, None);
                 continue;
             };
             is_free = false;
-            if may_claim {
-                let since = holds.turns.note_command_refused(key, time, life);
-                self.is_taking_turns |= is_line_moving(since, held.oldest(), time, level);
+            self.is_taking_turns |= is_line_moving(held.oldest(), time, level);
+            let crossed = turns.line(key).map_or(held.crossed, |it| it.crossed.max(held.crossed));
+            if self.sharing != Sharing::Impossible && time <= deadline(crossed, level.lifetimes()) {
+                self.sharing = Sharing::Offered;
+            } else if has_room {
+                turns.edit(key, |line| line.note_refused(None, time, level.lifetimes()));
             }
         }
         is_free || !Rule::HeldKeysStopCommands.is_kept()
     }
 
     fn admit_keyless(&mut self, command: &Command) -> bool {
-        let (time, level, holds) = (self.tables.stamp, self.level(), &mut self.tables.holds);
-        let is_free = !holds.has_any() || !Rule::KeylessAwaitsReleases.is_kept();
-        holds.turns.bar((!is_free).then(|| time + level.lifetimes().claim()));
-        let oldest = holds.held.iter().map(|it| it.oldest()).min();
-        self.is_taking_turns = oldest.is_some_and(|it| is_line_moving(Time::ZERO, it, time, level));
-        if is_free && command.access == Access::Write && level.reaches(Level::SECOND) {
-            holds.flushed = time;
+        let is_free = !self.tables.holds.has_any() || !Rule::KeylessAwaitsReleases.is_kept();
+        if !is_free {
+            let until = self.tables.stamp + self.lifetimes().claim();
+            self.tables.holds.turns.note_keyless_refused(until);
+            self.is_taking_turns = self.are_all_lines_moving();
+        } else if command.access == Access::Write && self.level().reaches(Level::SECOND) {
+            self.tables.holds.turns.note_flushed();
+            self.tables.holds.flushed = self.tables.stamp;
         }
         is_free
+    }
+
+    pub(super) fn bar(&mut self, born: Time, meter: &Meter) -> Reply {
+        let (has_holds, lifetimes) = (self.tables.holds.has_any(), self.lifetimes());
+        if !self.tables.holds.turns.bar(born, has_holds, self.tables.stamp, lifetimes) {
+            self.is_taking_turns = self.are_all_lines_moving();
+            meter.stop(Excess::DueKey);
+        }
+        Reply::OK
+    }
+
+    fn are_all_lines_moving(&self) -> bool {
+        let (time, level) = (self.tables.stamp, self.level());
+        self.tables.holds.held.iter().all(|it| is_line_moving(it.oldest(), time, level))
     }
 
     /// Whether the tables of holds, claims and decisions may grow.
@@ -104,15 +144,15 @@ impl State {
 
     /// The attempt is being turned away.
     pub(super) fn claim<'a>(&mut self, keys: impl Iterator<Item = &'a Bytes>, attempt: &Attempt) {
-        let (time, life) = (self.tables.stamp, self.lifetimes().claim());
+        let (time, lifetimes) = (self.tables.stamp, self.lifetimes());
         let (may_claim, holds, mut oldest) = (self.has_room(), &mut self.tables.holds, time);
         for key in keys {
             oldest = holds.held.get(key).map_or(oldest, |it| it.oldest().min(oldest));
             if may_claim {
-                holds.turns.note_refused(key, attempt, time, life);
+                holds.turns.edit(key, |line| line.note_refused(Some(attempt), time, lifetimes));
             }
         }
-        self.is_taking_turns = is_line_moving(attempt.seniority.born, oldest, time, self.level());
+        self.is_taking_turns = is_line_moving(oldest, time, self.level());
     }
 
     pub(super) fn hold(&mut self, hold: &Hold, context: &mut Context) -> Reply {
@@ -120,20 +160,36 @@ impl State {
         let keys = || hold.keys.iter().map(|it| &it.key);
         context.meter.commit();
         context.meter.charge(hold.keys.len() * self.prices().held_key());
-        let holds = &self.tables.holds;
-        let is_free = |key: &Bytes| {
-            let is_shared = |anchor| anchor == attempt.anchor || !Rule::OneAnchorAtATime.is_kept();
-            holds.held.get(key).is_none_or(|it| is_shared(it.anchor))
-                && holds.turns.admit(key, attempt, time)
-        };
         if !keys().all(|key| self.owns(Database::ZERO, key)) || !self.has_room() {
             return Reply::Nil;
         } else if hold.grows && self.is_full() {
             return NO_ROOM;
-        } else if !keys().all(is_free) || holds.turns.is_barred(time) {
+        }
+        let due = if hold.only_asks { time } else { self.give_notice(keys(), attempt) };
+        let (lifetimes, holds) = (self.lifetimes(), &mut self.tables.holds);
+        let is_free = |key: &Bytes| {
+            let is_shared = |anchor| {
+                anchor == attempt.anchor && !hold.only_asks || !Rule::OneAnchorAtATime.is_kept()
+            };
+            holds.held.get(key).is_none_or(|it| is_shared(it.anchor))
+                && holds.turns.line(key).is_none_or(|it| it.admits(attempt, time, lifetimes))
+        };
+        if !keys().all(is_free) || holds.turns.bars(attempt, time) {
             self.claim(keys(), attempt);
             context.meter.stop(Excess::DueKey);
             return Reply::Nil;
+        }
+        // Stamps do not follow a gateway's clock exactly.
+        let is_due = due <= time + attempt.notice() / 8;
+        for key in keys() {
+            if hold.only_asks || holds.turns.line(key).is_some() {
+                holds.turns.edit(key, |it| it.keep_place(Some(attempt), is_due, time, lifetimes));
+            }
+        }
+        if !is_due {
+            return Reply::Integer(due.since(time).as_millis() as i64 + 1);
+        } else if hold.only_asks {
+            return to_reply(&Loan { since: time, ..Loan::default() });
         }
         let has_changed = match Op::decode(hold.watches.clone()) {
             Ok((Op::Transaction { watches, .. }, _)) => self.change_since(&watches, context),
@@ -154,7 +210,7 @@ impl State {
         let (time, ageing) = (self.tables.stamp, self.tables.ageing);
         let first = self.tables.lives.unsettled_after(Time::ZERO).find(|it| {
             let end = it.brief_end_after(time, ageing).min(it.longer_end_after(time, ageing));
-            end <= super::deadline(time, self.lifetimes())
+            end <= deadline(time, self.lifetimes())
         });
         first.map_or(Time::MAX, |it| it.stamp)
     }
@@ -210,7 +266,8 @@ impl State {
             if let Some(versions) = versions.as_mut().filter(|_| value.is_some()) {
                 versions.end_before(key, version.time - STAMP_LEAD);
             }
-            if let Some((stored, drift)) = self.tables.holds.held.leave(key, verdict.id, version)
+            let left = self.tables.holds.held.leave(key, verdict.id, version);
+            if let Some((stored, drift)) = left
                 && let Some(value) = value
                 && (version > stored || !Rule::LatestDecisionStays.is_kept())
             {
@@ -223,6 +280,10 @@ impl State {
                 }
                 self.keyspace.store_decided(key, unpacked, time, context);
             }
+            if verdict.as_of > Time::ZERO && left.is_some() {
+                self.tables.holds.turns.note_done(key);
+            }
+            self.end_notice_if_free(key);
         }
         context.carried.versions = versions.or(context.carried.versions.take());
         Reply::OK

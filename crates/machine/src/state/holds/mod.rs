@@ -8,6 +8,7 @@
 //! ```text
 //! held       the keys that are held, and for whom
 //! turns      who goes first when requests want the same key
+//! notices    warns pipelines of a hold
 //! holder     hold and release, and what keeps other commands off a held key
 //! decisions  the new values that holders may not have stored yet
 //! decider    runs a request with other shards' keys as its guests
@@ -19,6 +20,7 @@ mod decider;
 mod decisions;
 mod held;
 mod holder;
+mod notices;
 mod sight;
 mod turns;
 mod vigil;
@@ -37,6 +39,8 @@ use crate::Rule;
 pub(super) use decider::Visit;
 use decisions::{Decisions, Fading};
 use held::{Held, HeldKeys};
+pub(super) use holder::Sharing;
+use notices::Family;
 pub use sight::Sight;
 use turns::{SavedTurns, Turns};
 use vigil::Vigil;
@@ -48,6 +52,7 @@ const CHEAP_BYTES_MAX: usize = 1024;
 pub struct Holds {
     held: HeldKeys,
     turns: Turns,
+    families: Vec<Family>,
     decisions: Decisions,
     vigil: Option<Vigil>,
     /// When database 0 was last flushed.
@@ -73,6 +78,8 @@ pub struct SavedHolds {
     reviewed: Time,
     #[prost(message, optional, tag = "7")]
     vigil: Option<Vigil>,
+    #[prost(message, repeated, tag = "8")]
+    families: Vec<Family>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -123,6 +130,7 @@ impl Holds {
             open: self.decisions.open().filter(|it| has(it)).cloned().collect(),
             fading: self.decisions.fading().filter(|it| has(&it.verdict)).cloned().collect(),
             flushed: self.flushed,
+            turns: self.turns.part(slots),
             ..SavedHolds::default()
         };
         (part != SavedHolds::default()).then_some(part)
@@ -133,6 +141,7 @@ impl Holds {
         part.held.into_iter().for_each(|it| self.held.restore(it, shift));
         part.open.into_iter().for_each(|it| self.decisions.record(it));
         part.fading.into_iter().for_each(|it| self.decisions.restore(it));
+        self.turns.absorb(part.turns);
         self.flushed = self.flushed.max(part.flushed);
     }
 
@@ -150,14 +159,20 @@ impl Holds {
             turns: self.turns.save(),
             reviewed: self.reviewed,
             vigil: self.vigil,
+            families: self.families.clone(),
         };
         (saved != SavedHolds::default()).then_some(saved)
     }
 
     pub(super) fn load(mut saved: SavedHolds) -> Holds {
         let turns = Turns::load(std::mem::take(&mut saved.turns));
-        let mut holds =
-            Holds { turns, reviewed: saved.reviewed, vigil: saved.vigil, ..Holds::default() };
+        let mut holds = Holds {
+            turns,
+            reviewed: saved.reviewed,
+            vigil: saved.vigil,
+            families: std::mem::take(&mut saved.families),
+            ..Holds::default()
+        };
         holds.absorb(saved, 0);
         holds
     }
@@ -195,6 +210,7 @@ impl State {
             Step::Hold(hold) => self.hold(hold, context),
             Step::Release(verdict) => self.release(verdict, context),
             Step::Forget(forget) => self.forget(forget, &context.meter),
+            Step::Bar(born) => self.bar(*born, &context.meter),
             Step::Peek(_) | Step::Inquire(_) => Reply::error("ERR not a write"),
         }
     }
@@ -219,8 +235,11 @@ impl State {
     }
 
     pub(super) fn review_holds(&mut self, _: &mut Context) {
+        let (time, lifetimes) = (self.tables.stamp, self.lifetimes());
+        for key in self.tables.holds.turns.forget_lapsed(time, lifetimes) {
+            self.end_notice_if_free(&key);
+        }
         let super::Tables { holds, moves, stamp, .. } = &mut self.tables;
-        holds.turns.forget_lapsed(*stamp);
         holds.decisions.forget_faded(*stamp);
         if holds.bytes() > 0 && holds.reviewed != moves.changed() && !moves.is_handing_over() {
             holds.reviewed = moves.changed();

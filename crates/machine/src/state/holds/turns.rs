@@ -1,52 +1,141 @@
 //! Who goes first when requests want the same key. Nothing here is needed for safety.
 //!
-//! Nobody waits in the shard: whoever is turned away comes again. But they leave a *claim*, which turns younger
-//! requests away meanwhile. So the holds on a key drain, and the oldest request gets all its keys.
-
-use std::time::Duration;
+//! Nobody waits in the shard: whoever is turned away comes again. But they keep a *place* in the key's line. All with
+//! one anchor share a place, and so do all ordinary commands. The place with the oldest request goes first.
 
 use bytes::Bytes;
+use cluster::{SlotSet, slot_of};
 use imbl::OrdMap;
+use level::Lifetimes;
 use level::fixed::size;
 use prost::Message;
 use timestamp::Time;
-use wire::holds::{Attempt, Seniority};
+use wire::holds::{Attempt, AttemptId, Seniority};
 
 use super::detached;
 use crate::Rule;
 
-/// The oldest request across shards that has been turned away.
 #[derive(Clone, Copy, PartialEq, Message)]
-struct Rival {
-    #[prost(message, required, tag = "1")]
+struct Place {
+    /// Absent for ordinary commands.
+    #[prost(uint32, optional, tag = "1")]
+    anchor: Option<u32>,
+    #[prost(message, required, tag = "2")]
     seniority: Seniority,
-    #[prost(uint32, tag = "2")]
-    anchor: u32,
+    /// When its oldest request last came.
     #[prost(message, required, tag = "3")]
-    until: Time,
+    came: Time,
+    /// Its turn has come, and lasts only until all who share it can have come again.
+    #[prost(bool, tag = "4")]
+    is_served: bool,
 }
 
-/// The ordinary commands that have been turned away. Nobody knows how many there are.
+impl Place {
+    /// Whoever waits comes again within a commit, and `asker` knows how long that is.
+    fn stands(&self, asker: Option<&Attempt>, time: Time, lifetimes: Lifetimes) -> bool {
+        let life = asker.map(|it| if self.is_served { it.notice() } else { it.notice() * 3 / 2 });
+        time < self.came + life.map_or(lifetimes.claim(), |it| it.min(lifetimes.claim()))
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Line {
+    #[prost(message, repeated, tag = "1")]
+    places: Vec<Place>,
+    /// The first and the last of a series of holds that have been asked for. The first gave [notice](super::notices).
+    #[prost(message, required, tag = "2")]
+    noticed: Time,
+    #[prost(message, required, tag = "3")]
+    asked: Time,
+    /// See [`super::held::Held::crossed`].
+    #[prost(message, required, tag = "4")]
+    pub crossed: Time,
+    /// The first attempt of the only request that has wanted the key, if there has been no other.
+    #[prost(message, optional, tag = "5")]
+    sole: Option<AttemptId>,
+}
+
+impl Line {
+    /// Whether no other place goes before the attempt.
+    pub fn admits(&self, attempt: &Attempt, time: Time, lifetimes: Lifetimes) -> bool {
+        let places = self.places.iter().filter(|it| it.stands(Some(attempt), time, lifetimes));
+        let first = places.min_by_key(|it| it.seniority);
+        first
+            .is_none_or(|it| attempt.seniority <= it.seniority || it.anchor == Some(attempt.anchor))
+            || !Rule::OldestRequestGoesFirst.is_kept()
+    }
+
+    /// Returns since when the key has had notice.
+    pub fn note_asked(&mut self, attempt: &Attempt, time: Time, lifetimes: Lifetimes) -> Time {
+        let first = attempt.seniority.first;
+        self.sole = Some(first).filter(|_| *self == Line::default() || self.sole == Some(first));
+        if self.noticed == Time::ZERO || time >= self.asked + lifetimes.notice() {
+            self.noticed = time;
+        }
+        (self.asked, self.crossed) = (time, if attempt.is_plain { self.crossed } else { time });
+        self.noticed
+    }
+
+    pub fn note_refused(&mut self, attempt: Option<&Attempt>, time: Time, lifetimes: Lifetimes) {
+        self.sole = None;
+        self.keep_place(attempt, false, time, lifetimes);
+    }
+
+    /// An attempt that `is_served` keeps its place too, since another shard may turn it away.
+    pub fn keep_place(
+        &mut self,
+        attempt: Option<&Attempt>,
+        is_served: bool,
+        time: Time,
+        lifetimes: Lifetimes,
+    ) {
+        let anchor = attempt.map(|it| if is_served { it.anchor } else { it.next_anchor });
+        let own = attempt.map(|it| it.seniority);
+        self.places.retain(|it| {
+            let is_over = it.anchor == anchor && it.is_served && !is_served;
+            it.stands(attempt, time, lifetimes) && !is_over && Some(it.seniority) != own
+        });
+        let shared = self.places.iter_mut().find(|it| it.anchor == anchor);
+        // Nobody knows which of the commands is the oldest.
+        let seniority = own.or(shared.as_ref().map(|it| it.seniority));
+        let seniority = seniority.unwrap_or(Seniority { born: time, ..Seniority::default() });
+        let place = Place { anchor, seniority, came: time, is_served };
+        match shared {
+            Some(shared) if seniority <= shared.seniority => *shared = place,
+            Some(_) => {}
+            None => self.places.push(place),
+        }
+    }
+
+    /// A decision or an ordinary command has used the key.
+    fn note_used(&mut self, attempt: Option<&Attempt>) {
+        self.places.retain_mut(|place| {
+            place.is_served |= attempt.is_none() && place.anchor.is_none();
+            attempt.is_none_or(|it| it.seniority != place.seniority)
+        });
+    }
+
+    fn bytes(&self, key: &[u8]) -> usize {
+        size::HELD_KEY + key.len() + size::HOLD * self.places.len()
+    }
+}
+
+/// The place of a flush that has yet to be sent, in the lines of all keys.
 #[derive(Clone, Copy, PartialEq, Message)]
-struct Commands {
+struct Bar {
     #[prost(message, required, tag = "1")]
     since: Time,
     #[prost(message, required, tag = "2")]
     until: Time,
-}
-
-/// Each is void from its `until` on.
-#[derive(Clone, Copy, PartialEq, Message)]
-struct Claims {
-    #[prost(message, required, tag = "1")]
-    rival: Rival,
-    #[prost(message, required, tag = "2")]
-    commands: Commands,
+    /// Its turn has come, so it keeps older requests away too.
+    #[prost(bool, tag = "3")]
+    is_served: bool,
 }
 
 #[derive(Clone, Default)]
 pub struct Turns {
-    claims: OrdMap<Bytes, Claims>,
+    lines: OrdMap<Bytes, Line>,
+    bar: Option<Bar>,
     /// Until then a command on all keys waits for every hold to end.
     barred_until: Option<Time>,
     bytes: usize,
@@ -56,16 +145,18 @@ pub struct Turns {
 pub struct SavedTurns {
     #[prost(bytes = "bytes", repeated, tag = "1")]
     keys: Vec<Bytes>,
-    #[prost(message, repeated, tag = "2")]
-    claims: Vec<Claims>,
+    #[prost(message, repeated, tag = "4")]
+    lines: Vec<Line>,
     #[prost(message, optional, tag = "3")]
     barred_until: Option<Time>,
+    #[prost(message, optional, tag = "5")]
+    bar: Option<Bar>,
 }
 
 impl Turns {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.bytes == 0 && self.barred_until.is_none()
+        self.bytes == 0 && self.barred_until.is_none() && self.bar.is_none()
     }
 
     #[inline]
@@ -73,45 +164,33 @@ impl Turns {
         self.bytes
     }
 
-    /// Whether no claim on the key goes before the attempt. One for the same anchor loses nothing by its hold.
-    pub fn admit(&self, key: &[u8], attempt: &Attempt, time: Time) -> bool {
-        self.claims.get(key).is_none_or(|Claims { rival, commands }| {
-            let is_behind_rival = time < rival.until
-                && rival.seniority < attempt.seniority
-                && rival.anchor != attempt.anchor;
-            let is_behind_commands =
-                time < commands.until && commands.since < attempt.seniority.born;
-            !(is_behind_rival || is_behind_commands) || !Rule::OldestRequestGoesFirst.is_kept()
-        })
+    pub fn line(&self, key: &[u8]) -> Option<&Line> {
+        self.lines.get(key)
     }
 
-    pub fn note_refused(&mut self, key: &[u8], attempt: &Attempt, time: Time, life: Duration) {
-        let (Claims { rival, .. }, &Attempt { seniority, next_anchor: anchor, .. }) =
-            (self.entry(key), attempt);
-        if time >= rival.until || seniority <= rival.seniority {
-            *rival = Rival { seniority, anchor, until: time + life };
+    /// Changes the key's line, which is made if there is none.
+    pub fn edit<R>(&mut self, key: &[u8], change: impl FnOnce(&mut Line) -> R) -> R {
+        if !self.lines.contains_key(key) {
+            self.bytes += Line::default().bytes(key);
+            self.lines.insert(detached(key), Line::default());
+        }
+        let line = self.lines.get_mut(key).expect("it was just made");
+        self.bytes -= line.bytes(key);
+        let result = change(line);
+        self.bytes += line.bytes(key);
+        result
+    }
+
+    pub fn note_used(&mut self, key: &[u8], attempt: Option<&Attempt>) {
+        if self.line(key).is_some_and(|it| !it.places.is_empty()) {
+            self.edit(key, |line| line.note_used(attempt));
         }
     }
 
-    pub fn note_admitted(&mut self, key: &[u8], attempt: &Attempt) {
-        if self.claims.get(key).is_some_and(|it| it.rival.seniority == attempt.seniority) {
-            self.entry(key).rival = Rival::default();
-        }
-    }
-
-    /// Returns since when commands have waited for the key.
-    pub fn note_command_refused(&mut self, key: &[u8], time: Time, life: Duration) -> Time {
-        let commands = &mut self.entry(key).commands;
-        let since = if time < commands.until { commands.since } else { time };
-        *commands = Commands { since, until: time + life };
-        since
-    }
-
-    /// The others that were turned away get half as long to come again as the first has waited.
-    pub fn note_command_admitted(&mut self, key: &[u8], time: Time) {
-        if self.claims.contains_key(key) {
-            let commands = &mut self.entry(key).commands;
-            commands.until = commands.until.min(time + time.since(commands.since) / 2);
+    /// A request is done with the key.
+    pub fn note_done(&mut self, key: &[u8]) {
+        if self.line(key).is_some_and(|it| it.sole.is_some()) {
+            self.remove(key);
         }
     }
 
@@ -119,36 +198,76 @@ impl Turns {
         self.barred_until.is_some_and(|until| time < until)
     }
 
-    pub fn bar(&mut self, until: Option<Time>) {
-        self.barred_until = until;
+    pub fn bars(&self, attempt: &Attempt, time: Time) -> bool {
+        let is_behind = |it: Bar| it.is_served || it.since < attempt.seniority.born;
+        self.is_barred(time) || self.bar.is_some_and(|it| time < it.until && is_behind(it))
     }
 
-    pub fn forget_lapsed(&mut self, time: Time) {
+    pub fn note_keyless_refused(&mut self, until: Time) {
+        self.barred_until = Some(until);
+    }
+
+    pub fn note_flushed(&mut self) {
+        (self.barred_until, self.bar) = (None, None);
+    }
+
+    /// Returns whether the turn of a flush has come.
+    pub fn bar(&mut self, born: Time, has_holds: bool, time: Time, lifetimes: Lifetimes) -> bool {
+        let older = self.bar.filter(|it| time < it.until && it.since < born);
+        let (since, until) =
+            older.map_or((born, time + lifetimes.claim()), |it| (it.since, it.until));
+        let is_ahead = |it: &Place| {
+            it.anchor.is_some()
+                && !it.is_served
+                && it.seniority.born <= since
+                && it.stands(None, time, lifetimes)
+        };
+        let is_served = !has_holds && !self.lines.values().flat_map(|it| &it.places).any(is_ahead);
+        self.bar = Some(Bar { since, until, is_served });
+        is_served
+    }
+
+    /// Returns the keys whose lines have ended.
+    pub fn forget_lapsed(&mut self, time: Time, lifetimes: Lifetimes) -> Vec<Bytes> {
         self.barred_until.take_if(|until| time >= *until);
-        let lapsed =
-            self.claims.iter().filter(|(_, it)| time >= it.rival.until.max(it.commands.until));
-        for key in Vec::from_iter(lapsed.map(|(key, _)| key.clone())) {
-            self.claims.remove(&key);
-            self.bytes -= size::HELD_KEY + key.len();
-        }
+        self.bar.take_if(|it| time >= it.until);
+        let lapsed = self.lines.iter().filter(|(_, line)| {
+            time >= line.asked + lifetimes.notice()
+                && line.places.iter().all(|it| time >= it.came + lifetimes.claim())
+        });
+        let keys = Vec::from_iter(lapsed.map(|(key, _)| key.clone()));
+        keys.iter().for_each(|key| self.remove(key));
+        keys
+    }
+
+    /// The lines that go with these slots.
+    pub fn part(&self, slots: &SlotSet) -> SavedTurns {
+        let lines = self.lines.iter().filter(|(key, _)| slots.contains(slot_of(key)));
+        let (keys, lines) = lines.map(|(key, it)| (key.clone(), it.clone())).unzip();
+        SavedTurns { keys, lines, ..SavedTurns::default() }
+    }
+
+    pub fn absorb(&mut self, SavedTurns { keys, lines, .. }: SavedTurns) {
+        keys.iter().zip(lines).for_each(|(key, line)| self.edit(key, |it| *it = line));
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.lines.keys()
     }
 
     pub fn save(&self) -> SavedTurns {
-        let (keys, claims) = self.claims.iter().map(|(key, it)| (key.clone(), *it)).unzip();
-        SavedTurns { keys, claims, barred_until: self.barred_until }
+        let (keys, lines) = self.lines.iter().map(|(key, it)| (key.clone(), it.clone())).unzip();
+        SavedTurns { keys, lines, barred_until: self.barred_until, bar: self.bar }
     }
 
-    pub fn load(SavedTurns { keys, claims, barred_until }: SavedTurns) -> Turns {
-        let mut turns = Turns { barred_until, ..Turns::default() };
-        keys.iter().zip(claims).for_each(|(key, claims)| *turns.entry(key) = claims);
+    pub fn load(saved: SavedTurns) -> Turns {
+        let mut turns =
+            Turns { barred_until: saved.barred_until, bar: saved.bar, ..Turns::default() };
+        turns.absorb(saved);
         turns
     }
 
-    fn entry(&mut self, key: &[u8]) -> &mut Claims {
-        if !self.claims.contains_key(key) {
-            self.bytes += size::HELD_KEY + key.len();
-            self.claims.insert(detached(key), Claims::default());
-        }
-        self.claims.get_mut(key).expect("it was just made")
+    fn remove(&mut self, key: &[u8]) {
+        self.bytes -= self.lines.remove(key).map_or(0, |it| it.bytes(key));
     }
 }

@@ -31,7 +31,15 @@ impl Pair {
             state: State::new(slots.clone(), Keyspace::new(slots), Tables::default()),
             ..Rig::new()
         });
-        Pair { holder, decider, attempts: 0 }
+        let mut pair = Pair { holder, decider, attempts: 0 };
+        let first = pair.attempt(ANCHOR);
+        assert!(
+            pair.hold_as(first, "{b}first", Need::Value).is_none()
+                || !Rule::HoldsGiveNotice.is_kept()
+        );
+        pair.holder.wait(1, LIFE * 2);
+        pair.wait(Duration::ZERO);
+        pair
     }
 
     /// Whatever comes next is ordered after all so far, and finds both shards as their checkpoints have them.
@@ -57,6 +65,8 @@ impl Pair {
             seniority: Seniority { born: self.holder.time, first: id },
             anchor,
             next_anchor: anchor,
+            notice_ms: 200,
+            is_plain: false,
         }
     }
 
@@ -261,7 +271,7 @@ fn rivals_take_turns_by_age() {
         needs(Rule::OldestRequestGoesFirst, |pair| {
             let (verdict, rival) = (pair.count().1, pair.attempt(ANCHOR + 1));
             let come = |pair: &mut Pair| match is_plain {
-                true => pair.holder.send(2, &[command("incr {b}n")])[0].0 == Outcome::Replied,
+                true => pair.holder.send(2, &[once("{b}id", "incr {b}n")])[0].0 == Outcome::Replied,
                 false => pair.hold_as(rival, "{b}n", Need::Value).is_some(),
             };
             assert!(!come(pair));
@@ -271,6 +281,32 @@ fn rivals_take_turns_by_age() {
             come(pair)
         });
     }
+}
+
+#[test]
+fn a_key_that_pipelines_use_is_held_only_after_a_notice_of_its_own() {
+    needs(Rule::HoldsGiveNotice, |pair| {
+        let payload = Payload { pipelined: wire::holds::family_of(b"b:1"), ..Payload::empty() };
+        pair.holder.state.apply(pair.holder.time, payload.encode_to_vec().into());
+        let attempt = pair.attempt(ANCHOR);
+        let is_put_off = pair.hold_as(attempt, "{b}n", Need::Value).is_none();
+        assert_eq!(pair.holder.state.notices(), [(wire::fingerprint(b"{b}n"), true)]);
+        pair.wait(attempt.notice());
+        pair.hold_as(attempt, "{b}n", Need::Value).is_some() && is_put_off
+    });
+}
+
+#[test]
+fn plain_writes_share_a_hold_but_do_not_keep_it_going() {
+    let mut pair = Pair::new();
+    let verdict = pair.count().1;
+    assert_eq!(pair.holder.send(2, &[command("incr {b}n")])[0].0, Outcome::Held);
+    pair.wait(LIFE * 3 / 4);
+    let plain = Attempt { is_plain: true, ..pair.attempt(ANCHOR) };
+    assert!(pair.hold_as(plain, "{b}n", Need::Value).is_some());
+    pair.release(&verdict);
+    pair.wait(LIFE / 2);
+    assert_eq!(pair.holder.send(2, &[command("incr {b}n")])[0].0, Outcome::Deferred);
 }
 
 #[test]

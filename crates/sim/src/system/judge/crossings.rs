@@ -3,6 +3,8 @@
 //! It runs such a request whole, at the time of its decision, and knows nothing of holds and releases. So one that is
 //! half applied or half seen shows as a wrong answer, or as a cycle in the serial order.
 
+use std::time::Duration;
+
 use history::Command;
 use history::model::Keys;
 use order::Time;
@@ -11,9 +13,9 @@ use wire::Op;
 use wire::holds::Loan;
 
 use super::model::WriteId;
-use crate::system::Plan;
-use crate::system::history::Ask;
+use crate::system::history::{Ask, Call};
 use crate::system::workload::crossers;
+use crate::system::{History, Plan};
 
 /// Whether it may have keys in several slots, of which a watched one can be any.
 pub fn is_crossing(ask: &Ask, plan: &Plan) -> bool {
@@ -25,10 +27,40 @@ pub fn is_crossing(ask: &Ask, plan: &Plan) -> bool {
 }
 
 /// Whether it needs one of the keys that requests across shards hold.
-pub fn may_meet_hold(ask: &Ask) -> bool {
+fn may_meet_hold(ask: &Ask) -> bool {
     ask.commands().iter().flat_map(|it| it.split(' ')).any(crossers::is_shared)
         || matches!(ask, Ask::Watch(key) if crossers::is_shared(key))
         || matches!(ask, Ask::Flush { .. })
+}
+
+/// A write to held keys waits its turn. This is when that has come at the latest, given when it was `taken_up`: once the
+/// requests across shards that other connections had sent by then for one of its keys have been answered, or once
+/// its node has last been told to wait, if that is sooner.
+pub fn turn_of(history: &History, plan: &Plan, call: &Call, taken_up: Duration) -> Duration {
+    if call.ask.writes().is_empty() || !may_meet_hold(&call.ask) {
+        return taken_up;
+    }
+    let keys = |it: &Call| {
+        let watched = match it.ask {
+            Ask::Transaction { guard: Some(get), .. } => history.calls[get].ask.key(),
+            _ => None,
+        };
+        let commands = it.ask.commands();
+        let words = commands.iter().flat_map(|it| it.split(' ')).chain(watched);
+        Vec::from_iter(words.filter(|it| crossers::is_shared(it)).map(String::from))
+    };
+    let own = keys(call);
+    let is_rival = |it: &&Call| {
+        it.answer.as_ref().is_some_and(|(at, _)| *at > taken_up)
+            && it.connection != call.connection
+            && is_crossing(&it.ask, plan)
+            && (own.is_empty() || keys(it).iter().any(|key| own.contains(key)))
+    };
+    let earlier = history.calls.iter().take_while(|it| it.sent <= taken_up);
+    let last = earlier.filter(is_rival).map(Call::answered).max().unwrap_or(taken_up);
+    let node = history.node_of(call);
+    let told = history.deferrals.range((node, taken_up)..=(node, call.answered().max(taken_up)));
+    told.map(|it| it.1).next_back().map_or(taken_up, |it| it.min(last))
 }
 
 /// Whether it may have to wait for a release. Of the reads, only `WATCH` does, and one that finds a new life over.

@@ -51,7 +51,8 @@ pub fn check(history: &History, plan: &Plan) -> Verdict {
             _ => {
                 may_queue
                     || here.longest_calm(
-                        span.start.max(super::contract::end_of_turns(history, call))..span.end,
+                        super::crossings::turn_of(history, plan, call, span.start).min(span.end)
+                            ..span.end,
                     ) <= ANSWER_WITHIN
             }
         };

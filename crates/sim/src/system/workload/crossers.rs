@@ -1,6 +1,4 @@
 //! Clients whose requests have keys in several shards, and that read, watch and write the same few keys alone too.
-//!
-//! A pipeline can be cut where one of its plain writes meets another client's hold, so those writes go singly.
 
 use std::time::Duration;
 
@@ -86,6 +84,14 @@ impl Crosser {
             9 | 10 => {
                 let key = self.tag(workload) + STRING;
                 vec![Ask::Watch(key.clone()), Ask::Read(format!("GET {key}"))]
+            }
+            12 | 13 => {
+                let count = self.dice.pick(&[2, 4, 8]);
+                let ask = |_| match self.dice.below(5) {
+                    0 => self.read(workload),
+                    _ => Ask::Write(self.append(workload)),
+                };
+                (0..count).map(ask).collect()
             }
             11 => Vec::from([(); 3].map(|()| self.read(workload))),
             _ => vec![self.read(workload)],

@@ -1,0 +1,178 @@
+//! Ordinary commands whose keys may be held for requests across shards.
+//!
+//! Such a command may be turned away, so nothing goes ahead of it in another shard. A write of strings or hashes then
+//! comes again as a request across shards, and shares the hold. Any other comes again until its turn has come.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{Database, ShardId};
+use keyspace::{Command, Group};
+use wire::Op;
+use wire::holds::{Step, family_of};
+
+use super::Pipeline;
+use super::crossing::Crossing;
+use super::dispatch::{LOOK_AHEAD, Wait};
+use super::plan::{Plan, Setup, Work};
+use crate::config::Rule;
+use crate::shards::{NoticedKeys, Order, Shards, View};
+
+/// Whether the op needs a key for which `is_noticed` holds, or all of its shard's.
+fn needs_any(plan: &Plan, op: &Bytes, mut is_noticed: impl FnMut(&[u8]) -> bool) -> bool {
+    let is_divided = Op::database_of(op) == Database::ZERO;
+    if let Some([only]) = plan.change.as_ref().map(|it| &it.keys[..])
+        && let Some(key) = Op::likely_key(op).filter(|it| wire::fingerprint(it) == *only)
+    {
+        return is_divided && is_noticed(key);
+    }
+    let Ok((decoded, _)) = Op::decode(op.clone()) else { return false };
+    let mut is_noticed = |key: &Bytes| is_divided && is_noticed(key);
+    let watches = if let Op::Transaction { watches, .. } = &decoded { &watches[..] } else { &[] };
+    watches.iter().any(|it| is_noticed(&it.key))
+        || decoded.commands().iter().any(|args| match keyspace::lookup(&args[0]) {
+            Some(it) if it.scope.is_keyed() => it.keys(args).into_iter().any(&mut is_noticed),
+            Some(it) if matches!(it.group, Group::Scripting | Group::PubSub) => false,
+            Some(it) => is_divided || it.spans_databases,
+            None => false,
+        })
+}
+
+/// `has` says whether a shard's notices cover a key.
+#[inline]
+fn meets_notice(
+    now: Duration,
+    plan: &Plan,
+    shards: &Shards,
+    has: impl Fn(&NoticedKeys, &[u8]) -> bool,
+) -> bool {
+    let meets = |(part, shard): (usize, ShardId)| {
+        let noticed = shards.get(shard).noticed_keys();
+        !noticed.is_empty(now)
+            && plan.work.op(part).is_some_and(|op| needs_any(plan, op, |key| has(noticed, key)))
+    };
+    match plan.work.only_shard(shards.map()) {
+        Some(shard) => meets((0, shard)),
+        None => plan.work.shards(shards.map()).enumerate().any(meets),
+    }
+}
+
+#[inline]
+fn may_meet_hold(now: Duration, plan: &Plan, shards: &Shards) -> bool {
+    meets_notice(now, plan, shards, |noticed, key| {
+        noticed.families() & family_of(key) != 0 || noticed.names(now, key)
+    })
+}
+
+/// The same, but a collection counts only if it has a notice of its own. It is hardly ever held, and no pop may wait in vain.
+#[cold]
+fn must_be_awaited(now: Duration, plan: &Plan, shards: &Shards) -> bool {
+    let (Some(shard), Some(op)) = (plan.work.only_shard(shards.map()), plan.decode()) else {
+        return true;
+    };
+    let is_of_collections = |it: &&Command| !it.travels() && it.group != Group::Scripting;
+    let collections = Vec::from_iter(op.commands().iter().flat_map(|args| {
+        keyspace::lookup(&args[0])
+            .filter(is_of_collections)
+            .map(|it| it.keys(args))
+            .unwrap_or_default()
+    }));
+    let collections = BTreeSet::from_iter(collections.into_iter().map(|it| &it[..]));
+    let noticed = shards.get(shard).noticed_keys();
+    meets_notice(now, plan, shards, |_, key| {
+        noticed.names(now, key)
+            || noticed.families() & family_of(key) != 0 && !collections.contains(key)
+    })
+}
+
+impl Pipeline {
+    /// Succeeds unless a command in flight may be turned away. Call it before a change of shard, once their times are known.
+    #[inline]
+    pub(super) fn await_held_keys(&mut self, now: Duration, shards: &mut View) -> Result<(), Wait> {
+        for number in self.crossings.cleared.max(self.queue.head())..self.queue.cursor() {
+            let command = self.queue.at(number);
+            if command.awaits_outcome()
+                && may_meet_hold(now, command.plan(), shards)
+                && Rule::NothingPassesHeldKeys.is_kept()
+            {
+                if self.crossings.told <= number {
+                    self.crossings.told = self.queue.tail().min(number + LOOK_AHEAD);
+                    self.tell_of_families(number, shards);
+                }
+                if must_be_awaited(now, command.plan(), shards) {
+                    return Err(Wait::Results);
+                }
+            }
+            self.crossings.cleared = number + 1;
+        }
+        Ok(())
+    }
+
+    /// Has the shards end their notices of the whole families that this command and the next few use.
+    #[cold]
+    fn tell_of_families(&self, number: u64, shards: &mut View) {
+        let mut families = 0;
+        for plan in self.queue.range(number..number + LOOK_AHEAD).map(|it| it.plan()) {
+            for piece in plan.work.pieces().iter().filter(|_| plan.crossing.is_none()) {
+                needs_any(plan, &piece.op, |key| {
+                    families |= family_of(key);
+                    false
+                });
+            }
+        }
+        for shard in Vec::from_iter(shards.ids()) {
+            let met = shards.get(shard).noticed_keys().families() & families;
+            if met != 0 {
+                shards.order(Order::TellOfPipeline(shard, met));
+            }
+        }
+    }
+
+    /// Succeeds unless the next command is a flush that a hold may put off in some shards only. Slots could then
+    /// move between its parts. So all its shards must first have barred holds, and be rid of those that they had.
+    #[inline]
+    pub(super) fn await_bars(&mut self, now: Duration, shards: &Shards) -> Result<(), Wait> {
+        let number = self.queue.cursor();
+        let plan = self.queue.at(number).plan();
+        if !matches!(plan.work, Work::Everywhere { has_run: false, .. })
+            || !plan.is_write()
+            || !may_meet_hold(now, plan, shards)
+            || plan.setup.is_some() && now < self.crossings.barred_until
+            || !Rule::FlushesBarHoldsFirst.is_kept()
+        {
+            return Ok(());
+        }
+        let born = plan.work.shards(shards.map()).map(|it| shards.get(it).next_time(now)).max();
+        let bar = plan.setup.as_ref().and_then(|it| it.op(0).cloned());
+        let bar = bar.unwrap_or_else(|| Step::Bar(born.unwrap_or_default()).into_op());
+        let loads = plan.work.shards(shards.map()).map(|it| (it, bar.clone()));
+        let setup = Setup { loads: loads.collect(), ..Setup::default() };
+        self.queue.replan(number, |command| command.require_setup(setup));
+        self.setups.push_front(number);
+        Err(Wait::Until(now))
+    }
+
+    /// The command has been turned away from a hold that it may share. So that each of the writes just behind it need
+    /// not find that out for itself, they go with it, up to the last that may meet a hold.
+    pub(super) fn share_holds_from(&mut self, now: Duration, number: u64, shards: &Shards) {
+        let (mut joiners, mut count) = (Vec::new(), 0);
+        for (later, command) in (number..).zip(self.queue.range(number..number + LOOK_AHEAD)) {
+            let plan = command.plan();
+            if plan.crossing.is_some() || command.is_answered() {
+                continue;
+            }
+            let (Work::One(piece), true) = (&plan.work, plan.is_write()) else { break };
+            let Some(crossing) = Crossing::of_plain_write(&piece.op) else { break };
+            joiners.push((later, crossing));
+            if later == number || meets_notice(now, plan, shards, |it, key| it.names(now, key)) {
+                count = joiners.len();
+            }
+        }
+        for (later, crossing) in joiners.into_iter().take(count) {
+            self.queue.replan(later, |command| command.cross(crossing));
+            self.crossings.note_pushed(later);
+        }
+        self.crossings.note_rival(now);
+    }
+}

@@ -1,0 +1,52 @@
+//! The keys that a shard may be holding for requests across shards by the time that a write which leaves now is ordered.
+//!
+//! It is up to date only just after a time bound or a reservation.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wire::holds::Notices;
+
+#[derive(Default)]
+pub struct NoticedKeys {
+    /// Fingerprints. Those of the second set date from before the last turn-over.
+    keys: [BTreeSet<u32>; 2],
+    turn_over_at: Duration,
+    /// Until when any of them counts.
+    until: Duration,
+    families: u64,
+}
+
+impl NoticedKeys {
+    pub fn note(&mut self, now: Duration, Notices { families, given, ended }: Notices) {
+        if now >= self.until {
+            self.keys = Default::default();
+        }
+        if now >= self.turn_over_at {
+            self.keys[1] = std::mem::take(&mut self.keys[0]);
+            self.turn_over_at = now + Notices::LIFE;
+        }
+        for key in ended {
+            self.keys.iter_mut().for_each(|it| _ = it.remove(&key));
+        }
+        self.keys[0].extend(given);
+        self.until = now + Notices::LIFE;
+        self.families = families;
+    }
+
+    #[inline]
+    pub fn is_empty(&self, now: Duration) -> bool {
+        self.families == 0 && (now >= self.until || self.keys.iter().all(BTreeSet::is_empty))
+    }
+
+    /// The families all of whose keys have notice.
+    pub fn families(&self) -> u64 {
+        self.families
+    }
+
+    /// Whether the key has a notice of its own.
+    pub fn names(&self, now: Duration, key: &[u8]) -> bool {
+        let key = wire::fingerprint(key);
+        now < self.until && self.keys.iter().any(|it| it.contains(&key))
+    }
+}
