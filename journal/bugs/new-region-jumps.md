@@ -23,11 +23,11 @@ An error's wait does not count the longest skip since its write came. To count t
 
 **The shortest jumps.** At first a jump of up to 2 ms, which struck a node and its witness alike, could still show a write about 1 ms early. We argued that any design which does not wait for the
 next heartbeat must count some time that no peer has reported. That is true, but it need not count the step in which the jump lies. A jump is no longer than its step, so the longest short step
-is now left out too. That adds up to 1.5 ms to a write in the regions where the commit wait ends last, and nothing in the two that wait longer for their majority.
-Steps of 1 ms would halve that for half as many wake-ups again, and were not tried.
+is now left out too. That adds up to 1 ms to a write in the regions where the commit wait ends last, and nothing in the two that wait longer for their majority.
+With steps of 1.5 ms, two timed scenes of the simulator missed their limits by 0.3 and 0.4 ms, so the steps are now 1 ms.
 
 **What is left.** Several jumps between two heartbeats are a clock that runs fast, against which only the witness and the head start stand. An error's wait can still be 50 ms short, which leaves the 200 ms that TCP needs to repeat a segment.
 
-**Cost.** A lone write has up to six more wake-ups at each replica. A node that stalls while all its links have queues applies later, by the lesser of the stalls and the queue, and by 50 ms at most.
+**Cost.** A lone write has up to ten more wake-ups at each replica. A node that stalls while all its links have queues applies later, by the lesser of the stalls and the queue, and by 50 ms at most.
 
 **Test.** `freezes::nor_does_such_a_jump_of_a_whole_region` in the simulator, which also takes the rule out, and `fences::a_jump_of_the_monotonic_clock_lets_no_error_leave_early` in the gateway.

@@ -43,7 +43,7 @@ impl ShortJumps {
 
 /// How long to sleep, if a wait has so much left. After the last heartbeats that come before its end, every step is short.
 pub fn next_step(left: Duration, heartbeat_interval: Duration) -> Duration {
-    left.saturating_sub(heartbeat_interval).max(SHORT_STEP_MAX * 3 / 4).min(left)
+    left.saturating_sub(heartbeat_interval).max(SHORT_STEP_MAX / 2).min(left)
 }
 
 #[cfg(test)]

@@ -268,7 +268,10 @@ fn a_life_is_put_off_with_no_fault_only_where_writes_can_queue_and_within_its_co
         flawed.plan.batch_interval = millis(batch_interval);
         flawed.is_excused_by(&[], began)
     };
-    assert_eq!([(1, 30), (24, 30), (24, 500)].map(|(a, b)| is_excused(a, b)), [false, true, false]);
+    assert_eq!(
+        [(1, 15), (24, 15), (24, 30), (400, 500)].map(|(a, b)| is_excused(a, b)),
+        [false, true, false, false]
+    );
 }
 
 #[test]

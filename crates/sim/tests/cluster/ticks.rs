@@ -64,6 +64,5 @@ fn a_busy_replica_does_each_thing_once_in_a_tick_and_a_pop_waits_for_two_at_most
 #[test]
 fn a_quiet_replica_waits_for_no_tick() {
     let tally = run_queue(8, Duration::from_micros(300), 1.0, 20);
-    // A commit wait lasts one short step beyond its time. A wait for the tick would add 4 ms.
-    assert!(tally.median <= millis(118 + 8));
+    assert!(tally.median <= millis(117 + 8));
 }
