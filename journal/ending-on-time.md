@@ -44,6 +44,12 @@ The witness made up for the tolerance of 25 ms only while it was sound. Freezing
 | Ask a witness in another region, where that is under 50 ms away | Every script, transaction and write with a TTL would take that round trip more |
 | Forgive lateness once the author has found that its clock was right | A freeze that a jump undoes looks like jitter, so the caveat would stay |
 
+## A fast node that half of its region follows
+
+A scene that had long passed ended a life 22 to 37 s early once its timing shifted. A shard's only replica gained a minute in small jumps, and heard two of the five other nodes. Its time won the stall, so its bounds became narrow.
+It then asked the wall clocks how much of its unchecked time to take back, but heard no majority of them, and took no answer for "none". It had probably passed before because a comparison with its region came late in the jumps.
+Now it takes all of that time back, so the life is longer instead.
+
 ## Options not taken at first
 
 None of these was run.

@@ -103,6 +103,10 @@ impl Elapsed {
         match self.is_ahead_of_region {
             _ if !Rule::RegionsCheckTheirLanes.is_kept() => self.unchecked = Duration::ZERO,
             Some(true) => return std::mem::take(&mut self.unchecked),
+            // No majority of its region or of the wall clocks is in reach, and the nodes that are may just have followed it.
+            None if is_narrow && self.walls.is_none() && self.is_in_doubt() => {
+                return std::mem::take(&mut self.unchecked);
+            }
             _ if is_narrow => {
                 return std::mem::take(&mut self.unchecked).min(self.gain_on_walls(bounds));
             }
