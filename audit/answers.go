@@ -5,6 +5,7 @@ package main
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 func checkErrors(h *History, r *Report) {
@@ -116,12 +117,31 @@ func bystanders(r *Run) {
 		c.Do("aside.eval-aside", "EVAL", "return redis.call('SET', KEYS[1], '"+c.Unique()+"')", "1", key)
 		c.Do("aside.once-aside", "WB.ONCE", c.Unique(), "SET", key, "1")
 	})
+	r.Spawn(12, "", func(c *Client) {
+		c.Do("aside.load-aside", "SCRIPT", "LOAD", "return '"+c.Unique()+"'")
+		c.Do("aside.keyless-aside", "EVAL", "return '"+c.Unique()+"'", "0")
+	})
+}
+
+// restartBesideOutage restarts every replica of the first shard while the last is out.
+func restartBesideOutage(n Nemesis) {
+	together(func(n Nemesis) { n.shardOut(shards-1, 26*sec) }, func(n Nemesis) {
+		time.Sleep(6 * sec)
+		n.restart("kill-shard", sec, seatsOf(0)...)
+	})(n)
+}
+
+// isRestarting says that another fault than the outage may fail the op. A shard that has restarted waits 3 s for one that is out.
+func (h *History) isRestarting(op *Op) bool {
+	return slices.ContainsFunc(h.Faults, func(f *Fault) bool { return f.Kind == "kill-shard" && f.During(op.Sent-f.Aftermath()-3*sec, op.Got) })
 }
 
 func checkBystanders(h *History, r *Report) {
 	for _, f := range h.Faults {
 		for role, ops := range groupBy(h.Of("aside."), func(op *Op) string { return op.Role }) {
-			ops = slices.DeleteFunc(ops, func(op *Op) bool { return op.Sent < f.From+3*sec || op.Got > f.To || f.Struck(op.Node) })
+			ops = slices.DeleteFunc(ops, func(op *Op) bool {
+				return op.Sent < f.From+3*sec || op.Got > f.To || f.Struck(op.Node) || h.isRestarting(op)
+			})
 			if failed := slices.DeleteFunc(slices.Clone(ops), (*Op).Done); len(ops) > 0 {
 				r.Expect(role[len("aside."):], 20*len(failed) <= len(ops), f.To, "%d of %d failed, such as %v", len(failed), len(ops), failed[:min(1, len(failed))])
 			}

@@ -19,12 +19,16 @@ var restoring sync.Mutex
 
 func backedUpLog(tag string) string { return "log{" + tag + "}backup" }
 
-func backups(r *Run) {
+func backedUpWrites(r *Run) {
 	r.Spawn(12, "", func(c *Client) {
 		c.Do("backup.write", c.Append(backedUpLog(pick(c.Rand, tagOfShard)))...)
 		c.Nap(100 * ms)
 	})
 	r.Spawn(6, "", func(c *Client) { c.Multi("alike", countUp(trio("backed-up"))...) })
+}
+
+func backups(r *Run) {
+	backedUpWrites(r)
 	r.Spawn(2, "", func(c *Client) {
 		c.Hop().backUp()
 		c.Nap(sec)
@@ -50,12 +54,12 @@ func (c *Client) backUp() {
 		op.Reply, op.Err = nil, "UNSENT "+text(op.Reply)
 	}
 	if r.Write(line{Op: op}); op.Done() {
-		err := c.readRestored(dir)
+		err := c.readRestored(dir, "--from", dir+"/backup")
 		r.Saw("backup", err == nil, "%v cannot be read: %v", op, err)
 	}
 }
 
-func (c *Client) readRestored(dir string) error {
+func (c *Client) readRestored(dir string, source ...string) error {
 	restoring.Lock()
 	defer restoring.Unlock()
 	r, config := c.run, dir+"/cluster.toml"
@@ -69,7 +73,7 @@ client = "127.0.0.1:%d"
 peer = "127.0.0.1:%d"
 http = "127.0.0.1:%d"
 `, strings.Join(words("0", "1", "2", "3")[:1+c.Intn(4)], ", "), r.sparePort, r.sparePort+1, r.sparePort+2), 0o644))
-	if output, err := r.waybill("restore", "--config", config, "--name", "n", "--from", dir+"/backup"); err != nil {
+	if output, err := r.waybill(append(words("restore", "--config", config, "--name", "n"), source...)...); err != nil {
 		return fmt.Errorf("%v: %s", err, output)
 	}
 	node := exec.Command(program(), "node", "--config", config, "--name", "n")
@@ -94,7 +98,7 @@ func checkBackups(h *History, r *Report) {
 	for _, op := range h.Of("backup.take", "backup.read") {
 		if op.Role == "backup.take" {
 			taken[op.Client], contents[op] = op, map[string][]any{}
-		} else if op.Done() {
+		} else if op.Done() && taken[op.Client] != nil {
 			contents[taken[op.Client]][op.Cmd[1]] = append([]any{}, list(op.Reply)...)
 		}
 	}

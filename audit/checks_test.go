@@ -168,7 +168,7 @@ const (
 		ledger-keys 9 9002..9003 WB.UNCLAIMED => [[k 2]]`
 )
 
-var cases = slices.Concat(coreCases, featureCases)
+var cases = slices.Concat(coreCases, featureCases, fleetCases)
 
 var coreCases = []testCase{
 	{check: "accounted", record: twoJobs, sound: "=> [b]", planted: "=> []"},

@@ -21,6 +21,9 @@ import (
 
 const shards = 3
 
+// runFolder stands in a setting for the folder of the run.
+const runFolder = "(folder)"
+
 var regions = []string{"us-east", "us-west", "eu", "ap"}
 
 //go:embed shim/clocks.c
@@ -32,6 +35,7 @@ type Cluster struct {
 	addrs     map[string]listed
 	tls       *tls.Config // If it is set, clients also log in
 	helpers   []*exec.Cmd // Other programs, which end with the cluster
+	spares    int         // In each region
 	sparePort int         // The first of three that the cluster does not use
 	lock      sync.Mutex  // Over `waybill local`, which takes one order at a time, and over the clocks' files
 }
@@ -44,10 +48,12 @@ func program() string {
 }
 
 func StartCluster(dir string, port int, profile Profile) *Cluster {
-	c := &Cluster{dir: dir, sparePort: port + 120}
+	c := &Cluster{dir: dir, sparePort: port + 150, spares: profile.spares}
 	spare := listed{Addr: fmt.Sprint("127.0.0.1:", c.sparePort)}
-	c.addrs = map[string]listed{restoredNode: spare, redisNode: spare}
+	c.addrs = map[string]listed{restoredNode: spare, redisNode: spare, joinedNode: spare}
 	must(0, os.MkdirAll(dir+"/clocks", 0o755))
+	must(0, os.Mkdir(dir+"/store", 0o755))
+	must(0, os.Symlink("store", dir+"/archive"))
 	if profile.shim {
 		build := exec.Command("cc", "-shared", "-fPIC", "-O2", "-o", dir+"/shim.so", "-xc", "-", "-ldl")
 		build.Stdin, build.Stderr = strings.NewReader(shimSource), os.Stderr
@@ -56,7 +62,10 @@ func StartCluster(dir string, port int, profile Profile) *Cluster {
 	}
 	options := words("--detach", "--shards", fmt.Sprint(shards), "--port", fmt.Sprint(port), "--set", `storage.digest_interval = "5s"`)
 	for _, setting := range profile.settings {
-		options = append(options, "--set", setting)
+		options = append(options, "--set", strings.ReplaceAll(setting, runFolder, dir))
+	}
+	if c.spares > 0 {
+		options = append(options, "--spares", fmt.Sprint(c.spares))
 	}
 	if profile.isSecured {
 		c.env = append(c.env, "WAYBILL_PASSWORD="+password)
@@ -106,9 +115,20 @@ func (c *Cluster) Local(verb string, args ...string) error {
 	return nil
 }
 
-// Nodes are named like "eu-2", which is shard 2's replica in eu.
-func (c *Cluster) Nodes() []string { return nodesOf(regions...) }
+// Nodes are named like "eu-2", which begins as shard 2's replica in eu, or like "eu-spare-0".
+func (c *Cluster) Nodes() []string { return c.machinesOf(regions...) }
 
+func (c *Cluster) machinesOf(regions ...string) []string {
+	machines := nodesOf(regions...)
+	for _, region := range regions {
+		for i := range c.spares {
+			machines = append(machines, fmt.Sprint(region, "-spare-", i))
+		}
+	}
+	return machines
+}
+
+// nodesOf gives the regions' seats, which are named for their first holders.
 func nodesOf(regions ...string) (nodes []string) {
 	for _, region := range regions {
 		for shard := range shards {
@@ -118,10 +138,12 @@ func nodesOf(regions ...string) (nodes []string) {
 	return nodes
 }
 
-func regionOf(node string) string { return node[:len(node)-2] }
+func regionOf(node string) string { return strings.TrimSuffix(node[:len(node)-2], "-spare") }
 func shardOf(node string) int     { return number(node[len(node)-1:]) }
 
 func (c *Cluster) Data(node string) string { return c.dir + "/cluster/data/" + node }
+
+func (c *Cluster) Log(node string) string { return c.dir + "/cluster/logs/" + node + ".log" }
 
 type listed struct {
 	Name, Addr  string

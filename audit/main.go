@@ -18,7 +18,7 @@ func main() {
 	chosen := flag.String("profile", strings.Join(names, ","), "the profiles to run")
 	seed := flag.Int64("seed", 1, "chooses the faults and the commands, though not their timing")
 	seconds := flag.Int("seconds", 0, "how long each profile's load lasts (default: until each of its faults has struck once)")
-	port := flag.Int("port", 18000, "the first of the 123 ports to use")
+	port := flag.Int("port", 18000, "the first of the 154 ports to use")
 	commit := flag.String("commit", "majority", "the cluster's commit rule: majority or nearest")
 	flag.Usage = func() {
 		fmt.Println("run [OPTIONS], or run RECORD... to check records again. Exits with 1 if a promise is broken, and 2 if it cannot tell.")

@@ -32,7 +32,7 @@ func checkNotifications(h *History, r *Report) {
 		}
 		// A subscriber that was disconnected must have what came long before, unless a fault may have held that back.
 		isOwed := func(write *Op, at Time) bool {
-			return at < end.Got-3*sec && (end.Role == "notice.stayed" || !h.mayBeLate(&Op{Sent: write.Sent, Got: at + 2*sec}, start.Node))
+			return at < end.Got-3*sec && (end.Role == "notice.stayed" || !h.mayBeLate(&Op{Sent: write.Sent, Got: at + 2*sec}, anyShard, start.Node))
 		}
 		for _, write := range writes {
 			cmds, _ := write.Steps()

@@ -32,6 +32,27 @@ func once(r *Run) {
 	}
 }
 
+// idsBySlot sends one id with two commands on different slots, repeats both, and then tries a third command on the first slot.
+func idsBySlot(r *Run) {
+	r.Spawn(6, "", func(c *Client) {
+		id, order := c.Unique(), c.Perm(len(spreadTags))
+		for _, i := range []int{0, 1, 0, 1} {
+			for !c.Hop().Do("slotted.same", "WB.ONCE", id, "INCRBY", spreadTags[order[i]]+id, fmt.Sprint(1+i)).Done() {
+				if r.isOver.Load() {
+					return
+				}
+			}
+		}
+		c.Hop().Do("slotted.other", "WB.ONCE", id, "INCRBY", spreadTags[order[0]]+id, "7")
+	})
+}
+
+func checkIdsBySlot(h *History, r *Report) {
+	for _, op := range h.Of("slotted.") {
+		r.Expect("once-by-slot", !op.Done() || op.Role == "slotted.same" && op.Reply == op.Cmd[4], op.Got, "%v", op)
+	}
+}
+
 func onceId(op *Op) string { return op.Cmd[1] }
 
 func checkOnceReplies(h *History, r *Report) {

@@ -23,7 +23,7 @@ func checkTimeouts(h *History, r *Report) {
 
 func checkPoliteStop(h *History, r *Report) {
 	for _, f := range h.Faults {
-		if f.Kind != "stop-node" || !h.IsAlone(f) || h.Profile == "full" || h.Profile == "moves" {
+		if f.Kind != "stop-node" && f.Kind != "drain-node" || !h.IsAlone(f) || h.Profile == "full" || h.Profile == "moves" || h.Profile == "operator-moved" {
 			continue
 		}
 		for _, op := range h.Ops {

@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A workload starts clients. Its file also has the check of what they record.
 type workload func(r *Run)
@@ -13,6 +16,7 @@ type Profile struct {
 	workloads []workload
 	settings  []string
 	database  string
+	spares    int // In each region
 	shim      bool
 	isSecured bool // By TLS and a login
 }
@@ -24,6 +28,7 @@ var everything = append([]workload{runaways}, mannerly...)
 var (
 	across      = []workload{crossings, trios("trio:"), tokens, fleeting}
 	conditional = []workload{resends, idleWrites, swaps, fields, functions, trios(cachePrefix)}
+	seated      = []workload{surveys, queue(160), rudeQueue, counters, registers, once, leases, pubsub, appenders}
 	listeners   = []workload{tracking, notifications}
 )
 
@@ -82,6 +87,22 @@ var profiles = []Profile{
 	{name: "resize", workloads: plus(waitingLine), faults: []fault{func(n Nemesis) { resize(shards + 1)(n); resize(shards)(n) }}},
 	{name: "database", workloads: everything, database: "3", faults: []fault{anyProcess, anyLink}},
 	{name: "aside", workloads: []workload{bystanders}, faults: []fault{lastShardOut}},
+	{name: "aside-restarted", workloads: []workload{bystanders}, faults: []fault{restartBesideOutage}},
+	{name: "contended", seconds: 25, workloads: []workload{contenders, idsBySlot}, faults: []fault{calm}},
+	{name: "contended-moved", workloads: []workload{contenders, idsBySlot, mover}, faults: []fault{anyProcess, anyLink, down("kill", "all"), shardOut}},
+	{name: "spares", workloads: seated, spares: 2, settings: quickSpares,
+		faults: []fault{lose("kill"), anyProcess, lose("pause"), anyLink, together(lose("kill"), anyLink), anyDisk, lose("kill"), down("kill", "all"), musicalChairs, shardOut, wipeRegion}},
+	{name: "storms", workloads: seated, spares: 2, settings: quickSpares, faults: storms},
+	{name: "ambushed-spares", workloads: seated, spares: 2, settings: quickSpares, faults: ambushes(spareDies, sparePauses, spareLosesDisk, oldReturns, oldReturnsAlone)},
+	{name: "ambushed-peers", workloads: seated, spares: 2, settings: quickSpares, faults: ambushes(peerRestarts, peerLosesDisk, peerGetsOldDisk, oldReturnsInCut, allRestart)},
+	{name: "ghosts", workloads: seated, spares: 2, settings: quickSpares, faults: []fault{ghosts("pause"), ghosts("kill"), twoGone}},
+	{name: "operator", workloads: append([]workload{editors}, seated...), spares: 2, settings: edited, faults: []fault{drain, restartAll, replaceNow, drain}},
+	{name: "operator-moved", workloads: append([]workload{editors, mover}, seated...), spares: 2, settings: edited,
+		faults: []fault{together(drain, drain, drain), together(restartRegion, drain), together(drain, anyLink), together(drain, down("kill", "all")), together(replaceNow, restartRegion), wipeRegion}},
+	{name: "joined", workloads: []workload{surveys, queue(120), counters, newcomers}, isSecured: true, settings: quickSpares, faults: []fault{join}},
+	{name: "archive", workloads: []workload{restores, mover}, settings: archived,
+		faults: []fault{rested(down("kill", "region")), rested(anyLink), rested(down("kill", "all")), rested(anyDisk), rested(writersDie), rested(storeAway), rested(shardOut), rested(pause("region"))}},
+	{name: "archive-spares", workloads: []workload{surveys, restores}, spares: 2, settings: slices.Concat(archived, quickSpares), faults: []fault{rested(drain), rested(ghosts("pause")), rested(lose("kill"))}},
 	{name: "heal", seconds: 26, workloads: []workload{queue(240), counters, buffered}, faults: []fault{longCut}},
 	{name: "full", workloads: plus(refusedSteps, filler), settings: []string{`limits.max_memory = "16 MiB"`}, faults: []fault{anyProcess, cutRegion}},
 	{name: "stalls", workloads: everything, shim: true, faults: []fault{stallAndKill, stall("gateway"), hungDisks, stall("quic"), stall("replica")}},

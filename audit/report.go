@@ -44,7 +44,8 @@ func Check(h *History) *Report {
 		checkTimeouts, checkClusterScans, checkStrangers, checkBackups, checkMemory,
 		checkDisks, checkMetadata, checkGrowth, checkNeighbours, checkUsers, checkLives, checkRepeats, checkTwins,
 		checkCache, checkCalm, checkHealed, checkCosts, checkPopsBeside, checkTrios, checkTokens, checkIdleWrites, checkSwaps, checkTurns,
-		checkEviction, checkTracking, checkNotifications, checkFunctions, checkFields, checkUnheard, checkFleeting}
+		checkEviction, checkTracking, checkNotifications, checkFunctions, checkFields, checkUnheard, checkFleeting,
+		checkHolders, checkReplacements, checkOrders, checkEdits, checkRestores, checkCoverage, checkContenders, checkIdsBySlot}
 	for _, sight := range h.Sights {
 		if sight.Check == "settled" { // Without the final contents, everything would look lost.
 			checks = append(checks, checkQueue, checkLogs, checkPipelines, checkTransactions, checkOncePops, checkMembers, checkScheduler, checkAgreement,

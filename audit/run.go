@@ -25,6 +25,7 @@ type Run struct {
 	clients sync.WaitGroup
 	atEnd   sync.Map
 	finally []func()
+	holders holders
 }
 
 func (r *Run) NextId() int { return int(r.ids.Add(1)) }
@@ -32,8 +33,12 @@ func (r *Run) NextId() int { return int(r.ids.Add(1)) }
 // Spawn starts clients, spread evenly over the nodes. Each repeats its step until the run is over.
 func (r *Run) Spawn(count int, mode string, step func(c *Client)) {
 	nodes, first := r.Nodes(), r.NextId()
+	stride := 5
+	if len(nodes)%stride == 0 {
+		stride = 7
+	}
 	for i := range count {
-		r.SpawnAt(nodes[(first+i*5)%len(nodes)], mode, step)
+		r.SpawnAt(nodes[(first+i*stride)%len(nodes)], mode, step)
 	}
 }
 
@@ -75,13 +80,13 @@ func (r *Run) Finally(finish func()) { r.finally = append(r.finally, finish) }
 
 // drain has sound clients at every node repeat a step until it finds no work left, for a minute at most.
 func (r *Run) drain(isDry func(c *Client) bool) {
-	for _, node := range slices.Repeat(r.Nodes(), 4) {
+	for _, seat := range slices.Repeat(nodesOf(regions...), 4) {
 		r.clients.Add(1)
 		go func(c *Client) {
 			defer r.clients.Done()
 			defer c.Close()
 			await(60*sec, func() bool { return isDry(c) })
-		}(r.NewClient(node))
+		}(r.NewClient(r.holder(seat)))
 	}
 	r.clients.Wait()
 }
@@ -116,11 +121,11 @@ func Record(profile Profile, dir string, port int, seed int64) string {
 	time.Sleep(7 * sec) // Items in doubt reach the ledger "within about 5 s".
 	each(r.finally, func(finish func()) { finish() })
 	readers := n.someRegions()
-	if r.readAll(readers[0]+"-0", "") && r.readAll(readers[1]+"-1", "again.") {
-		r.lookAtLedgerKeys(readers[0] + "-0")
-		r.readHistory(readers[0] + "-0")
-		r.readHistory(readers[1] + "-1")
-		r.lookForLostJobs(readers[2]+"-0", readers[3]+"-2")
+	if first, second := r.holder(readers[0]+"-0"), r.holder(readers[1]+"-1"); r.readAll(first, "") && r.readAll(second, "again.") {
+		r.lookAtLedgerKeys(first)
+		r.readHistory(first)
+		r.readHistory(second)
+		r.lookForLostJobs(r.holder(readers[2]+"-0"), r.holder(readers[3]+"-2"))
 		r.Saw("settled", true, "")
 	}
 	if r.lookAtLogs(); r.isSecured {
@@ -146,7 +151,12 @@ func (r *Run) recover() bool {
 		}
 	}
 	isWhole, why := false, ""
-	await(60*sec, func() bool { isWhole, why = r.IsWhole(); return isWhole })
+	await(60*sec, func() bool {
+		if isWhole, why = r.IsWhole(); isWhole && r.Cluster.spares > 0 {
+			isWhole, why = r.isSeated()
+		}
+		return isWhole
+	})
 	r.Saw("recovers", isWhole, "not whole after a minute: %s", why)
 	return isWhole
 }
@@ -195,7 +205,8 @@ func (r *Run) lookAtLedgerKeys(node string) {
 }
 
 func (r *Run) lookAtCalendar() {
-	for _, node := range r.Nodes() {
+	for _, seat := range nodesOf(regions...) {
+		node := r.holder(seat)
 		c, off := r.NewClient(node), 0
 		isRight := await(60*sec, func() bool {
 			date := append(list(c.Do("calendar", "TIME").Reply), nil)[0]
@@ -211,7 +222,7 @@ func (r *Run) lookAtCalendar() {
 
 func (r *Run) lookAtLogs() {
 	for _, node := range r.Nodes() {
-		log := must(os.ReadFile(r.dir + "/cluster/logs/" + node + ".log"))
+		log := must(os.ReadFile(r.Log(node)))
 		for check, pattern := range map[string]string{"no-crash": `.*panicked.*\n.*`, "agree": `(?i).*replicas.differ.*`} {
 			found := regexp.MustCompile(pattern).Find(log)
 			r.Saw(check, found == nil, "%s logged: %s", node, found)

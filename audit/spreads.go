@@ -114,6 +114,41 @@ func fleeting(r *Run) {
 	})
 }
 
+// contenders write one trio together, and count up its keys one by one in pipelines, which meet the others' holds.
+func contenders(r *Run) {
+	keys := trio("contended")
+	each(keys, func(key string) { r.AtEnd("final.contended", "GET", key) })
+	r.Spawn(12, "", func(c *Client) { c.Multi("contend", countUp(keys)...) })
+	r.Spawn(12, "", func(c *Client) {
+		c.Pipe("contend", 0, countUp(words(pick(c.Rand, keys), pick(c.Rand, keys), pick(c.Rand, keys)))[c.Intn(3):]...)
+	})
+}
+
+// checkContenders needs each increment to get a count of its own, and to succeed unless something is wrong.
+func checkContenders(h *History, r *Report) {
+	given, least, most := map[entry]*Op{}, map[string]int{}, map[string]int{}
+	for _, op := range h.Of("contend") {
+		if h.Profile == "contended" {
+			r.Expect("waits", op.Done(), op.Got, "%v", op)
+		}
+		cmds, replies := op.Steps()
+		for i, cmd := range cmds {
+			if count := (entry{cmd[1], text(replies[i])}); op.Done() {
+				r.Expect("shared-hold", given[count] == nil, op.Got, "%v and %v", given[count], op)
+				given[count] = op
+				least[count.key]++
+			}
+			if !op.Refused() {
+				most[cmd[1]]++
+			}
+		}
+	}
+	for _, op := range h.Of("final.contended") {
+		key, count := op.Cmd[1], number(op.Reply)
+		r.Expect("shared-hold", !op.Done() || least[key] <= count && count <= most[key], op.Got, "%v, after %d to %d increments", op, least[key], most[key])
+	}
+}
+
 func countUp(keys []string) (cmds [][]string) {
 	each(keys, func(key string) { cmds = append(cmds, words("INCR", key)) })
 	return cmds

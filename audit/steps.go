@@ -97,7 +97,7 @@ func refusedSteps(r *Run) {
 // WasProvoked says that the op got a refusal that it asked for.
 func (op *Op) WasProvoked() bool {
 	return op.Role == "step.move" && op.Failed("ERR", "CROSSSLOT", "EXECABORT", "TOOCOSTLY") || op.Role == "runaway" && op.Failed("TOOCOSTLY") || op.WasStale() ||
-		op.Role == "token.rename" && op.Err == "ERR no such key"
+		op.Role == "token.rename" && op.Err == "ERR no such key" || op.Role == "slotted.other" && op.Failed("ERR")
 }
 
 func checkSteps(h *History, r *Report) {
