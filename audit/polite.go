@@ -2,7 +2,10 @@ package main
 
 // What a node that stops politely may do to its own blocked pops, and to writes on other nodes.
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // waiters block on a list that nobody pushes on, alone or behind other commands.
 func waiters(r *Run) {
@@ -26,12 +29,18 @@ func checkPoliteStop(h *History, r *Report) {
 		if f.Kind != "stop-node" && f.Kind != "drain-node" || !h.IsAlone(f) || h.Profile == "full" || h.Profile == "moves" || h.Profile == "operator-moved" {
 			continue
 		}
+		var spares []string // They serve nobody.
+		for _, survey := range h.Of("survey") {
+			if survey.Got < f.Begin {
+				spares = unseatedIn(survey)
+			}
+		}
 		for _, op := range h.Ops {
 			// On a busy machine, uploads are refused with no fault at all.
 			isExempt := op.Failed("BROKEN", "ERR") || op.Role == "pipe.upload" || op.WasProvoked() || op.WasRedisError() || op.Mode == "stranger" || op.WasDenied()
 			// A strict connection has asked to be refused behind its first failure, which is judged by itself.
 			isExempt = isExempt || op.IsStrict() && strings.Contains(op.Err, "send WB.WRITES STRICT to go on")
-			if op.IsWrite() && op.Sent > f.Begin && op.Got < f.To && !f.Struck(op.Node) && !isExempt {
+			if op.IsWrite() && op.Sent > f.Begin && op.Got < f.To && !f.Struck(op.Node) && !slices.Contains(spares, op.Node) && !isExempt {
 				r.Expect("polite-stop", op.Done(), op.Got, "%v", op)
 			}
 		}
