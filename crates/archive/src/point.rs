@@ -16,9 +16,6 @@ use crate::{Error, Result, Store};
 /// Two calendars of one cluster differ by less than this, unless its wall clocks have stepped.
 pub const CALENDARS_AGREE_WITHIN_MS: u64 = 1000;
 
-/// How many objects past its time a replay may read.
-const LOGS_BEYOND: usize = 8;
-
 pub struct Point {
     pub time: Time,
     /// The one by which that time has the date that was asked for.
@@ -30,7 +27,7 @@ pub struct Point {
 /// The objects that give one shard's state.
 struct Recipe {
     chain: Vec<Listed>,
-    /// They go a little past the time if they can. See [`Playback::apply`].
+    /// A replay reads on past its time for as long as that is of use. See [`Playback::apply`].
     logs: Vec<Span>,
     /// Another timeline that has the same time on the same date.
     rival: Option<Time>,
@@ -57,8 +54,7 @@ impl Catalog {
             let timeline = &self.timelines[&(shard, context.timeline)];
             let chain = timeline.chain(time);
             let base = chain.last().expect("a span begins with a snapshot").time();
-            let needed = timeline.logs_after(base).take_while(|it| it.to < time).count() + 1;
-            let logs = timeline.logs_after(base).take(needed + LOGS_BEYOND).collect();
+            let logs = timeline.logs_after(base).collect();
             let others = self
                 .spans_of(shard)
                 .filter(|it| it.contains(time) && agree(it.context.calendar, context.calendar));

@@ -51,6 +51,8 @@ struct Sample {
     shard: ShardId,
     time: Time,
     state: Snapshot,
+    /// The log up to here has settled its lives.
+    settled_by: Time,
     was_covered: bool,
 }
 
@@ -168,8 +170,15 @@ impl World {
         for hosted in processes.flat_map(|it| it.replica_side.hosted_mut()) {
             let shard = ShardId(hosted.shard);
             while let Some((time, state)) = hosted.replica.poll_snapshot() {
+                let settled_by = hosted.replica.order().applied_time();
                 let is_new = !samples.iter().any(|it| (it.shard, it.time) == (shard, time));
-                let sample = state.map(|state| Sample { shard, time, state, was_covered: false });
+                let sample = state.map(|state| Sample {
+                    shard,
+                    time,
+                    state,
+                    settled_by,
+                    was_covered: false,
+                });
                 samples.extend(sample.filter(|_| is_new));
             }
             hosted.replica.snapshot_at(time);
@@ -221,7 +230,10 @@ impl World {
                 continue;
             }
             sample.was_covered = true;
-            let outcome = compare(store, &point, sample).and_then(|()| {
+            let log_ends = catalog
+                .spans_of(shard)
+                .fold(time, |end, it| if it.contains(end) { it.to } else { end });
+            let outcome = compare(store, &point, sample, log_ends).and_then(|()| {
                 if self.has_lost_disks || !whole.iter().any(|it| it.contains(time)) {
                     return Ok(());
                 }
@@ -245,6 +257,7 @@ fn compare(
     store: &MemoryStore,
     point: &Point,
     sample: &Sample,
+    log_ends: Time,
 ) -> Result<(), Box<dyn std::error::Error>> {
     let (restored, real) = (point.state(store, sample.shard, LATER)?, &sample.state);
     let claims = point.claims(store, sample.shard)?;
@@ -259,9 +272,19 @@ fn compare(
     let tables = &restored.tables;
     let is_unsettled =
         tables.lives.first_unsettled().is_some() || tables.finding().at < tables.stamp;
-    let size =
-        |it: &Snapshot| (it.keyspace.key_count(), it.keyspace.used_bytes(), it.tables.bytes());
-    let is_excused =
-        is_unsettled && tables.lives != real.tables.lives && size(&restored) == size(real);
-    if is_excused { Ok(()) } else { Err("it has another state".into()) }
+    let size = |it: &Snapshot| (it.keyspace.key_count(), it.keyspace.used_bytes());
+    let is_excused = log_ends <= sample.settled_by
+        && is_unsettled
+        && tables.lives != real.tables.lives
+        && size(&restored) == size(real);
+    if is_excused {
+        return Ok(());
+    }
+    let [ours, theirs] = [&restored, real].map(|it| it.tables.encode());
+    let alike = ours.iter().zip(&theirs).take_while(|(a, b)| a == b).count().saturating_sub(12);
+    let [ours, theirs] = [(&restored, ours), (real, theirs)].map(|(it, tables)| {
+        let tables = Vec::from_iter(tables.into_iter().skip(alike).take(40));
+        format!("sizes {:?}, digest {:x} and in its tables {tables:02x?}", size(it), digest(it))
+    });
+    Err(format!("it has {ours}, but had {theirs}").into())
 }
