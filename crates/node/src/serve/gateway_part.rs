@@ -123,10 +123,9 @@ impl Handler for GatewayPart {
 
     fn write(&mut self, polled: Duration, now: Duration) {
         self.links.write(now);
-        if !self.clients.has_work() && self.gathering.last_input() < polled {
-            self.readers.stand_in();
-        }
+        let is_idle = !self.clients.has_work() && self.gathering.last_input() < polled;
         self.clients.write(now, self.side.gateway_mut(), || self.clock.mono());
+        self.readers.stand_in(is_idle);
         self.clients.look(self.side.gateway_mut(), || self.clock.mono());
         // Writing can itself release a client's next commands, or end a connection.
         self.carry_out(self.clock.mono());

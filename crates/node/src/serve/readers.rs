@@ -17,8 +17,8 @@ use crate::net::{Outlet, Senders};
 
 /// They join a gateway whose turns would otherwise take this much of the time. Each read then costs more CPU.
 const BUSY_SHARE: f64 = 0.75;
-/// One more is woken for each so many replies that wait.
-const REPLIES_EACH: usize = 8;
+/// One is woken for each so many replies that wait. Waking it costs about as much as sending one.
+const REPLIES_EACH: usize = 5;
 /// While so many wait, the gateway sends its next ones itself.
 const REPLIES_MAX: usize = 256;
 /// With more, the parts of a turn that are not shared would be most of it.
@@ -77,9 +77,12 @@ impl Readers {
         !self.team.offer.outlets.is_empty()
     }
 
-    /// Sends two of the replies that wait for a reader. More would keep the gateway from its input.
-    pub fn stand_in(&self) {
-        (0..2).for_each(|_| self.team.offer.send_next());
+    /// Call this at the end of each turn. It sends the replies that are too few to wake a reader, and some of any
+    /// others if the gateway `is_idle`.
+    pub fn stand_in(&self, is_idle: bool) {
+        let waiting = self.team.offer.outlets.len();
+        let count = if waiting < REPLIES_EACH { waiting } else { 2 * usize::from(is_idle) };
+        (0..count).for_each(|_| self.team.offer.send_next());
     }
 
     /// Call this at each tick.
@@ -98,7 +101,7 @@ impl Senders for Team {
 
     fn take(&self, outlet: Arc<Outlet>) {
         assert!(self.offer.outlets.push(outlet).is_ok(), "only the gateway adds any");
-        let wanted = self.offer.outlets.len().div_ceil(REPLIES_EACH);
+        let wanted = self.offer.outlets.len() / REPLIES_EACH;
         self.threads.iter().take(wanted).for_each(Thread::unpark);
     }
 }
