@@ -9,22 +9,49 @@ Level 1 packs none, so its logs keep their prices, sizes and orders. That also m
 - **Each change makes the entry anew.** Spare room would cost the memory that we wanted. So a list is packed only up to 128 items and 2,000 bytes.
 - **A collection that outgrows its form stays large**, so a queue near the limit is not converted back and forth.
 - **A large set's member takes one word**, with `inline-array`. That changes no counted size, so it holds at both levels. We also weighed an enum with 14 bytes inline,
-  which would make UUIDs larger, and packed runs as the tree's leaves, which would be smaller still but needs a tree whose items have counts. We built neither.
+  which would make UUIDs larger, and runs as a large hash has, which would be smaller still but could not share members between sets. We built neither.
+
+## Large hashes, and keys that expire
+Neither of these changes a price, a counted size or a stored byte, so both hold at either level.
+
+- **A large hash keeps up to 32 neighbouring fields in one allocation**, which takes one cell of its tree. A field took 62 to 78 bytes, and now takes 20 to 39. A field with an expiry, or of 1 KiB, stays by itself.
+  A run is found by the hash and name of its first field, so colliding names still cost only logarithmic time. Buckets by hash alone would have had no such bound.
+  We also weighed one word for each field, which would have reached 0.74 to 0.8 of Valkey for huge hashes and under 0.5 at 500 fields, and packing up to 512 fields in the entry, which does nothing for larger ones and needs a level.
+- **A slot's endings share a small entry**, where they held a copy of its name. That saves 23 of the 55 bytes of a TTL, and costs an entry of over 256 bytes 9 more.
+- **Giving a list's next block a quarter of its size**, and not half, gained nothing, and cost streams up to 9%. The block soon grows by half anyway.
+
+## What it costs
+These are µs of CPU for each command on `waybill serve`, with its log, under `valkey-benchmark -c 20 -P 100` (`-P 4` for the last two). Each is the median of three runs of 1 s, in turn, on a busy machine.
+The later build also has [the changes to reads](serving-reads.md#a-second-pass). Differences under 10% mean nothing.
+
+| | Before | After |
+|---|---|---|
+| `RPUSH` and `LPOP` of 200 bytes on a list of 0; 5; 1,000 | 3.4; 2.7; 2.3 | **3.8**; 2.8; 2.4 |
+| `ZADD` among 100 members | 2.8 | **3.7** |
+| `HINCRBY` among 500 fields | 2.8 | **3.4** |
+| `HSET`; `HGET` among 500,000 | 3.7; 2.4 | 3.6; 1.6 |
+| `INCR` of a key with a TTL; `SET EX` | 3.6; 6.0 | 3.0; 5.1 |
+| `HGETALL` of 500; `HRANDFIELD` of 100 among 500,000 | 78; 118 | 34; 97 |
 
 ## Bytes for each key
 `cargo run -p waybill-keyspace --example sizes -- valkey-server`, beside Valkey 9.1. It counts the keyspace's allocations, not a whole node's.
-`R` has six digits, `M` 14 bytes, `U` 36 and `V` 20, and `N` counts. The target was a last column of 0.8.
+`R` has six digits, `M` 14 bytes, `U` 36 and `V` 20, and `N` counts. The target was a last column of 0.8. These miss it:
 
-It is missed by tiny strings, small strings with a TTL, hashes of 129 to 512 or of very many fields, long lists of integers, and streams of small entries.
-Lists of some hundred items miss it by their spare room, and very large sets of UUIDs narrowly.
+| | Why |
+|---|---|
+| Strings of a few bytes | A key's stamp, hash and count of references take 24 bytes, and Valkey stores digits as a number |
+| Lists of over 128 integers | They are text between two lengths |
+| Lists of some hundred items | Their last block has spare room |
+| Streams of small entries | Each entry has its whole id and its fields' names. Valkey stores differences from a block's first |
+| Very large sets of UUIDs | The allocator rounds 38 bytes up to 48 |
 
-| Command | Items | Level 1 | Level 2 | Valkey | Valkey ÷ level 2 |
+| Command | Items | Before | Now | Valkey | Valkey ÷ now |
 |---|---|---|---|---|---|
 | set K R | 1 | 76 | 76 | 52 | 0.68 |
 | set K VVVVV | 1 | 188 | 188 | 165 | 0.88 |
-| set K R ex 9999 | 1 | 131 | 131 | 74 | 0.56 |
-| set K VVVVV ex 9999 | 1 | 243 | 243 | 186 | 0.77 |
-| set K (1,500 bytes) ex 9999 | 1 | 1763 | 1763 | 1610 | 0.91 |
+| set K R ex 9999 | 1 | 131 | 108 | 74 | 0.69 |
+| set K VVVVV ex 9999 | 1 | 243 | 220 | 186 | 0.85 |
+| set K (1,500 bytes) ex 9999 | 1 | 1763 | 1772 | 1610 | 0.91 |
 | rpush K M | 1 | 252 | 92 | 77 | 0.84 |
 | rpush K M | 100 | 2270 | 1566 | 1849 | 1.18 |
 | rpush K M | 500 | 10578 | 10578 | 8245 | 0.78 |
@@ -63,12 +90,12 @@ Lists of some hundred items miss it by their spare room, and very large sets of 
 | zadd K N R | 100000 | 5147296 | 5147296 | 6667128 | 1.30 |
 | hset K fieldN V | 1 | 92 | 92 | 93 | 1.01 |
 | hset K fieldN V | 100 | 3102 | 3102 | 3641 | 1.17 |
-| hset K fieldN V | 500 | 39026 | 39026 | 16437 | 0.42 |
-| hset K fieldN V | 100000 | 7774896 | 7774896 | 5336760 | 0.69 |
+| hset K fieldN V | 500 | 39026 | 18034 | 16437 | 0.91 |
+| hset K fieldN V | 100000 | 7774896 | 3859648 | 5335288 | 1.38 |
 | hset K fieldN R | 1 | 76 | 76 | 77 | 1.01 |
 | hset K fieldN R | 100 | 1566 | 1566 | 1593 | 1.02 |
-| hset K fieldN R | 500 | 31026 | 31026 | 8245 | 0.27 |
-| hset K fieldN R | 100000 | 6174896 | 6174896 | 3736840 | 0.61 |
+| hset K fieldN R | 500 | 31026 | 9922 | 8245 | 0.83 |
+| hset K fieldN R | 100000 | 6174896 | 2122032 | 3735176 | 1.76 |
 | xadd K 1-N1 job V tries N | 1 | 540 | 540 | 4309 | 7.98 |
 | xadd K 1-N1 job V tries N | 100 | 6622 | 6622 | 4313 | 0.65 |
 | xadd K 1-N1 job V tries N | 500 | 35570 | 35570 | 18845 | 0.53 |
