@@ -62,6 +62,8 @@ Each scene in `crates/sim/tests/cluster/spares.rs` passes with every rule, and f
   So `Appoint` now waits for new echoes.
 - Every silent seat was *held* for one round, since its replicas had not been asked yet. That would have raised a finding at each failure.
 - The simulator's first deaths came at the time zero, before any shard was founded. The judge of waits does not know that a founding of three needs all three (stormy seed 208, in which the spare rightly did nothing). They now begin once the lanes have opened.
+- Sweeps with resizing and upgrades failed twice for the simulator's own sake. Its spares kept an old file, and tried for ever to fill a removed seat (seed 2033).
+  And it took a spare's refusal of a state whose level had just risen for a disagreement (seed 3056).
 
 ## What remains
 

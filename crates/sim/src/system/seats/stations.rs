@@ -189,8 +189,12 @@ impl World {
 
     fn copy_to_spare(&mut self, station: usize, shard: ShardId, mut fetch: Box<Fetch>) {
         let source = self.plan().host(shard.0, fetch.lane().0);
-        let is_whole =
-            self.reaches(station, source) && self.lend_to_spare(source, shard.0, &mut fetch);
+        // The level may have risen since the spare asked. It then refuses the state.
+        let level = self.fleet.stations[station].level;
+        let is_readable = self.freshest(shard.0).is_some_and(|it| it.level() <= level);
+        let is_whole = is_readable
+            && self.reaches(station, source)
+            && self.lend_to_spare(source, shard.0, &mut fetch);
         let trip = self.plan().delay_between(self.fleet.stations[station].region, fetch.lane().0);
         let end = self.now() + 2 * trip + self.fleet.dice.millis(&self.fleet.copy_times);
         let body = Body::Copied(shard, fetch, is_whole);
