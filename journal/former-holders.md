@@ -66,6 +66,6 @@ A node whose `generation` is lowered retires, where it used to bid again.
 
 - **A shard of two.** A former holder is all the peers that the other lane has, so it counts as the one bad disk until it has retired.
 - **A copy of the whole shard.** Former holders in a majority of the lanes, one of them reinstalled, and another lane's disk from before them all, revive the old shard if they hear nobody else.
-  What they see is a power cut in which one disk was lost, after which a shard must start. The adversary leaves out these two cases. Both [also need an old cluster file](review-of-changed-tests.md#the-arguments-for-what-cannot-be-fixed).
+  What they see is a power cut in which one disk was lost, after which a shard must start. The adversary leaves out these two cases. After a replacement by hand, both [also need an old cluster file](review-of-changed-tests.md#the-arguments-for-what-cannot-be-fixed). [Spares](spares.md#what-remains) change no file.
 - **Two machines with one address and one generation** are one machine to the protocol. Raise the generation.
 - A former holder still takes part in its region's clock until it is refused.
