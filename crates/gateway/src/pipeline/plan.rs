@@ -204,6 +204,8 @@ pub struct Change {
 pub enum LoadsNeed {
     #[default]
     Required,
+    /// It is a `SCRIPT LOAD`, which waits only a while for shards that take no writes.
+    Wanted,
     /// It is an `EVAL`, which brings its own shard the script anyway.
     Optional,
     /// It has waited for long enough, and its loads are no longer sent.

@@ -175,8 +175,6 @@ fn ids_and_scripts_do_without_a_dead_shard() {
     let mut ask = |command: &str| call(&mut script, 4, command.into());
     assert_eq!(ask(&format!("WB.ONCE {dead}1 INCR {alive}count")), Reply::Integer(1));
     assert_eq!(ask("EVAL return(7) 0"), Reply::Integer(7));
-    // By the end of this, the node has given up on the shard.
-    assert!(ask(&format!("INCR {dead}count")).is_error());
     let Reply::Bulk(sha) = ask("SCRIPT LOAD return(8)") else { panic!("it was not loaded") };
     let sha = String::from_utf8_lossy(&sha);
     assert_eq!(ask(&format!("SCRIPT EXISTS {sha}")), Reply::Array(vec![Reply::Integer(1)]));

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cluster::{Database, Role, ShardId, slot_of};
+use cluster::{Database, Role, slot_of};
 use keyspace::Merge;
 use resp::Reply;
 use script::{SOURCE_BYTES_MAX, Sha};
@@ -115,16 +115,9 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
         },
     };
     if asks_for_scripts && let Work::Everywhere { skipped, .. } = &mut plan.work {
-        *skipped = passed_over(call).into();
+        *skipped = call.shards.minority(|shard| !shard.is_open()).into();
     }
     needs.add_to(Plan { finish: finish.map(Box::new), ..plan }, call)
-}
-
-/// The shards that `SCRIPT LOAD` does without. If most are out of reach, this node is the one that is cut off.
-fn passed_over(call: &Call) -> Vec<ShardId> {
-    let map = call.shards.map();
-    let out = Vec::from_iter(map.shards().filter(|&it| call.shards.get(it).is_out(call.now)));
-    if 2 * out.len() <= map.shard_count() { out } else { Vec::new() }
 }
 
 impl Needs {
@@ -187,7 +180,8 @@ impl Needs {
         }
         // An `EVAL` does not wait for a shard that is out or slow, which then lacks its script until the
         // next `EVAL`. `SCRIPT LOAD` waits for a slow one.
-        let must_reach_all = self.pins() && passed_over(call).is_empty();
+        let must_reach_all =
+            self.pins() && call.shards.minority(|it| it.is_out(call.now)).is_empty();
         // A read stays out of the log, so its own shard needs a load too.
         let brings_text = self.is_sure_to_run && plan.is_write();
         let own = plan.work.only_shard(call.shards.map()).filter(|_| brings_text);
@@ -195,7 +189,7 @@ impl Needs {
         let (reached, missed): (Vec<_>, Vec<_>) =
             others.partition(|&shard| must_reach_all || !call.shards.get(shard).is_out(call.now));
         let setup = plan.setup.get_or_insert_default();
-        setup.need = if self.pins() { LoadsNeed::Required } else { LoadsNeed::Optional };
+        setup.need = if self.pins() { LoadsNeed::Wanted } else { LoadsNeed::Optional };
         let scripts = self.texts.keys().copied().collect();
         setup.spreading = missed.is_empty().then(|| call.shards.scripts().begin(scripts));
         for Text { source, is_pinned } in self.texts.into_values() {
