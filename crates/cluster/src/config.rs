@@ -153,7 +153,7 @@ pub enum Error {
     #[error("{file}, line {line}: {message}")]
     Invalid { file: String, line: usize, message: String },
     #[error(
-        "the cluster file has no node named \"{0}\"; use the name of one of its [[node]] tables"
+        "the cluster file has no node named \"{0}\"; use the name in a [[node]] or [[spare]] table"
     )]
     NoSuchNode(String),
 }
@@ -209,6 +209,11 @@ impl Config {
             line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
             message,
         };
+        if text.is_empty() {
+            let why = "the file is empty. If `waybill config >` has emptied it, copy any host's file \
+                       here, and send that command's output to another name";
+            return Err(invalid(0, why.into()));
+        }
         let mut config = crate::later_settings::parse(text).map_err(|error| {
             invalid(error.span().map_or(0, |span| span.start), error.message().to_owned())
         })?;

@@ -211,6 +211,13 @@ impl Config {
         BTreeMap::from_iter(all.map(|it| (it.name.clone(), it))).into_values().collect()
     }
 
+    /// The same, without those that an operator has given up: they are banned, and hold no seat.
+    pub fn expected_contacts(&self) -> Vec<Contact> {
+        let is_expected =
+            |name: &str| self.check_not_banned(name).is_ok() || self.seat_of(name, None).is_some();
+        self.contacts().into_iter().filter(|it| is_expected(&it.name)).collect()
+    }
+
     /// The address at which a node of `region` reaches the peer port of `to`.
     pub fn dial_contact<'a>(&'a self, region: &str, to: &'a Contact) -> &'a Address {
         self.dial.get(region).and_then(|table| table.get(&to.name)).unwrap_or(&to.peer)

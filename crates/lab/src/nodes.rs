@@ -1,7 +1,7 @@
 //! `nodes.json`: the list of nodes that `waybill local` writes and the tools read.
 
 use std::fs;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -25,11 +25,17 @@ pub struct Node {
     pub spare: bool,
 }
 
-/// Leaves out the spares.
+/// One that began as a spare counts only if it now takes clients, in place of a node of its region that takes none.
 pub fn read_nodes(path: &Path) -> Result<Vec<Node>> {
     let read = || -> Result<Vec<Node>> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
     let mut nodes = read().with_context(|| format!("cannot read nodes from {}", path.display()))?;
-    nodes.retain(|node| !node.spare);
+    let is_open = |node: &Node| TcpStream::connect(node.addr).is_ok();
+    for spare in Vec::from_iter(nodes.extract_if(.., |it| it.spare).filter(is_open)) {
+        if let Some(former) = nodes.iter_mut().find(|it| it.region == spare.region && !is_open(it))
+        {
+            *former = spare;
+        }
+    }
     ensure!(!nodes.is_empty(), "{} lists no nodes", path.display());
     Ok(nodes)
 }

@@ -75,8 +75,10 @@ pub(crate) fn spares<'a>(config: &Config, answers: &'a [Answer]) -> Vec<&'a Spar
 
 /// For each region that was given spares, how many are running and free.
 pub(crate) fn free_spares(config: &Config, answers: &[Answer]) -> BTreeMap<String, usize> {
-    let unseated =
-        config.contacts().into_iter().filter(|it| config.seat_of(&it.name, None).is_none());
+    let unseated = config
+        .expected_contacts()
+        .into_iter()
+        .filter(|it| config.seat_of(&it.name, None).is_none());
     let mut counts = BTreeMap::from_iter(unseated.map(|it| (it.region, 0)));
     for spare in spares(config, answers).into_iter().filter(|it| it.taking.is_none()) {
         *counts.entry(spare.region.clone()).or_default() += 1;

@@ -49,7 +49,12 @@ pub fn check(shards: &[Shard], awaits_walls: impl Fn(&Shard) -> bool) -> Vec<Fau
             faults.push((Kind::NoOwner, shard, format!("has forgotten slots {forgotten}")));
         }
         if !slots.set_aside.is_empty() {
-            faults.push((Kind::SetAside, shard, format!("slots {}", slots.set_aside)));
+            // Only those with keys are kept, so they may be scattered.
+            let detail = match slots.set_aside.ranges().nth(crate::words::LISTED_MAX) {
+                None => format!("slots {}", slots.set_aside),
+                Some(_) => format!("{} slots", slots.set_aside.len()),
+            };
+            faults.push((Kind::SetAside, shard, detail));
         }
     }
     let is_listed = |id: &&ShardId| shards.iter().any(|shard| shard.id == **id);

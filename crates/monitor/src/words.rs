@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use cluster::{Config, NodeId, ShardId};
 
-const LISTED_MAX: usize = 4;
+pub(crate) const LISTED_MAX: usize = 4;
 
 pub fn count(number: f64) -> String {
     match number {

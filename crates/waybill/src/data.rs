@@ -192,6 +192,14 @@ impl Command {
                 };
                 let restored = restore.run()?;
                 restored.iter().for_each(|restored| print_restored(restored, config));
+                if shard.is_empty() && config.nodes.len() > 1 {
+                    println!(
+                        "It went by revision {} of the cluster file, with {}. If you have a later one, \
+                         copy that here and restore again.",
+                        config.revision,
+                        monitor::words::shards(&Vec::from_iter(config.shard_ids()))
+                    );
+                }
                 if let Some(id) = restored.iter().find_map(|it| it.undo_id.as_ref()) {
                     println!("To undo this on {name}, run `waybill undo-restore` with --id {id}");
                 }

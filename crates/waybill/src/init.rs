@@ -48,9 +48,10 @@ pub struct ShardArgs {
     /// The client port. The next three are for other nodes, for HTTP and for cluster clients
     #[arg(long, default_value_t = 6379)]
     port: u16,
-    /// Each node keeps its data in a folder of its own name under this one
-    #[arg(long, value_name = "DIR", default_value = "/var/lib/waybill")]
-    data: PathBuf,
+    /// Each node keeps its data in a folder of its own name under this one. By default that is
+    /// /var/lib/waybill, or wherever all the nodes so far have theirs
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -75,19 +76,20 @@ fn region(text: &str) -> Result<(String, Vec<String>)> {
 }
 
 impl ShardArgs {
-    pub fn resolve(self) -> Result<NewShards> {
+    pub fn resolve(self, usual_data: Option<PathBuf>) -> Result<NewShards> {
         let ShardArgs { region, shards, rtt, port, data } = self;
         let names = Vec::from_iter(region.iter().map(|(name, _)| name.as_str()));
         let links = rtt.among(&names)?.into_iter();
         let round_trips =
             links.map(|([a, b], ms)| (names[a].into(), names[b].into(), ms)).collect();
+        let data = data.or(usual_data).unwrap_or("/var/lib/waybill".into());
         Ok(NewShards { regions: region, count: shards, round_trips, port, data })
     }
 }
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let shards = self.shards.resolve()?;
+        let shards = self.shards.resolve(None)?;
         let plan = Plan {
             cluster: self.cluster,
             shards,

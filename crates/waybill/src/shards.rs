@@ -8,6 +8,7 @@ use cluster::{Config, NodeId, ShardId};
 use monitor::words;
 use node::init;
 
+use crate::fleet::machines;
 use crate::init::ShardArgs;
 use crate::login::LoginArgs;
 use crate::rebalance;
@@ -38,8 +39,13 @@ pub struct Remove {
 
 impl Add {
     pub fn run(self) -> Result<()> {
-        let (old, _) = init::load_to_revise(&self.config)?;
-        let new = init::add_shards(&self.config, &old, &self.shards.resolve()?)?;
+        let (old, running) = init::load_to_revise(&self.config)?;
+        let as_written = Config::parse(&Config::read(&self.config)?)?;
+        let mut shards = self.shards.resolve(common_data_folder(&as_written))?;
+        for member in shards.regions.iter_mut().flat_map(|(_, members)| members) {
+            *member = seat_or_host(&running, member)?;
+        }
+        let new = init::add_shards(&self.config, &old, &shards)?;
         let added = Vec::from_iter(new.shard_ids().filter(|&shard| !old.has_shard(shard)));
         println!("Wrote revision {}, which adds {}.", new.revision, words::shards(&added));
         println!("\nSend it to the nodes that run, with `waybill apply`.");
@@ -62,13 +68,41 @@ impl Remove {
         let new = init::remove_shards(&self.config, &old, &self.shards)?;
         println!("Wrote revision {}, which removes {}.", new.revision, words::shards(&self.shards));
         println!("\nSend it to the nodes, with `waybill apply`.");
-        let leaving = only_in(&old, &new);
-        if !leaving.is_empty() {
-            let names = words::nodes(&running, &leaving);
-            println!("That stops {names}, so first take those out of your balancers.");
-        }
+        describe_leavers(&running, new);
         Ok(())
     }
+}
+
+/// A machine goes with its own table, unless it holds a seat that stays.
+fn describe_leavers(running: &Config, mut new: Config) {
+    let seats = only_in(running, &new);
+    new.spares.clone_from(&running.spares);
+    new.seat(&running.holders());
+    let staying = machines(&new);
+    let stopped = Vec::from_iter(machines(running).into_iter().filter(|it| !staying.contains(it)));
+    if !stopped.is_empty() {
+        println!("That stops {}, so first take those out of your balancers.", stopped.join(", "));
+    }
+    for name in seats.into_iter().map(|seat| running.holder_name(seat)) {
+        if staying.iter().any(|it| it == name) {
+            println!("{name} closes its connections, and becomes a spare.");
+        }
+    }
+}
+
+/// The file gives shards to seats, but an operator names machines.
+fn seat_or_host(running: &Config, member: &str) -> Result<String> {
+    if let Some(seat) = running.seat_of(member, None) {
+        return Ok(running.nodes[seat].name.clone());
+    }
+    let is_spare = running.spares.iter().any(|it| it.name == member && it.client.host() != member);
+    ensure!(!is_spare, "{member} is a spare; name a node that holds a seat, or a new node's host");
+    Ok(member.into())
+}
+
+fn common_data_folder(config: &Config) -> Option<PathBuf> {
+    let folder = config.nodes.first()?.data.parent()?;
+    config.nodes.iter().all(|it| it.data == folder.join(&it.name)).then(|| folder.into())
 }
 
 fn only_in(config: &Config, other: &Config) -> Vec<NodeId> {

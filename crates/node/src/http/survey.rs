@@ -29,7 +29,7 @@ pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> Result<Ve
 
 /// Asks every node, whether or not it has a seat.
 pub fn survey_machines(config: &Config, timeout: Duration) -> Result<Vec<(Contact, Answer)>> {
-    let (password, nodes) = (HttpPassword::load(config)?, config.contacts());
+    let (password, nodes) = (HttpPassword::load(config)?, config.expected_contacts());
     let answers = block_on(ask_each("/report", config, password.as_ref(), &nodes, timeout))?;
     Ok(nodes.into_iter().zip(answers).collect())
 }

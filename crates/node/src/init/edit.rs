@@ -83,7 +83,7 @@ impl Edit {
 }
 
 /// What to do about an edit that another has overtaken.
-pub const REDO: &str = "Make your change again in what `waybill config` prints, and apply that";
+pub const REDO: &str = "Save what `waybill config` prints to a new file beside this one, make your change there, and apply that";
 
 impl Numbered {
     pub fn is_in_force(&self, present: &Config) -> bool {

@@ -140,8 +140,10 @@ impl Token {
     }
 
     pub fn parse(word: &str) -> Result<Token> {
+        // A terminal or a mail may have broken it into lines.
+        let word = String::from_iter(word.split_whitespace());
         let parse = || {
-            let frame = BASE64_URL_SAFE_NO_PAD.decode(word.trim().strip_prefix(PREFIX)?).ok()?;
+            let frame = BASE64_URL_SAFE_NO_PAD.decode(word.strip_prefix(PREFIX)?).ok()?;
             read::<Token>(&mut &frame[..]).ok().filter(|it| it.spare.node.is_sound())
         };
         parse().context("that is no whole token; copy all that `waybill invite` prints")

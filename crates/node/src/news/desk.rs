@@ -11,7 +11,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use cluster::{Config, Contact, News};
+use cluster::{Config, Contact, Edition, News};
 use host::news::{CALL_INTERVAL, Note, Peer, Spreader};
 use tracing::{debug, error, info};
 
@@ -212,6 +212,17 @@ impl Desk {
     pub fn publish(&self, news: &News) -> Result<()> {
         self.change(|spreader| spreader.publish(self.opened.elapsed(), news));
         self.check_saved()
+    }
+
+    /// Takes in an operator's file, and passes it on even if this disk is full. Only the first of a revision gets in
+    /// this way, so two operators cannot both hear from all machines that theirs is in force.
+    pub(crate) fn publish_file(&self, file: &Edition) -> Result<()> {
+        self.change(|spreader| {
+            let is_rival = |it: &Edition| it.revision == file.revision && it.text != file.text;
+            ensure!(!spreader.news().file.as_ref().is_some_and(is_rival), OVERTAKEN);
+            spreader.publish(self.opened.elapsed(), &file.clone().into());
+            Ok(())
+        })
     }
 
     fn check_saved(&self) -> Result<()> {
@@ -418,11 +429,7 @@ impl Desk {
             Ask::Condition(()) => Some(Answer::Condition(self.condition())),
             Ask::Seat(_) | Ask::Restart(_) => None,
             Ask::Check(file) => Some(self.check(file).map(|_| self.condition()).into()),
-            Ask::Publish(file) => {
-                // It is passed on even if this disk is full.
-                _ = self.publish(&file.clone().into());
-                Some(Answer::Condition(self.condition()))
-            }
+            Ask::Publish(file) => Some(self.publish_file(file).map(|()| self.condition()).into()),
         };
         let handled = handlers.iter().rev().find_map(|handler| handler(&ask));
         handled.or_else(own).unwrap_or_else(unknown_request)

@@ -5,7 +5,7 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, Holder, NodeId, ShardId};
 use host::HANDSHAKE_TIMEOUT;
 use host::seats::{Call, Cause, Notice, Reply, Spare, SpareOutput};
@@ -22,7 +22,7 @@ use crate::clock::Clock;
 use crate::http::{self, Probe};
 use crate::net::hello::Identity;
 use crate::news::Desk;
-use crate::news::message::{Answer, Ask};
+use crate::news::message::{Answer, Ask, Condition, File};
 use crate::sequel::{Leaver, Then};
 use crate::transfer::{self, Progress, Sources};
 use crate::{Retired, sequel, settings, start, storage};
@@ -78,6 +78,11 @@ pub fn wait_for_seat(
     let peer_address = start::check_could_hold(&as_holder(config, identity.me, name), identity.me)?;
     let folder = Folder::open_as_spare(data, &config.cluster, name)
         .with_context(|| format!("cannot use the data folder {}", data.display()))?;
+    let checking = desk.clone();
+    desk.add_handler(move |ask| match ask {
+        Ask::Check(file) => Some(check(&checking, file).into()),
+        _ => None,
+    });
     let _port = Port::open(peer_address, desk.clone())?;
     [SIGTERM, SIGINT].into_iter().try_for_each(|signal| signals.add_signal(signal))?;
 
@@ -132,6 +137,17 @@ pub fn wait_for_seat(
             return Ok(Err(Then::Exit));
         }
     }
+}
+
+/// A spare that is not where the file says would still pass for a free one.
+fn check(desk: &Desk, file: &File) -> Result<Condition> {
+    let ports = |config: Config| config.listed(desk.name()).map(|(it, _)| (it.peer, it.http));
+    let new = ports(desk.check(file)?);
+    ensure!(
+        new.is_none() || new == ports(desk.config()),
+        "it changes the peer or HTTP address of a spare that runs; stop that first"
+    );
+    Ok(desk.condition())
 }
 
 /// The file as it would be if that node held the seat, so that a spare finds its mistakes before it is needed.

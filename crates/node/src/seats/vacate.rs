@@ -62,8 +62,10 @@ pub fn vacate(
     accepts_risk: bool,
     mut tell: impl FnMut(String),
 ) -> Result<Holder> {
-    config.listed(name).ok_or_else(|| cluster::Error::NoSuchNode(name.into()))?;
-    let seat = config.seat_of(name, None).with_context(|| describe_spare(config, name))?;
+    let seat = config.seat_of(name, None).with_context(|| match config.listed(name) {
+        Some(_) => describe_spare(config, name),
+        None => format!("the cluster has no node named {name}; see `waybill nodes`"),
+    })?;
     let (old, node) = (config.holder(seat), &config.nodes[seat]);
     let near = config.node_ids().filter(|&it| config.nodes[it].region == node.region);
     // A spare that hears nobody in its region calls the peers of the first seat there.

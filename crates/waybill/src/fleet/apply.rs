@@ -85,8 +85,7 @@ impl Apply {
         check_access(edit.config(), &present, unchanged.text.len(), &mut relay)?;
         check_bans(edit.config(), &config)?;
         let shard = self.shard(edit.config(), &present)?;
-        let mut names = machines(&config);
-        names.retain(|name| edit.config().check_not_banned(name).is_ok());
+        let names = machines_to_ask(edit.config(), &present, &config);
         let mut change = Change { edit: &edit, present, latest, names, shard, relay };
         if self.dry_run {
             let roll = change.check(&change.numbered(change.present.revision + 1)?)?;
@@ -138,7 +137,20 @@ fn check_access(new: &Config, present: &Config, bytes: usize, relay: &mut Relay)
     Ok(())
 }
 
+/// Until a first file has been applied, `running` has the tables of the edit, and not those in force.
+fn machines_to_ask(new: &Config, present: &Config, running: &Config) -> Vec<String> {
+    let all = BTreeSet::from_iter([machines(present), machines(running)].concat());
+    let is_added = |name: &str| new.listed(name).is_some() && present.listed(name).is_none();
+    all.into_iter().filter(|name| !is_added(name) && new.check_not_banned(name).is_ok()).collect()
+}
+
 fn check_bans(new: &Config, running: &Config) -> Result<()> {
+    for name in new.security.banned.iter().filter(|name| running.listed(name).is_none()) {
+        // A spare that has joined is no longer listed once it is banned.
+        if running.check_not_banned(name).is_ok() {
+            eprintln!("warning: no node is named {name}, so its ban only stops an unused token.");
+        }
+    }
     for shard in running.shard_ids() {
         let holders = running.hosts(shard).iter().map(|&seat| running.holder_name(seat));
         let staying = holders.clone().filter(|name| new.check_not_banned(name).is_ok()).count();
@@ -181,7 +193,7 @@ impl Change<'_> {
                 .with_context(|| format!("revision {revision} may be in force; run this again"))?,
         };
         ensure!(
-            last == claim || last.base >= revision,
+            (last == claim || last.base >= revision) && !roll.refusals.contains_key(OVERTAKEN),
             "another edit was applied at the same time, and may have replaced this one. See `waybill config`"
         );
         save(self.edit, &file);

@@ -8,6 +8,7 @@ use anstream::println;
 use anyhow::{Context, Result};
 use node::init::{Invitation, Token, joined_in};
 
+use crate::login::LoginArgs;
 use crate::node::LogArgs;
 use crate::status::ClusterFile;
 
@@ -33,6 +34,9 @@ pub struct Invite {
     /// By default REGION-spare-NUMBER
     #[arg(long)]
     name: Option<String>,
+    // Scripts give every subcommand the same login.
+    #[command(flatten)]
+    _login: LoginArgs,
 }
 
 #[derive(clap::Args)]
@@ -55,7 +59,7 @@ pub struct Join {
 
 impl Invite {
     pub fn run(self) -> Result<()> {
-        let Invite { cluster, region, host, port, name } = self;
+        let Invite { cluster, region, host, port, name, .. } = self;
         println!("{}", Invitation { name, region, host, port }.issue(&cluster.path())?.reveal());
         Ok(())
     }
@@ -70,7 +74,7 @@ impl Join {
         if self.no_start {
             println!(
                 "Start the spare with `waybill node --config {} --name {name}`.",
-                path.display()
+                std::path::absolute(&path)?.display()
             );
             return Ok(());
         }

@@ -127,6 +127,26 @@ fn a_change_reaches_every_node_and_of_two_edits_one_is_refused() {
 }
 
 #[test]
+fn two_edits_through_different_shards_never_both_succeed_and_a_running_spare_stays_put() {
+    let cluster = start(2, 1, NEVER);
+    let [first, second] = ["first", "second"].map(|name| Operator::named(&cluster, name));
+    let peer = cluster::Config::load(&first.path).unwrap().spares[0].peer.to_string();
+    first.is_refused("a spare that runs", |it| it.replace(&peer, "127.0.0.1:1"));
+    let codes = std::thread::scope(|scope| {
+        let edits = [
+            (first.set("limits.max_memory = '1 GiB'"), "apply"),
+            (second.set("limits.max_memory = '2 GiB'"), "apply --via-shard 1"),
+        ];
+        edits.map(|(it, words)| scope.spawn(|| it.tries(words).0)).map(|it| it.join().unwrap())
+    });
+    assert_ne!(codes, [0, 0]);
+    await_revision(&cluster, 2);
+    if let Some(winner) = codes.iter().position(|&code| code == 0) {
+        await_max_memory(&cluster, "", 1 + winner as u64);
+    }
+}
+
+#[test]
 fn a_bad_file_changes_nothing_and_limits_bind_at_once() {
     let cluster = start(2, 0, "");
     let operator = Operator::named(&cluster, "own");

@@ -45,10 +45,10 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
     assert!(refusal(&token[..token.len() - 9]).contains("no whole token"));
 
     Queue::under(&cluster, "eu-0", 1, |queue| {
-        let joined = Joined::start(&cluster, Some(&token));
+        let joined = Joined::start(&cluster, Some(&format!("{}\n{}", &token[..80], &token[80..])));
         let name = find(&cluster, "the spare", |it| it["state"] == "spare");
         let line = fs::read_to_string(format!("/proc/{}/cmdline", joined.0.id())).unwrap();
-        assert!(!line.contains(token.trim()));
+        assert!(!line.contains(&token[..80]));
         cluster.kill("eu-1").unwrap();
         assert_eq!(successor(&cluster, "eu-1"), name);
         operator.set("limits.max_clients = 99").runs("apply", 0, "Revision 2");
@@ -65,6 +65,7 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
         await_state(&cluster, "ap-1", "holding");
 
         operator.set(&format!("security.banned = ['{name}']")).runs("apply", 0, "Revision 3");
+        succeeds(&cluster, &format!("replace {name}"));
         find(&cluster, "another holder", |it| {
             it["name"] == "eu-1" && it["generation"] == 2 && it["state"] == "holding"
         });

@@ -112,6 +112,7 @@ fn a_spare_takes_a_dead_nodes_seat_and_that_node_comes_back_as_a_spare() {
         await_state(&cluster, "eu-1", "spare");
         await_erasure(&cluster, "eu-1", 1);
         assert!(cluster.connect("eu-1").is_err());
+        assert_eq!(lab::read_nodes(&cluster.nodes_path()).unwrap()[5].name, "eu-spare-0");
     });
 }
 
@@ -214,6 +215,10 @@ fn a_drain_fails_no_command_elsewhere_and_every_subcommand_follows_it() {
     };
     is_refused("drain eu-0", "eu-0 is a spare now, and eu-1 has its seat");
     is_refused("drain eu-9", "no node named");
+    // The node eu-1 now has the seat eu-0.
+    applying::Operator::named(&cluster, "own").runs("add-shards --region eu=eu-1", 0, "shard 2");
+    let added = cluster::Config::load(&cluster.dir().join("own.toml")).unwrap();
+    assert_eq!(added.hosts(cluster::ShardId(2)), [added.node_id("eu-0").unwrap()]);
     cluster.stop("eu-0").unwrap();
     is_refused("drain eu-1", "no spare is running and free in eu");
 
@@ -263,11 +268,37 @@ fn a_node_that_was_only_paused_closes_its_connections_and_becomes_a_spare() {
 fn a_spare_whose_seat_is_removed_is_a_spare_again() {
     let cluster = start(2, 1, NEVER);
     succeeds(&cluster, "drain eu-1");
+    let operator = applying::Operator::named(&cluster, "own");
+    operator.runs("add-shards --region ap=ap-spare-0", 1, "is a spare");
+    operator.runs("add-shards --region ap=127.0.0.2", 0, "form and start ap-2");
+    let added = cluster::Config::load(&cluster.dir().join("own.toml")).unwrap();
+    assert_eq!(added.nodes.last().unwrap().data, cluster.data_dir("ap-2"));
     let resize = ["local", "resize", "--shards", "1", "--dir"];
     assert!(Command::new(WAYBILL).args(resize).arg(cluster.dir()).status().unwrap().success());
     await_state(&cluster, "eu-spare-0", "spare");
     assert!(succeeds(&cluster, "drain eu-0").contains("eu-spare-0 holds seat eu-0"));
     assert!(cluster.data_dir("eu-spare-0").join("shard-1.removed-1").exists());
+}
+
+#[test]
+fn removing_a_shard_says_who_stops_and_a_ban_gives_up_a_dead_machine() {
+    let cluster = start(2, 1, NEVER);
+    let operator = applying::Operator::named(&cluster, "own");
+    cluster.kill("ap-0").unwrap();
+    ["replace ap-0", "drain eu-1", "rebalance --drain 1"]
+        .iter()
+        .for_each(|it| _ = succeeds(&cluster, it));
+    let printed = operator.runs("remove-shards 1", 0, "stops ap-1, eu-1, us-east-1, us-west-1,");
+    assert!(
+        printed.contains("eu-spare-0 closes its connections, and becomes a spare"),
+        "{printed}"
+    );
+    operator.runs("apply", 0, "No answer from ap-0");
+    await_state(&cluster, "eu-spare-0", "spare");
+    operator.set("security.banned = ['ap-0', 'ap0']").runs("apply", 0, "no node is named ap0");
+    eventually("a list without it", || {
+        nodes(&cluster).iter().all(|it| it["name"] != "ap-0").then_some(())
+    });
 }
 
 #[test]
