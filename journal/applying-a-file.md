@@ -44,7 +44,11 @@ So a claim can be left with no file. The next `apply` waits 4 s, and claims the 
 - Whoever passes over a claim asks the machines again *after* logging its own, needs most of them to answer, and stops if any has the other file.
 - Whoever publishes reads the log again *afterwards*, and fails if a later claim was not based on its own.
 
-One of the two must see the other, so both never succeed. Two that use different shards, by `--via-shard`, can. The later order time then wins everywhere. An edit that ends its own login cannot read the log again either.
+One of the two must see the other, so both never succeed. An edit that ends its own login cannot read the log again.
+
+Two that use different shards, by `--via-shard`, share no log. Started together on ten real nodes, both exited 0 in 24 of 25 tries, and one edit was lost. So a machine now takes only the first file of a revision
+from an operator, and whoever is refused anywhere exits 1. In 25 more tries, 22 had one winner, whose edit held. In 3 both exited 1 and said to look at `waybill config`. The later order time wins everywhere, as before.
+Two operators who reach no machine in common can still both succeed.
 
 ## What went wrong
 
