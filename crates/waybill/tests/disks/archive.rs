@@ -172,9 +172,11 @@ fn an_archive_of_the_first_format_gives_each_of_its_moments() {
         succeeds(restore);
         for read in reads {
             assert_eq!(number(&mut client, &format!("{read} {{a}}{read}")), step, "{read}");
+            // Equal sets may be dumped in different orders.
+            let show = if read == "SCARD" { "SORT" } else { "DUMP" };
             assert_eq!(
-                call(&mut client, &format!("DUMP {read}")),
-                call(&mut client, &format!("DUMP {{a}}{read}"))
+                call(&mut client, &format!("{show} {read}")),
+                call(&mut client, &format!("{show} {{a}}{read}"))
             );
         }
         assert_eq!(number(&mut client, "STRLEN {a}kept"), 20_000);
