@@ -168,7 +168,9 @@ fn unclaimed_jobs_are_listed_across_the_cluster() {
 
 #[test]
 fn metrics_and_info_count_what_clients_did_and_show_none_of_it() {
-    let cluster = TestCluster::start(2);
+    let cluster = TestCluster::start_with(2, |options| {
+        options.settings = format!("backup.to = 'file://{}/archive'", options.dir.display());
+    });
     let mut client = cluster.client("eu-0");
     let list = key_in_shard("hush-key", 0, 2);
     let count =

@@ -63,6 +63,10 @@ impl Archive {
         Archive { store, unreachable_from, restored: 0, dice, next_look: Duration::ZERO, samples }
     }
 
+    pub(super) fn forget_samples(&mut self, shard: ShardId, times: std::ops::Range<Time>) {
+        self.samples.retain(|it| it.was_covered || it.shard != shard || !times.contains(&it.time));
+    }
+
     pub fn catalog(&self) -> Catalog {
         Catalog::list(&self.store, "").expect("it is in memory").pop().unwrap_or_default()
     }
