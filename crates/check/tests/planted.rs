@@ -261,6 +261,19 @@ fn an_item_that_was_away_with_no_unanswered_pop_of_its_own() {
 }
 
 #[test]
+fn a_slow_nil_beside_items_that_overlap() {
+    plant(
+        &[Linearizable],
+        "1 9000-9001 RPUSH {a}queue x = 1
+         2 9002-9010 LPOP {a}queue = nil
+         1 9003-9004 RPUSH {a}queue y = 2
+         3 9005-9006 LPOP {a}queue = x
+         4 <9005-9008|0-1> LPOP {a}queue = -UNKNOWN
+         5 9012-9013 LPOP {a}queue = y",
+    );
+}
+
+#[test]
 fn writes_or_reads_against_real_time() {
     plant(
         &[Linearizable, SerialOrder],

@@ -258,28 +258,38 @@ impl Judge<'_> {
 
     fn false_nils(&mut self, stays: &[Stay], pops: &[OpId]) {
         let history = self.history;
-        let certain = stays.iter().filter(|stay| history.ops[stay.push].is_done());
-        let mut spans: Vec<(Micros, Micros)> = certain
-            .map(|stay| (history.ops[stay.push].answered + self.slack, stay.earliest_exit))
-            .filter(|(from, until)| from < until)
-            .collect();
+        for id in self.nils_during(stays.iter(), pops) {
+            self.verdicts.breach(Promise::Linearizable, || {
+                format!("{} found nothing, but the list was never empty", history.describe(id))
+            });
+        }
+    }
+
+    /// When the item was surely in its queue, unless it was away.
+    pub(super) fn span_of(&self, stay: &Stay) -> Option<(Micros, Micros)> {
+        let push = Some(&self.history.ops[stay.push]).filter(|it| it.is_done())?;
+        Some((push.answered + self.slack, stay.earliest_exit)).filter(|(from, until)| from < until)
+    }
+
+    /// The pops that found nothing, though one stay or another lasted throughout.
+    pub(super) fn nils_during<'s>(
+        &self,
+        stays: impl Iterator<Item = &'s Stay>,
+        pops: &[OpId],
+    ) -> Vec<OpId> {
+        let mut spans = Vec::from_iter(stays.filter_map(|stay| self.span_of(stay)));
         spans.sort_unstable();
         spans.dedup_by(|next, joined| {
             let overlaps = next.0 < joined.1;
             joined.1 = if overlaps { joined.1.max(next.1) } else { joined.1 };
             overlaps
         });
-        for &id in pops {
-            let pop = &history.ops[id];
+        Vec::from_iter(pops.iter().copied().filter(|&id| {
+            let pop = &self.history.ops[id];
             let span = spans[..spans.partition_point(|span| span.0 < pop.sent)].last();
-            if pop.is_done()
+            pop.is_done()
                 && pop.value == 0
                 && span.is_some_and(|span| pop.answered + self.slack < span.1)
-            {
-                self.verdicts.breach(Promise::Linearizable, || {
-                    format!("{} found nothing, but the list was never empty", history.describe(id))
-                });
-            }
-        }
+        }))
     }
 }

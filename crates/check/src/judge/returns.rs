@@ -103,6 +103,22 @@ impl Judge<'_> {
                 taken.insert(ops[pop].client, push);
             }
         }
+        // A slow pop's nil may fall within no one stay. It has missed those of the moment that had the fewest.
+        for nil in self.nils_during(stays.iter().filter(|it| !missed.contains_key(&it.item)), pops)
+        {
+            let (sent, answered) = (ops[nil].sent, ops[nil].answered + self.slack);
+            let present = stays.iter().filter(|it| !missed.contains_key(&it.item));
+            let spans = present.filter_map(|it| Some((self.span_of(it)?, it.item)));
+            let spans =
+                Vec::from_iter(spans.filter(|(span, _)| span.0 < answered && sent < span.1));
+            let at = |time| spans.iter().filter(move |(span, _)| span.0 < time && time < span.1);
+            let exits = spans.iter().map(|(span, _)| span.1).filter(|&it| it <= answered);
+            let emptiest = exits
+                .chain([sent, answered])
+                .min_by_key(|&it| (at(it).count(), Reverse(it)))
+                .unwrap_or(sent);
+            missed.extend(at(emptiest).map(|&(_, item)| (item, emptiest)));
+        }
         missed
     }
 }
