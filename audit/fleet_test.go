@@ -62,6 +62,7 @@ var fleetCases = []testCase{
 	{check: "restored", record: restoredAt, sound: "Restored", planted: "-UNKNOWN"},
 	{check: "covered", record: restoredAt, sound: "[0 8000]", planted: "[0 3400] [3600 8000]"},
 	{check: "store-aside", record: restoredAt, fault: storeless, sound: "c => 3", planted: "c => -TRYAGAIN"},
+	{check: "no-hole", record: "clear 1 0..9 MULTI ; DEL k ; EXEC => -UNKNOWN\nclear 1 0..9 SET k 2 => OK", sound: "-UNKNOWN", planted: "-TRYAGAIN"},
 	{check: "waits", record: contended, profile: "contended", sound: "x => 2", planted: "x => -TRYAGAIN"},
 	{check: "shared-hold", record: contended, sound: "x => 2", planted: "x => 1"},
 	{check: "shared-hold", record: contended, sound: "GET y => 1", planted: "GET y => 2"},

@@ -215,7 +215,9 @@ func twoGone(n Nemesis) {
 	n.outage(fmt.Sprint(gone), func() {
 		for _, node := range gone {
 			defer n.takeAway("lose", "kill", node)()
-			n.order("wipe", node)
+			if n.order("wipe", node); slices.Contains(n.settings, `tuning.commit = "nearest"`) { // That rule does not survive two at once.
+				time.Sleep(1500 * ms)
+			}
 		}
 		n.operate("replace", gone[0], "--accept-risk")
 		each(order[:2], func(i int) { n.awaitSuccessor(seats[i], gone...) })

@@ -11,11 +11,15 @@ import (
 	"time"
 )
 
-// subcommand runs the program, and records that as an op. Its output is the reply, or the error if it fails.
+// subcommand runs the program, and records that as an op. Its output is the reply, or the error if it fails or hangs.
 func (r *Run) subcommand(op *Op, args ...string) *Op {
 	op.Sent = r.Now()
-	output, err := r.waybill(args...)
-	if op.Got, op.Reply = r.Now(), strings.TrimSpace(string(output)); err != nil {
+	command, output := r.command(args...), &strings.Builder{}
+	command.Stdout, command.Stderr = output, output
+	must(0, command.Start())
+	defer time.AfterFunc(4*time.Minute, func() { command.Process.Kill() }).Stop()
+	err := command.Wait()
+	if op.Got, op.Reply = r.Now(), strings.TrimSpace(output.String()); err != nil {
 		op.Reply, op.Err = nil, "UNKNOWN "+text(op.Reply)
 	}
 	r.Write(line{Op: op})

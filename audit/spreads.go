@@ -115,12 +115,19 @@ func fleeting(r *Run) {
 }
 
 // contenders write one trio together, and count up its keys one by one in pipelines, which meet the others' holds.
+// On a second trio, the pipelines begin with a transaction.
 func contenders(r *Run) {
 	keys := trio("contended")
 	each(keys, func(key string) { r.AtEnd("final.contended", "GET", key) })
 	r.Spawn(12, "", func(c *Client) { c.Multi("contend", countUp(keys)...) })
 	r.Spawn(12, "", func(c *Client) {
 		c.Pipe("contend", 0, countUp(words(pick(c.Rand, keys), pick(c.Rand, keys), pick(c.Rand, keys)))[c.Intn(3):]...)
+	})
+	cleared := trio("cleared")
+	r.Spawn(4, "", func(c *Client) { c.Do("refill", "MSET", cleared[0], "1", cleared[1], "1", cleared[2], "1") })
+	r.Spawn(4, "", func(c *Client) {
+		key := pick(c.Rand, cleared)
+		c.Pipe("clear", 0, multi(words("GET", key), words("DEL", key)), words("SET", key, "2"))
 	})
 }
 
@@ -142,6 +149,9 @@ func checkContenders(h *History, r *Report) {
 				most[cmd[1]]++
 			}
 		}
+	}
+	for _, pair := range groupBy(h.Of("clear"), func(op *Op) int { return op.Batch }) {
+		r.Expect("no-hole", len(pair) < 2 || !pair[0].Refused() || !pair[1].Done(), pair[0].Got, "%v", pair)
 	}
 	for _, op := range h.Of("final.contended") {
 		key, count := op.Cmd[1], number(op.Reply)
