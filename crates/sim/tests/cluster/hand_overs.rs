@@ -221,10 +221,15 @@ pub fn driver(world: &World) -> usize {
 /// A write is held up until after *give*, and its gateway does not hear that it was turned away. A
 /// later write of its pipeline must not take effect in the taker meanwhile.
 pub fn write_behind_one_that_is_turned_away(plan: Plan) -> Verdict {
+    // The moment is brief, and the giver's applied time does not move smoothly.
+    [180, 210].into_iter().try_for_each(|lead| hold_up_a_write(plan.clone(), lead))
+}
+
+fn hold_up_a_write(plan: Plan, lead: u64) -> Verdict {
     let (mut world, tag) = found(plan)?;
     let other = world.plan().tags(1).next().unwrap();
     start(&mut world, &tag);
-    approach_give(&mut world, SECOND * 21 / 100)?;
+    approach_give(&mut world, Duration::from_millis(lead))?;
     world.stall_thread(3, Side::Replicas, SECOND * 11 / 100);
     let client = world.connect(7, Reads::Linearizable, Duration::ZERO);
     // Any other write would wait for the stalled replica's word on its keys that are due, and not be held up there.

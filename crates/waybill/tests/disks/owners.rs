@@ -101,7 +101,9 @@ fn shards_are_drained_restored_and_started_while_another_is_down() {
     assert_eq!(status(&mut client, 3, "owns"), "");
 
     is_refused(tool(&cluster, "excuse --shard 1 --accept-risk"), "shard 1 is serving");
-    (1..4).for_each(|shard| kill_shard(&cluster, shard));
+    (2..4).for_each(|shard| kill_shard(&cluster, shard));
+    is_refused(restore(&cluster, "eu-2", &backup, "--shard 2"), "cannot tell which slots");
+    kill_shard(&cluster, 1);
     (1..4).for_each(|shard| start_shard(&cluster, shard));
     await_finding(&cluster, "has not heard from shard 0");
     is_refused(tool(&cluster, "excuse --shard 0"), "--accept-risk");

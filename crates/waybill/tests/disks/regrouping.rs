@@ -63,7 +63,7 @@ pub fn back_up(cluster: &TestCluster, name: &str) -> PathBuf {
     to
 }
 
-fn restore(cluster: &TestCluster, node: &str, from: &Path, rest: &str) -> Command {
+pub fn restore(cluster: &TestCluster, node: &str, from: &Path, rest: &str) -> Command {
     let rest = format!("--replace --from {} {rest}", from.display());
     waybill("restore", &cluster.config_path(), node, &rest)
 }
@@ -232,7 +232,6 @@ fn some_shards_are_restored_with_the_slots_that_the_running_ones_do_not_own() {
     }
     let both = cluster.dir().join("both");
     (0..2).for_each(|shard| kill_shard(&cluster, shard));
-    is_refused(restore(&cluster, "eu-0", &saved, "--shard 0"), "cannot tell which slots");
     std::fs::create_dir(&both).unwrap();
     for shard in 0..2 {
         let to = cluster.dir().join(format!("survivor-{shard}"));
