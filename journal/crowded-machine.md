@@ -94,7 +94,7 @@ ap gains nothing, since it waits for its own acknowledgements: a tick at each en
 `open-1000` has 31 nodes on each core. In two tries the cluster never became ready, and the longer one lasted 170 s. In the other, 1,300 to 2,000 threads were ready to run throughout, and links kept falling silent.
 The clock's answers took 12% of the machine, and the looks at idle shards and links 10%. Most nodes had also taken three threads, because a turn that waited for a core seemed stuck.
 
-Since then such a turn parts no threads, the pings of one instant share an answer, and those looks are rarer on a node that rests. **It has not been tried again.**
+Since then such a turn parts no threads, the pings of one instant share an answer, and those looks are rarer on a node that rests. [Later tries](starting-a-large-cluster.md) found more.
 
 ## A million pops a second
 
