@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable
 
-import redis
+import redis  # type: ignore[import-not-found]
 
 KEYS = [f"key:{number}" for number in range(20)]
 COUNTERS = ["a", "b", "c"]
