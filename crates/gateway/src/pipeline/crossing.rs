@@ -140,21 +140,19 @@ impl Crossing {
         (crossing.pinned.is_none() && !crossing.keys.is_empty()).then_some(crossing)
     }
 
-    /// Has a plain write decided by its own shard after all, if another has refused it. Returns whether that is so.
-    pub fn goes_home_after(&mut self, reply: &[u8]) -> bool {
-        let is_refusal =
-            || reply.starts_with(b"-") && reply.windows(9).any(|it| it == b"CROSSSLOT");
-        let goes_home = self.is_plain && self.pinned.is_none() && is_refusal();
-        self.pinned = self.pinned.or(goes_home.then(|| self.keys[0].slot));
-        goes_home
+    /// Has a plain write decided by its own shard after all.
+    pub fn go_home(&mut self) {
+        if self.is_plain {
+            self.pinned = Some(self.keys[0].slot);
+        }
     }
 
     /// Whether slots have moved since its last attempt. A plain write then goes to its own shard, where moves upset it least.
     pub fn note_epoch(&mut self, epoch: u32) -> bool {
         let has_moved = std::mem::replace(&mut self.epoch, epoch) != epoch && self.attempts > 0;
         self.awaits_turn |= has_moved;
-        if has_moved && self.is_plain {
-            self.pinned = Some(self.keys[0].slot);
+        if has_moved {
+            self.go_home();
         }
         has_moved
     }
@@ -204,6 +202,17 @@ impl Crossing {
     /// Whether an attempt has all its holds.
     pub fn is_ready(&self) -> bool {
         self.holding.as_ref().is_some_and(|it| it.holds.iter().all(|hold| hold.loan.is_some()))
+    }
+
+    /// Whether slots have moved so that the deciding shard would void its attempt.
+    pub fn is_outdated(&self, map: &SlotMap) -> bool {
+        let Some(holding) = self.holding.as_ref().filter(|_| self.epoch != map.epoch()) else {
+            return false;
+        };
+        let is_guest = |slot| map.owner(slot) != map.owner(holding.attempt.anchor as u16);
+        let held = || holding.holds.iter().flat_map(|it| &it.keys);
+        !held().all(|key| is_guest(slot_of(key)))
+            || held().count() != self.slots().filter(|&it| is_guest(it)).count()
     }
 
     /// Makes the [`Crossing::holds`] of a new attempt. It needs none if one shard has all its keys. Among rivals it

@@ -103,8 +103,11 @@ impl Pipeline {
     /// Begins the next attempt, if it can. Returns whether it has.
     #[inline]
     pub(super) fn send_holds(&mut self, now: Duration, shards: &mut View) -> bool {
-        if self.queue.cursor() >= self.crossings.end {
+        let cursor = self.queue.cursor();
+        if cursor >= self.crossings.end {
             return false;
+        } else if self.crossing(cursor).is_some_and(|it| it.is_outdated(shards.map())) {
+            self.hold_again_from(cursor, shards);
         }
         let next = self
             .next_to_hold(now, shards)
@@ -144,10 +147,9 @@ impl Pipeline {
             state.next += 1;
         }
         let (number, map) = (state.next, shards.map());
-        // A hand-over has used up its time.
-        if self.queue.update(number, |it| Some(it.crossing_mut()?.note_epoch(map.epoch())))? {
-            self.extension.note_deferral(now, Deferral::Turn);
-        }
+        self.crossing(number)?;
+        self.note_moves(now, number, shards);
+        let state = &mut self.crossings;
         let crossing = self.queue.at(number).plan().crossing.as_ref()?;
         let overlaps = state.sent_end > head || state.ahead_bytes > 0;
         let is_far = number >= cursor + AHEAD_COMMANDS || state.ahead_bytes >= AHEAD_BYTES;
@@ -163,6 +165,14 @@ impl Pipeline {
         state.anchor = anchor;
         self.queue.update(number, |command| command.route_to(anchor));
         self.cut_of(number).is_none().then_some(number)
+    }
+
+    /// Gives it time for another attempt if a hand-over has used that up. The time counts only from the connection's
+    /// next turn, so call this as soon as an attempt fails.
+    fn note_moves(&mut self, now: Duration, number: u64, shards: &Shards) {
+        if self.update_crossing(number, |it| it.note_epoch(shards.map().epoch())) {
+            self.extension.note_deferral(now, Deferral::Turn);
+        }
     }
 
     /// Succeeds if all the request's shards take writes. So nothing is held for a deciding shard that is known to be down.
@@ -226,6 +236,7 @@ impl Pipeline {
         }
         self.note_turn(now, &result, shards);
         let is_in_line = matches!(result, ShardResult::Deferred { .. });
+        let is_in_doubt = matches!(result, ShardResult::Unknown { .. });
         let reply = if let ShardResult::Answered(it) = result { it.reply } else { Bytes::new() };
         if wire::is_oom(&reply) {
             self.fail(now, number, Failure::Full, shards);
@@ -240,9 +251,12 @@ impl Pipeline {
             self.go_on(number, progress, shards);
         } else {
             let asked_at = self.update_crossing(number, |it| {
-                it.note_refused(part.into());
+                if !is_in_doubt {
+                    it.note_refused(part.into());
+                }
                 it.asked_at
             });
+            self.note_moves(now, number, shards);
             let troubled = self.crossings.troubled;
             self.hold_again_from(number, shards);
             if let Ok(Some((Reply::Integer(lacking), _))) = Reply::decode(&reply) {
@@ -313,15 +327,16 @@ impl Pipeline {
             }
             ShardResult::Void { .. } | ShardResult::Deferred { .. } => {
                 self.crossings.note_rival(now);
+                self.note_moves(now, number, shards);
                 Verdict::default()
             }
             _ => return,
         };
         self.end_attempt(number, Some(verdict), shards);
-        if let ShardResult::Answered(answer) = result
-            && self.update_crossing(number, |it| it.goes_home_after(&answer.reply))
+        if let ShardResult::Deferred { may_share, .. } = result
+            && std::mem::take(may_share)
         {
-            *result = ShardResult::Deferred { time: answer.time, may_share: false };
+            self.update_crossing(number, Crossing::go_home);
         }
     }
 

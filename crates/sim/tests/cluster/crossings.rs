@@ -100,6 +100,25 @@ fn it_needs_a_notice_for_that_and_must_heed_it() {
     assert!(failures_beside_holds(3, || switch::take_out([replica::Rule::HoldsGiveNotice])) > 0);
 }
 
+/// No shard but its own can run the transaction, which returns what it removes.
+#[test]
+fn a_write_that_cannot_share_a_hold_is_not_passed_by_the_next() {
+    let (mut script, keys) = start();
+    let ([crosser, piper], key) = ([0, 4].map(|node| script.client(node)), &keys[2]);
+    let held = script.send(crosser, vec![append(&keys, 1)]);
+    await_holds(&mut script);
+    let commands = vec![format!("GET {key}"), format!("DEL {key}")];
+    // These make its gateway hear of the notice, so that the last write shares the hold too.
+    let mut asks = Vec::from([2, 1].map(|it| write(format!("APPEND {}other 0,", script.tag(it)))));
+    asks.extend([Ask::Transaction { guard: None, commands }, write(format!("APPEND {key} 2,"))]);
+    let calls = script.send(piper, asks);
+    until(&mut script, |world| world.unanswered(piper) == 0);
+    assert!(script.all_succeeded(calls));
+    script.finish(held);
+    assert!(!script.history.deferrals.is_empty());
+    script.end();
+}
+
 /// Slots could move between parts that ran at different times, and the flush would then get `UNKNOWN`.
 #[cfg(feature = "mutations")]
 #[test]

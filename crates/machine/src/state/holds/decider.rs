@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cluster::{Database, SlotSet, slot_of};
 use keyspace::errors::error;
-use keyspace::{Change, Command, Context, Life, Meter, Unpacked, Uses};
+use keyspace::{Change, Command, Context, Excess, Life, Meter, Unpacked, Uses};
 use resp::{Protocol, Reply};
 use timestamp::Time;
 use wire::holds::{Decide, Fate, Forget, Form, Guest, Loan, Need, Terms, Value, Verdict};
 use wire::{LedgerCommand, Op, Watch};
 
-use super::{CHEAP_BYTES_MAX, deadline};
+use super::{CHEAP_BYTES_MAX, Sharing, deadline};
 use crate::Rule;
 use crate::state::State;
 use crate::state::blocking::Parking;
@@ -39,6 +39,10 @@ pub struct Visit {
     changes: Vec<Fate>,
     /// The request's watches on them.
     watches: Vec<Watch>,
+    /// See [`wire::holds::Attempt::is_plain`].
+    is_plain: bool,
+    /// It is a plain write that only its own shard can run.
+    must_go_home: bool,
 }
 
 /// A guest as the request found it.
@@ -96,6 +100,7 @@ impl State {
         let (vacated, lives) = (self.keyspace.vacate(&slots), context.effects.lives.len());
         let result = self.lodge_all(&terms.loans).ok_or(NotRun::PutOff).and_then(|mut visit| {
             let (request, change) = visit.without_watches_on_guests(request, &terms.loans);
+            visit.is_plain = attempt.is_plain && !visit.guests.is_empty();
             self.visit = Some((Box::new(visit), change));
             self.run_op(session, encoded_request, &Ok((request, protocol)), parking, context, out)
         });
@@ -107,6 +112,9 @@ impl State {
             |it: &mut Life| slots.contains(it.slot()) || is_exact && it.inherited_from.is_none();
         context.effects.lives.extract_if(lives.., is_settled).for_each(drop);
 
+        if self.visit.as_ref().is_some_and(|(visit, _)| visit.must_go_home) {
+            self.sharing = Sharing::Offered;
+        }
         let keys = self.visit.take().map(|(visit, _)| visit.changes).unwrap_or_default();
         result?;
         let verdict = Verdict { id: attempt.id, anchor: attempt.anchor, as_of: time, keys };
@@ -199,12 +207,12 @@ impl State {
 
     /// Stops the request if the command needs more of a guest than has come.
     pub(super) fn check_guests_are_whole(
-        &self,
+        &mut self,
         command: &Command,
         args: &[Bytes],
         meter: &Meter,
     ) -> Result<(), Reply> {
-        let Some((visit, _)) = &self.visit else { return Ok(()) };
+        let Some((visit, _)) = &mut self.visit else { return Ok(()) };
         let time = self.tables.stamp;
         let is_lacking = |(index, key): (usize, &Bytes)| match visit.guests.get(key) {
             Some(Lodged { form: Form::Stub, .. }) => {
@@ -215,7 +223,7 @@ impl State {
             None => !self.tables.moves.owned().contains(slot_of(key)),
         };
         let lacks = command.keys(args).into_iter().enumerate().any(is_lacking);
-        if lacks { Err(meter.refuse(NOT_HERE)) } else { Ok(()) }
+        if lacks { Err(visit.refuse(NOT_HERE, meter)) } else { Ok(()) }
     }
 
     /// Notes what the request has made of its guests, or stops it. It can still be rolled back.
@@ -224,11 +232,11 @@ impl State {
         let (time, limits, meter) = (self.tables.stamp, self.limits(), &context.meter);
         let State { visit: Some((visit, _)), keyspace, tables, .. } = self else { return };
         if visit.guests.values().any(|it| it.form == Form::Withheld) {
-            meter.refuse(NOT_HERE);
+            visit.refuse(NOT_HERE, meter);
         }
         // Its receipt would be in this shard, and so would its entry in the ledger, where nobody looks for it.
         if context.effects.taken.iter().any(|(key, ..)| visit.guests.contains_key(key)) {
-            meter.refuse(TAKES_GUEST);
+            visit.refuse(TAKES_GUEST, meter);
         }
         let (version, mut bytes) = (tables.holds.decisions.next_version(time), 0);
         for (key, lodged) in &visit.guests {
@@ -240,9 +248,9 @@ impl State {
             let weight = found.map_or(0, |it| it.weight);
             bytes += weight;
             if weight > limits.guest_bytes() || bytes > limits.decided_bytes() {
-                meter.refuse(TOO_LARGE);
-            }
-            if meter.check().is_err() {
+                visit.refuse(TOO_LARGE, meter);
+                return visit.changes.clear();
+            } else if meter.check().is_err() {
                 return visit.changes.clear();
             }
             let packed = found.map(|_| keyspace.pack(key, time)).unwrap_or_default();
@@ -267,6 +275,16 @@ impl State {
 }
 
 impl Visit {
+    /// Stops a request that cannot run with guests. A plain write will come again in its own shard, so it is void, and
+    /// so are the writes behind it.
+    fn refuse(&mut self, error: Reply, meter: &Meter) -> Reply {
+        if self.is_plain {
+            self.must_go_home = true;
+            meter.stop(Excess::DueKey);
+        }
+        meter.refuse(error)
+    }
+
     /// Also returns what has become of those guests. Their holders have checked the watches up to the holds.
     fn without_watches_on_guests(&mut self, request: &Op, loans: &[Loan]) -> (Op, Change) {
         let at_holder = |loan: &Loan| match loan.has_changed {

@@ -3,6 +3,8 @@
 //! Nobody waits in the shard: whoever is turned away comes again. But they keep a *place* in the key's line. All with
 //! one anchor share a place, and so do all ordinary commands. The place with the oldest request goes first.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
 use imbl::OrdMap;
@@ -28,12 +30,16 @@ struct Place {
     /// Its turn has come, and lasts only until all who share it can have come again.
     #[prost(bool, tag = "4")]
     is_served: bool,
+    /// As in [`Attempt`], and zero for ordinary commands.
+    #[prost(uint32, tag = "5")]
+    notice_ms: u32,
 }
 
 impl Place {
-    /// Whoever waits comes again within a commit, and `asker` knows how long that is.
+    /// Whoever waits comes again within a commit. That may take much longer from its region than from the asker's.
     fn stands(&self, asker: Option<&Attempt>, time: Time, lifetimes: Lifetimes) -> bool {
-        let life = asker.map(|it| if self.is_served { it.notice() } else { it.notice() * 3 / 2 });
+        let commit = asker.map(|it| Duration::from_millis(it.notice_ms.max(self.notice_ms).into()));
+        let life = commit.map(|it| if self.is_served { it } else { it * 3 / 2 });
         time < self.came + life.map_or(lifetimes.claim(), |it| it.min(lifetimes.claim()))
     }
 }
@@ -99,7 +105,8 @@ impl Line {
         // Nobody knows which of the commands is the oldest.
         let seniority = own.or(shared.as_ref().map(|it| it.seniority));
         let seniority = seniority.unwrap_or(Seniority { born: time, ..Seniority::default() });
-        let place = Place { anchor, seniority, came: time, is_served };
+        let notice_ms = attempt.map_or(0, |it| it.notice_ms);
+        let place = Place { anchor, seniority, came: time, is_served, notice_ms };
         match shared {
             Some(shared) if seniority <= shared.seniority => *shared = place,
             Some(_) => {}

@@ -310,6 +310,19 @@ fn plain_writes_share_a_hold_but_do_not_keep_it_going() {
 }
 
 #[test]
+fn a_request_from_a_far_region_keeps_its_place_for_as_long_as_its_commits_take() {
+    let mut pair = Pair::new();
+    let verdict = pair.count().1;
+    let far = Attempt { notice_ms: 300, ..pair.attempt(ANCHOR + 1) };
+    assert!(pair.hold_as(far, "{b}n", Need::Value).is_none());
+    pair.release(&verdict);
+    pair.wait(Duration::from_millis(200));
+    let near = Attempt { notice_ms: 100, ..pair.attempt(ANCHOR) };
+    assert!(pair.hold_as(near, "{b}n", Need::Value).is_none());
+    assert!(pair.hold_as(far, "{b}n", Need::Value).is_some());
+}
+
+#[test]
 fn a_decision_is_void_once_its_holds_may_not_stand() {
     type Event = fn(&mut Pair);
     let meanwhile: [(Rule, Event); 5] = [
