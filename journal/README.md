@@ -190,3 +190,13 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [This version on 16 machines](sixteen-machines.md)
 - [Subscribers and tools go on without a shard that is down](dead-shards.md)
 - [Packed collections](packed-collections.md)
+- [What a first operator ran into](a-first-operator.md)
+- [How a process changes between spare and holder](a-node-without-a-seat.md)
+- [One command changes every node](applying-a-file.md)
+- [Each shard archives itself](archive.md)
+- [Cheaper seeds](cheaper-seeds.md)
+- [A `WB.ONCE` id belongs to its key's slot](ids-belong-to-slots.md)
+- [Who decides that a spare takes a seat](spares.md)
+- [Shards that serve speak for one that is silent](speaking-for-a-shard.md)
+- [What a node sends to every other must not follow its load](starting-a-large-cluster.md)
+- [Waiting at held keys](waiting-at-held-keys.md)
