@@ -46,6 +46,11 @@ No scene had an error in the last column. `MSET` of 25,000 keys took 622 to 1,23
 - **A flush that barred all holds at once starved them.** Beside one `FLUSHALL` after another, 24 of 32 `MSET`s failed. It now takes its place by age, and none of 47 failed.
 - **Each shard dated a flush by when it heard of it**, so a request could be older in one and younger in another. They then waited for each other for good, in one seed of 40. The gateway now dates it.
 - **A pop waited a commit for a family's notice**, and the judge of calm answer times objected. Collections no longer wait for that.
+- **A pipeline got a hole.** The decider refused a plain write that returns what it removes, or that leaves over 2 MiB, and ran the next. The first then got `TRYAGAIN`: 17 times of 24 on real processes.
+  The decider now voids both, and none of 18 failed.
+- **A far region lost its place.** A place lasted for a commit of whoever looked at it, which can be half as long as its owner's. It now lasts for the longer of the two.
+- **A hand-over's extra time came too late.** It was earned only as the next attempt began, when the request had already been refused. An attempt that the move had spoilt was also sent in vain.
+- **One flush took away the bar of another**, which then ran in one shard only, and got `UNKNOWN`. The younger now inherits the bar. A third at the same instant can still lose it.
 
 ## What is left
 
@@ -55,5 +60,7 @@ A client that would send it again, as redis-py does, gets `TRYAGAIN` after 1.6 s
 
 Of the first 48 seeds of `--only --moves --crossings`, five failed when this was built, none with a wrong answer. Seeds 34, 39 and 41 had an answer after 1.7 to 4.2 s, and 3 had a `TRYAGAIN`
 that no fault explains. Seed 24 put lives off by the leap that ends a run. None of these is traced. A hand-over costs a waiting request its attempt, and those seeds move slots all the time.
+A later build took other paths, and only the answer time broke, in 4 seeds of 64. Their traces showed the lost places. The put-off did not recur.
 
 One run of the audit's `crossings-moved`, with seed 3, held in every check but `deadline`, which 63 writes of 13,658 broke. The four that it printed took 2.8 to 3.7 s, and got no error.
+Another run, before far regions kept their places, had 73 of 9,136, one of them near no fault.

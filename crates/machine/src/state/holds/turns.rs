@@ -137,6 +137,9 @@ struct Bar {
     /// Its turn has come, so it keeps older requests away too.
     #[prost(bool, tag = "3")]
     is_served: bool,
+    /// Since when a younger flush has waited. It relies on this bar too, and inherits it.
+    #[prost(message, optional, tag = "4")]
+    next: Option<Time>,
 }
 
 #[derive(Clone, Default)]
@@ -215,12 +218,14 @@ impl Turns {
     }
 
     pub fn note_flushed(&mut self) {
-        (self.barred_until, self.bar) = (None, None);
+        self.barred_until = None;
+        self.bar = self.bar.and_then(|it| Some(Bar { since: it.next?, next: None, ..it }));
     }
 
     /// Returns whether the turn of a flush has come.
     pub fn bar(&mut self, born: Time, has_holds: bool, time: Time, lifetimes: Lifetimes) -> bool {
-        let older = self.bar.filter(|it| time < it.until && it.since < born);
+        let standing = self.bar.filter(|it| time < it.until);
+        let older = standing.filter(|it| it.since < born);
         let (since, until) =
             older.map_or((born, time + lifetimes.claim()), |it| (it.since, it.until));
         let is_ahead = |it: &Place| {
@@ -230,7 +235,8 @@ impl Turns {
                 && it.stands(None, time, lifetimes)
         };
         let is_served = !has_holds && !self.lines.values().flat_map(|it| &it.places).any(is_ahead);
-        self.bar = Some(Bar { since, until, is_served });
+        let youngest = standing.map(|it| it.next.unwrap_or(it.since).max(born));
+        self.bar = Some(Bar { since, until, is_served, next: youngest.filter(|&it| it > since) });
         is_served
     }
 

@@ -323,6 +323,20 @@ fn a_request_from_a_far_region_keeps_its_place_for_as_long_as_its_commits_take()
 }
 
 #[test]
+fn no_hold_comes_between_two_flushes_that_have_both_barred_holds() {
+    let mut pair = Pair::new();
+    for _ in 0..2 {
+        let born = pair.attempt(ANCHOR).seniority.born;
+        assert_eq!(pair.holder.run_op(Op::Across(Step::Bar(born).into())), Reply::OK);
+    }
+    for is_last in [false, true] {
+        pair.holder.run("flushall");
+        let attempt = pair.attempt(ANCHOR);
+        assert_eq!(pair.hold_as(attempt, "{b}n", Need::Value).is_some(), is_last);
+    }
+}
+
+#[test]
 fn a_decision_is_void_once_its_holds_may_not_stand() {
     type Event = fn(&mut Pair);
     let meanwhile: [(Rule, Event); 5] = [
