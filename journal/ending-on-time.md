@@ -48,7 +48,7 @@ The witness made up for the tolerance of 25 ms only while it was sound. Freezing
 
 A scene that had long passed ended a life 22 to 37 s early once its timing shifted. A shard's only replica gained a minute in small jumps, and heard two of the five other nodes. Its time won the stall, so its bounds became narrow.
 It then asked the wall clocks how much of its unchecked time to take back, but heard no majority of them, and took no answer for "none". It had probably passed before because a comparison with its region came late in the jumps.
-Now it takes all of that time back, so the life is longer instead.
+Now it takes all of that time back, so the life is longer instead. The first cure did that after a plain pause too, which added 5 s to all lives in seed 53000747. It now counts only turns of under half a second.
 
 ## Options not taken at first
 

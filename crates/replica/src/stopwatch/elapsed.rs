@@ -39,6 +39,8 @@ pub struct Elapsed {
     unchecked: Duration,
     /// The part of that by which turns were too long.
     skipped: Duration,
+    /// The same for the turns of under half a second alone.
+    crept: Duration,
     is_ahead_of_region: Option<bool>,
     /// The calendar that most of the cluster's wall clocks have reached.
     walls: Option<Calendar>,
@@ -99,12 +101,16 @@ impl Elapsed {
         let is_narrow =
             bounds.latest.is_some_and(|it| it.since(bounds.earliest) <= BOUNDS_WIDTH_MAX);
         self.skipped = self.skipped.min(self.unchecked) + turn.saturating_sub(TURN_MAX);
+        // After a longer turn the node has had to find the time anew, which judges that turn by itself.
+        let creep =
+            if turn <= super::WORD_LIFE { turn.saturating_sub(TURN_MAX) } else { Duration::ZERO };
+        self.crept = self.crept.min(self.unchecked) + creep;
         self.unchecked += turn;
         match self.is_ahead_of_region {
             _ if !Rule::RegionsCheckTheirLanes.is_kept() => self.unchecked = Duration::ZERO,
             Some(true) => return std::mem::take(&mut self.unchecked),
             // No majority of its region or of the wall clocks is in reach, and the nodes that are may just have followed it.
-            None if is_narrow && self.walls.is_none() && self.is_in_doubt() => {
+            None if is_narrow && self.walls.is_none() && self.crept > WALLS_DOUBT_MAX => {
                 return std::mem::take(&mut self.unchecked);
             }
             _ if is_narrow => {
@@ -131,6 +137,22 @@ impl Elapsed {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Cluster seed 53000747 had the pause.
+    #[test]
+    fn with_nobody_to_check_them_many_short_jumps_are_taken_back_but_not_one_pause() {
+        let start = Time::from_nanos(1 << 60);
+        for (turns, is_taken_back) in [(1, false), (100, true)] {
+            let mut elapsed = Elapsed::since(start);
+            let losses = (1..=turns).map(|turn| {
+                let mono = Duration::from_secs(20) * turn / turns;
+                elapsed.set_clocks(mono, start + mono);
+                let bounds = Bounds { earliest: start, latest: (turn == turns).then_some(start) };
+                elapsed.lap(mono, bounds, true).loss
+            });
+            assert_eq!(losses.sum::<Duration>().as_secs(), if is_taken_back { 20 } else { 0 });
+        }
+    }
 
     #[test]
     fn a_long_turn_counts_only_as_far_as_both_clocks_show_it() {
