@@ -3,19 +3,63 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## After spares and the archive
+
+Of 773 default seeds from 53000000, 726 passed and 46 failed. One ran out of its 200 s, and passed when it was run again without that limit. No judge reported a lost or repeated job, an early end or a crash.
+Each seed ran once, on a build near the commit that is named, so it may take another course there. No sweep has had `f185b9c8`.
+
+| About | From | Seeds | Failed |
+|---|---|---|---|
+| `048ccc53`, with `0e4b35a4` and `7255d532` | 53000000 | 255 | 10 |
+| `ff8ba7a1` | 53000255 | 62 | 2 |
+| `90400100` | 53000317 | 89 | 5 |
+| `73f272e7` | 53000406 | 29 | 1 |
+| `6153a2d5` | 53000435 | 12 | 2 |
+| `61f976a8` | 53000447 | 149 | 16 |
+| `aa901ffd` | 53000596 | 97 | 5 |
+| `8442a00f` | 53000693 | 40 | 2 |
+| `875cf1ae` | 53000734 | 40 | 3 |
+
+These are open.
+
+| Seed 53000... | What happened |
+|---|---|
+| 137, 217, 735 | **Lives began 22, 3 and 3 ms later than the judge allows**, which is 10 ms after a write was first applied. Two are in shards of two replicas. [Merged arrivals](ending-on-time.md) are the likely cause, but that was not confirmed |
+| 236, 251, 290, 362, 400, 742 | Under faults, a request across shards was answered late or not at all. Only 742 ran after `d3b8db6d`, which changed how they wait |
+| 258, 570; 208 | With no fault, such a request got `TRYAGAIN` after 10 s; a `FLUSHALL` got `UNKNOWN`. They were not replayed after `d3b8db6d` |
+| 042 | A rehearsed script was put off for 1.1 s and then refused, probably since long scripts had had their share |
+| 537 | A hand-over took 11 s after a power loss everywhere, among replacements. Not traced |
+| 544 | A write was refused only after 4.6 s. Not traced |
+| 606 | A seat stayed vacant. Not traced |
+| 681 | A shard served only 5.2 s after four of its five replicas had woken from a suspension |
+
+These were dealt with.
+
+| Seed 53000... | What happened |
+|---|---|
+| 20 seeds, such as 441, 523 and 568 | The archive gave another state, lacked a moment, or had a log that did not follow. Eight were run again at `875cf1ae`, after two fixes, and passed |
+| 747 | A cure of that day [added 5 s to all lives](ending-on-time.md#a-fast-node-that-half-of-its-region-follows) after a pause. Fixed |
+| 064 | After a step of the wall clocks, a replica held a run whose time was reserved, until its lane was sealed. It now takes that at once. This has no test of its own |
+| 182 | A watched transaction was put off for its turn, and a later write to another shard had passed it. That write now waits |
+| 226 | A tiny upload was refused after 1.15 s, probably for being passed over beside a large one. It now needs no turn. This has no test of its own |
+| 111 | Lives began late after a one-way cut. That is probably a [mute replica](ending-on-time.md#what-it-costs-and-what-is-left), which cannot be fixed |
+| 318, 343, 390; 421 | The judge did not allow for the put-offs that delayed runs cause; or for that of an envelope in a gap |
+
 ## After transactions across shards, eviction and field expiry
 
-Of 441 default seeds from 52000000, at about `abc1de3c`, 427 passed, 9 failed and 5 ran out of time on a busy machine. None lost or repeated a job, or ended a life early.
+Of 441 default seeds from 52000000, at about `abc1de3c`, 427 passed, 9 failed and 5 ran out of time on a busy machine. None lost or repeated a job, or ended a life early. They were traced at `048ccc53`.
 
 | Seed | What happened |
 |---|---|
-| 52000094 | Lives began 0.56 s late. [A cure](trials/silent-replicas-word.patch) has not been swept. That patch also stops a merge of verdicts that began lives 10 ms late at `17c010ec` |
-| 52000026 | Lives began 151 ms late. One replica could hear but not send, and another was paused. The two that could talk cannot tell that from a frozen author |
-| 52000345 | Lives began 471 ms late. Not traced |
-| 52000083, 098, 119, 294, 353; 378 | `TRYAGAIN` or `UNKNOWN` where no error is allowed; a refusal after 3.6 s. Not traced |
-| 310, `--only --scripts --leases --notifications --eviction` | **A hole in a pipeline.** It seems to have arrived just as an earlier error left, which the promise allows, but that is not confirmed |
-| 309, with the same features | A notification is missing. Its node was killed 28 ms before the key ended, so the judge may be wrong |
-| 7, at `767541bf` | A hold put off a `FLUSHALL`, which then met a hand-over and got `UNKNOWN` with no fault. The seed has since taken another path, and the cause is not fixed |
+| 52000094 | Lives began 0.56 s late. [Fixed](ending-on-time.md) |
+| 52000026, 345 | Lives began 151 and 472 ms late, beside a replica that could hear but not send |
+| 52000083 | The simulator's operator wrote to a new shard before its lanes had opened |
+| 52000098; 294 | As 53000064; as 53000226 |
+| 52000119, 378 | A request across shards, and a `FLUSHALL`, waited too long at held keys |
+| 52000353 | It passed at `048ccc53`, and was not traced |
+| 310, `--only --scripts --leases --notifications --eviction` | No breach. Its pipeline was sent 0.3 ms before an earlier error left, and only its first write was refused. The judge allowed that only if the refusal was read |
+| 309, with the same features | No notification was skipped. A shard's only replica had restarted without its last messages, and subscribers then hear nothing until they are disconnected after 10 s |
+| 7, at `767541bf` | As 53000208 |
 
 ## After the tick, groups and leases
 
