@@ -20,6 +20,7 @@ A copy is one `memcpy`, and its size is exactly its memory.
 **Timelines, not foundings.** Replicas of one founding may hold different lists of tokens, and a shard whose disks all go back keeps its founding with another history.
 The logged cold start is the same everywhere, and changes in both cases. The price is a full snapshot after each restart of a whole shard.
 We had guessed one timeline for each start. Real clusters showed two or three within 0.2 s, as each replica logs its own bound. So the first snapshot waits 0.6 s, and one of an ended timeline is dropped.
+That is no cure on a crowded machine: an independent check saw a lane first open 10 s after the start, and gaps until 14 s.
 
 **Increments are chained.** Against the last full snapshot, a cluster that is loaded after its first one would upload everything each hour for a day.
 
@@ -43,8 +44,7 @@ The judge compares restored states with what `snapshot_at` gave at the same time
 - A replica that had copied a peer began its next segment at its old state, and so archived the skipped time as idle. A restore there lacked writes, or failed.
   An independent check met the same after a replacement. Neither of the first tests on real processes had a transfer.
 - A replay read at most eight objects past its time to settle lives, which a storm can outlast.
-- When all disks go back, the writes that were on their way at the copy can come out differently. The archive then has whichever history was uploaded, so the judge
-  drops its samples of that fraction of a second unless they were covered before.
+- One mismatch was the judge's: it had sampled a replica that was replaying an old disk. We first blamed the writes in flight at the copy, and excusing those changed nothing.
 
 ## Figures
 

@@ -63,10 +63,6 @@ impl Archive {
         Archive { store, unreachable_from, restored: 0, dice, next_look: Duration::ZERO, samples }
     }
 
-    pub(super) fn forget_samples(&mut self, shard: ShardId, times: std::ops::Range<Time>) {
-        self.samples.retain(|it| it.was_covered || it.shard != shard || !times.contains(&it.time));
-    }
-
     pub fn catalog(&self) -> Catalog {
         Catalog::list(&self.store, "").expect("it is in memory").pop().unwrap_or_default()
     }
@@ -185,7 +181,10 @@ impl World {
                 });
                 samples.extend(sample.filter(|_| is_new));
             }
-            hosted.replica.snapshot_at(time);
+            // One that is replaying an old disk would call a time idle in which its shard was not.
+            if hosted.replica.is_serving() {
+                hosted.replica.snapshot_at(time);
+            }
         }
         self.judge_samples(|it| !it.was_covered)
     }
