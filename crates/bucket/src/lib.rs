@@ -28,6 +28,11 @@ pub struct Access {
     pub credentials: Option<StoreCredentials>,
 }
 
+fn create_private(path: &std::path::Path) -> Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.with_context(|| format!("cannot create {}", path.display()))
+}
+
 impl Access {
     pub fn of(backup: &cluster::Backup) -> Option<Access> {
         let cluster::Backup { to, endpoint, credentials, .. } = backup.clone();
@@ -45,10 +50,18 @@ impl Access {
     /// As [`Access::open`], but makes a folder that is missing.
     pub fn create(&self) -> Result<Bucket> {
         if let StoreUrl::Folder(path) = &self.url {
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-            made.with_context(|| format!("cannot create {}", path.display()))?;
+            create_private(path)?;
         }
         self.open()
+    }
+
+    /// As [`Access::create`], and makes the cluster's own folder too. That is private even where its parent is not.
+    pub fn create_for(&self, cluster: &str) -> Result<Bucket> {
+        let bucket = self.create()?;
+        if let StoreUrl::Folder(path) = &self.url {
+            create_private(&path.join(cluster))?;
+        }
+        Ok(bucket)
     }
 
     pub fn open(&self) -> Result<Bucket> {

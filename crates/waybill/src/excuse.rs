@@ -43,7 +43,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (config, credentials) = (Config::load(&self.cluster.path())?, self.login.credentials());
+        let (config, credentials) =
+            (node::news::locate(&self.cluster.path())?, self.login.credentials());
         let excused = &self.shard;
         for &shard in excused {
             ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");

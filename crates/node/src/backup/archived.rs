@@ -42,15 +42,14 @@ impl Archive {
         open().with_context(|| format!("cannot list {}", access.url))
     }
 
-    /// If several clusters cover the date, it takes the one of this name.
+    /// If a cluster of this name has written there, it takes no other.
     pub(super) fn at(self, date: Time, cluster: Option<&str>) -> Result<Archived> {
         let Archive { url, catalogs, store } = self;
         ensure!(!catalogs.is_empty(), "there is no archive at {url}");
         let mut found =
             Vec::from_iter(catalogs.iter().filter_map(|it| Some((it, it.point_at(date)?))));
-        // A gap in the cluster's own archive must not bring it another cluster's data.
-        let had_begun = |it: &Catalog| it.spans().first().is_some_and(|it| it.dates()[0] <= date);
-        if catalogs.iter().any(|it| Some(&it.folder[..]) == cluster && had_begun(it)) {
+        // A date that the cluster's own archive lacks must not bring it another cluster's data.
+        if catalogs.iter().any(|it| Some(&it.folder[..]) == cluster) {
             found.retain(|it| Some(&it.0.folder[..]) == cluster);
         }
         let names = Vec::from_iter(found.iter().map(|it| &it.0.folder[..])).join(", ");

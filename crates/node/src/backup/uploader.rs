@@ -22,6 +22,7 @@ type Opened = (Arc<Access>, Objects);
 
 pub(crate) struct Uploader {
     shard: ShardId,
+    cluster: String,
     archiver: Option<Archiver>,
     access: Option<Arc<Access>>,
     bytes_per_second: usize,
@@ -36,6 +37,7 @@ impl Uploader {
     pub fn new(shard: ShardId) -> Uploader {
         Uploader {
             shard,
+            cluster: String::new(),
             archiver: None,
             access: None,
             bytes_per_second: usize::MAX,
@@ -52,6 +54,7 @@ impl Uploader {
             std::mem::take(&mut self.wants_snapshot).store(false, Relaxed);
             self.running.clear();
         }
+        self.cluster.clone_from(&config.cluster);
         self.access = Access::of(&config.backup).map(Arc::new);
         self.bytes_per_second = config.storage.transfer_rate;
     }
@@ -86,8 +89,10 @@ impl Uploader {
                 pacer.spend(bytes);
                 wants_snapshot.load(Relaxed)
             };
+            let cluster = self.cluster.clone();
             let work = move || {
-                info_span!("replica", %shard).in_scope(|| run(job, access, opened, goes_on))
+                info_span!("replica", %shard)
+                    .in_scope(|| run(job, &cluster, access, opened, goes_on))
             };
             let thread = thread::Builder::new().name(format!("archive-{shard}"));
             self.running.push(thread.spawn(work).expect("a thread can be started"));
@@ -112,6 +117,7 @@ impl Uploader {
 
 fn run(
     job: Job,
+    cluster: &str,
     access: Arc<Access>,
     opened: Option<Opened>,
     goes_on: impl FnMut(usize) -> bool,
@@ -119,7 +125,7 @@ fn run(
     lower_priority(5);
     let store = match opened.filter(|it| Arc::ptr_eq(&it.0, &access)) {
         Some((_, store)) => store,
-        None => match access.create() {
+        None => match access.create_for(cluster) {
             Ok(bucket) => Objects(bucket.into()),
             Err(why) => return (job.fail(format!("{why:#}")), None),
         },

@@ -55,6 +55,10 @@ pub fn admit(
     if hello.to != name {
         return Err(format!("this is {name}, not {to}; check the peer addresses"));
     }
+    // The ban was checked against `node`, if there is one, and the certificate is checked against `from`.
+    if hello.node.is_some() {
+        return Err(format!("{from} may ask for news only in its own name"));
+    }
     let is_certified = || tls::is_certified_as(session, config, &hello.from);
     if config.security.certificates.is_some() && !is_certified() {
         return Err(format!("the certificate is not that of {from}"));
