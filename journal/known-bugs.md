@@ -3,6 +3,18 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## Disks from an abandoned future
+
+**This is open.** Seed 53000742, on a later build than the sweep below, breaks `accounted` in the scene `restorer/outages.rs`. The judge is right.
+
+Slots moved from shard 3 to shard 1. Every shard was then put back to before that, and shard 3 acknowledged pushes in those slots. Then shard 0 got disks from after the move.
+Old disks keep their old epochs, so the abandoned move [had the higher one](../docs/internals/owners.md#the-rules). Shard 3 gave the slots up as soon as it heard shard 0, and the scene's operator adopted them empty.
+
+It needs no silent shard. The same steps on real processes, with three shards of one replica, end alike at `048ccc53` and after `af755b4b`: commands on the slot get `TRYAGAIN`, and `waybill export --set-aside` has the acknowledged job.
+`status` calls those keys older than what was forgotten, though here they are the latest.
+
+An epoch cannot tell which of two pasts the cluster went on with. A cure must add that to the claims, and so changes what the log means. None has been tried.
+
 ## After spares and the archive
 
 Of 773 default seeds from 53000000, 726 passed and 46 failed. One ran out of its 200 s, and passed when it was run again without that limit. No judge reported a lost or repeated job, an early end or a crash.
