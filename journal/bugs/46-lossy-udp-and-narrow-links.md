@@ -38,6 +38,11 @@ The last two rules are [kept as a patch](../trials/spare-a-full-link.patch). Rea
 with up to 1,743 `UNKNOWN` and no pop for up to 1.1 s. One run of 60 s on a build without longer ticks had no pop for 14 s, which was not traced.
 Holding pops back sooner, by four times what the oldest batch is late, left more `UNKNOWN` and not fewer.
 
+Ticks of 10 ms later proved too short: at 400 kB/s the scene fell from 2,316 calls a second to 714, by a change that was not found. It was not the commit wait's steps of 1 ms, since steps of 1.5 gave 635.
+So while that majority is heard and its echoes are over 270 ms late, a tick now lasts 20 ms, which can add as much to each hop of a write that is late already. The scene then does 3,384 a second, and none fails. This has not run on real packets.
+Doing so from 90 ms on gave 3,150, but took a write beside a large move from 189 ms to 278.
+Over three draws of the load, ticks of 10 ms gave 305 to 714. Keeping them for a second longer gave 376 to 494, and also beginning them 40 ms sooner 348 to 1,101.
+
 A link of 2 MB/s that suddenly narrowed to 1.5 also lost its QUIC connection. The full queue dropped a packet and then its repair, so nothing was confirmed for two round trips, before the losses counted as congestion.
 TCP then sent the whole backlog into the same queue. Now a connection whose packets are acknowledged, and whose RTT shows a queue, has a second for that. `a_sudden_bottleneck_is_no_reason_to_fall_back` tests it.
 

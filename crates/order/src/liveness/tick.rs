@@ -7,7 +7,7 @@
 //! Where RTTs are shorter than the heartbeat interval, a wait for the next tick would be most of a commit.
 //! There only envelopes keep to it.
 //!
-//! No window holds heartbeats back. So while they queue on most links, a tick lasts as long as their interval.
+//! No window holds heartbeats back. So while most echoes are late, a tick lasts for one or two of their intervals.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ const NEAR_GAP: Duration = Duration::from_micros(250);
 #[derive(Default)]
 pub(crate) struct Tick {
     is_wide: bool,
-    are_links_full: bool,
+    least: Duration,
     pub is_hot: bool,
     pub is_starved: bool,
     /// Until when the last of each has used its turn.
@@ -37,8 +37,8 @@ impl Tick {
         self.is_wide = is_wide;
     }
 
-    pub fn set_links_full(&mut self, are_full: bool) {
-        self.are_links_full = are_full;
+    pub fn set_least(&mut self, least: Duration) {
+        self.least = least;
     }
 
     pub fn note_append(&mut self, core: &Core) {
@@ -103,9 +103,7 @@ impl Tick {
 
     /// When the present tick ends.
     fn end(&self, core: &Core) -> Duration {
-        let least =
-            if self.are_links_full { core.config().active_heartbeat } else { Duration::ZERO };
-        let length = self.length(core).max(least).as_nanos() as u64;
+        let length = self.length(core).max(self.least).as_nanos() as u64;
         let now = core.now().mono.as_nanos() as u64;
         Duration::from_nanos((now / length + 1) * length)
     }
