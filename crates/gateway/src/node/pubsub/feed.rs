@@ -59,8 +59,10 @@ impl Gap {
 
 /// The shards that subscribers go on without. If most are out of reach, this node is the one that is cut off.
 pub fn passed_over(now: Duration, shards: &Shards) -> Vec<ShardId> {
-    let out = Vec::from_iter(shards.map().shards().filter(|&it| shards.get(it).is_down(now)));
-    if 2 * out.len() <= shards.map().shard_count() { out } else { Vec::new() }
+    // As this node's own cut heals, one shard is the last to return.
+    let mut out = shards.minority(|it| it.is_down(now) || it.has_just_returned(now));
+    out.retain(|&it| shards.get(it).is_down(now));
+    out
 }
 
 /// The filter that a shard may apply just now, if any.
