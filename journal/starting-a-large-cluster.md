@@ -46,3 +46,8 @@ Now a replica logs who has polled it, in one entry every 2.5 s. That is 1.6 entr
 | A message that every node wants costs each a poll of every shard, at up to 2,000 a second | One order needs every shard's word. Only a tree of relays would share that, and its failures would become other shards' |
 | Idle polls grow again above 100 shards, to 50 a second at 250 | A feed counts as stalled after 10 s |
 | Each envelope adds up the receipts of all sessions | No profile here showed it, but none had 1,000 sessions |
+
+## Taken back
+
+With these changes three scenes of the simulator failed: pops beside a flood of reads took 334 ms, a heal on narrow links held other regions' pops for 1.7 s, and two spares no longer raced.
+Which change did that was not found. All were left out of release 0.2, and are kept as [a patch](trials/large-cluster-messages.patch). Its census needs a new level.

@@ -4,6 +4,9 @@
 //! replies, and spares a node the messages that it has no use for. Where it would take too much
 //! memory or time, it counts too few, and spares nothing.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use imbl::OrdMap;
 use level::Limits;
@@ -52,7 +55,7 @@ pub struct Published {
 /// One node's subscribers.
 #[derive(Clone, Default)]
 pub struct Listener {
-    /// They are forgotten at this time, unless the node reports or polls again.
+    /// They are forgotten at this time, unless the node reports again.
     until: Time,
     /// Some of its topics were left out for lack of room.
     is_partial: bool,
@@ -135,7 +138,7 @@ impl Listener {
 /// Nodes are named by their sessions. A clone is a snapshot.
 #[derive(Clone, Default)]
 pub struct Audience {
-    listeners: OrdMap<u64, Listener>,
+    listeners: Arc<BTreeMap<u64, Listener>>,
     bytes: usize,
 }
 
@@ -169,17 +172,10 @@ impl Audience {
         self.insert(session, listener);
     }
 
-    /// Keeps a node's counts at least `until` then, unless they have lapsed by `now`.
-    pub fn renew(&mut self, session: u64, now: Time, until: Time) {
-        if let Some(listener) = self.listeners.get_mut(&session).filter(|it| it.until > now) {
-            listener.until = listener.until.max(until);
-        }
-    }
-
     pub fn insert(&mut self, session: u64, listener: Listener) {
         self.forget(session);
         self.bytes += listener.bytes;
-        self.listeners.insert(session, listener);
+        Arc::make_mut(&mut self.listeners).insert(session, listener);
     }
 
     pub fn listener(&self, session: u64) -> Option<&Listener> {
@@ -201,7 +197,7 @@ impl Audience {
     }
 
     fn remove(&mut self, session: u64) -> Option<Listener> {
-        let listener = self.listeners.remove(&session)?;
+        let listener = Arc::make_mut(&mut self.listeners).remove(&session)?;
         self.bytes -= listener.bytes;
         Some(listener)
     }

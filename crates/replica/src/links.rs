@@ -69,10 +69,6 @@ impl Links {
         self.responses.push_back((link, response));
     }
 
-    pub fn count(&self) -> usize {
-        self.open.len()
-    }
-
     pub fn broadcast(&mut self, response: Response) {
         self.responses.extend(self.open.keys().map(|&link| (link, response.clone())));
     }

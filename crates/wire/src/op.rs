@@ -618,7 +618,11 @@ mod tests {
             Op::Uploaded(crate::UploadId { client: 1, command: u64::MAX }),
             Op::Stamp("key".into()),
             Op::Notify(300),
-            Op::Census(crate::Census { starts_over: true, topics: vec![Default::default()] }),
+            Op::Census(crate::Census {
+                extra_life: 0,
+                starts_over: true,
+                topics: vec![Default::default()],
+            }),
             Op::Script { source: "return 1".into(), is_pinned: true },
         ]
     }

@@ -7,7 +7,7 @@ use prost::Message;
 
 use crate::{Malformed, Time};
 
-/// How long a shard counts a gateway's subscribers after its last [`Census`] or [`Poll`].
+/// How long a shard counts a gateway's subscribers after its last [`Census`].
 pub const CENSUS_LIFE: Duration = crate::LIFETIMES.census();
 
 /// The most topics in one [`Census`], which bounds the work of applying it.
@@ -26,14 +26,13 @@ pub struct Poll {
     /// Without it, all messages are wanted.
     #[prost(message, optional, tag = "2")]
     pub filter: Option<Filter>,
-    /// The gateway's, whose [`Census`] the poll keeps alive.
-    #[prost(fixed64, tag = "3")]
-    pub session: u64,
 }
 
 /// Lets a replica leave out the messages for which a gateway's [`Census`] has no subscriber.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Filter {
+    #[prost(fixed64, tag = "1")]
+    pub session: u64,
     /// The shard has had the whole census since this stamp.
     #[prost(message, required, tag = "2")]
     pub since: Time,
@@ -66,9 +65,6 @@ pub struct Messages {
     /// No replica has all the messages that were asked for, so this has none.
     #[prost(bool, tag = "3")]
     pub are_lost: bool,
-    /// The shard lacks the gateway's [`Census`], or is about to forget it.
-    #[prost(bool, tag = "4")]
-    pub wants_census: bool,
 }
 
 impl Messages {
@@ -101,6 +97,9 @@ pub struct Census {
     pub starts_over: bool,
     #[prost(message, repeated, tag = "2")]
     pub topics: Vec<TopicCount>,
+    /// For how many seconds beyond [`CENSUS_LIFE`] it counts.
+    #[prost(uint32, tag = "3")]
+    pub extra_life: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

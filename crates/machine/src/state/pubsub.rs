@@ -66,25 +66,9 @@ impl State {
     }
 
     /// A gateway's subscribers, if this state has all that the filter stands for.
-    pub fn listener(&self, session: u64, filter: wire::Filter) -> Option<&Listener> {
-        let listener = self.tables.audience.listener(session)?;
+    pub fn listener(&self, filter: wire::Filter) -> Option<&Listener> {
+        let listener = self.tables.audience.listener(filter.session)?;
         (self.tables.stamp >= filter.since && !listener.is_partial()).then_some(listener)
-    }
-
-    /// Whether a gateway had better report its subscribers, though they have not changed.
-    pub fn wants_census(&self, session: u64, now: Time) -> bool {
-        let (audience, soon) = (&self.tables.audience, now + self.lifetimes().census() / 3);
-        audience.wants_all_of(session, self.limits())
-            || audience.listener(session).is_some_and(|it| it.until() < soon)
-    }
-
-    /// Goes on counting the subscribers of gateways that have polled.
-    pub(super) fn renew_listeners(&mut self, sessions: &[u64]) {
-        for &session in sessions {
-            let (now, lifetimes) = (self.tables.stamp, self.lifetimes());
-            let until = now + lifetimes.census() - lifetimes.poll_report();
-            self.tables.audience.renew(session, now, until);
-        }
     }
 
     /// Keeps what the op with this index has published, now that it cannot be rolled back.
@@ -112,6 +96,7 @@ impl State {
             return Reply::error("ERR a census with too many topics");
         }
         context.meter.charge_request(2 * self.prices().lookup() * census.topics.len());
+        let extra_life = std::time::Duration::from_secs(census.extra_life.into());
         let audience = &mut self.tables.audience;
         if census.starts_over {
             audience.forget(session);
@@ -120,7 +105,7 @@ impl State {
         }
         audience.update(
             session,
-            self.tables.stamp + self.budget.lifetimes().census(),
+            self.tables.stamp + self.budget.lifetimes().census() + extra_life,
             counts(&census.topics),
             limits,
         );

@@ -152,12 +152,10 @@ impl Server {
     async fn overview(&self) -> Bytes {
         let asked = Instant::now();
         let mut last = self.overview.lock().await;
-        let Identity { config, http_password, .. } = &*self.identity();
-        // So an open page costs at most 200 connections a second, whatever the cluster's size.
-        let life = OVERVIEW_LIFE * config.nodes.len().div_ceil(100) as u32;
-        if let Some((_, body)) = last.as_ref().filter(|(at, _)| asked < *at + life) {
+        if let Some((_, body)) = last.as_ref().filter(|(at, _)| asked < *at + OVERVIEW_LIFE) {
             return body.clone();
         }
+        let Identity { config, http_password, .. } = &*self.identity();
         let nodes = Vec::from_iter(config.node_ids());
         let answers = ask_all(config, http_password.as_ref(), &nodes, SURVEY_TIMEOUT).await;
         last.insert((Instant::now(), json(&Overview::new(config, &answers)))).1.clone()

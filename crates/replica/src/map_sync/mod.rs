@@ -32,9 +32,6 @@ use confirmations::Confirmations;
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 const REMIND: Duration = Duration::from_secs(2);
 
-/// A replica asks so many shards in that time. If it must ask more, as when a large cluster starts, it waits longer in proportion.
-const QUESTIONS_AT_ONCE: usize = 16;
-
 /// After this long, a question is worth the links to farther replicas.
 const OVERDUE: Duration = Duration::from_secs(1);
 
@@ -70,8 +67,7 @@ struct Question {
     link: LinkId,
     exchange: MapExchange,
     floor: Option<Time>,
-    /// The news in its map, until that is logged.
-    unlogged: Option<OwnerMap>,
+    is_logged: bool,
 }
 
 /// The questions that tell the other shards of one piece of news.
@@ -80,8 +76,6 @@ struct Asking {
     news: Time,
     first: Duration,
     last: Duration,
-    /// How many shards it asked then.
-    count: usize,
     /// The last went even to those that have answered.
     was_to_all: bool,
 }
@@ -95,13 +89,6 @@ struct Other {
     unanswered: u32,
     /// See [`MapExchange::vouches`].
     vouches: bool,
-}
-
-impl Other {
-    /// No shard counts as silent before all its replicas have been asked.
-    fn is_nearly_silent(self) -> bool {
-        self.unanswered + 2 > QUESTIONS_BEFORE_SILENCE
-    }
 }
 
 /// A move of this shard, or its restart in the middle of one. Either must be known to whoever starts later.
@@ -217,37 +204,32 @@ impl MapSync {
         if !it.map.is_sound() || !it.without_epoch.is_sound() {
             return Err(Malformed::Content("a damaged map of owners"));
         }
-        // An answer to an earlier process adds to that one's map, which may have been from other disks.
-        if it.is_answer && self.process.is_none_or(|began| it.as_of < began) {
-            return Ok(());
-        }
         if it.is_answer && Rule::RivalFoundersYield.is_kept() {
             // Two shards that were founded for different layouts may both have a slot. Each gives it
             // to the lower one, with an epoch that loses to any true claim.
             let shared = it.without_epoch.intersection(&state.tables.moves.without_epoch());
             it.map.claim(&shared, self.me.min(ShardId(it.asked as usize)), Time::ZERO);
         }
-        let heard = it.map.beside(state.tables.moves.owners().map(), self.me);
-        // In a large cluster, news comes in crowds, and is gathered.
-        if self.unlogged.get_or_insert_default().merge(&heard)
-            && self.others.len() <= QUESTIONS_AT_ONCE
-        {
+        if self.unlogged.get_or_insert_default().merge(&it.map) {
             self.next_proposal = self.next_proposal.min(now.mono);
         }
         self.reviewed = None;
         if !it.is_answer {
-            let question = Question { link, exchange: it, floor: None, unlogged: Some(heard) };
+            let question = Question { link, exchange: it, floor: None, is_logged: false };
             let asker = (question.exchange.asker, question.exchange.asker_lane);
             if self.questions.len() < QUESTIONS_MAX {
                 self.questions.entry(asker).or_insert(question);
             }
         } else if let Some(other) = self.others.get_mut(&ShardId(it.asked as usize)) {
-            // Only the questions that are still open hold back the next.
-            for asking in self.asking.iter_mut().filter(|_| it.is_brief && other.unanswered > 0) {
-                asking.count = asking.count.saturating_sub(1);
+            let is_ours = match self.phase {
+                Phase::Starting => false,
+                Phase::Asking { from } => it.as_of >= from,
+                Phase::Cleared { .. } | Phase::Serving => true,
+            };
+            if is_ours {
+                let logged = other.logged.max(Some(it.as_of));
+                *other = Other { logged, unanswered: 0, vouches: other.vouches || it.vouches };
             }
-            let logged = other.logged.max(Some(it.as_of));
-            *other = Other { logged, unanswered: 0, vouches: other.vouches || it.vouches };
             if let Some(Announcement { confirmations, .. }) = &mut self.announcement {
                 let (shard, now) = (ShardId(it.asked as usize), self.last_asked.max(it.as_of));
                 confirmations.hear(shard, it.process, it.as_of, now);
@@ -283,10 +265,6 @@ impl MapSync {
 
     fn is_silent(&self, shard: ShardId) -> bool {
         self.others.get(&shard).is_some_and(|it| it.unanswered > QUESTIONS_BEFORE_SILENCE)
-    }
-
-    fn seeks_vouchers(&self) -> bool {
-        self.phase != Phase::Serving && self.others.keys().any(|&it| self.is_silent(it))
     }
 
     fn roll(&self, map: &OwnerMap) -> Roll {
@@ -435,14 +413,8 @@ impl MapSync {
         }
         let map = moves.owners().map();
         self.unlogged.take_if(|heard| map.covers(heard));
-        // A question's news is logged together with what came before it, so the first that fails ends the search.
-        let mut open =
-            Vec::from_iter(self.questions.values_mut().filter(|it| it.unlogged.is_some()));
-        open.sort_by_key(|it| it.floor.unwrap_or(Time::MAX));
-        for question in open {
-            if question.unlogged.take_if(|it| self.unlogged.is_none() || map.covers(it)).is_none() {
-                break;
-            }
+        for question in self.questions.values_mut().filter(|it| !it.is_logged) {
+            question.is_logged = self.unlogged.is_none() || map.covers(&question.exchange.map);
         }
         if moves.owners().is_restore_untold() {
             // The shard puts the time in when it logs this.
@@ -469,12 +441,7 @@ impl MapSync {
         let is_excusing = !self.excused.is_empty() && !known.rests_on_excuse();
         if began > known.began || is_excusing {
             let start = Start { began, excused: began.filter(|_| is_excusing), ended: None };
-            let news = self.unlogged.get_or_insert_default();
-            news.raise_start(me, start);
-            // Or else each one's first claim would be news for every gateway.
-            for &shard in self.others.keys().filter(|it| it.0 < self.founding_shards) {
-                news.set_state(shard, ShardState::Active);
-            }
+            self.unlogged.get_or_insert_default().raise_start(me, start);
         }
         if is_excusing {
             self.unlogged.get_or_insert_default().set_has_excused(me);
@@ -534,13 +501,14 @@ impl MapSync {
                 && it.audience.iter().all(|&shard| self.has_logged(shard, it.confirmations.news()))
         });
         let asking = self.asking.filter(|it| it.news == news);
-        let next = |it: Asking| it.last + gap * it.count.div_ceil(QUESTIONS_AT_ONCE).max(1) as u32;
-        if asking.is_some_and(|it| now < next(it) && (it.was_to_all || !is_to_all)) {
+        if asking.is_some_and(|it| now < it.last + gap && (it.was_to_all || !is_to_all)) {
             return Vec::new();
         }
         let first = asking.map_or(now, |it| it.first);
+        self.asking = Some(Asking { news, first, last: now, was_to_all: is_to_all });
         (self.last_asked, self.reviewed) = (as_of, None);
-        let seeks_vouchers = self.seeks_vouchers();
+        let seeks_vouchers =
+            self.phase != Phase::Serving && self.others.keys().any(|&it| self.is_silent(it));
         let mut due = Vec::new();
         for (&shard, other) in &mut self.others {
             if other.logged < Some(news) || is_to_all || seeks_vouchers && !other.vouches {
@@ -548,8 +516,6 @@ impl MapSync {
                 due.push(shard);
             }
         }
-        self.asking =
-            Some(Asking { news, first, last: now, count: due.len(), was_to_all: is_to_all });
         due
     }
 }
@@ -651,8 +617,7 @@ impl Replica {
             && self.yield_superseded(&mut heard)
             && self.raise_clock_to_latest(now)
         {
-            let logged = self.state.tables.moves.owners().map();
-            self.intake.propose_owners(heard.beside(logged, self.config.shard));
+            self.intake.propose_owners(heard);
             self.map_sync.next_proposal = now.mono + PROPOSE_AGAIN;
         }
     }
@@ -716,15 +681,10 @@ impl Replica {
         let vouches = is_established && is_serving;
         sync.questions.retain(|_, question| {
             let is_due = applied >= *question.floor.get_or_insert(latest)
-                && question.unlogged.is_none()
+                && question.is_logged
                 && may_answer;
             if is_due {
-                let asker = ShardId(question.exchange.asker as usize);
-                let is_brief = question.exchange.is_brief;
-                let brief = is_brief.then(|| map.brief([sync.me, asker], sync.founding_shards));
-                let map = brief.as_ref().unwrap_or(map).beside(&question.exchange.map, asker);
-                let vouches = vouches && !is_brief;
-                let without_epoch = self.state.tables.moves.without_epoch();
+                let (map, without_epoch) = (map.clone(), self.state.tables.moves.without_epoch());
                 let answer = MapExchange {
                     map,
                     without_epoch,
@@ -761,25 +721,14 @@ impl Replica {
         let link = self.links.open_or_any(self.moving.own_link()).filter(|_| may_ask);
         let Some(link) = link else { return };
         let as_of = applied.max(self.state.tables.stamp);
-        let due = sync.due(now.mono, as_of, &self.state);
-        if due.is_empty() {
-            return;
-        }
-        let is_brief =
-            !sync.seeks_vouchers() && sync.announcement.as_ref().is_none_or(|it| it.is_made);
-        let brief = is_brief.then(|| map.brief([sync.me; 2], sync.founding_shards));
-        let is_late = sync.asking.is_some_and(|it| it.last >= it.first + OVERDUE);
-        // If many are late, that is hardly the fault of their nearest replicas.
-        let are_few = due.len() <= QUESTIONS_AT_ONCE;
-        for asked in due {
+        for asked in sync.due(now.mono, as_of, &self.state) {
             let question = MapExchange {
                 asker: sync.me.0 as u32,
                 asker_lane: self.config.lane as u32,
                 asked: asked.0 as u32,
                 as_of,
-                map: brief.as_ref().unwrap_or(map).clone(),
-                is_brief,
-                is_overdue: is_late && (are_few || sync.others[&asked].is_nearly_silent()),
+                map: map.clone(),
+                is_overdue: sync.asking.is_some_and(|it| it.last >= it.first + OVERDUE),
                 ..MapExchange::default()
             };
             self.links.send(link, Response::MapExchange(question));

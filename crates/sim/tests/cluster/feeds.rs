@@ -103,41 +103,6 @@ fn a_new_subscription_gets_what_the_census_does_not_ask_for_yet() {
     assert!(gets_message_behind_filter(Plan::new(2, 4)));
 }
 
-/// Every node has a subscriber.
-fn listening(shards: usize) -> Script {
-    let mut script = Script::new(Plan::new(shards, 1));
-    (0..shards).for_each(|node| _ = script.subscriber(node, "subscribe", &["news".into()]));
-    script
-}
-
-#[test]
-fn idle_subscribers_cost_a_node_no_more_messages_in_a_larger_cluster() {
-    let [small, large] = [20, 30].map(|shards| {
-        let mut script = listening(shards);
-        script.wait(500);
-        let before = script.traffic.link;
-        script.wait(3000);
-        (script.traffic.link - before) / 3 / shards as u64
-    });
-    assert!(large <= small * 5 / 4, "{small} and {large} messages a second");
-}
-
-#[test]
-fn one_entry_in_the_log_keeps_all_subscribers_counted_but_those_of_a_dead_node() {
-    let mut script = listening(6);
-    script.wait(20_000);
-    let mut stamps = std::collections::BTreeSet::new();
-    for _ in 0..1000 {
-        script.wait(10);
-        stamps.insert(script.freshest(0).unwrap().snapshot().tables.stamp);
-    }
-    assert!(stamps.len() <= 5, "{stamps:?}");
-    assert_eq!(script.call_at(0, "PUBLISH news m"), "6");
-    script.crash(5, Crash::PowerLoss);
-    script.wait(15_500);
-    assert_eq!(script.call_at(0, "PUBLISH news m"), "5");
-}
-
 /// The messages a second on all links, while every node has a subscriber and one gets 200 messages a second.
 fn traffic_for_one_subscriber(shards: usize) -> u64 {
     let mut script = Script::new(Plan::new(shards, 3));

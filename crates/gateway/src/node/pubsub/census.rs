@@ -2,7 +2,7 @@
 //! those of the whole cluster. The end of a subscription takes its place in the order from the commits of the
 //! reports that follow it. And a shard that has them all may keep back the messages that nobody here wants.
 //!
-//! A report has the counts that have changed. If one may have been lost, the next starts over. The feed's polls keep them alive.
+//! A report has the counts that have changed. If one may have been lost, the next starts over.
 //! Reports share a session with the clients' writes, and go first, so they take at most half of its window.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +17,11 @@ use super::feed::passed_over;
 use crate::config::Rule;
 use crate::shards::{Handle, Shard, ShardResult, Shards, Ticket, Write};
 use crate::timing::ANSWER_WITHIN;
+
+/// A census is renewed this often in its life. In a cluster of more shards than this, its life is longer in
+/// proportion, so that neither a node nor a shard has more renewals a second.
+const RENEWALS: u32 = 3;
+const SHARDS_PER_LIFE: u32 = 20;
 
 /// A report ends at this size. No more than [`IN_FLIGHT_BYTES`] of them wait for one shard.
 const REPORT_BYTES: usize = 64 << 10;
@@ -56,8 +61,6 @@ struct Told {
     whole_since: Option<Time>,
     /// Nothing waits for it, since it is down.
     is_passed_over: bool,
-    /// It has asked for a report since the last one.
-    is_wanted: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +80,8 @@ pub struct Census {
     /// Every shard has committed a report that follows this version, none later than `last_commit`.
     committed: Version,
     last_commit: Time,
+    /// How long the shards keep a report.
+    life: Duration,
     /// Some report was due at the last call to [`Census::report`], and could not be sent.
     is_behind: bool,
 }
@@ -92,11 +97,6 @@ impl Census {
     pub fn await_commits(&mut self, topic: &Topic) -> Version {
         self.awaited = self.note_change(topic);
         self.awaited
-    }
-
-    /// The shard has asked for a report. One that is on its way will do.
-    pub fn remind(&mut self, shard: ShardId) {
-        self.shards.entry(shard).and_modify(|told| told.is_wanted = told.sent.is_empty());
     }
 
     pub fn await_nothing(&mut self) {
@@ -156,6 +156,8 @@ impl Census {
     /// Sends the reports that are due, to the shards that can take them.
     pub fn report(&mut self, now: Duration, shards: &mut Shards) {
         (self.reported, self.is_behind) = (self.version, false);
+        self.life = CENSUS_LIFE * (shards.map().shard_count() as u32).max(SHARDS_PER_LIFE)
+            / SHARDS_PER_LIFE;
         if self.is_idle() {
             return;
         }
@@ -185,7 +187,7 @@ impl Census {
         self.count_commits();
         // A shard that cannot be told that the last subscriber has gone will forget by itself.
         let has_ended = |told: &Told| {
-            told.sent.is_empty() && (!self.is_due(now, told) || now >= told.last_sent + CENSUS_LIFE)
+            told.sent.is_empty() && (!self.is_due(now, told) || now >= told.last_sent + self.life)
         };
         if self.counts.is_empty()
             && self.awaited <= self.committed
@@ -237,9 +239,7 @@ impl Census {
     }
 
     fn is_due(&self, now: Duration, told: &Told) -> bool {
-        // A replica that is behind may ask again and again.
-        let must_renew =
-            told.is_wanted && !self.counts.is_empty() && now >= told.last_sent + ANSWER_WITHIN;
+        let must_renew = !self.counts.is_empty() && now >= told.last_sent + self.life / RENEWALS;
         !told.has_base || !told.changed.is_empty() || must_renew
     }
 
@@ -255,7 +255,8 @@ impl Census {
             kind: topic.kind as u32,
             name: topic.name,
         });
-        let op = Op::Census(wire::Census { starts_over, topics: topics.collect() });
+        let extra_life = (self.life - CENSUS_LIFE).as_secs() as u32;
+        let op = Op::Census(wire::Census { starts_over, topics: topics.collect(), extra_life });
         let op = op.encode(Protocol::Resp2);
         self.reports += 1;
         let (ticket, bytes) = (Ticket::Census(self.reports), op.len());
@@ -270,7 +271,7 @@ impl Census {
             version,
             follows: self.version,
         });
-        (told.last_sent, told.is_wanted) = (now, false);
+        told.last_sent = now;
     }
 
     fn note_change(&mut self, topic: &Topic) -> Version {

@@ -128,8 +128,6 @@ pub struct Feed {
     filtered_through: Time,
     /// When the next poll that has been put off is due.
     next_poll: Option<Duration>,
-    /// The shards that have asked for a report of the census.
-    reminders: Vec<ShardId>,
 }
 
 impl Feed {
@@ -240,7 +238,7 @@ impl Feed {
             });
             source.abandon(shard, shards);
             self.polls += 1;
-            let poll = Some(Poll { after: source.after, filter, session: shards.session() });
+            let poll = Some(Poll { after: source.after, filter });
             let read = Read { floor: through, poll, ..Read::default() };
             let handle = shards.read(now, shard, Ticket::Poll(self.polls), read, true);
             source.open = Some(Open { handle, number: self.polls, through, question, filter });
@@ -264,13 +262,11 @@ impl Feed {
             self.filtered_through = self.filtered_through.max(answer.valid_until);
         }
         let bytes = answer.reply.len();
-        let Ok(Messages { messages, are_last, are_lost, wants_census }) =
-            Messages::from_bytes(answer.reply)
+        let Ok(Messages { messages, are_last, are_lost }) = Messages::from_bytes(answer.reply)
         else {
             return;
         };
         source.is_lost |= are_lost;
-        self.reminders.extend(wants_census.then_some(shard));
         // The replica may have more than one answer could hold.
         if bytes >= WAITING_BYTES / 64 || answer.valid_until + IDLE_POLL < answer.time {
             source.rests_until = Duration::ZERO;
@@ -284,10 +280,6 @@ impl Feed {
         if let Some(question) = open.question.filter(|&question| question > self.answered.0) {
             self.answered = (question, answer.time);
         }
-    }
-
-    pub fn take_reminders(&mut self) -> impl Iterator<Item = ShardId> {
-        self.reminders.drain(..)
     }
 
     pub fn stop(&mut self, shards: &mut Shards) {

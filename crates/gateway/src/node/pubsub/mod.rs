@@ -251,9 +251,15 @@ impl PubSub {
         self.subscribers.take_woken()
     }
 
-    pub fn take_poll_result(&mut self, shard: ShardId, number: u64, result: ShardResult) {
-        self.feed.take_result(shard, number, result, &filters(&self.census, self.may_filter()));
-        self.feed.take_reminders().for_each(|shard| self.census.remind(shard));
+    pub fn take_poll_result(
+        &mut self,
+        shard: ShardId,
+        number: u64,
+        result: ShardResult,
+        shards: &Shards,
+    ) {
+        let filters = filters(&self.census, self.may_filter(), shards.session());
+        self.feed.take_result(shard, number, result, &filters);
         self.is_stirred = true;
     }
 
@@ -296,7 +302,7 @@ impl PubSub {
             self.changes = VecDeque::new();
             self.census.await_nothing();
         } else if is_stirred {
-            let filters = filters(&self.census, self.may_filter());
+            let filters = filters(&self.census, self.may_filter(), shards.session());
             self.feed.poll(now, self.changes.front().and_then(|it| it.time), &filters, shards);
             self.is_stirred = self.feed.next_time().is_some_and(|it| it <= self.feed.reached());
         }
@@ -453,8 +459,8 @@ impl PubSub {
     }
 }
 
-fn filters(census: &Census, may_filter: bool) -> impl Fn(ShardId) -> Option<Filter> {
-    move |shard| Some(Filter { since: census.whole_since(shard).filter(|_| may_filter)? })
+fn filters(census: &Census, may_filter: bool, session: u64) -> impl Fn(ShardId) -> Option<Filter> {
+    move |shard| Some(Filter { session, since: census.whole_since(shard).filter(|_| may_filter)? })
 }
 
 /// The names are copied, or each would keep its whole request in memory.

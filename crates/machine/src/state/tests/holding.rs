@@ -416,7 +416,7 @@ fn a_life_that_ends_before_its_release_has_one_event() {
     for wait in [Duration::ZERO, SECOND / 5] {
         let mut pair = Pair::new();
         let topics = vec![wire::TopicCount { kind: 1, name: "*".into(), subscribers: 1 }];
-        pair.holder.run_op(Op::Census(wire::Census { starts_over: true, topics }));
+        pair.holder.run_op(Op::Census(wire::Census { starts_over: true, topics, extra_life: 0 }));
         pair.holder.run_op(Op::Notify(keyspace::EventClasses::parse(b"Ex").unwrap().0));
         let holding = pair.hold("{b}n", Need::Nothing);
         let verdict = pair.decide(&holding, command("set {b}n 1 px 45")).unwrap().1;
