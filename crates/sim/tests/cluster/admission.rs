@@ -60,16 +60,16 @@ fn many_loaders_at_one_gateway_take_turns() {
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     let plan = Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) };
-    run_at_twice_the_load(plan, |scene| scene.run(6500));
+    run_at_twice_the_load(plan, 0, |scene| scene.run(6500));
 }
 
-/// A checkpoint takes half of such a disk, which leaves just enough for the usual load. One of the backlog takes about
-/// four seconds, and pops are as quick as ever a second after a majority has finished it.
+/// A checkpoint takes half of such a disk, which leaves just enough for the usual load.
+/// Pops are as quick as ever a second after a majority has finished it.
 #[test]
 fn it_does_so_too_if_the_overload_ends_during_a_checkpoint() {
-    run_at_twice_the_load(Plan::finite(2, 4), |scene| {
-        let (ended, saved) = (scene.now(), scene.checkpoints());
-        while scene.checkpoints() < saved + 3 {
+    run_at_twice_the_load(Plan::finite(2, 4), 4, |scene| {
+        let ended = scene.now();
+        while scene.saving(0) > 1 {
             assert!(scene.run(100).end < ended + millis(6000), "the checkpoints take too long");
         }
         let end = scene.run(2500).end.max(ended + millis(6500));
@@ -79,7 +79,8 @@ fn it_does_so_too_if_the_overload_ends_during_a_checkpoint() {
 }
 
 /// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
-fn run_at_twice_the_load(plan: Plan, recover: fn(&mut Scene) -> Span) {
+/// The overload lasts for ten seconds, and then until so many of the shard's replicas are `saving` a checkpoint.
+fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> Span) {
     let mut scene = Scene::new(plan);
     let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
     (0..4).for_each(|node| scene.set_capacity(node, capacity));
@@ -99,6 +100,10 @@ fn run_at_twice_the_load(plan: Plan, recover: fn(&mut Scene) -> Span) {
     for (factor, time) in [(1.9, 2000), (2.2, 10_000)] {
         scene.load.scale_rate(|it| it.shard == 0, factor);
         spans.push(scene.run(time));
+    }
+    while scene.saving(0) < saving {
+        spans[2].end = scene.run(100).end;
+        assert!(spans[2].end < spans[2].start + millis(30_000), "no checkpoint has begun");
     }
     scene.load.scale_rate(|it| it.shard == 0, 1.0 / 1.9 / 2.2);
     let after = recover(&mut scene);
