@@ -11,7 +11,10 @@ use waybill_keyspace as keyspace;
 use crate::generate::Generator;
 
 /// For each released level, its commands with their options. These files never change.
-const RELEASED: [(Level, &str); 1] = [(Level::FIRST, include_str!("syntax/level-1.txt"))];
+const RELEASED: [(Level, &str); 2] = [
+    (Level::FIRST, include_str!("syntax/level-1.txt")),
+    (Level::SECOND, include_str!("syntax/level-2.txt")),
+];
 
 fn options_at(command: &Command, level: Level) -> BTreeSet<&str> {
     let is_later = |word: &str| command.later_options.iter().any(|it| it.0 == word && it.1 > level);
