@@ -160,18 +160,23 @@ fn costly_commands_crowd_out_no_write_of_another_client() {
 }
 
 /// The shard puts off what exceeds an envelope's work, and by then the last write has taken effect elsewhere.
+/// Whether it has depends on when the pipeline is sent.
 #[test]
 #[should_panic(expected = "bug 57")]
 fn known_bug_57_a_pipeline_across_shards_is_not_refused_for_its_own_costly_commands() {
-    let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(2, 3) });
-    let (client, [busy, idle]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
-    script.ask(client, write(format!("SADD {busy}s m1*4500000*")));
-    let mut asks = vec![write(format!("APPEND {idle}a 1,")), write(format!("APPEND {busy}b 2,"))];
-    asks.extend((0..4).map(|_| read(format!("SORT_RO {busy}s ALPHA"))));
-    asks.extend([write(format!("APPEND {busy}b 3,")), write(format!("APPEND {idle}a 4,"))]);
-    let calls = script.send(client, asks);
-    script.finish(calls.clone());
-    assert!(script.all_succeeded(calls), "bug 57: nothing failed");
+    for pause in 0..20 {
+        let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(2, 3) });
+        let (client, [busy, idle]) = (script.client(0), [0, 1].map(|shard| script.tag(shard)));
+        script.ask(client, write(format!("SADD {busy}s m1*4500000*")));
+        script.wait(pause * 37);
+        let mut asks =
+            vec![write(format!("APPEND {idle}a 1,")), write(format!("APPEND {busy}b 2,"))];
+        asks.extend((0..4).map(|_| read(format!("SORT_RO {busy}s ALPHA"))));
+        asks.extend([write(format!("APPEND {busy}b 3,")), write(format!("APPEND {idle}a 4,"))]);
+        let calls = script.send(client, asks);
+        script.finish(calls.clone());
+        assert!(script.all_succeeded(calls), "bug 57: nothing failed");
+    }
 }
 
 #[test]
