@@ -67,7 +67,7 @@ fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
 /// Pops are as quick as ever a second after a majority has finished it.
 #[test]
 fn it_does_so_too_if_the_overload_ends_during_a_checkpoint() {
-    run_at_twice_the_load(Plan::finite(2, 4), 4, |scene| {
+    run_at_twice_the_load(Plan::finite(2, 4), 2, |scene| {
         let ended = scene.now();
         while scene.saving(0) > 1 {
             assert!(scene.run(100).end < ended + millis(6000), "the checkpoints take too long");
