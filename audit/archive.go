@@ -89,6 +89,8 @@ func checkRestores(h *History, r *Report) {
 		switch {
 		case op.Role == "archive.at":
 			chosen[op.Client] = op
+		case op.Role == "archive.key" && strings.Contains(op.Err, "there was no such key"): // That is judged as an empty log.
+			reads[chosen[op.Client]] = []*Op{{Cmd: words("LRANGE", strings.Fields(op.Err)[1])}}
 		case op.Role == "archive.whole" || op.Role == "archive.key":
 			r.Expect("restored", op.Done() || isHindered, op.Got, "%v: %s", op.Cmd, op.Err)
 		case op.Role == "backup.read" && op.Done() && chosen[op.Client] != nil:

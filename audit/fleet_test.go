@@ -60,6 +60,9 @@ var fleetCases = []testCase{
 	{check: "restored", record: restoredAt, sound: "[a b]", planted: "[a b c]"},
 	{check: "restored", record: restoredAt, sound: "[a b]", planted: "[b a]"},
 	{check: "restored", record: restoredAt, sound: "Restored", planted: "-UNKNOWN"},
+	{check: "restored", sound: "3000..3200", planted: "1000..1200", record: `backup.write 1 3000..3200 RPUSH k a => 1
+		archive.at 2 8000..8000 restore 2000 => nil
+		archive.key 2 8000..8500 restore 2000 => -UNKNOWN k was not restored: there was no such key`},
 	{check: "covered", record: restoredAt, sound: "[0 8000]", planted: "[0 3400] [3600 8000]"},
 	{check: "store-aside", record: restoredAt, fault: storeless, sound: "c => 3", planted: "c => -TRYAGAIN"},
 	{check: "no-hole", record: "clear 1 0..9 MULTI ; DEL k ; EXEC => -UNKNOWN\nclear 1 0..9 SET k 2 => OK", sound: "-UNKNOWN", planted: "-TRYAGAIN"},
