@@ -196,3 +196,44 @@ Eight had run before on a build of about `9aa229e3`, with 2.8 million requests a
 | `once-aside`, 26 writes of 368 | Open |
 | `deadline`, 347, in the `crossings` profiles | As before |
 | `healed`, `polite-stop`, `recovers`, and `deadline` elsewhere | None recurred, which speaks for load as their cause. `stalls`, `tls`, `full` and `frozen` did not run. |
+
+## Seeds 11549 and 12653, for release 0.2
+
+This added P65 to P76, and 13 profiles for spares, an operator's commands, the archive and held keys. The load average was mostly 100 to 480.
+
+| Build | Runs | Clean | Requests | Faults | Which |
+|---|---|---|---|---|---|
+| `7b3effde` | 96 | 63 | 28.1 million | 612 | All 66 with seed 11549, `cache` twice, and `heal -seconds 640`, which was clean. 28 with 12653 |
+| Two candidates between | 26 | 20 | 9.2 million | 207 | With 12653, all of spares and operators, `workers` and others; `contended` with both |
+| `8c6c3df4` | 38 | 23 | 6.6 million | 217 | The last 20 with 12653, and 18 repeats of profiles that had breaches |
+
+| Breach | Evidence | Cause |
+|---|---|---|
+| `no-hole`, 52, in the `contended` profiles | A transaction at a held key was refused, and the `SET` behind it applied. | Waybill. Gone with `ebe243c8` |
+| `no-hole`, 1, in `crashes` on `8c6c3df4` | A write got `UNKNOWN`, the upload behind it was refused 2 s later, and the write behind that was applied. | Probably the starved node read that write only after the first error had left |
+| `notified`, 6, in `listeners` | After a cut of 2.7 s, a node heard one shard 0.1 s after the others, and went on without it. | Waybill. Mended since |
+| `pubsub`, 296, in `stalls` | All go if the two hung disks are recorded as an outage of their shard. | The check, which is unchanged |
+| `pubsub`, 13, and `applied`, 14, in `operator-moved` | On a candidate, with a load average of up to 430. | Not traced |
+| `linearizable`, `registers`, `serial`, `session`, `cache-ended` and `late-reply`, in `frozen` | In the last run, the first four all go without the reads that the frozen region answered as it woke. The others came with a freeze of all clocks. | Waybill, as its assumptions say |
+| `ledger-facts`, 790 | 766 in `frozen`, 5 in `tls`, and 19 in `operator-moved`. | As before. The last are not traced |
+| `covered`, 240, in all four runs of `archive` | In the run that was traced, a restarted shard began up to four timelines, the last 10 s late, and each needed a snapshot. Another had a gap of 0.6 s, 12 s after it had resumed. | Waybill, under load. `backups` shows the gaps |
+| `lost`, 39, and `put-back`, in `links` | It left out just the jobs taken in eu, as eu-2's lane closed for slowness. All were put back. | Its grace, which the check does not allow for |
+| `restored`, 11 | Six asked for a key before its first write. In the others that were read, `restore-keys` got `TRYAGAIN`. | The check, and load |
+| `deadline`, 1,758 | 735 in the `crossings` profiles, and 885 in that run of `operator-moved`. Most others that were read are endless scripts and uploads. | Turns at held keys, and probably load |
+| `healed`, 41,772; `polite-stop`, 8,575; `calm-write`, 9,411; `calm-read`, 164; `store-aside`, 10; `recovers`, 1 | Most came where nodes logged hundreds of slow turns. `cache` was clean on the first and last builds side by side. In `double`, all nodes had restarted inside a cut, and needed 2 s after it. | Probably load. `moves` broke `healed` in all three runs |
+
+### Trying for two holders
+
+The profiles of spares also ran with seeds 1 to 5, four of them under `commit = "nearest"`, and lost nothing. These came from them, and from scenes by hand.
+
+- **A job was popped twice**, in a cluster of one shard. Two holders were replaced and all nodes killed. A third holder and one replaced machine were put back to disks from before that, and started with only the other replaced machine.
+  That is [a copy of the whole shard](former-holders.md#what-remains), and with spares it needs no old cluster file. With that replaced machine wiped, or formed anew, they served nothing.
+- `waybill restart` waits for a node that was drained as it restarted, and restarts no more. The audit stopped it after four minutes, in both runs of `operator-moved` with seed 12653. The second, on `8c6c3df4`, was not finished or judged.
+- Under `nearest`, `replace --accept-risk` had not returned after seven minutes, when two disks were lost at once. That shard must be recovered. `ghosts` now parts those losses under that rule, and has not run so.
+- At `4e62e982`, every replacement left a segment in the archive that stopped restores, and `SCRIPT LOAD` failed in waves while a shard was out. Neither recurred.
+
+### Changes to the checks
+
+- **`pubsub`** now excuses a message only if its own shard may have been out, and holds late messages to that shard's order. Where slots or seats move, it cannot tell the shard.
+- **`restored`** at first took "no such key" for a failure. It now judges that as an empty log.
+- **`polite-stop`** now covers drains. There it leaves out the clients of spares, which have no port.
