@@ -189,3 +189,57 @@ An independent check read the changes to existing tests and judges from `090aba2
 `clients.unique_pushes` and `notify-keyspace-events` are off by default. Their code does not say why, when to turn them on, or which entry here explains them.
 
 Not read: the frozen binary files, the frozen replies of `tables` and of nine families of commands, and most new tests and judges.
+
+# A fourth check, before release 0.2
+
+An independent check read the changes to existing tests, judges and frozen replies from `048ccc53` to `dd9d8d11`. It ran nothing. Level 1's frozen files are unchanged, and no change that it read hides a lost or repeated job.
+
+## Looser, with no changed promise to allow it
+
+| Change | What it now lets pass |
+|---|---|
+| Level 2's `request-limits` | Its 129 integers are now packed, so that scene no longer pins `one_page_members`. `full-shard` had likewise lost every `OOM`, which `6ac5eac0` mended |
+| `lives::may_lack_second_witness` | A replica that hears but cannot send counts as gone, though its disk survives. So does a new machine while the old one runs. Both followed failures, and excuse only a late end |
+| `lives`, put-offs with no fault | Those of batching and jitter on short links, of injected delays, of uneven shards, and of an empty envelope in a gap. None excuses an early end |
+| `admission::it_does_so_too…` | It times recovery from a checkpoint's end, and its overload was changed twice. That checkpoint now lasts under 0.4 s, so no test covers a long one. The slow pops are a known issue |
+| `latency` | A write to another slot behind a watched transaction counts from that one's reply |
+| `compatibility` | It now runs only under a hold, so it cannot see a needless `TRYAGAIN` that the hold absorbs |
+
+## Looser, as a changed promise allows
+
+- **Ids by slot:** `guarantees::once_runs…`, `once_superseded`, and the test of a late load, which went with bindings.
+- **A shard that is down:** `check_drops`, `owners::a_restart_does_without…`, and a refusal that moved from `regrouping` to `disks::owners`.
+- **Held keys:** "two commits" is no longer asserted of a family's first request.
+- **Returned items:** the slow nil in `waybill check`, where each missed item still needs an unanswered pop, and the order in `a_job_for_a_waiter…`.
+
+The rest are as strict or stricter, or mend a test that was wrong, as with `raises_no_fence`, the upgrader, and the archive's samples from replicas that did not serve.
+
+## Caveats that the promises gained
+
+- **Two owners** used to need every shard in reach to have been put back. One is now enough, if the others in reach missed the move and the rest are wrongly excused. The earlier rule prevented this, so it is a price and no limit. No `limit_` test has it.
+- **A late TTL** may now follow a cut too. The argument holds, but the case is wider than that of one surviving disk.
+- A replaced machine's old disk counts as the shard's bad one. The design foresaw that.
+
+## The third check's complaints
+
+| Outcome | Complaints |
+|---|---|
+| Mended | `may_queue_writes`; the blanket allowances for watched transactions and tried pops; both judges of messages; the control of `assert_clients_notice`; pipelines at held keys; the caveats on 25 ms and on tracking; the note on `unique_pushes` |
+| In part | `contract` and `service` now need a rival on the same key, but have lost their cap of 10 s. `admission` is above |
+| Not | The caveat on turns at held keys, which went and came back; half-closed connections and `FLUSHALL` in `latency`; `check-proxy`; `recalling`; `and_as_any_floor…`; the note on `notify-keyspace-events` |
+
+## Bugs in the new code
+
+It also read the rule for silent shards, `apply`, tokens, the news, and the archive's pruning and restore. It found no way to two owners without a wrong excuse, and none to prune a kept point.
+`ed2f60a0` has these fixes, and no test for any of them.
+
+| Bug | Now |
+|---|---|
+| A banned key could name another node in its hello, and then read or replace the cluster file | Fixed |
+| For a date that had been pruned, a restore silently took another cluster's archive in the same store | Fixed, unless the cluster has none there |
+| `restore-keys` took the store's address from `/news`, which has no TLS | Fixed |
+| `excuse` missed the seats that spares hold | Fixed |
+| Any user could read an archive in an existing open folder | Fixed |
+| A host whose share is not mounted archives to its own disk | A known issue |
+
+Not read: the frozen binary files, the costs and digests in the frozen replies, and most new tests and judges.
