@@ -113,3 +113,15 @@ The replicas' threads were 90% busy, so the backlog of the start takes seconds t
 | `mixed`, reads | 3.5, 3.7, 4.8, on 17.3 to 18.0 cores | 2.7, 3.0, 6.7, on 18.1 to 18.2 |
 | `load-240`, pops | 2,384, 2,535, 3,248, with 22,000 to 140,000 failed | 319, 331, 369, with none |
 | `load-240`, read p50 | 83, 59, 90 | 93, 107, 150 |
+
+## Before release 0.2
+
+Each pair ran in turn, three times. These are the worst region's p99 of pops in `load-240`, in milliseconds. The load fills the machine, so whatever the host withholds decides the result.
+
+| Later build | `048ccc53` | The later build | |
+|---|---|---|---|
+| `d525ce74` | 1,167; 307; 2,761 | 457; 2,638; 1,817 | The host withheld several cores, and both builds refused pops |
+| With [the rationed statuses](starting-a-large-cluster.md) | 1,513; 307; 321 | 424; 653; 401 | |
+| `dd9d8d11` | 439; 977; 356 | 1,108; 357; 542 | |
+
+Over the last two rows, the median rose from about 400 to 480. The nodes' CPU did not change, and each takes 10 MB more memory. We could not tell whether the rise is real.

@@ -51,3 +51,5 @@ Now a replica logs who has polled it, in one entry every 2.5 s. That is 1.6 entr
 
 With these changes three scenes of the simulator failed: pops beside a flood of reads took 334 ms, a heal on narrow links held other regions' pops for 1.7 s, and two spares no longer raced.
 The first was a weakness of its own, which the changes only brought to light: new connections begin in the writers' line. The other two were not traced. All were left out of release 0.2, and are kept as [a patch](trials/large-cluster-messages.patch). Its census needs a new level.
+
+Without them, the first scene passes as written, but fails at two other start times of four. Counting the first socket's read in each slice of `Clients::read` passed all four. That came too late to be tested further.
