@@ -77,3 +77,64 @@ pub fn send(link: &mut Stream, message: &impl Message) -> Result<()> {
     link.write_all(&frame)?;
     Ok(link.flush()?)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::net::TcpListener;
+    use std::thread;
+
+    use cluster::{NodeId, ShardId};
+
+    use super::*;
+    use crate::certificates;
+    use crate::net::hello::{Channel, Identity};
+    use crate::net::tls::ForeignTls;
+
+    const FILE: &str = "cluster = 'c'\n\
+        security = { certificates = '.', client_tls = true }\n\
+        [[user]]\nname = 'worker'\nrole = 'read-only'\ncertificate_login = true\n\
+        [[node]]\nname = 'a'\nregion = 'eu'\ndata = 'a'\nshards = [0]\n\
+        client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\nhttp = '127.0.0.1:3'\n";
+
+    /// What node `a` says to a link for news and to one for a transfer, from a dialler that shows the pair
+    /// `stem` and gives this name. Release 0.2.0 may have listed such a dialler as a spare.
+    fn verdicts(stem: &str, name: &str) -> [Result<(), String>; 2] {
+        let site = tempfile::tempdir().unwrap();
+        let path = |file: &str| site.path().join(file);
+        fs::write(path("cluster.toml"), FILE).unwrap();
+        let mut config = Config::load(&path("cluster.toml")).unwrap();
+        certificates::create(&config).unwrap();
+        certificates::issue_for_user(&config, "worker", 1).unwrap();
+        let spare = Contact { name: name.into(), ..config.contacts().remove(0) };
+        config.spares.push(cluster::Spare::new(spare, Default::default()));
+        let node = Identity::new(config.clone(), NodeId(0)).unwrap();
+        let [chain, key] = ["pem", "key"].map(|it| path(&format!("{stem}.{it}")));
+        let dialler = ForeignTls::load(&path("ca.pem"), Some((&chain, &key))).unwrap();
+
+        let transfer = Channel { kind: Kind::Transfer, shard: ShardId(0), node: NodeId(0) };
+        let transfer = Hello { node: Some(name.into()), ..node.hello(transfer) };
+        [Hello::for_news(&config, name, "a"), transfer].map(|hello| {
+            let port = TcpListener::bind("127.0.0.1:0").unwrap();
+            let socket = TcpStream::connect(port.local_addr().unwrap()).unwrap();
+            let mut near = Stream::new(socket, dialler.dial("a.c.waybill").ok()).unwrap();
+            let session = node.tls.as_ref().unwrap().accept().ok();
+            let mut far = Stream::new(port.accept().unwrap().0, session).unwrap();
+            thread::scope(|scope| {
+                scope.spawn(|| near.write_frame(&hello.encode_to_vec()).unwrap());
+                let frame = far.read_greeting().unwrap();
+                node.admit(&frame, far.tls()).map(drop).map_err(|it| it.why)
+            })
+        })
+    }
+
+    #[test]
+    fn a_users_certificate_opens_no_link_under_any_name() {
+        assert_eq!(verdicts("a", "a"), [Ok(()), Ok(())]);
+        for name in ["worker.user", "Worker.USER", "worker", "a"] {
+            for verdict in verdicts("worker.user", name) {
+                assert!(verdict.is_err_and(|why| why.contains("certificate")), "{name}");
+            }
+        }
+    }
+}
