@@ -12,6 +12,13 @@ use crate::Config;
 /// let a stranger in, or place data elsewhere than the peers do.
 const LENIENT_TABLES: [&str; 6] = ["backup", "clients", "limits", "storage", "links", "tuning"];
 
+impl Config {
+    /// The line by which a new cluster begins at the level of this release.
+    pub fn least_level_line() -> String {
+        format!("least_level = {}\n", level::Level::OF_THIS_BUILD)
+    }
+}
+
 pub fn parse(text: &str) -> Result<Config, Error> {
     #[derive(Deserialize)]
     struct Heading {
@@ -21,6 +28,9 @@ pub fn parse(text: &str) -> Result<Config, Error> {
     let (mut file, mut ignored) = (DeTable::parse(text)?, Vec::new());
     loop {
         match Config::deserialize(Deserializer::from(file.clone())) {
+            Ok(config) if config.least_level > Some(level::Level::OF_THIS_BUILD.0) => {
+                return Err(serde::de::Error::custom("`least_level` is that of a later release"));
+            }
             Ok(config) => return Ok(Config { ignored_settings: ignored, ..config }),
             Err(error) if is_later => {
                 ignored.push(remove_unknown(file.get_mut(), &error).ok_or(error)?)

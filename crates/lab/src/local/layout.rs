@@ -238,6 +238,7 @@ impl Layout {
     pub fn cluster_file(&self, id: &str) -> Result<String, std::fmt::Error> {
         let mut file = String::from("# Written anew by each `waybill local up` and `resize`.\n");
         writeln!(file, "cluster = \"{id}\"")?;
+        file += &cluster::Config::least_level_line();
         writeln!(file, "revision = {}", self.placement.revision)?;
         writeln!(file, "founding_shards = {}", self.founding_shards)?;
         writeln!(file, "removed_shards = {:?}", self.placement.removed())?;

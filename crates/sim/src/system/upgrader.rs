@@ -23,6 +23,8 @@ pub struct Releases {
     upgraded: BTreeSet<usize>,
     /// By node and shard, what each replica that has ever run the later one was last started with.
     started: BTreeMap<(usize, usize), Level>,
+    /// The later one is on every machine, and so also on a spare that has yet to take a seat.
+    is_everywhere: bool,
 }
 
 impl Releases {
@@ -31,7 +33,7 @@ impl Releases {
         let is_drawn = plan.features.contains(Feature::Upgrades);
         let share = if is_drawn { dice.pick(&[0.3, 0.8, 0.9, 1.0]) } else { 0.0 };
         let upgraded = (0..plan.nodes()).filter(|_| dice.chance(share)).collect();
-        Releases { upgraded, started: BTreeMap::new() }
+        Releases { upgraded, ..Releases::default() }
     }
 
     pub fn install(&mut self, node: usize, level: Level) {
@@ -41,7 +43,8 @@ impl Releases {
 
     /// Notes that a replica starts, and returns the level of its build.
     pub fn start(&mut self, node: usize, shard: usize) -> Level {
-        let level = if self.upgraded.contains(&node) { LATER } else { Level::OF_THIS_BUILD };
+        let is_later = self.is_everywhere || self.upgraded.contains(&node);
+        let level = if is_later { LATER } else { Level::OF_THIS_BUILD };
         if level == LATER || self.started.contains_key(&(node, shard)) {
             self.started.insert((node, shard), level);
         }
@@ -87,7 +90,7 @@ impl Upgrader {
         }
         if is_finishing {
             // A node that runs the later release must not find the older one at its next start.
-            let Releases { upgraded, started } = &mut world.net.releases;
+            let Releases { upgraded, started, .. } = &mut world.net.releases;
             upgraded.extend(started.keys().map(|&(node, _)| node));
         }
         if is_finishing && !world.net.releases.has_any_gone_back() && !world.takers.is_empty() {
@@ -101,6 +104,6 @@ impl Upgrader {
 
     /// Installs the later release everywhere, since any shard may yet be restored from a backup of its level.
     pub fn finish(self, world: &mut World) {
-        world.net.releases.upgraded = (0..world.plan().nodes()).collect();
+        world.net.releases.is_everywhere = true;
     }
 }

@@ -60,5 +60,5 @@ fn a_late_envelope_of_the_first_level_does_not_bring_that_back() {
         rig.state.apply(rig.time, payload.encode_to_vec().into());
         rig.state.level()
     });
-    assert_eq!(levels, [Level::FIRST, Level::LOWEST_SERVED, Level::LOWEST_SERVED]);
+    assert_eq!(levels, [Level::FIRST, Level::OF_THIS_BUILD, Level::OF_THIS_BUILD]);
 }
