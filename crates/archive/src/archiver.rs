@@ -66,6 +66,8 @@ pub struct Archiver {
     still: Option<Box<Still>>,
     /// That of the last snapshot that it has begun.
     snapshot_timeline: Time,
+    /// Where the last link ends. A snapshot follows it, in case the store lacks what it builds on.
+    linked: Time,
     /// The applied time at which its replica first served.
     began: Option<Time>,
     counts: Status,
@@ -83,6 +85,7 @@ impl Archiver {
             snapshots: Line::default(),
             still: None,
             snapshot_timeline: Time::ZERO,
+            linked: Time::ZERO,
             began: None,
             counts: Status::default(),
         }
@@ -196,6 +199,7 @@ impl Archiver {
             since = segment.after;
         }
         self.unbroken = Some((since, segment.through));
+        self.linked = segment.context.parent.map_or(self.linked, |_| segment.through);
         if !self.known.has(segment.after, segment.through) {
             segment.entries.shrink_to_fit();
             self.counts.backlog_bytes += weight(&segment);
@@ -263,7 +267,7 @@ impl Archiver {
             return None;
         }
         let log_begins = self.known.around(self.unbroken_since(replica.taping_after()?)).after;
-        let applied = replica.order().applied_time();
+        let (applied, log_begins) = (replica.order().applied_time(), log_begins.max(self.linked));
         let due = last_multiple(applied, self.settings.backup.every).max(log_begins);
         // Each replica may log a cold start of its own, so the first timelines last only a moment.
         if self.known.snapshot >= due || applied < log_begins.max(self.began?) + TURN / 5 {

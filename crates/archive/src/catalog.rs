@@ -26,7 +26,13 @@ pub(crate) struct Timeline {
     /// In order, without those that lie within another.
     pub logs: Vec<Span>,
     pub objects: BTreeMap<Object, u64>,
+    links: Vec<Span>,
+    /// What leads to its beginning, from earlier timelines. The last log is a link.
+    pub lineage: Option<Route>,
 }
+
+/// Snapshots, and the logs to replay on them.
+pub(crate) type Route = (Vec<Listed>, Vec<Span>);
 
 /// A snapshot in the store.
 #[derive(Clone, Copy)]
@@ -98,6 +104,17 @@ impl Catalog {
         }
         let catalogs = clusters.into_iter().map(|(folder, mut timelines)| {
             timelines.iter_mut().for_each(|(&(shard, _), timeline)| timeline.sort_objects(shard));
+            for key @ (shard, _) in Vec::from_iter(timelines.keys().copied()) {
+                let lineage = timelines[&key].links.iter().find_map(|&link| {
+                    let parent = timelines.get(&(shard, link.context.parent?))?;
+                    let (chain, mut logs) = parent.route(link.from)?;
+                    let is_inherited = |it: &Span| Some(it.context.timeline) != link.context.parent;
+                    logs.retain(|it| is_inherited(it) || it.from < link.from);
+                    logs.push(link);
+                    parent.spans().iter().any(|it| it.contains(link.from)).then_some((chain, logs))
+                });
+                timelines.entry(key).and_modify(|it| it.lineage = lineage);
+            }
             Catalog { folder: folder.into(), timelines }
         });
         Ok(catalogs.collect())
@@ -171,7 +188,9 @@ impl Timeline {
         for (&object, &bytes) in &self.objects {
             match object {
                 Object::Log { context, after, through } if after < through => {
-                    self.logs.push(Span { from: after, to: through, context });
+                    let is_link = context.parent.is_some();
+                    let logs = if is_link { &mut self.links } else { &mut self.logs };
+                    logs.push(Span { from: after, to: through, context });
                 }
                 Object::Manifest { context, id, parts } => {
                     let listed = Listed { shard, context, bytes, id, parts };
@@ -194,18 +213,30 @@ impl Timeline {
 
     pub fn spans(&self) -> Vec<Span> {
         let mut spans = Vec::<Span>::new();
-        for (&time, snapshot) in &self.snapshots {
+        let link = self.lineage.iter().flat_map(|it| it.1.last());
+        let link = link.map(|it| (it.to, Context { parent: None, ..it.context }));
+        for (time, context) in link.chain(self.snapshots.values().map(|it| (it.time(), it.context)))
+        {
             if spans.last().is_some_and(|it| time <= it.to) {
                 continue;
             }
             let mut from = time;
-            spans.push(Span { from, to: time, context: snapshot.context });
+            spans.push(Span { from, to: time, context });
             for log in self.logs_after(time) {
                 extend(&mut spans, Span { from, ..log });
                 from = log.to;
             }
         }
         spans
+    }
+
+    /// What leads to a time that it covers, and on from there.
+    pub fn route(&self, time: Time) -> Option<Route> {
+        let own = Some(self.chain(time)).filter(|it| !it.is_empty());
+        let (chain, mut logs) = own.map(|it| (it, Vec::new())).or_else(|| self.lineage.clone())?;
+        let reached = logs.last().map_or(chain.last()?.time(), |it| it.to);
+        logs.extend(self.logs_after(reached));
+        Some((chain, logs))
     }
 
     /// The last snapshot up to `time`, behind all that it builds on.

@@ -1,7 +1,7 @@
 //! An object's name says all that is needed to plan a restore or a pruning, so neither has to read any.
 //!
 //! ```text
-//! CLUSTER/shard-N/TIMELINE/log/THROUGH_AFTER_CALENDAR_SHARDS
+//! CLUSTER/shard-N/TIMELINE/log/THROUGH_AFTER_CALENDAR_SHARDS[_PARENT]
 //! CLUSTER/shard-N/TIMELINE/full_TIME_0_ATTEMPT/part_INDEX
 //! CLUSTER/shard-N/TIMELINE/increment_TIME_BASE_ATTEMPT/manifest_PARTS_CALENDAR_SHARDS
 //! ```
@@ -54,7 +54,7 @@ impl Name {
         let shard = ShardId(steps.next()?.strip_prefix("shard-")?.parse().ok()?);
         let context = |calendar: &str, shards: &str| {
             let calendar = Calendar::from_millis(calendar.parse().ok()?);
-            Some(Context { timeline, calendar, shards: shards.parse().ok()? })
+            Some(Context { timeline, calendar, shards: shards.parse().ok()?, parent: None })
         };
         let id = || {
             let [_, at, base, attempt] = kind[..] else { return None };
@@ -68,6 +68,10 @@ impl Name {
             }
             [through, after, calendar, shards] => {
                 let context = context(calendar, shards)?;
+                Object::Log { context, after: time(after)?, through: time(through)? }
+            }
+            [through, after, calendar, shards, parent] => {
+                let context = Context { parent: Some(time(parent)?), ..context(calendar, shards)? };
                 Object::Log { context, after: time(after)?, through: time(through)? }
             }
             _ => return None,
@@ -114,6 +118,7 @@ impl fmt::Display for Name {
                 context
             }
         };
-        write!(out, "_{}_{}", context.calendar.millis(), context.shards)
+        write!(out, "_{}_{}", context.calendar.millis(), context.shards)?;
+        context.parent.map_or(Ok(()), |it| write!(out, "_{}", it.nanos()))
     }
 }

@@ -52,9 +52,7 @@ impl Catalog {
     pub fn point(&self, time: Time, calendar: Calendar) -> Point {
         let recipe = |(shard, context): (ShardId, Context)| {
             let timeline = &self.timelines[&(shard, context.timeline)];
-            let chain = timeline.chain(time);
-            let base = chain.last().expect("a span begins with a snapshot").time();
-            let logs = timeline.logs_after(base).collect();
+            let (chain, logs) = timeline.route(time).expect("it covers that time");
             let others = self
                 .spans_of(shard)
                 .filter(|it| it.contains(time) && agree(it.context.calendar, context.calendar));
@@ -91,7 +89,8 @@ impl Point {
             let (earlier, later) = (rival.nanos(), last.context.timeline.nanos());
             return Err(Error::TwoHistories { shard, earlier, later });
         }
-        let log = logs.iter().find(|it| it.contains(self.time) && last.time() < self.time);
+        let own = &logs[logs.iter().rposition(|it| it.context.parent.is_some()).unwrap_or(0)..];
+        let log = own.iter().find(|it| it.contains(self.time) && last.time() < self.time);
         let (name, claims) = match log.map(|it| it.log(shard)) {
             Some(name) => (name, folder.get::<Log>(name)?.claims_at(&name, self.time)?),
             None => (last.manifest(), folder.get::<Manifest>(last.manifest())?.claims),
@@ -109,13 +108,22 @@ impl Point {
         let base = snapshot::read(folder, chain, build)?;
         let mut count = base.cut.count();
         let mut playback = Playback::new(shard, base, self.time, build);
-        'logs: for log in folder.get_all::<Log>(logs.iter().map(|it| it.log(shard)).collect()) {
+        // A shard that has started from old disks has left its timeline before the end.
+        let mut ends = BTreeMap::new();
+        for link in logs.iter().filter(|it| it.context.parent.is_some()) {
+            ends.insert(link.context.parent, folder.get::<Log>(link.log(shard))?.count);
+        }
+        let objects = folder.get_all::<Log>(logs.iter().map(|it| it.log(shard)).collect());
+        'logs: for (span, log) in logs.iter().zip(objects) {
             let (name, log) = log?;
+            let end = ends.get(&Some(span.context.timeline)).unwrap_or(&u64::MAX);
             check_level(&name, log.level, build)?;
             let known = count.checked_sub(log.count);
             let known = known.ok_or_else(|| Error::damaged(&name, "it follows another log"))?;
             playback.set_stops(log.stops());
-            for entry in log.entries(&name).skip(known as usize) {
+            for entry in
+                log.entries(&name).skip(known as usize).take(end.saturating_sub(count) as usize)
+            {
                 let entry = entry?;
                 count += 1;
                 if !playback.apply(entry.time, entry.payload) {

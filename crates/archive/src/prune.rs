@@ -27,8 +27,21 @@ pub fn run(store: &dyn Store, settings: &Settings, now: Time) -> Result<()> {
     let horizons = horizons(&own, &settings.backup, now);
     let wards = settings.wards.iter().map(|&it| Catalog::of_shard(store, &settings.cluster, it));
     for catalog in [Ok(own)].into_iter().chain(wards) {
-        for (&(shard, _), timeline) in &catalog?.timelines {
+        let timelines = catalog?.timelines;
+        let mut inherited = BTreeSet::new();
+        for (&(shard, _), timeline) in &timelines {
+            let first = timeline.snapshots.keys().next().copied();
+            let is_kept =
+                first.or(timeline.spans().last().map(|it| it.to)) >= Some(horizons.snapshots);
+            for (chain, logs) in timeline.lineage.iter().filter(|_| is_kept) {
+                let snapshots = chain.iter().flat_map(|it| it.parts().chain([it.manifest()]));
+                let names = snapshots.chain(logs.iter().map(|it| it.log(shard)));
+                inherited.extend(names.map(|it| it.object));
+            }
+        }
+        for (&(shard, _), timeline) in &timelines {
             let objects = needless(timeline, horizons, settings.backup.every);
+            let objects = objects.filter(|it| !inherited.contains(it));
             let names = objects.map(|object| Name { shard, object }.within(&settings.cluster));
             store.delete(&Vec::from_iter(names)).map_err(Error::Store)?;
         }

@@ -32,6 +32,8 @@ pub struct Context {
     pub calendar: Calendar,
     /// How many shards may have slots. Zero if this is none of them.
     pub shards: usize,
+    /// Present in a *link*: the segment that begins in this earlier timeline, and ends with the cold start.
+    pub parent: Option<Time>,
 }
 
 /// All envelopes with `after < time <= through`.
@@ -86,6 +88,7 @@ pub(crate) struct Tape {
     last: Time,
     /// The applied time at the last look.
     seen: Time,
+    was_live: bool,
     open: Option<Segment>,
     /// Those that were last recorded.
     claims: Claims,
@@ -106,6 +109,7 @@ impl Replica {
             began: None,
             last: self.state.tables.stamp,
             seen: self.order.applied_time(),
+            was_live: false,
             open: None,
             claims: Claims::default(),
             finished: VecDeque::new(),
@@ -145,7 +149,7 @@ impl Replica {
     fn still_at(&self, time: Time) -> Option<Still> {
         let tape = self.tape.as_ref().filter(|it| it.last <= time && self.is_tape_live())?;
         let (calendar, shards) = (self.calendar(), self.needed_shards());
-        let context = Context { calendar, shards, ..tape.open.as_ref()?.context };
+        let context = Context { calendar, shards, parent: None, ..tape.open.as_ref()?.context };
         Some(Still { context, time, snapshot: self.snapshot() })
     }
 
@@ -172,17 +176,19 @@ impl Replica {
 
     /// Call it before each envelope is applied, and after the last.
     pub(crate) fn roll_tape(&mut self) {
-        let applied = self.order.applied_time();
+        let (applied, is_live) = (self.order.applied_time(), self.is_tape_live());
         let Some(tape) = self.tape.as_mut().filter(|it| it.last <= applied) else { return };
+        tape.was_live = is_live;
         let (seen, last, cadence) =
             (std::mem::replace(&mut tape.seen, applied), tape.last, tape.cadence);
         if let Some(open) = &tape.open {
             let end = last_multiple(applied, cadence.segments);
             let must_end = open.entries.len() >= SEGMENT_BYTES
                 || open.context.calendar != self.state.tables.calendar();
-            if end > open.after && self.is_tape_live() {
+            let is_link = open.context.parent.is_some();
+            if end > open.after && is_live && !is_link {
                 self.end_segment(end.max(last));
-            } else if must_end {
+            } else if must_end || is_link {
                 self.end_segment(last);
             }
         } else {
@@ -205,17 +211,38 @@ impl Replica {
 
     /// Call it after each envelope is applied.
     pub(crate) fn tape_envelope(&mut self, envelope: &Envelope) {
+        self.follow_timeline(envelope.time);
         let (Some(tape), tables) = (&mut self.tape, &self.state.tables) else { return };
-        let before = std::mem::replace(&mut tape.last, envelope.time);
+        tape.last = envelope.time;
         tape.finished.extend(payload::archived(envelope.ops.clone()).map(Taped::News));
         let Some(open) = &mut tape.open else { return };
-        if tables.timeline() != Some(open.context.timeline) {
-            return self.finish_segment(before.min(envelope.time.previous()));
-        }
         let claims = (!tape.claims.stand_in(tables)).then(|| tables.claims());
         claims.iter().for_each(|it| tape.claims.clone_from(it));
         let entry = Entry { time: envelope.time, payload: envelope.ops.clone(), claims };
         entry.encode_length_delimited(&mut open.entries).expect("a vector grows");
+    }
+
+    /// Begins a link if the envelope with this time has begun a timeline.
+    fn follow_timeline(&mut self, time: Time) -> Option<()> {
+        let (timeline, calendar) = (self.timeline()?, self.state.tables.calendar());
+        let tape = self.tape.as_mut()?;
+        let open = tape.open.as_ref().filter(|it| it.context.timeline != timeline)?;
+        let parent = open.context.parent.or(Some(open.context.timeline));
+        let context = Context { timeline, calendar, shards: 0, parent };
+        // Only a replica that was running knows that the time since the last envelope was idle.
+        let idle = if std::mem::take(&mut tape.was_live) { time } else { tape.last };
+        let after = idle.min(time.previous());
+        let link = if after <= open.after || open.context.parent.is_some() {
+            Segment { context, ..tape.open.take()? }
+        } else {
+            let (claims, stops) = (tape.claims.clone(), open.stops.clone());
+            let count = self.order.cut().count() - 1;
+            let link = Segment { context, after, count, claims, stops, entries: vec![], ..*open };
+            self.finish_segment(after);
+            link
+        };
+        self.tape.as_mut()?.open = Some(link);
+        Some(())
     }
 
     /// Call it after installing a peer's state.
@@ -230,7 +257,7 @@ impl Replica {
         let (Some(tape), tables) = (&mut self.tape, &self.state.tables) else { return };
         tape.claims = tables.claims();
         tape.open = tables.timeline().map(|timeline| Segment {
-            context: Context { timeline, calendar: tables.calendar(), shards: 0 },
+            context: Context { timeline, calendar: tables.calendar(), shards: 0, parent: None },
             after,
             through: after,
             count: self.order.cut().count(),

@@ -197,7 +197,9 @@ impl World {
         self.net.plan.store_failures = 0.0;
         let applied = self.replicas().map(|(_, it)| it.order().applied_time()).max();
         let deadline = self.now() + 60 * SECOND;
-        while self.net.archive.catalog().spans().last().map(|it| it.to) < applied {
+        // A snapshot may reach the store before the log that leads to it.
+        let end = |it: Catalog| it.spans().iter().rfind(|it| it.from < it.to).map(|it| it.to);
+        while end(self.net.archive.catalog()) < applied {
             let statuses = Vec::from_iter(self.archive_statuses());
             promise!(
                 "archive",
@@ -268,7 +270,16 @@ fn compare(
         return Err("it has other claims".into());
     }
     let digest = |it: &Snapshot| transfer::digest(&it.keyspace, 0..cluster::ALL_SLOTS as u16);
-    if digest(&restored) == digest(real) && restored.tables.encode() == real.tables.encode() {
+    let is_equal =
+        |it: &Snapshot| digest(it) == digest(real) && it.tables.encode() == real.tables.encode();
+    if is_equal(&restored) {
+        return Ok(());
+    }
+    // A sample has the next envelope's finding, even if nothing was unsettled. The archive may end before that one.
+    let mut later = restored.clone();
+    let timing = replica::Timing { finding: real.tables.finding(), arrivals: Vec::new() };
+    later.tables.catch_up(&mut later.keyspace, &timing);
+    if log_ends <= sample.settled_by && is_equal(&later) {
         return Ok(());
     }
     // The archived log may end before the last lives have been timed. A restore then begins those anew.

@@ -93,6 +93,7 @@ fn a_flushed_cluster_comes_back_as_it_was_amid_a_move_after_the_writing_region_d
             ["LINDEX {b}jobs -1", &format!("GET {}", pair[0])].map(|read| number(it, read))
         };
         eventually("some jobs", || (look(&mut admin)[0] > 10).then_some(()));
+        eventually("a pair", || (look(&mut admin)[1] > 0).then_some(()));
         cluster.kill("us-west").unwrap();
         let start = "WB.MOVE START 0 1 3300";
         eventually(start, || (call(&mut admin, start) == Reply::OK).then_some(()));
@@ -104,10 +105,15 @@ fn a_flushed_cluster_comes_back_as_it_was_amid_a_move_after_the_writing_region_d
         (date, earliest, look(&mut admin))
     });
     eventually("a flush", || (call(&mut admin, "FLUSHALL") == Reply::OK).then_some(()));
-    await_cover(&cluster, &now(&mut admin));
-    let covers = &json(&cluster, "backups")[0]["covers"];
-    let unbroken_since = covers.as_array().unwrap().last().unwrap()["from"].as_str().unwrap();
-    assert!(*unbroken_since <= *began, "{covers}");
+    // A snapshot may reach the store before the log that leads to it.
+    let flushed = await_cover(&cluster, &now(&mut admin));
+    eventually("an unbroken cover", || {
+        let listed = json(&cluster, "backups");
+        let spans = |it: &&Value| {
+            it["from"].as_str() <= Some(&began) && it["to"].as_str() >= Some(&flushed)
+        };
+        listed[0]["covers"].as_array()?.iter().find(spans).map(drop)
+    });
 
     let point = format!("--from {url} --at {date}");
     let restore_key = |rest| command(&cluster, &format!("restore-keys {point} {rest}"));
