@@ -55,6 +55,11 @@ impl Levels {
         self.announced.get(lane).map_or(Level::FIRST, |&level| Level(level))
     }
 
+    /// Whether the log already has all that this lane would announce. A restore can change the number of lanes.
+    pub fn knows(&self, lane: usize, lanes: usize, level: Level) -> bool {
+        self.announced_by(lane) == level && self.announced.len() == lanes
+    }
+
     /// Takes in what an envelope says about levels, before anything else in it runs.
     pub(super) fn follow(&mut self, payload: &Payload) {
         self.in_force = self.in_force.max(payload.level).max(std::mem::take(&mut self.next));

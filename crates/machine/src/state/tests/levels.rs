@@ -43,6 +43,18 @@ fn a_level_needs_every_lane_and_the_operator_and_then_stays() {
 }
 
 #[test]
+fn a_shard_that_was_restored_into_fewer_regions_rises_without_the_absent_ones() {
+    let mut rig = Rig::new();
+    rig.install([NEXT, NEXT, Level::OF_THIS_BUILD]);
+    assert!(rig.state.tables.levels.knows(0, 3, NEXT));
+    assert!(!rig.state.tables.levels.knows(0, 2, NEXT));
+    let payload = Payload { announcement: Some(Announcement::new(0, 2, NEXT)), ..Payload::empty() };
+    rig.time = rig.time.next();
+    rig.state.apply(rig.time, payload.encode_to_vec().into());
+    assert_eq!(rig.run_op(Op::Upgrade(NEXT)), Reply::OK);
+}
+
+#[test]
 #[should_panic = "upgraded past this release"]
 fn an_older_build_applies_nothing_after_the_rise() {
     let mut rig = Rig::new();
