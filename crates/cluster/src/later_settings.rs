@@ -12,13 +12,6 @@ use crate::Config;
 /// let a stranger in, or place data elsewhere than the peers do.
 const LENIENT_TABLES: [&str; 6] = ["backup", "clients", "limits", "storage", "links", "tuning"];
 
-impl Config {
-    /// The line by which a new cluster begins at the level of this release.
-    pub fn least_level_line() -> String {
-        format!("least_level = {}\n", level::Level::OF_THIS_BUILD)
-    }
-}
-
 pub fn parse(text: &str) -> Result<Config, Error> {
     #[derive(Deserialize)]
     struct Heading {
@@ -29,7 +22,9 @@ pub fn parse(text: &str) -> Result<Config, Error> {
     loop {
         match Config::deserialize(Deserializer::from(file.clone())) {
             Ok(config) if config.least_level > Some(level::Level::OF_THIS_BUILD.0) => {
-                return Err(serde::de::Error::custom("`least_level` is that of a later release"));
+                return Err(serde::de::Error::custom(
+                    "`least_level` is that of a later release; install that one",
+                ));
             }
             Ok(config) => return Ok(Config { ignored_settings: ignored, ..config }),
             Err(error) if is_later => {

@@ -58,7 +58,7 @@ impl Levels {
                 format!("Runs at level {lowest}, and cannot rise to {newest} while {obstacle}.")
             }
             None => format!(
-                "Runs at level {lowest}, until `waybill upgrade --finish` raises it to {newest}."
+                "Runs at level {lowest}. The fixes of level {newest} await `waybill upgrade --finish`."
             ),
         }
     }

@@ -506,7 +506,7 @@ fn an_upgrade_can_be_finished_only_once_every_node_answers_with_the_new_program(
     fleet.replica(1, 0).level = Some(3);
     let levels = fleet.overview().levels;
     assert_eq!((levels.unfinished().len(), levels.obstacle), (SHARDS - 1, None));
-    let line = "Runs at level 2, until `waybill upgrade --finish` raises it to 3.";
+    let line = "Runs at level 2. The fixes of level 3 await `waybill upgrade --finish`.";
     assert!(fleet.overview().screen(false).contains(line));
 
     fleet.kill(3, 9);

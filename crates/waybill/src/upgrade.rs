@@ -22,7 +22,7 @@ use crate::status::ClusterFile;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Bring the new release's commands into force. After that no node can go back to the old one
+    /// Bring the new release's commands and fixes into force. After that no node can go back to the old one
     #[arg(long)]
     finish: bool,
     #[command(flatten)]

@@ -149,3 +149,23 @@ fn a_flood_of_readers_get_every_reply_in_order_up_to_their_quit() {
     };
     std::thread::scope(|scope| (0..24).for_each(|reader| _ = scope.spawn(move || flood(reader))));
 }
+
+#[test]
+fn a_new_folder_has_this_releases_level_and_an_earlier_ones_is_not_given_it() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+    let (file, level) =
+        (folder.path().join("waybill-data/cluster.toml"), node::Level::OF_THIS_BUILD);
+    let line = format!("least_level = {level}\n");
+    for _ in 0..2 {
+        let (_server, mut client) = serve(&folder, port, "");
+        assert_eq!(call(&mut client, "SET key 1"), Reply::OK);
+        eventually("the level", || {
+            let told = waybill(&folder, "upgrade --dir waybill-data").output().unwrap().stdout;
+            (told == format!("Runs at level {level}.\n").as_bytes()).then_some(())
+        });
+        assert!(fs::read_to_string(&file).unwrap().contains(&line));
+    }
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&line, "")).unwrap();
+    let _server = serve(&folder, port, "");
+    assert!(!fs::read_to_string(&file).unwrap().contains("least_level"));
+}

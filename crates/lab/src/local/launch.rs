@@ -63,6 +63,10 @@ pub(super) fn plan(dir: &Path, options: &Options) -> Result<State> {
         settings: options.settings.clone(),
         tls: options.tls,
         spares,
+        least_level: match old.as_ref().filter(|it| it.formed) {
+            Some(old) => old.layout.least_level,
+            None => options.least_level,
+        },
     };
     ensure!(
         size == Size { shards: 1, regions: REGIONS.len() } || layout.server == Server::Waybill,

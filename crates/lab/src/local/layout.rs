@@ -42,6 +42,9 @@ pub(super) struct Layout {
     /// How many spares each region has.
     #[serde(default)]
     pub spares: usize,
+    /// The level at which the cluster was founded. A folder of release 0.2.0 has none, and keeps its way back.
+    #[serde(default)]
+    pub least_level: Option<u32>,
 }
 
 /// Spares are numbered from here, column by column, so that added nodes never renumber them.
@@ -238,7 +241,9 @@ impl Layout {
     pub fn cluster_file(&self, id: &str) -> Result<String, std::fmt::Error> {
         let mut file = String::from("# Written anew by each `waybill local up` and `resize`.\n");
         writeln!(file, "cluster = \"{id}\"")?;
-        file += &cluster::Config::least_level_line();
+        if let Some(level) = self.least_level {
+            writeln!(file, "least_level = {level}")?;
+        }
         writeln!(file, "revision = {}", self.placement.revision)?;
         writeln!(file, "founding_shards = {}", self.founding_shards)?;
         writeln!(file, "removed_shards = {:?}", self.placement.removed())?;
@@ -309,6 +314,7 @@ mod tests {
             wan: Wan::default(),
             tls: false,
             spares: 2,
+            least_level: None,
             settings,
         }
     }

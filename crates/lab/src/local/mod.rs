@@ -57,6 +57,8 @@ pub struct Options {
     pub program: PathBuf,
     /// Another build of `waybill` to run the nodes, such as an older one to compare with.
     pub node_program: Option<PathBuf>,
+    /// The level at which a new cluster starts.
+    pub least_level: Option<u32>,
     pub server: Server,
     /// What runs [`Server::Redis`]: a name in `PATH`, or an absolute path.
     pub redis_program: PathBuf,
@@ -88,6 +90,7 @@ impl Options {
             dir: dir.into(),
             program: program.into(),
             node_program: None,
+            least_level: Some(node::Level::OF_THIS_BUILD.0),
             redis_program: "redis-server".into(),
             server: Server::Waybill,
             shards: None,

@@ -30,9 +30,9 @@ const RESIZER: &str = "waybill-local-resize";
 
 /// The keys of the cluster file, and of its `[security]`, that the layout writes by itself.
 #[rustfmt::skip]
-const LAID_OUT: [&str; 12] = [
+const LAID_OUT: [&str; 13] = [
     "cluster", "revision", "edition", "founding_shards", "removed_shards", "node", "spare", "round_trips", "dial",
-    "certificates", "client_tls", "trust_everyone_on_the_network",
+    "least_level", "certificates", "client_tls", "trust_everyone_on_the_network",
 ];
 
 impl Cluster {

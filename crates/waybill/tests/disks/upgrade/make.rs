@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::super::rig::succeeds;
 use super::site::Site;
-use super::{EXPIRY, UPLOAD_BYTES, pipelined, today, unclaimed};
+use super::{EXPIRY, UPLOAD_BYTES, pipelined, second_level, today, unclaimed};
 use crate::common::{call, eventually, text};
 
 /// What the released program told its clients.
@@ -27,20 +27,26 @@ pub struct Told {
     pub pushed: BTreeSet<String>,
     pub popped: BTreeSet<String>,
     pub uploads: usize,
+    /// A date at which the archive has all that the backup has.
+    pub archived: Option<String>,
 }
 
 const EVERY_KIND: &str = "HSET hash field 1; SADD set member; ZADD due 5 later; XADD stream 7-1 f v; \
-    SCRIPT LOAD return(7); RPUSH scheduled unseen; EVAL return(redis.call('lpop',KEYS[1])) 1 scheduled; \
-    SELECT 3; SET other 3; SELECT 0";
+    SCRIPT LOAD return(7); RPUSH scheduled unseen; SELECT 3; SET other 3; SELECT 0";
 
-/// Leaves `data`, `backup` and `told.json` in the site's folder.
+/// Leaves `data`, `backup`, `told.json` and, from level 2, `archive` in the site's folder.
 pub fn run_and_kill(site: &mut Site, released: &str, keys: usize) {
     for node in site.nodes() {
         succeeds(site.command(released, &format!("form --name n{node}")));
     }
     site.start(released, &site.nodes());
     let client = &mut site.client(0);
-    let told = Mutex::new(fill(site, keys));
+    let mut told = fill(site, keys);
+    if site.shape.level >= 2 {
+        second_level::fill(client);
+        told.archived = Some(second_level::await_archive(site, released));
+    }
+    let told = Mutex::new(told);
     succeeds(site.command(released, "backup --name n0 --to backup"));
     assert_eq!(call(client, "WB.ONCE first INCR counter"), Reply::Integer(1));
     if site.shape.shards > 1 {
@@ -71,12 +77,22 @@ fn fill(site: &Site, keys: usize) -> Told {
         _ => format!("SET key:{key} {key} PXAT {EXPIRY}"),
     });
     EVERY_KIND.split("; ").for_each(|line| assert!(!call(client, line).is_error(), "{line}"));
+    let send = |command: &[&str]| {
+        let mut worker = site.client(0);
+        worker.queue(command);
+        worker.flush().unwrap();
+        worker
+    };
     for job in 0..20 {
         call(client, &format!("RPUSH abandoned {job}"));
-        let mut worker = site.client(0);
-        worker.queue(&["LPOP", "abandoned"]);
-        worker.flush().unwrap();
     }
+    let mut workers = Vec::from_iter((0..20).map(|_| send(&["LPOP", "abandoned"])));
+    workers.push(send(&["EVAL", "return(redis.call('lpop',KEYS[1]))", "1", "scheduled"]));
+    eventually("the pops", || {
+        (call(client, "EXISTS abandoned scheduled") == Reply::Integer(0)).then_some(())
+    });
+    // They end with their replies unread.
+    drop(workers);
     eventually("the script's item", || unclaimed(client, "scheduled").pop_first());
     let abandoned = unclaimed(client, "abandoned");
     assert!(!abandoned.is_empty());

@@ -5,6 +5,7 @@
 //! afresh with `WAYBILL_KEYS` keys, and `KEEP_ARCHIVES=1` keeps what it makes.
 
 mod make;
+mod second_level;
 mod site;
 
 use std::collections::BTreeSet;
@@ -21,8 +22,9 @@ use site::{Shape, Site};
 use super::rig::{contents, is_refused, succeeds};
 use crate::common::{WAYBILL, call, eventually, text};
 
-const ONE_NODE: Shape = Shape { name: "one-node", regions: 1, shards: 1, port: 19_400 };
-const FOUR_REGIONS: Shape = Shape { name: "four-regions", regions: 4, shards: 2, port: 19_410 };
+const ONE_NODE: Shape = Shape { name: "one-node", level: 1, regions: 1, shards: 1, port: 19_400 };
+const FOUR_REGIONS: Shape =
+    Shape { name: "four-regions", level: 1, regions: 4, shards: 2, port: 19_410 };
 
 /// The first of January 2100, in Unix milliseconds.
 const EXPIRY: i64 = 4_102_444_800_000;
@@ -163,9 +165,13 @@ fn finish_the_move(client: &mut Client) {
 }
 
 fn restore(site: &mut Site) {
+    restore_from(site, "backup");
+}
+
+fn restore_from(site: &mut Site, source: &str) {
     fs::remove_dir_all(site.path("data")).unwrap();
     for node in site.nodes() {
-        succeeds(site.command(WAYBILL, &format!("restore --name n{node} --from backup")));
+        succeeds(site.command(WAYBILL, &format!("restore --name n{node} --from {source}")));
     }
     site.start(WAYBILL, &site.nodes());
     assert_has_what_was_backed_up(&mut site.client(0), &told(site));

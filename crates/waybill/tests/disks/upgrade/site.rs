@@ -16,6 +16,8 @@ use crate::common::eventually;
 #[derive(Clone, Copy)]
 pub struct Shape {
     pub name: &'static str,
+    /// The level of the release that fills it.
+    pub level: u32,
     pub regions: usize,
     pub shards: usize,
     /// The first of its ports. They are fixed, since a folder at another peer address counts as a new machine's.
@@ -37,6 +39,10 @@ impl Site {
             Site { shape, running: BTreeMap::new(), _lock: lock, folder: TempDir::new().unwrap() };
         let mut file =
             "cluster = 'old'\n[storage]\nlog_size = '8 MiB'\ndigest_interval = '1s'\n".to_owned();
+        if shape.level >= 2 {
+            let store = site.path("archive");
+            file += &format!("[backup]\nto = 'file://{}'\nlog_every = '1s'\n", store.display());
+        }
         for node in site.nodes() {
             let [client, peer, http] = [0, 1, 2].map(|kind| site.address(node, kind));
             let (region, shard) = (node / shape.shards, node % shape.shards);
