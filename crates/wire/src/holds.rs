@@ -45,6 +45,9 @@ pub struct Attempt {
     /// The request has only one slot, and goes this way to share a hold that it has met.
     #[prost(bool, tag = "6")]
     pub is_plain: bool,
+    /// The request has no key in the deciding shard, and has taken its anchor over from another.
+    #[prost(bool, tag = "7")]
+    pub is_borrowed: bool,
 }
 
 impl Attempt {
@@ -188,7 +191,9 @@ pub struct Terms {
     pub loans: Vec<Loan>,
 }
 
-/// Its reply is the request's, with a [`Verdict::trailer`].
+pub const CANNOT_SPAN: Malformed = Malformed::Content("a request that cannot span shards");
+
+/// Its reply is the request's, with a [`Verdict::trailer`]. From level 3 on, the request may be an [`Op::Uploaded`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct Decide {
     pub terms: Terms,
@@ -339,6 +344,17 @@ impl Step {
 
 pub(crate) fn is_slot(anchor: u32) -> bool {
     (anchor as usize) < cluster::SLOTS
+}
+
+/// The anchor that a shard has named in turning an op away. Below level 3 it says nothing, and all rivals meet at slot 0.
+pub fn anchor_in_deferral(reply: &[u8]) -> Option<u16> {
+    match Reply::decode(reply) {
+        _ if reply.is_empty() => Some(0),
+        Ok(Some((Reply::Integer(it), _))) => {
+            u16::try_from(it).ok().filter(|&it| is_slot(it.into()))
+        }
+        _ => None,
+    }
 }
 
 pub fn to_reply(message: &impl Message) -> Reply {

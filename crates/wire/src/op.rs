@@ -237,10 +237,10 @@ impl Op {
         let terms: holds::Terms = prost::Message::decode(get_string(input)?)?;
         let encoded_request = get_string(input)?;
         let kind = kind_of(&encoded_request).filter(|_| encoded_request[0] & HAS_DATABASE == 0);
-        if !matches!(kind, Some(COMMAND | TRANSACTION | LARGE_TRANSACTION | ONCE))
+        if !matches!(kind, Some(COMMAND | TRANSACTION | LARGE_TRANSACTION | ONCE | UPLOADED))
             || !holds::is_slot(terms.attempt.anchor)
         {
-            return Err(Malformed::Content("a request that cannot span shards"));
+            return Err(holds::CANNOT_SPAN);
         }
         let request = Op::decode(encoded_request.clone())?.0;
         Ok(Op::Decide(Box::new(holds::Decide { terms, request, encoded_request })))

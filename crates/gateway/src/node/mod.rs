@@ -21,6 +21,7 @@ pub mod calls;
 pub mod courier;
 pub mod error_counts;
 mod idle_writes;
+mod large_release;
 pub mod latency;
 pub mod load;
 pub mod monitors;

@@ -155,7 +155,13 @@ impl Pipeline {
 
     /// The command has been turned away from a hold that it may share. So that each of the writes just behind it need
     /// not find that out for itself, they go with it, up to the last that may meet a hold.
-    pub(super) fn share_holds_from(&mut self, now: Duration, number: u64, shards: &Shards) {
+    pub(super) fn share_holds_from(
+        &mut self,
+        now: Duration,
+        number: u64,
+        anchor: u16,
+        shards: &Shards,
+    ) {
         let (mut joiners, mut count) = (Vec::new(), 0);
         for (later, command) in (number..).zip(self.queue.range(number..number + LOOK_AHEAD)) {
             let plan = command.plan();
@@ -169,10 +175,11 @@ impl Pipeline {
                 count = joiners.len();
             }
         }
-        for (later, crossing) in joiners.into_iter().take(count) {
+        for (later, mut crossing) in joiners.into_iter().take(count) {
+            crossing.invited_to = Some(anchor);
             self.queue.replan(later, |command| command.cross(crossing));
             self.crossings.note_pushed(later);
         }
-        self.crossings.note_rival(now);
+        self.crossings.rivals.note(now);
     }
 }

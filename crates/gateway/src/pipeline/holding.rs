@@ -18,7 +18,7 @@ use super::crossing::{Crossing, Progress};
 use super::deadlines::Deferral;
 use super::dispatch::Wait;
 use super::failure::Failure;
-use super::plan::Growth;
+use super::rivals::Rivals;
 use crate::shards::{Order, Purpose, Shard, ShardResult, Shards, View, Write};
 
 /// Holds are taken for no more commands than this ahead of the next to be sent, nor for more bytes of requests.
@@ -49,14 +49,13 @@ pub struct Crossings {
     floor: Time,
     /// No attempt begins before this, since its keys would not have had notice.
     resume_at: Duration,
-    /// Until then its requests expect rivals, since one has met some.
-    rivals_until: Duration,
+    pub rivals: Rivals,
     /// No command below this one will be turned away from a held key.
     pub cleared: u64,
     /// The shards have been told of the families of all commands below this one.
     pub told: u64,
-    /// It has been turned away from a hold that it may share.
-    pub sharer: Option<u64>,
+    /// It has been turned away from a hold that it may share, which has this anchor.
+    pub sharer: Option<(u64, u16)>,
     /// Until then a flush can rely on its bars.
     pub barred_until: Duration,
 }
@@ -73,8 +72,8 @@ impl Crossings {
         self.end = self.end.max(number + 1);
     }
 
-    pub fn note_rival(&mut self, now: Duration) {
-        self.rivals_until = now + LIFETIMES.long_request();
+    fn anchor_for(&self, now: Duration, crossing: &Crossing, shards: &Shards) -> u16 {
+        crossing.anchor(self.rivals.anchor_at(now, crossing.slots(), shards.map()), shards)
     }
 
     /// An op of the next command's setup has been answered. If that was a bar, half of its life is left for the flush's commit.
@@ -109,10 +108,38 @@ impl Pipeline {
         } else if self.crossing(cursor).is_some_and(|it| it.is_outdated(shards.map())) {
             self.hold_again_from(cursor, shards);
         }
-        let next = self
-            .next_to_hold(now, shards)
-            .filter(|&it| self.await_holders(now, it, shards).is_ok());
+        let next = self.next_to_hold(now, shards).filter(|&it| {
+            !self.awaits_upload(it, shards) && self.await_holders(now, it, shards).is_ok()
+        });
         next.map(|number| self.begin_attempt(now, number, shards)).is_some()
+    }
+
+    /// Whether a request whose anchor has just been chosen must be uploaded before it takes holds.
+    fn awaits_upload(&self, number: u64, shards: &Shards) -> bool {
+        let decider = shards.map().owner(self.crossings.anchor);
+        self.crossing(number).is_some_and(|it| it.awaits_upload_to(decider, shards))
+    }
+
+    /// Succeeds unless the next command is a large request across shards that its deciding shard does not have yet.
+    #[inline]
+    pub(super) fn upload_before_holds(
+        &mut self,
+        now: Duration,
+        shards: &mut View,
+    ) -> Result<(), Wait> {
+        let number = self.queue.cursor();
+        if self.crossing(number).is_some_and(|it| it.attempt().is_none())
+            && self.next_to_hold(now, shards) == Some(number)
+            && self.awaits_upload(number, shards)
+        {
+            let decider = shards.map().owner(self.crossings.anchor);
+            let request = self.update_crossing(number, |it| it.request.clone());
+            self.queue.update(number, |command| command.set_op(request, true));
+            let name = self.await_whole_upload(now, decider, shards)?;
+            self.update_crossing(number, |it| it.uploaded = Some((decider, name)));
+            self.send_holds(now, shards);
+        }
+        Ok(())
     }
 
     /// Succeeds unless the next command must wait for its holds, or for commands that it cannot overlap with.
@@ -160,8 +187,7 @@ impl Pipeline {
         {
             return None;
         }
-        let anchor =
-            if overlaps { state.anchor } else { crossing.anchor(now < state.rivals_until, shards) };
+        let anchor = if overlaps { state.anchor } else { state.anchor_for(now, crossing, shards) };
         state.anchor = anchor;
         self.queue.update(number, |command| command.route_to(anchor));
         self.cut_of(number).is_none().then_some(number)
@@ -198,17 +224,24 @@ impl Pipeline {
         let (id, anchor) = (shards.next_attempt(), self.crossings.anchor);
         let decider = shards.get(shards.map().owner(anchor));
         let (born, notice_ms) = (decider.next_time(now), notice_in(decider).as_millis() as u32);
-        let change = self.queue.at(number).plan().change.as_ref();
-        let grows = change.is_some_and(|it| it.growth == Growth::Likely);
-        let has_rivals = now < self.crossings.rivals_until;
+        let has_rivals = self.crossings.rivals.are_expected(now);
+        let crossing = self.crossing(number).expect("it spans slots");
+        let next_anchor = self.crossings.anchor_for(now, crossing, shards).into();
+        let is_borrowed = crossing.is_stranger_to(anchor, shards.map());
         let progress = self.update_crossing(number, |crossing| {
-            let next_anchor = crossing.anchor(true, shards).into();
             let seniority = *crossing.seniority.get_or_insert(Seniority { born, first: id });
             let is_plain = crossing.is_plain;
             crossing.asked_at = now;
             crossing.begin(
-                Attempt { id, seniority, anchor: anchor.into(), next_anchor, notice_ms, is_plain },
-                grows,
+                Attempt {
+                    id,
+                    seniority,
+                    anchor: anchor.into(),
+                    next_anchor,
+                    notice_ms,
+                    is_plain,
+                    is_borrowed,
+                },
                 has_rivals,
                 shards.map(),
             )
@@ -235,16 +268,21 @@ impl Pipeline {
             return;
         }
         self.note_turn(now, &result, shards);
+        self.note_anchor(now, number, &result, shards);
         let is_in_line = matches!(result, ShardResult::Deferred { .. });
         let is_in_doubt = matches!(result, ShardResult::Unknown { .. });
         let reply = if let ShardResult::Answered(it) = result { it.reply } else { Bytes::new() };
-        if wire::is_oom(&reply) {
+        // A shard that is evicting does not say that it is full, and will soon have room.
+        let holder =
+            self.crossing(number).expect("it spans slots").holds()[usize::from(part)].shard;
+        if wire::is_oom(&reply) && shards.get(holder).is_full() {
             self.fail(now, number, Failure::Full, shards);
         } else if let Some(loan) = from_reply(&reply) {
             let progress = self.update_crossing(number, |it| it.take_loan(part.into(), loan));
             // Its own turn shows that the line has moved, and the wait must not use up its time for another attempt.
             if self
                 .update_crossing(number, |it| it.is_ready() && std::mem::take(&mut it.awaits_turn))
+                || matches!(progress, Progress::Misplaced)
             {
                 self.extension.note_deferral(now, Deferral::Turn);
             }
@@ -268,8 +306,18 @@ impl Pipeline {
                 }
             } else {
                 self.update_crossing(number, |it| it.awaits_turn |= is_in_line);
-                self.crossings.note_rival(now);
+                self.crossings.rivals.note(now);
             }
+        }
+    }
+
+    /// Remembers the anchor of the hold that has turned the request away, if the shard has named it.
+    fn note_anchor(&mut self, now: Duration, number: u64, result: &ShardResult, shards: &Shards) {
+        let &ShardResult::Deferred { anchor: Some(anchor), .. } = result else { return };
+        let crossing = self.queue.at(number).plan().crossing.as_ref().expect("it spans slots");
+        match crossing.is_plain {
+            true => self.update_crossing(number, |it| it.invited_to = Some(anchor)),
+            false => self.crossings.rivals.note_anchor(now, crossing.slots(), anchor, shards.map()),
         }
     }
 
@@ -299,6 +347,7 @@ impl Pipeline {
             }
             Progress::Ready(op, floor) => {
                 self.crossings.floor = self.crossings.floor.max(floor);
+                self.forget_upload(number);
                 let is_large = op.len() > self.sizes.whole_bytes_max;
                 if let Some(it) =
                     self.crossing(number).and_then(Crossing::attempt).filter(|_| is_large)
@@ -326,7 +375,9 @@ impl Pipeline {
                 Verdict::split_off_trailer(&mut answer.reply).unwrap_or_default()
             }
             ShardResult::Void { .. } | ShardResult::Deferred { .. } => {
-                self.crossings.note_rival(now);
+                self.crossings.rivals.note(now);
+                self.note_anchor(now, number, result, shards);
+                self.update_crossing(number, |it| it.uploaded = None);
                 self.note_moves(now, number, shards);
                 Verdict::default()
             }
@@ -370,9 +421,7 @@ impl Pipeline {
         });
         verdict.filter(|_| is_known).into_iter().for_each(|it| shards.order(Order::Release(it)));
         self.queue.update(number, |command| command.set_op(request, command.is_large()));
-        if number == self.queue.cursor() {
-            self.upload = None;
-        }
+        self.forget_upload(number);
     }
 
     #[inline]

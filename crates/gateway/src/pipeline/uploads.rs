@@ -47,6 +47,18 @@ impl Pipeline {
         sent
     }
 
+    /// As [`Pipeline::await_upload`], but succeeds only once the shard has it all. Returns the op that names it.
+    pub(super) fn await_whole_upload(
+        &mut self,
+        now: Duration,
+        shard: ShardId,
+        shards: &mut View,
+    ) -> Result<Bytes, Wait> {
+        self.await_upload(now, shard, shards)?;
+        let is_whole = self.upload.as_ref().is_some_and(|it| it.in_flight == 0);
+        if is_whole { Ok(self.finish_upload()) } else { Err(Wait::Results) }
+    }
+
     fn begin_upload(&mut self, now: Duration, shard: ShardId, shards: &mut View) -> Box<Upload> {
         let (head, number) = (self.queue.head(), self.queue.cursor());
         self.resumed = self.resumed.split_off(&head);
@@ -62,6 +74,12 @@ impl Pipeline {
         }
         let (held_bytes, in_flight, has_gap) = (0, 0, false);
         Box::new(Upload { number, shard, since: now, sent_bytes, held_bytes, in_flight, has_gap })
+    }
+
+    /// The command's op has been replaced, so what has been sent is no part of it.
+    pub(super) fn forget_upload(&mut self, number: u64) {
+        self.resumed.remove(&number);
+        self.upload.take_if(|it| it.number == number);
     }
 
     /// The command is failing. If it was being uploaded, a retry may go on from here.
@@ -128,7 +146,7 @@ impl Pipeline {
 
     /// The op for one fragment of a command, unless the command has been answered.
     pub(super) fn fragment(&self, number: u64, index: usize) -> Option<Bytes> {
-        let command = self.queue.get(number).filter(|it| !it.is_answered())?;
+        let command = self.queue.get(number).filter(|it| !it.is_answered() && it.is_large())?;
         let offset = index * self.sizes.fragment_bytes;
         let whole = command.plan().work.op(0).filter(|op| offset < op.len())?;
         let fragment = Fragment {

@@ -78,6 +78,8 @@ pub enum ShardResult {
         time: Time,
         /// See [`wire::Outcome::Held`].
         may_share: bool,
+        /// The anchor with which it could share the hold that it has met.
+        anchor: Option<u16>,
     },
     /// The op may have taken effect, or may yet, but not after the order time `lapses_at`.
     Unknown {

@@ -8,6 +8,7 @@ mod backlogs;
 mod clocks;
 mod cluster_address;
 mod consumers;
+mod crossing_limits;
 mod crossings;
 mod dates;
 pub mod dead_shards;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
 use imbl::OrdMap;
+use level::Level;
 use level::fixed::size;
 use prost::Message;
 use timestamp::Time;
@@ -34,6 +35,10 @@ pub struct Held {
     /// that, or those of a hot key would keep each other holding it for good.
     #[prost(message, required, tag = "6")]
     pub crossed: Time,
+    /// When a request with a key in the deciding shard last joined it. Other requests are told its anchor only for a while
+    /// after that, or they would keep each other at a shard that none of them needs. Absent below level 3.
+    #[prost(message, optional, tag = "7")]
+    pub named: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -89,13 +94,21 @@ impl HeldKeys {
     }
 
     /// The key must be free, or held for the attempt's anchor. Returns its version and its drift.
-    pub fn join(&mut self, key: &[u8], attempt: &Attempt, since: Time) -> (Version, i64) {
+    pub fn join(
+        &mut self,
+        key: &[u8],
+        attempt: &Attempt,
+        since: Time,
+        level: Level,
+    ) -> (Version, i64) {
         let member = Member { id: attempt.id, since };
         let crossed = if attempt.is_plain { Time::ZERO } else { since };
+        let named = (!attempt.is_borrowed && level.reaches(Level::THIRD)).then_some(since);
         if let Some(held) = self.keys.get_mut(key) {
             let held = Arc::make_mut(held);
             held.members.push(member);
             held.crossed = held.crossed.max(crossed);
+            held.named = held.named.max(named);
             self.bytes += size::HOLD;
             return (held.version, held.drift);
         }
@@ -107,6 +120,7 @@ impl HeldKeys {
             drift: 0,
             members: vec![member],
             crossed,
+            named,
         });
         (version, 0)
     }

@@ -67,6 +67,7 @@ impl Pair {
             next_anchor: anchor,
             notice_ms: 200,
             is_plain: false,
+            is_borrowed: false,
         }
     }
 

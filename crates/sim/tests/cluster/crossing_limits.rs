@@ -1,0 +1,109 @@
+//! A request across shards obeys the window and the memory limit of each shard, and needs no shard of others.
+
+use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::system::history::ConnectionId;
+use waybill_sim::system::{Plan, World};
+
+use super::script::{Script, millis};
+
+fn on_links_of(bytes_per_second: u32) -> (Script, ConnectionId, [String; 2]) {
+    let link = Bandwidth { bytes_per_second, ..Bandwidth::UNLIMITED };
+    let mut script = Script::new(Plan { bandwidths: vec![Some(link); 4], ..Plan::new(2, 4) });
+    let (line, tags) = (script.connect_raw(0), [0, 1].map(|it| script.tag(it)));
+    (script, line, tags)
+}
+
+/// Waits until nothing is held or decided, and checks that each region can then write to the key.
+fn assert_recovers(script: &mut Script, key: &str) {
+    let is_over = |world: &World| world.replicas().all(|(_, it)| it.stats().holds.bytes == 0);
+    assert!(script.run_until(millis(60_000), is_over).unwrap());
+    for (count, node) in (1..).zip(script.plan().hosts(1)) {
+        assert_eq!(script.call_at(node, &format!("INCR {key}")), count.to_string());
+    }
+}
+
+#[test]
+fn large_values_that_are_renamed_over_narrow_links_arrive() {
+    let (mut script, line, [from, to]) = on_links_of(1_000_000);
+    let renames = [1, 2, 3, 4].map(|it| {
+        script.call(line, &format!("SETRANGE {from}{it} 1899999 x"));
+        format!("RENAME {from}{it} {to}{it}")
+    });
+    script.send_raw(line, &renames);
+    assert_eq!(script.hear(line, 4), ["OK"; 4]);
+    assert_recovers(&mut script, &to);
+    assert_eq!(script.call(line, &format!("STRLEN {to}4")), "1900000");
+}
+
+#[test]
+fn many_values_that_are_renamed_over_narrow_links_arrive() {
+    let (mut script, line, [from, to]) = on_links_of(1_000_000);
+    let each = |command: &dyn Fn(usize) -> String| Vec::from_iter((0..1000).map(command));
+    script.send_raw(line, &each(&|it| format!("SETRANGE {from}{it} 9999 x")));
+    script.hear(line, 1000);
+    script.send_raw(line, &each(&|it| format!("RENAME {from}{it} {to}{it}")));
+    assert_eq!(script.heard_within(line, 2000)[0], "OK");
+    assert_recovers(&mut script, &to);
+    assert_eq!(script.call_at(0, "DBSIZE"), "1001");
+}
+
+#[test]
+fn a_write_that_takes_longer_to_upload_than_a_hold_lasts_is_applied() {
+    let (mut script, line, [first, second]) = on_links_of(2_000_000);
+    script.call(line, "WB.HOLD 30000");
+    for bytes in [900_000, 1_500_000] {
+        let value = "x".repeat(bytes);
+        script.send_raw(line, &[format!("MSET {first} {value} {second} {value}")]);
+        assert_eq!(script.heard_within(line, 15_000), ["OK"]);
+        assert_eq!(script.call(line, &format!("STRLEN {second}")), bytes.to_string());
+    }
+    script.send_raw(line, &[format!("COPY {second} {first}copy")]);
+    assert_eq!(script.heard_within(line, 15_000), ["1"]);
+}
+
+/// The shard is full, and no other has any key.
+fn with_full_shard(shard: usize) -> (Script, [String; 3]) {
+    let mut script = Script::new(Plan { max_memory: 1 << 20, ..Plan::new(3, 3) });
+    let tags = [0, 1, 2].map(|it| script.tag(it));
+    script.call_at(0, &format!("SETRANGE {}ballast 1100000 x", tags[shard]));
+    script.wait(500);
+    (script, tags)
+}
+
+#[test]
+fn a_full_shard_takes_nothing_from_another_and_can_be_emptied_into_it() {
+    for (full, free) in [(0, 1), (1, 0)] {
+        let (mut script, tags) = with_full_shard(full);
+        let (full, free) = (&tags[full], &tags[free]);
+        assert_eq!(script.call_at(0, &format!("SET {free} 1")), "OK");
+        for command in [format!("RENAME {free} {full}"), format!("MSET {free} 1 {full} 1")] {
+            assert!(script.call_at(0, &command).contains("OOM"), "{command}");
+        }
+        assert_eq!(script.call_at(0, &format!("RENAME {full}ballast {free}")), "OK");
+    }
+}
+
+/// Three regions send transactions on both keys, and plain writes to the second, for some seconds.
+fn contend(script: &mut Script, [first, second]: [&str; 2]) -> Vec<String> {
+    let (lines, mut heard) = ([0, 3, 6, 1, 4, 7].map(|it| script.connect_raw(it)), Vec::new());
+    let both = ["MULTI".into(), format!("INCR {first}"), format!("INCR {second}"), "EXEC".into()];
+    for _ in 0..10 {
+        for (index, &line) in lines.iter().enumerate() {
+            script.send_raw(line, if index % 2 == 0 { &both } else { &both[2..3] });
+            heard.extend(script.heard_within(line, 100));
+        }
+    }
+    heard
+}
+
+#[test]
+fn rivals_need_no_shard_in_which_none_of_them_has_a_key() {
+    let mut script = Script::new(Plan::new(3, 3));
+    let [first, second] = [1, 2].map(|it| script.tag(it));
+    contend(&mut script, [&first, &second]);
+    assert_eq!(script.freshest(0).unwrap().stats().holds.bytes, 0);
+
+    let (mut script, [_, first, second]) = with_full_shard(0);
+    let heard = contend(&mut script, [&first, &second]);
+    assert!(heard.len() > 100 && heard.iter().all(|it| !it.contains("OOM")), "{heard:?}");
+}
