@@ -16,6 +16,7 @@ pub struct Catalog {
     /// That is the cluster's name, unless the store was opened above or inside the usual place.
     pub folder: String,
     pub(crate) timelines: BTreeMap<(ShardId, Time), Timeline>,
+    whole: Vec<Span>,
 }
 
 /// What one shard has archived between two cold starts.
@@ -90,6 +91,11 @@ impl Span {
 impl Catalog {
     /// Those of all clusters that have objects under a folder of the store.
     pub fn list(store: &dyn Store, folder: &str) -> Result<Vec<Catalog>> {
+        let catalogs = Catalog::of_names(store, folder)?.into_iter();
+        Ok(catalogs.map(|it| Catalog { whole: it.find_whole(store), ..it }).collect())
+    }
+
+    fn of_names(store: &dyn Store, folder: &str) -> Result<Vec<Catalog>> {
         let objects = store.list(folder).map_err(Error::Store)?;
         let mut clusters = BTreeMap::<&str, BTreeMap<_, Timeline>>::new();
         for (path, size) in &objects {
@@ -104,24 +110,20 @@ impl Catalog {
         }
         let catalogs = clusters.into_iter().map(|(folder, mut timelines)| {
             timelines.iter_mut().for_each(|(&(shard, _), timeline)| timeline.sort_objects(shard));
+            // Parents come first.
             for key @ (shard, _) in Vec::from_iter(timelines.keys().copied()) {
                 let lineage = timelines[&key].links.iter().find_map(|&link| {
-                    let parent = timelines.get(&(shard, link.context.parent?))?;
-                    let (chain, mut logs) = parent.route(link.from)?;
-                    let is_inherited = |it: &Span| Some(it.context.timeline) != link.context.parent;
-                    logs.retain(|it| is_inherited(it) || it.from < link.from);
-                    logs.push(link);
-                    parent.spans().iter().any(|it| it.contains(link.from)).then_some((chain, logs))
+                    timelines.get(&(shard, link.context.parent?))?.route_through(link)
                 });
                 timelines.entry(key).and_modify(|it| it.lineage = lineage);
             }
-            Catalog { folder: folder.into(), timelines }
+            Catalog { folder: folder.into(), timelines, whole: Vec::new() }
         });
         Ok(catalogs.collect())
     }
 
     pub(crate) fn of_shard(store: &dyn Store, cluster: &str, shard: ShardId) -> Result<Catalog> {
-        let found = Catalog::list(store, &format!("{cluster}/shard-{shard}"))?;
+        let found = Catalog::of_names(store, &format!("{cluster}/shard-{shard}"))?;
         Ok(found.into_iter().find(|it| it.folder == cluster).unwrap_or_default())
     }
 
@@ -143,23 +145,42 @@ impl Catalog {
         self.timelines_of(shard).flat_map(Timeline::spans)
     }
 
-    /// The times to which the whole cluster can, each with the context of its lowest shard.
+    /// The times to which the whole cluster can, each with the context of its lowest shard. The latest state is last.
     pub fn spans(&self) -> Vec<Span> {
+        self.whole.clone()
+    }
+
+    /// This goes by names alone, unless the number of shards has changed.
+    fn find_whole(&self, store: &dyn Store) -> Vec<Span> {
         let of_shard = |shard| self.spans_of(shard).map(move |span| (shard, span));
         let mut waiting = Vec::from_iter(self.shards().into_iter().flat_map(of_shard));
         waiting.sort_by_key(|it| Reverse(it.1.from));
         let edges = BTreeSet::from_iter(waiting.iter().flat_map(|it| [it.1.from, it.1.to.next()]));
+        let counts = waiting.iter().map(|it| it.1.context.shards);
+        let fewest = counts.filter(|&it| it > 0).min().unwrap_or(usize::MAX);
         let (mut open, mut whole) = (Vec::new(), Vec::new());
         for (&from, next) in edges.iter().zip(edges.iter().skip(1)) {
             open.extend(std::iter::from_fn(|| waiting.pop_if(|it| it.1.from <= from)));
             open.retain(|it| it.1.to >= from);
             open.sort_by_key(|it| it.1.context.timeline);
             let shards = BTreeMap::from_iter(open.iter().map(|it| (it.0, it.1.context)));
-            if let Some(&context) = shards.values().next().filter(|_| is_whole(&shards)) {
-                extend(&mut whole, Span { from, to: next.previous(), context });
+            let Some((&lowest, &context)) = shards.first_key_value() else { continue };
+            let span = Span { from, to: next.previous(), context };
+            // An absent shard may have had no slots yet, or none any more.
+            let has_all_slots = |time| self.point(time, context.calendar).is_whole(store);
+            if absent_shards(&shards) == 0
+                || shards.len() >= fewest && has_all_slots(span.from) && has_all_slots(span.to)
+            {
+                whole.push((lowest, span));
             }
         }
+        // A restored shard may go on at order times that an earlier timeline had leapt past.
         whole
+            .chunk_by_mut(|a, b| a.0 == b.0)
+            .for_each(|it| it.sort_by_key(|it| it.1.context.timeline));
+        let mut spans = Vec::new();
+        whole.into_iter().for_each(|it| extend(&mut spans, it.1));
+        spans
     }
 
     pub(crate) fn timelines_of(&self, shard: ShardId) -> impl Iterator<Item = &Timeline> {
@@ -167,10 +188,10 @@ impl Catalog {
     }
 }
 
-/// Whether these are all the shards that had slots, by their own count. A restore goes by their claims instead.
-pub(crate) fn is_whole(shards: &BTreeMap<ShardId, Context>) -> bool {
+/// How many more shards may have had slots, by the highest count of these. A restore goes by their claims instead.
+pub(crate) fn absent_shards(shards: &BTreeMap<ShardId, Context>) -> usize {
     let counts = shards.values().map(|it| it.shards).filter(|&it| it > 0);
-    counts.clone().min().is_some_and(|needed| counts.count() >= needed)
+    counts.clone().max().map_or(usize::MAX, |needed| needed.saturating_sub(counts.count()))
 }
 
 fn extend(spans: &mut Vec<Span>, next: Span) {
@@ -236,6 +257,15 @@ impl Timeline {
         let (chain, mut logs) = own.map(|it| (it, Vec::new())).or_else(|| self.lineage.clone())?;
         let reached = logs.last().map_or(chain.last()?.time(), |it| it.to);
         logs.extend(self.logs_after(reached));
+        Some((chain, logs))
+    }
+
+    /// What leads to the end of a link that begins in this timeline.
+    fn route_through(&self, link: Span) -> Option<Route> {
+        self.spans().iter().find(|it| it.contains(link.from))?;
+        let (chain, mut logs) = self.route(link.from)?;
+        logs.retain(|it| it.from < link.from);
+        logs.push(link);
         Some((chain, logs))
     }
 

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use cluster::ShardId;
 use order::{Calendar, Time};
 use replica::tape::Context;
-use replica::{Claims, Level, Playback, Snapshot};
+use replica::{Claims, Layout, Level, Playback, Snapshot};
 
-use crate::catalog::{Catalog, Listed, Span, is_whole};
+use crate::catalog::{Catalog, Listed, Span, absent_shards};
 use crate::log::Log;
 use crate::seal::{Folder, check_level};
 use crate::snapshot::{self, Manifest};
@@ -27,8 +27,8 @@ pub struct Point {
 /// The objects that give one shard's state.
 struct Recipe {
     chain: Vec<Listed>,
-    /// A replay reads on past its time for as long as that is of use. See [`Playback::apply`].
     logs: Vec<Span>,
+    timeline: Time,
     /// Another timeline that has the same time on the same date.
     rival: Option<Time>,
 }
@@ -44,7 +44,8 @@ impl Catalog {
         let mut tried = BTreeSet::new();
         let calendars = spans.filter(|it| it.contains(time_by(it.context.calendar)));
         let calendars = calendars.map(|it| it.context.calendar).filter(|&it| tried.insert(it));
-        let calendar = calendars.min_by_key(|&it| !is_whole(&self.covering(time_by(it), it)))?;
+        let calendar =
+            calendars.min_by_key(|&it| absent_shards(&self.covering(time_by(it), it)))?;
         Some(self.point(time_by(calendar), calendar))
     }
 
@@ -52,12 +53,13 @@ impl Catalog {
     pub fn point(&self, time: Time, calendar: Calendar) -> Point {
         let recipe = |(shard, context): (ShardId, Context)| {
             let timeline = &self.timelines[&(shard, context.timeline)];
-            let (chain, logs) = timeline.route(time).expect("it covers that time");
+            let (chain, mut logs) = timeline.route(time).expect("it covers that time");
+            logs.retain(|it| it.from < time);
             let others = self
                 .spans_of(shard)
                 .filter(|it| it.contains(time) && agree(it.context.calendar, context.calendar));
             let rival = others.map(|it| it.context.timeline).find(|&it| it != context.timeline);
-            (shard, Recipe { chain, logs, rival })
+            (shard, Recipe { chain, logs, timeline: context.timeline, rival })
         };
         let recipes = self.covering(time, calendar).into_iter().map(recipe).collect();
         Point { time, calendar, folder: self.folder.clone(), recipes }
@@ -83,15 +85,14 @@ impl Point {
 
     /// What one of its shards claimed. This reads a single object.
     pub fn claims(&self, store: &dyn Store, shard: ShardId) -> Result<Claims> {
-        let (folder, Recipe { chain, logs, rival }) = (self.folder(store), &self.recipes[&shard]);
+        let (folder, Recipe { chain, logs, timeline, rival }) =
+            (self.folder(store), &self.recipes[&shard]);
         let last = chain[chain.len() - 1];
         if let Some(rival) = rival {
-            let (earlier, later) = (rival.nanos(), last.context.timeline.nanos());
+            let (earlier, later) = (rival.nanos(), timeline.nanos());
             return Err(Error::TwoHistories { shard, earlier, later });
         }
-        let own = &logs[logs.iter().rposition(|it| it.context.parent.is_some()).unwrap_or(0)..];
-        let log = own.iter().find(|it| it.contains(self.time) && last.time() < self.time);
-        let (name, claims) = match log.map(|it| it.log(shard)) {
+        let (name, claims) = match logs.last().map(|it| it.log(shard)) {
             Some(name) => (name, folder.get::<Log>(name)?.claims_at(&name, self.time)?),
             None => (last.manifest(), folder.get::<Manifest>(last.manifest())?.claims),
         };
@@ -100,6 +101,16 @@ impl Point {
         } else {
             Err(Error::damaged(&name, "it has wrong slots"))
         }
+    }
+
+    /// Whether its shards had all slots between them. This reads at most one object of each.
+    pub(crate) fn is_whole(&self, store: &dyn Store) -> bool {
+        let claims = self.shards().map(|shard| {
+            let claims = self.claims(store, shard).ok()?;
+            let elsewhere = claims.map.slots_where(|it| !self.recipes.contains_key(&it));
+            elsewhere.is_empty().then_some((shard, claims))
+        });
+        claims.collect::<Option<_>>().is_some_and(|it| Layout::new(it).check_whole().is_ok())
     }
 
     /// The state of one of its shards. Beside that, it holds a few objects in memory at a time.

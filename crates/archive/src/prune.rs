@@ -80,7 +80,7 @@ fn needless(
     let needed = BTreeSet::from_iter(chains.map(|it| it.id));
     timeline.objects.keys().copied().filter(move |object| match *object {
         Object::Log { through, .. } if through > horizons.log => false,
-        // The object that begins at a point settles its lives.
+        // The object that begins at a point stays too, for dates that are a little past it.
         Object::Log { after, through, .. } => next_point(after).is_none_or(|point| {
             through <= point && timeline.snapshots.range(through..=point).next().is_some()
         }),

@@ -5,15 +5,12 @@ use cluster::{ScriptCall, ShardId};
 use order::{Cut, Time};
 
 use crate::state::Timing;
-use crate::timed_snapshots::TimedSnapshots;
-use crate::{Level, Rule, Snapshot, State, payload};
+use crate::{Level, Rule, Snapshot, State};
 
 pub struct Playback {
     state: State,
     cut: Cut,
     until: Time,
-    /// The state at that time, once it has passed.
-    taken: Option<TimedSnapshots>,
 }
 
 impl Playback {
@@ -21,41 +18,32 @@ impl Playback {
         let Snapshot { cut, keyspace, tables } = base;
         let mut state = State::new(tables.moves.owned().clone(), keyspace, tables).in_build(build);
         state.shard = shard;
-        Playback { state, cut, until, taken: None }
+        Playback { state, cut, until }
     }
 
     pub fn set_stops(&mut self, stops: Vec<ScriptCall>) {
         self.state.set_stops(stops);
     }
 
-    /// Takes the next envelope, and returns whether more are of use. Those just after the chosen time only settle the
-    /// lives that began just before it, as they do for [`crate::Replica::snapshot_at`].
+    /// Applies the next envelope, unless that is past the chosen time. Returns whether it did.
     pub fn apply(&mut self, time: Time, payload: Bytes) -> bool {
-        if time > self.until && self.taken.is_none() && Rule::PlaybackStopsOnTime.is_kept() {
-            self.taken = Some(self.take());
-        }
-        if self.taken.as_ref().is_some_and(|it| !it.is_holding()) {
+        if time > self.until && Rule::PlaybackStopsOnTime.is_kept() {
             return false;
         }
-        self.state.apply(time, payload.clone());
+        self.state.apply(time, payload);
         self.state.take_notified();
         self.state.forget_old_versions(time);
-        if let Some(taken) = &mut self.taken {
-            taken.follow(&self.state, || payload::timing(payload.clone()));
-        }
         true
     }
 
     /// The state at the chosen time. It has the cut of its base, for which a restore has no use.
-    pub fn finish(mut self) -> Snapshot {
-        self.taken.take().unwrap_or_else(|| self.take()).into_first().expect("one was taken")
-    }
-
-    fn take(&self) -> TimedSnapshots {
-        let (keyspace, tables) = (self.state.keyspace.clone(), self.state.tables.clone());
-        let mut taken = TimedSnapshots::default();
-        taken.hold(self.until, Snapshot { cut: self.cut.clone(), keyspace, tables });
-        taken.follow(&self.state, Timing::default);
-        taken
+    ///
+    /// Later envelopes have no say in it, since one node may find them in the archive and another not. So the lives
+    /// that the log had yet to settle count from the chosen time. Any write that was answered by then began no later.
+    pub fn finish(self) -> Snapshot {
+        let (mut keyspace, mut tables) = (self.state.keyspace.clone(), self.state.tables.clone());
+        let timing = Timing::all_came_at(self.until, tables.finding(), order::MAX_REPLICAS as u32);
+        tables.catch_up(&mut keyspace, &timing);
+        Snapshot { cut: self.cut, keyspace, tables }
     }
 }

@@ -56,6 +56,14 @@ impl Backup {
         Ok(Backup { shard: share.shard.0, time, snapshot: Snapshot { cut, keyspace, tables } })
     }
 
+    /// A founding is known by its time, so a digest of the keys adds up to a millisecond to that. Disks that were given
+    /// different keys then do not take each other for replicas.
+    pub fn identified_by_keys(self) -> Backup {
+        let digest = crate::transfer::digest(&self.snapshot.keyspace, 0..cluster::ALL_SLOTS as u16);
+        // The modulus is prime, so that every bit of the digest counts.
+        Backup { time: self.time + std::time::Duration::from_nanos(digest % 999_983), ..self }
+    }
+
     /// The first checkpoint of a disk that is to found the shard anew, and whose empty log ends at
     /// `log_position`. `token` must be random.
     pub fn into_founding(

@@ -17,6 +17,8 @@ use crate::{Replica, Rule, Snapshot, State};
 #[derive(Default)]
 pub struct TimedSnapshots {
     awaited: BTreeSet<Time>,
+    /// Those of them that are not to be held back.
+    unsettled: BTreeSet<Time>,
     /// Those whose lives may yet be owed time.
     held: Vec<(Time, Snapshot)>,
     finished: Vec<(Time, Option<Snapshot>)>,
@@ -40,16 +42,6 @@ impl TimedSnapshots {
         self.held.push((time, snapshot));
     }
 
-    pub fn is_holding(&self) -> bool {
-        !self.held.is_empty()
-    }
-
-    /// Its first snapshot, even if the log has ended with some of its lives unsettled.
-    pub fn into_first(self) -> Option<Snapshot> {
-        let finished = self.finished.into_iter().filter_map(|it| it.1);
-        finished.chain(self.held.into_iter().map(|it| it.1)).next()
-    }
-
     fn pop_due(&mut self, applied: Time) -> Option<Time> {
         self.awaited.first().filter(|&&time| time <= applied)?;
         self.awaited.pop_first()
@@ -66,6 +58,12 @@ impl Replica {
         }
     }
 
+    /// As [`Replica::snapshot_at`], but later envelopes settle none of its lives. An archive's states are judged by these.
+    pub fn unsettled_snapshot_at(&mut self, time: Time) {
+        self.timed_snapshots.unsettled.insert(time);
+        self.snapshot_at(time);
+    }
+
     /// The next result of [`Replica::snapshot_at`]. It has no snapshot if the time had already
     /// passed, or if the replica skipped it by installing a peer's state.
     pub fn poll_snapshot(&mut self) -> Option<(Time, Option<Snapshot>)> {
@@ -76,6 +74,10 @@ impl Replica {
     pub(crate) fn take_due_snapshots(&mut self) {
         self.roll_tape();
         while let Some(time) = self.timed_snapshots.pop_due(self.order.applied_time()) {
+            if self.timed_snapshots.unsettled.remove(&time) {
+                self.timed_snapshots.finished.push((time, Some(self.snapshot())));
+                continue;
+            }
             self.timed_snapshots.hold(time, self.snapshot());
             self.timed_snapshots.follow(&self.state, Timing::default);
         }

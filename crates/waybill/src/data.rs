@@ -295,6 +295,9 @@ fn print_restored(restored: &backup::Restored, config: &Config) {
     let backup::Restored { shard, date: time, slots, keys, bytes, set_aside, .. } = restored;
     println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
     println!("Its slots: {}.", if slots.is_empty() { "none".into() } else { slots.to_string() });
+    if let Some(other) = &restored.other_cluster {
+        println!("Its keys are those of cluster {other}, the only one that has an archive there.");
+    }
     if restored.is_running {
         println!(
             "Shard {shard} still runs on other nodes, and this overrules none of them. Stop and \

@@ -1,6 +1,6 @@
 //! Finds a date in an archive, and says what there is instead if it lacks that date.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,6 +26,8 @@ pub(super) struct Archived {
     pub point: Point,
     /// The nearest dates that the whole cluster has, in words.
     pub alternatives: String,
+    /// Its cluster's folder, unless the cluster file or the address has named that.
+    pub other_cluster: Option<String>,
     store: Objects,
 }
 
@@ -42,29 +44,29 @@ impl Archive {
         open().with_context(|| format!("cannot list {}", access.url))
     }
 
-    /// If a cluster of this name has written there, it takes no other.
-    pub(super) fn at(self, date: Time, cluster: Option<&str>) -> Result<Archived> {
-        let Archive { url, catalogs, store } = self;
-        ensure!(!catalogs.is_empty(), "there is no archive at {url}");
-        let mut found =
-            Vec::from_iter(catalogs.iter().filter_map(|it| Some((it, it.point_at(date)?))));
-        // A date that the cluster's own archive lacks must not bring it another cluster's data.
-        if catalogs.iter().any(|it| Some(&it.folder[..]) == cluster) {
-            found.retain(|it| Some(&it.0.folder[..]) == cluster);
+    /// That of the named cluster, or else the only one that the store has.
+    pub fn catalog(&self, cluster: Option<&str>) -> Result<&Catalog> {
+        let (url, mut found) = (&self.url, Vec::from_iter(&self.catalogs));
+        if let Some(own) = found.iter().find(|it| Some(&it.folder[..]) == cluster) {
+            return Ok(own);
         }
-        let names = Vec::from_iter(found.iter().map(|it| &it.0.folder[..])).join(", ");
+        let names = Vec::from_iter(found.iter().map(|it| &it.folder[..])).join(", ");
         ensure!(
             found.len() <= 1,
             "{url} has several clusters; add one of these to that address: {names}"
         );
-        let Some((catalog, point)) = found.pop() else {
-            bail!(
-                "{url} does not cover {}. {}",
-                in_words(date),
-                alternatives(catalogs.iter(), date)
-            );
+        found.pop().with_context(|| format!("there is no archive at {url}"))
+    }
+
+    pub(super) fn at(self, date: Time, cluster: Option<&str>) -> Result<Archived> {
+        let catalog = self.catalog(cluster)?;
+        let alternatives = alternatives(catalog.spans(), date);
+        let Some(point) = catalog.point_at(date) else {
+            bail!("{} does not cover {}. {alternatives}", self.url, in_words(date));
         };
-        Ok(Archived { point, alternatives: alternatives([catalog], date), store })
+        let is_named = catalog.folder.is_empty() || catalog.folder.rsplit('/').next() == cluster;
+        let other_cluster = (!is_named).then(|| catalog.folder.clone());
+        Ok(Archived { point, alternatives, other_cluster, store: self.store })
     }
 }
 
@@ -80,23 +82,27 @@ impl Archived {
     }
 }
 
-/// The first and last whole millisecond of each unbroken stretch of dates, in order.
+/// The first and last whole millisecond of each unbroken stretch of dates. They keep the order of the spans,
+/// so the latest state is last even if wrong clocks have given an earlier one a higher date.
 pub fn date_ranges(spans: impl IntoIterator<Item = Span>) -> Vec<[Time; 2]> {
     let floor = |date| replica::tape::last_multiple(date, Duration::from_millis(1));
     let inward = |[from, to]: [Time; 2]| [floor(from + Duration::from_nanos(999_999)), floor(to)];
-    let mut ranges = Vec::from_iter(BTreeSet::from_iter(spans.into_iter().map(|it| it.dates())));
-    ranges.dedup_by(|[from, to], [_, end]| {
-        let joins = *from <= end.next();
+    let mut ranges = Vec::from_iter(spans.into_iter().map(|it| it.dates()));
+    ranges.dedup_by(|[from, to], [begin, end]| {
+        let joins = (*begin..=end.next()).contains(from);
         if joins {
-            *end = (*end).max(*to);
+            *end = *to;
         }
         joins
     });
     ranges.into_iter().map(inward).filter(|[from, to]| from <= to).collect()
 }
 
-fn alternatives<'a>(catalogs: impl IntoIterator<Item = &'a Catalog>, date: Time) -> String {
-    let edges = date_ranges(catalogs.into_iter().flat_map(Catalog::spans)).into_flattened();
+fn alternatives(spans: Vec<Span>, date: Time) -> String {
+    let mut edges = date_ranges(spans).into_flattened();
+    let latest = edges.last().copied();
+    edges.retain(|&it| Some(it) <= latest);
+    edges.sort();
     let (earlier, later) = edges.split_at(edges.partition_point(|&it| it <= date));
     match [earlier.last(), later.first()].map(|it| it.copied().map(in_words)) {
         [Some(a), Some(b)] => format!("The nearest dates that every shard has are {a} and {b}"),
@@ -108,4 +114,33 @@ fn alternatives<'a>(catalogs: impl IntoIterator<Item = &'a Catalog>, date: Time)
 
 pub(super) fn in_words(date: Time) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + date.since(Time::ZERO)).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use order::Calendar;
+    use replica::tape::Context;
+
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn span(from: u64, to: u64, calendar: i64) -> Span {
+        let calendar = Calendar::from_millis(1000 * calendar);
+        let context = Context { timeline: Time::ZERO, calendar, shards: 1, parent: None };
+        Span { from: at(from), to: at(to), context }
+    }
+
+    #[test]
+    fn the_latest_state_is_last_after_clocks_were_ahead() {
+        let stepped = vec![span(0, 10, 0), span(10, 14, 86_400), span(14, 30, 0)];
+        assert_eq!(date_ranges(stepped.clone()).last(), Some(&[at(14), at(30)]));
+        for date in [at(40), at(100_000)] {
+            assert!(alternatives(stepped.clone(), date).ends_with("is 1970-01-01T00:00:30.000Z"));
+        }
+        let leapt = [span(0, 310, 0), span(310, 330, -300)];
+        assert_eq!(date_ranges(leapt), [[at(0), at(30)]]);
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use bucket::Access;
 use cluster::{ShardId, SlotSet};
 use order::{Calendar, Time};
@@ -82,6 +82,22 @@ impl Saved {
             Shards::InFolder(folder, headers) => read_shard(folder, &headers[&shard], slots),
             Shards::Archived(archived) => archived.read(shard),
         }
+    }
+
+    /// The cluster whose archive this is, unless the cluster file or the address has named that.
+    pub fn other_cluster(&self) -> Option<&str> {
+        let Shards::Archived(archived) = &self.shards else { return None };
+        archived.other_cluster.as_deref()
+    }
+
+    /// A cluster that has data takes another's archive only from an address that names it.
+    pub fn check_cluster(&self, source: &Source) -> Result<()> {
+        let Some(other) = self.other_cluster() else { return Ok(()) };
+        bail!(
+            "{source} has no archive of this cluster, but only of {other}. If you mean to take that \
+             cluster's keys, use --from {}/{other}",
+            source.to_string().trim_end_matches('/')
+        )
     }
 
     /// Fails if this is a date that only some shards have archived.

@@ -1,9 +1,9 @@
 //! The shards' archive, in a store that is slow, fails and loses its answers, and the judge of that archive.
 //!
-//! The judge keeps asking replicas for their states at exact times, as `waybill backup` does. Whatever the archive
+//! The judge keeps asking replicas for their states at exact times. Whatever the archive
 //! covers of those must restore to the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cluster::{Config, NodeId, ShardId, StoreUrl};
 use order::{Now, Time};
 use replica::tape::last_multiple;
-use replica::{Layout, Replica, Snapshot, transfer};
+use replica::{Layout, Playback, Replica, Snapshot, transfer};
 
 use super::network::Network;
 use super::upgrader::LATER;
@@ -44,6 +44,8 @@ pub struct Archive {
     pub restored: u64,
     dice: Dice,
     next_look: Duration,
+    /// The times for which it has asked.
+    asked: BTreeSet<Time>,
     samples: Vec<Sample>,
 }
 
@@ -51,16 +53,22 @@ struct Sample {
     shard: ShardId,
     time: Time,
     state: Snapshot,
-    /// The log up to here has settled its lives.
-    settled_by: Time,
     was_covered: bool,
 }
 
 impl Archive {
     pub(super) fn new(seed: u64) -> Archive {
-        let (store, unreachable_from, samples) = Default::default();
+        let (store, unreachable_from, asked, samples) = Default::default();
         let dice = Dice::new(seed);
-        Archive { store, unreachable_from, restored: 0, dice, next_look: Duration::ZERO, samples }
+        Archive {
+            store,
+            unreachable_from,
+            restored: 0,
+            dice,
+            next_look: Duration::ZERO,
+            asked,
+            samples,
+        }
     }
 
     pub fn catalog(&self) -> Catalog {
@@ -161,29 +169,25 @@ impl World {
             return Ok(());
         }
         let applied = self.replicas().map(|(_, it)| it.order().applied_time()).max();
-        let (Archive { dice, samples, next_look, .. }, every) =
+        let (Archive { dice, asked, samples, next_look, .. }, every) =
             (&mut self.net.archive, self.net.plan.backup.every);
         *next_look = self.net.now + dice.up_to(2 * SECOND);
         let soon = applied.unwrap_or_default() + dice.up_to(SECOND);
         let time = dice.pick(&[soon, soon, last_multiple(soon, every) + every]);
+        asked.insert(time);
         let processes = self.nodes.iter_mut().filter_map(|it| it.process.as_mut());
         for hosted in processes.flat_map(|it| it.replica_side.hosted_mut()) {
             let shard = ShardId(hosted.shard);
             while let Some((time, state)) = hosted.replica.poll_snapshot() {
-                let settled_by = hosted.replica.order().applied_time();
                 let is_new = !samples.iter().any(|it| (it.shard, it.time) == (shard, time));
-                let sample = state.map(|state| Sample {
-                    shard,
-                    time,
-                    state,
-                    settled_by,
-                    was_covered: false,
-                });
-                samples.extend(sample.filter(|_| is_new));
+                if let Some(state) = state.filter(|_| is_new && asked.contains(&time)) {
+                    let state = Playback::new(shard, state, time, LATER).finish();
+                    samples.push(Sample { shard, time, state, was_covered: false });
+                }
             }
             // One that is replaying an old disk would call a time idle in which its shard was not.
             if hosted.replica.is_serving() {
-                hosted.replica.snapshot_at(time);
+                hosted.replica.unsettled_snapshot_at(time);
             }
         }
         self.judge_samples(|it| !it.was_covered)
@@ -235,10 +239,7 @@ impl World {
                 continue;
             }
             sample.was_covered = true;
-            let log_ends = catalog
-                .spans_of(shard)
-                .fold(time, |end, it| if it.contains(end) { it.to } else { end });
-            let outcome = compare(store, &point, sample, log_ends).and_then(|()| {
+            let outcome = compare(store, &point, sample).and_then(|()| {
                 if self.has_lost_disks || !whole.iter().any(|it| it.contains(time)) {
                     return Ok(());
                 }
@@ -262,7 +263,6 @@ fn compare(
     store: &MemoryStore,
     point: &Point,
     sample: &Sample,
-    log_ends: Time,
 ) -> Result<(), Box<dyn std::error::Error>> {
     let (restored, real) = (point.state(store, sample.shard, LATER)?, &sample.state);
     let claims = point.claims(store, sample.shard)?;
@@ -270,30 +270,13 @@ fn compare(
         return Err("it has other claims".into());
     }
     let digest = |it: &Snapshot| transfer::digest(&it.keyspace, 0..cluster::ALL_SLOTS as u16);
-    let is_equal =
-        |it: &Snapshot| digest(it) == digest(real) && it.tables.encode() == real.tables.encode();
-    if is_equal(&restored) {
+    if restored.tables.lives.first_unsettled().is_some() {
+        return Err("it has lives that would begin anew at the restore".into());
+    }
+    if digest(&restored) == digest(real) && restored.tables.encode() == real.tables.encode() {
         return Ok(());
     }
-    // A sample has the next envelope's finding, even if nothing was unsettled. The archive may end before that one.
-    let mut later = restored.clone();
-    let timing = replica::Timing { finding: real.tables.finding(), arrivals: Vec::new() };
-    later.tables.catch_up(&mut later.keyspace, &timing);
-    if log_ends <= sample.settled_by && is_equal(&later) {
-        return Ok(());
-    }
-    // The archived log may end before the last lives have been timed. A restore then begins those anew.
-    let tables = &restored.tables;
-    let is_unsettled =
-        tables.lives.first_unsettled().is_some() || tables.finding().at < tables.stamp;
     let size = |it: &Snapshot| (it.keyspace.key_count(), it.keyspace.used_bytes());
-    let is_excused = log_ends <= sample.settled_by
-        && is_unsettled
-        && tables.lives != real.tables.lives
-        && size(&restored) == size(real);
-    if is_excused {
-        return Ok(());
-    }
     let [ours, theirs] = [&restored, real].map(|it| it.tables.encode());
     let alike = ours.iter().zip(&theirs).take_while(|(a, b)| a == b).count().saturating_sub(12);
     let [ours, theirs] = [(&restored, ours), (real, theirs)].map(|(it, tables)| {

@@ -157,3 +157,42 @@ fn the_judge_notices_a_replay_that_goes_on_past_its_time() {
     switch::take_out([replica::Rule::PlaybackStopsOnTime]);
     assert!(script.judge_archive().unwrap_err().detail.contains("it has"));
 }
+
+#[test]
+fn restored_states_that_differ_only_in_their_keys_are_different_foundings() {
+    let mut script = start(|_| {});
+    let whole = script.replicas().next().unwrap().1.snapshot();
+    fill(&mut script, 0..1);
+    let keyspace = script.replicas().last().unwrap().1.snapshot().keyspace;
+    let other = replica::Snapshot { keyspace, ..whole.clone() };
+    let [a, b, c] = [whole.clone(), whole, other].map(|snapshot| {
+        replica::Backup { shard: 0, time: snapshot.tables.stamp, snapshot }
+            .identified_by_keys()
+            .time
+    });
+    assert!(a == b && a != c);
+}
+
+#[test]
+fn the_latest_time_gives_the_same_state_once_the_archive_has_grown() {
+    let mut script = start(|_| {});
+    script.judge_archive().unwrap();
+    let (client, tag) = (script.client(3), script.tag(0));
+    let restore = |script: &mut Script, end: archive::Span| {
+        let point = script.archive().catalog().point(end.to, end.context.calendar);
+        let state = point.state(
+            &script.archive().store,
+            cluster::ShardId(0),
+            replica::Level::OF_THIS_BUILD,
+        );
+        state.unwrap().tables.encode()
+    };
+    let mut states = Vec::new();
+    for key in 0..20 {
+        script.ask(client, write(format!("SET {tag}{key} 1 PX 100000")));
+        let end = script.archive().catalog().spans().pop().unwrap();
+        states.push((end, restore(&mut script, end)));
+    }
+    script.judge_archive().unwrap();
+    assert!(states.into_iter().all(|(end, state)| restore(&mut script, end) == state));
+}

@@ -57,7 +57,9 @@ impl Args {
         let mut config = node::news::locate(&self.cluster.path())?;
         // That came without TLS, so it has no say in which store is asked, or with which keys.
         config.backup = Config::load(&self.cluster.path())?.backup;
-        let saved = Saved::open(&self.point.source(&self.from, Some(&config))?)?;
+        let source = self.point.source(&self.from, Some(&config))?;
+        let saved = Saved::open(&source)?;
+        saved.check_cluster(&source)?;
         let nodes = crate::import::nodes_by_region(&config, None)?;
         let target = Target { config, nodes, credentials: self.login.credentials() };
         let restore =

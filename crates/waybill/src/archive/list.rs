@@ -73,8 +73,14 @@ impl Args {
             clusters.iter().for_each(Cluster::print);
         }
         ensure!(!clusters.is_empty(), "there is no archive at {}", archive.url);
+        let own = config.map(|it| it.cluster);
+        let mut meant = Vec::from_iter(&clusters);
+        if self.from.is_none() || meant.iter().any(|it| Some(&it.cluster) == own.as_ref()) {
+            meant.retain(|it| Some(&it.cluster) == own.as_ref());
+        }
+        ensure!(!meant.is_empty(), "{} has no archive of this cluster", archive.url);
         ensure!(
-            clusters.iter().any(|it| !it.covers.is_empty()),
+            meant.iter().any(|it| !it.covers.is_empty()),
             "there is no date that every shard has"
         );
         Ok(())

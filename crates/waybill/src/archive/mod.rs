@@ -61,7 +61,7 @@ impl PointArgs {
             });
         }
         // The archive may still grow, so each node would find another latest date.
-        let spans = Archive::open(&access)?.catalogs.into_iter().flat_map(|it| it.spans());
+        let spans = Archive::open(&access)?.catalog(config.map(|it| &it.cluster[..]))?.spans();
         match date_ranges(spans).last() {
             Some([_, last]) => bail!(
                 "say which moment to restore, the same for every node. The latest is --at {}",

@@ -292,3 +292,42 @@ fn an_s3_archive_gets_small_increments_and_a_stopped_store_fails_no_write() {
     assert_eq!(call(&mut client, "MGET key:0 key:1 key:2"), kept);
     assert_eq!(["DBSIZE", "LLEN jobs"].map(|it| number(&mut client, it)), [2000, jobs]);
 }
+
+#[test]
+fn another_clusters_archive_replaces_no_data_unless_the_address_names_it() {
+    let sample =
+        std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks/archive-1"));
+    let (store, dates) =
+        (TempDir::new().unwrap(), fs::read_to_string(sample.join("dates.txt")).unwrap());
+    let copy_as = |name: &str, kind: &str| {
+        for (path, bytes) in contents(&sample.join("dev")) {
+            let object = path.strip_prefix(sample.join("dev")).unwrap();
+            if object.to_string_lossy().contains(kind) {
+                let copy = store.path().join(name).join(object);
+                fs::create_dir_all(copy.parent().unwrap()).unwrap();
+                fs::write(copy, bytes).unwrap();
+            }
+        }
+    };
+    copy_as("staging", "");
+    let from = |mut command: Command, folder: &str| {
+        command.arg("--from").arg(store.path().join(folder));
+        command.args(["--at", dates.lines().last().unwrap()]);
+        command
+    };
+    let lone = Lone::new();
+    assert!(succeeds(from(lone.waybill("restore", ""), "")).contains("of cluster staging"));
+    let running = lone.run();
+    let mut keys = Command::new(WAYBILL);
+    keys.args(["restore-keys", "--key", "{a}GET", "--as", "copy", "--config"]).arg(&lone.config);
+    is_refused(from(keys, ""), "only of staging");
+    drop(running);
+    is_refused(from(lone.waybill("restore", "--replace"), ""), "only of staging");
+    succeeds(from(lone.waybill("restore", "--replace"), "staging"));
+
+    // This one covers no date.
+    copy_as("orders", "/log/");
+    let mut export = Command::new(WAYBILL);
+    export.args(["export", "--to"]).arg(store.path().join("dump.rdb"));
+    is_refused(from(export, ""), "several clusters");
+}

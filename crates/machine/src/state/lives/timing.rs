@@ -23,6 +23,13 @@ impl Timing {
         Timing { finding, arrivals: (0..lanes).map(arrival).collect() }
     }
 
+    /// Says that these lanes' envelopes up to `time` have all come at that time.
+    pub fn all_came_at(time: Time, finding: Finding, lanes: u32) -> Timing {
+        let late = time.nanos() as i64;
+        let arrival = |lane| Arrival { lane, through: time, late, ..Arrival::default() };
+        Timing { finding, arrivals: (0..lanes).map(arrival).collect() }
+    }
+
     /// Whether it may make any life longer, in a shard that has written off so many milliseconds.
     pub fn is_repayment(&self, written_off: u64) -> bool {
         self.finding.written_off > written_off || self.arrivals.iter().any(|it| it.late > 0)
