@@ -4,23 +4,29 @@
 //! other once it has waited for its turn. That one then goes on at once too, until it hears from one that is ahead of
 //! it. Two writers do no harm, so nobody is elected. Whoever writes the log also writes the snapshots.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ::store::Disk;
 use order::{Now, Time};
 use prost::Message;
 use replica::Replica;
 use replica::tape::{Cadence, Segment, Still, Taped, last_multiple};
 
-use crate::job::{Job, Outcome, Work};
+use crate::backlog::{Backlog, Room};
+use crate::job::{Job, Kind, Outcome, Work};
 use crate::progress::Progress;
-use crate::snapshot::OBJECT_BYTES;
 use crate::{Error, Settings};
 
 /// How long each replica waits for the one ahead of it to upload a segment and say so. A failed upload is tried
 /// again after as long.
 const TURN: Duration = Duration::from_secs(3);
+
+/// The spool may take this many times as much disk as the backlog may take memory.
+const SPOOL_FACTOR: u64 = 32;
+
+/// Pruning lists the whole shard, so it follows only one failed upload in so many.
+const FAILURES_PER_PRUNING: u64 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct Status {
@@ -29,6 +35,7 @@ pub struct Status {
     pub lag: Duration,
     pub snapshot_age: Duration,
     pub is_late: bool,
+    /// In memory.
     pub backlog_bytes: usize,
     pub uploaded_bytes: u64,
     pub failures: u64,
@@ -38,7 +45,7 @@ pub struct Status {
     pub problem: Option<String>,
 }
 
-/// The uploads of the log, or those of snapshots. Each has one at a time.
+/// The jobs of one kind, which run one at a time.
 #[derive(Default)]
 struct Line {
     is_busy: bool,
@@ -54,8 +61,7 @@ impl Line {
 
 pub struct Archiver {
     settings: Arc<Settings>,
-    /// Each with the time at which it was finished.
-    backlog: VecDeque<(Duration, Arc<Segment>)>,
+    backlog: Arc<Backlog>,
     /// From when this replica has lost none of the log, and where its last segment ends.
     unbroken: Option<(Time, Time)>,
     known: Progress,
@@ -63,29 +69,34 @@ pub struct Archiver {
     is_standing_in: bool,
     log: Line,
     snapshots: Line,
+    spool: Line,
     still: Option<Box<Still>>,
-    /// That of the last snapshot that it has begun.
-    snapshot_timeline: Time,
-    /// Where the last link ends. A snapshot follows it, in case the store lacks what it builds on.
-    linked: Time,
+    /// The state in which its shard was formed or restored, until that is archived.
+    origin: Option<Box<Still>>,
+    /// It may be the first to write to the store: it has copied no peer's state, and its shard was not just added.
+    may_be_first: bool,
+    /// A snapshot is due from this time on, in case the store lacks what the log builds on.
+    snapshot_due: Time,
     /// The applied time at which its replica first served.
     began: Option<Time>,
     counts: Status,
 }
 
 impl Archiver {
-    pub fn new(settings: Settings) -> Archiver {
+    fn new(settings: Settings, disk: Arc<dyn Disk>, replica: &Replica) -> Archiver {
         Archiver {
+            backlog: Backlog::open(disk, settings.shard, settings.destination()).into(),
             known: Progress { destination: settings.destination(), ..Progress::default() },
             settings: Arc::new(settings),
-            backlog: VecDeque::new(),
             unbroken: None,
             is_standing_in: false,
             log: Line::default(),
             snapshots: Line::default(),
+            spool: Line::default(),
             still: None,
-            snapshot_timeline: Time::ZERO,
-            linked: Time::ZERO,
+            origin: None,
+            may_be_first: replica.timeline().is_some(),
+            snapshot_due: Time::ZERO,
             began: None,
             counts: Status::default(),
         }
@@ -96,13 +107,14 @@ impl Archiver {
     pub fn configure(
         current: &mut Option<Archiver>,
         settings: Option<Settings>,
+        disk: &Arc<dyn Disk>,
         replica: &mut Replica,
     ) -> bool {
         let goes_on = current.as_ref().map(|it| it.known.destination)
             == settings.as_ref().map(Settings::destination);
         match (current.as_mut(), settings) {
             (Some(archiver), Some(settings)) if goes_on => archiver.settings = Arc::new(settings),
-            (_, settings) => *current = settings.map(Archiver::new),
+            (_, settings) => *current = settings.map(|it| Archiver::new(it, disk.clone(), replica)),
         }
         replica.set_tape(current.as_ref().map(|it| it.cadence(false)));
         goes_on
@@ -112,15 +124,42 @@ impl Archiver {
     pub fn poll_job(&mut self, now: Now, replica: &mut Replica) -> Option<Job> {
         self.collect(now, replica);
         let work = self.next_segments(now, replica).or_else(|| self.next_snapshot(now, replica));
+        let work = work.or_else(|| self.next_spooling(now, replica));
         replica.set_tape(Some(self.cadence(self.may_take_snapshot(now, replica))));
-        work.map(|work| Job { settings: self.settings.clone(), work })
+        let prunes = self.counts.failures.is_multiple_of(FAILURES_PER_PRUNING);
+        work.map(|work| Job {
+            settings: self.settings.clone(),
+            backlog: self.backlog.clone(),
+            work,
+            prunes_at: prunes.then(|| replica.order().applied_time()),
+            may_create_folder: self.may_be_first && !self.backlog.has_begun(),
+        })
+    }
+
+    /// Call it once a checkpoint has been captured, and [`Backlog::sync`] before that is saved.
+    pub fn prepare_checkpoint(&mut self, now: Now, replica: &mut Replica) -> Arc<Backlog> {
+        self.collect(now, replica);
+        if let Some(part) = replica.taped_so_far() {
+            // No writer is late with it before the whole segment has ended.
+            self.backlog.push(now.mono + self.settings.backup.log_every, part);
+        }
+        self.backlog.clone()
     }
 
     pub fn handle_outcome(&mut self, now: Now, replica: &mut Replica, outcome: &Outcome) {
-        let line = if outcome.is_snapshot { &mut self.snapshots } else { &mut self.log };
-        *line = Line::default();
+        let line = match outcome.kind {
+            Kind::Log => &mut self.log,
+            Kind::Snapshot => &mut self.snapshots,
+            Kind::Spool => &mut self.spool,
+        };
+        let had_failed = std::mem::take(line).problem.is_some();
         match &outcome.result {
+            Ok(_) if outcome.kind == Kind::Spool => {}
             Ok(written) => {
+                if had_failed && outcome.kind == Kind::Log {
+                    // The store may have come back empty.
+                    self.snapshot_due = replica.order().applied_time();
+                }
                 self.counts.uploaded_bytes += written.bytes;
                 self.known.merge(&written.progress);
                 self.known.rank = self.settings.rank;
@@ -129,7 +168,8 @@ impl Archiver {
             }
             Err(Error::Cancelled) => {}
             Err(problem) => {
-                self.counts.failures += 1;
+                self.counts.failures += u64::from(outcome.kind != Kind::Spool);
+                self.origin.take_if(|it| has_slots(it));
                 line.retry_at = now.mono + TURN;
                 line.problem = Some(problem.to_string());
             }
@@ -137,8 +177,8 @@ impl Archiver {
     }
 
     /// Whether a snapshot that is being written should be finished.
-    pub fn wants_snapshot(&self, replica: &Replica) -> bool {
-        self.is_writer() && replica.timeline() == Some(self.snapshot_timeline)
+    pub fn wants_snapshot(&self) -> bool {
+        self.is_writer()
     }
 
     fn is_writer(&self) -> bool {
@@ -159,12 +199,17 @@ impl Archiver {
         let grace = 2 * backup.log_every + TURN * self.settings.replicas;
         // The time for which a shard was down has nothing to archive.
         let is_settled = age(None) > grace;
+        let mut problem = self.log.problem.clone().or(self.snapshots.problem.clone());
+        if let Some((problem, more)) = problem.as_mut().zip(self.spool.problem.as_ref()) {
+            *problem += &format!("; {more}");
+        }
         Status {
             is_writer: self.is_writer(),
             lag,
             snapshot_age,
             is_late: is_settled && (lag > grace || snapshot_age > 2 * backup.every + grace),
-            problem: self.log.problem.clone().or(self.snapshots.problem.clone()),
+            backlog_bytes: self.backlog.memory_bytes(),
+            problem,
             ..self.counts.clone()
         }
     }
@@ -178,32 +223,39 @@ impl Archiver {
         if self.began.is_none() && replica.is_serving() {
             self.began = Some(replica.order().applied_time().max(now.cluster_time));
         }
+        self.backlog.set_room(Room {
+            most: SPOOL_FACTOR.saturating_mul(replica.order().retention_limit() as u64),
+            reserve: (replica.used_bytes() + self.settings.log_size) as u64,
+        });
         while let Some(taped) = replica.poll_tape() {
             match taped {
                 Taped::Segment(segment) => {
                     self.keep(now, *segment, replica.order().retention_limit())
                 }
                 Taped::Still(still) => self.still = Some(still),
+                Taped::Origin(still) => {
+                    self.may_be_first = has_slots(&still);
+                    self.origin = Some(still).filter(|it| self.is_writer() || !has_slots(it));
+                }
                 Taped::News(news) => self.hear(&Progress::decode(news).unwrap_or_default()),
             }
         }
     }
 
-    fn keep(&mut self, now: Now, mut segment: Segment, limit: usize) {
+    fn keep(&mut self, now: Now, segment: Segment, limit: usize) {
         let mut since = self.unbroken_since(segment.after);
-        if self.counts.backlog_bytes > limit {
+        if self.backlog.memory_bytes() > limit {
             // The rest would be of no use without its beginning.
-            self.backlog.clear();
-            self.counts.backlog_bytes = 0;
+            self.backlog.drop_memory();
             self.counts.gaps += u64::from(self.is_writer());
             since = segment.after;
         }
         self.unbroken = Some((since, segment.through));
-        self.linked = segment.context.parent.map_or(self.linked, |_| segment.through);
+        if segment.context.parent.is_some() {
+            self.snapshot_due = segment.through;
+        }
         if !self.known.has(segment.after, segment.through) {
-            segment.entries.shrink_to_fit();
-            self.counts.backlog_bytes += weight(&segment);
-            self.backlog.push_back((now.mono, Arc::new(segment)));
+            self.backlog.push(now.mono, segment);
         }
     }
 
@@ -225,32 +277,32 @@ impl Archiver {
     }
 
     fn drop_archived(&mut self) {
-        self.backlog.retain(|(_, it)| !self.known.has(it.after, it.through));
-        self.counts.backlog_bytes = self.backlog.iter().map(|it| weight(&it.1)).sum();
+        self.backlog.drop_archived(&self.known);
+        self.origin.take_if(|it| it.time <= self.known.snapshot);
+    }
+
+    fn next_spooling(&mut self, now: Now, replica: &Replica) -> Option<Work> {
+        let is_heavy = self.backlog.memory_bytes() > replica.order().retention_limit() / 4;
+        self.spool.problem.take_if(|_| !is_heavy && self.log.problem.is_none());
+        let is_due = self.spool.is_ready(now) && (is_heavy || self.backlog.is_untidy());
+        self.spool.is_busy |= is_due;
+        is_due.then_some(Work::Spool)
     }
 
     fn next_segments(&mut self, now: Now, replica: &Replica) -> Option<Work> {
-        let (finished, first) = self.backlog.front().filter(|_| self.log.is_ready(now))?;
+        if !self.log.is_ready(now) {
+            return None;
+        }
         let turn = match replica.can_append() {
             // Nobody would hear of its uploads.
             false => self.settings.replicas,
             true if self.is_standing_in => 0,
             true => self.settings.rank,
         };
-        if now.mono < *finished + TURN * turn {
-            return None;
-        }
+        let batch = self.backlog.next_batch(now.mono, TURN * turn)?;
         self.log.is_busy = true;
         self.is_standing_in = replica.can_append();
-        let (mut reached, mut bytes) = (first.after, 0);
-        let segments = self.backlog.iter().map(|it| &it.1).take_while(|next| {
-            let joins =
-                next.after == reached && next.context == first.context && bytes < OBJECT_BYTES;
-            reached = next.through;
-            bytes += next.entries.len();
-            joins
-        });
-        Some(Work::Log(segments.cloned().collect()))
+        Some(Work::Log(batch))
     }
 
     /// A snapshot keeps old data in memory, so none waits for a store that is known to fail.
@@ -266,20 +318,31 @@ impl Archiver {
         if !self.may_take_snapshot(now, replica) {
             return None;
         }
-        let log_begins = self.known.around(self.unbroken_since(replica.taping_after()?)).after;
-        let (applied, log_begins) = (replica.order().applied_time(), log_begins.max(self.linked));
-        let due = last_multiple(applied, self.settings.backup.every).max(log_begins);
-        // Each replica may log a cold start of its own, so the first timelines last only a moment.
-        if self.known.snapshot >= due || applied < log_begins.max(self.began?) + TURN / 5 {
-            return None;
-        }
-        let still = punctual.or_else(|| replica.still().map(Box::new))?;
+        let still = match self.origin.take() {
+            Some(origin) => {
+                // One without slots takes no memory, so it can wait for another try.
+                self.origin = (!has_slots(&origin)).then(|| origin.clone());
+                origin
+            }
+            None if self.is_snapshot_due(replica) => {
+                punctual.or_else(|| replica.still().map(Box::new))?
+            }
+            None => return None,
+        };
         self.snapshots.is_busy = true;
-        self.snapshot_timeline = still.context.timeline;
         Some(Work::Snapshot(still))
+    }
+
+    fn is_snapshot_due(&self, replica: &Replica) -> bool {
+        let Some((after, began)) = replica.taping_after().zip(self.began) else { return false };
+        let needed = self.known.around(self.unbroken_since(after)).after.max(self.snapshot_due);
+        let applied = replica.order().applied_time();
+        let due = last_multiple(applied, self.settings.backup.every).max(needed);
+        // Each replica may log a cold start of its own, so the first timelines last only a moment.
+        self.known.snapshot < due && applied >= needed.max(began) + TURN / 5
     }
 }
 
-fn weight(segment: &Segment) -> usize {
-    size_of::<Segment>() + segment.claims.encoded_len() + segment.entries.len()
+fn has_slots(still: &Still) -> bool {
+    !still.snapshot.tables.moves.owned().is_empty()
 }

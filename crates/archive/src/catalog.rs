@@ -2,12 +2,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cluster::ShardId;
 use order::Time;
-use replica::tape::Context;
+use replica::tape::{Context, Segment};
 
 use crate::name::{Name, Object, SnapshotId};
+use crate::point::{CALENDARS_AGREE_WITHIN_MS, agree};
 use crate::{Error, Result, Store};
 
 /// One cluster's archive.
@@ -30,6 +32,8 @@ pub(crate) struct Timeline {
     links: Vec<Span>,
     /// What leads to its beginning, from earlier timelines. The last log is a link.
     pub lineage: Option<Route>,
+    /// An earlier timeline that went on beside this one, or beside one that this is linked to.
+    pub rival: Option<Time>,
 }
 
 /// Snapshots, and the logs to replay on them.
@@ -66,7 +70,7 @@ impl Listed {
 }
 
 /// Order times, with both ends.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span {
     pub from: Time,
     pub to: Time,
@@ -74,6 +78,10 @@ pub struct Span {
 }
 
 impl Span {
+    pub(crate) fn of(segment: &Segment) -> Span {
+        Span { from: segment.after, to: segment.through, context: segment.context }
+    }
+
     pub fn contains(&self, time: Time) -> bool {
         (self.from..=self.to).contains(&time)
     }
@@ -115,7 +123,8 @@ impl Catalog {
                 let lineage = timelines[&key].links.iter().find_map(|&link| {
                     timelines.get(&(shard, link.context.parent?))?.route_through(link)
                 });
-                timelines.entry(key).and_modify(|it| it.lineage = lineage);
+                let rival = find_rival(&timelines, key);
+                timelines.entry(key).and_modify(|it| (it.lineage, it.rival) = (lineage, rival));
             }
             Catalog { folder: folder.into(), timelines, whole: Vec::new() }
         });
@@ -125,6 +134,16 @@ impl Catalog {
     pub(crate) fn of_shard(store: &dyn Store, cluster: &str, shard: ShardId) -> Result<Catalog> {
         let found = Catalog::of_names(store, &format!("{cluster}/shard-{shard}"))?;
         Ok(found.into_iter().find(|it| it.folder == cluster).unwrap_or_default())
+    }
+
+    /// Fails if a copy of the cluster has written here while the cluster went on.
+    pub fn check_one_history(&self) -> Result<()> {
+        self.timelines.iter().try_for_each(|(&(shard, later), it)| match it.rival {
+            Some(rival) => {
+                Err(Error::TwoHistories { shard, earlier: rival.nanos(), later: later.nanos() })
+            }
+            None => Ok(()),
+        })
     }
 
     pub fn shards(&self) -> BTreeSet<ShardId> {
@@ -192,6 +211,24 @@ impl Catalog {
 pub(crate) fn absent_shards(shards: &BTreeMap<ShardId, Context>) -> usize {
     let counts = shards.values().map(|it| it.shards).filter(|&it| it > 0);
     counts.clone().max().map_or(usize::MAX, |needed| needed.saturating_sub(counts.count()))
+}
+
+fn find_rival(
+    timelines: &BTreeMap<(ShardId, Time), Timeline>,
+    key: (ShardId, Time),
+) -> Option<Time> {
+    let (own, spans) = (&timelines[&key], timelines[&key].spans());
+    // A restored shard's order time may begin a little behind the one that it replaces.
+    let clearly_begun = key.1 + Duration::from_millis(2 * CALENDARS_AGREE_WITHIN_MS);
+    let is_beside = |log: &Span| {
+        let has =
+            |it: &Span| it.contains(log.from) && agree(it.context.calendar, log.context.calendar);
+        log.from > clearly_begun && spans.iter().any(has)
+    };
+    let mut earlier = timelines.range((key.0, Time::ZERO)..key);
+    let inherited =
+        || own.links.iter().find_map(|it| timelines.get(&(key.0, it.context.parent?))?.rival);
+    earlier.find(|it| it.1.logs.iter().any(is_beside)).map(|it| it.0.1).or_else(inherited)
 }
 
 fn extend(spans: &mut Vec<Span>, next: Span) {
@@ -286,5 +323,46 @@ impl Timeline {
             reached = next.to;
             Some(*next)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    const SECOND: u64 = 1_000_000_000;
+
+    /// Has empty objects, for each shard, range of seconds and count of shards.
+    fn listing(timelines: &[(usize, std::ops::Range<u64>, usize)]) -> (MemoryStore, Catalog) {
+        let store = MemoryStore::default();
+        for (shard, seconds, count) in timelines {
+            let start = seconds.start * SECOND;
+            let logs =
+                seconds.clone().map(|it| format!("log/{}_{}", (it + 1) * SECOND, it * SECOND));
+            for name in logs.chain([format!("full_{start}_0_1/manifest_0")]) {
+                store.objects().insert(
+                    format!("c/shard-{shard}/{start}/{name}_0_{count}"),
+                    Default::default(),
+                );
+            }
+        }
+        let catalog = Catalog::list(&store, "").unwrap().remove(0);
+        (store, catalog)
+    }
+
+    #[test]
+    fn a_new_shard_does_not_stand_in_for_one_that_is_missing() {
+        let (_, catalog) = listing(&[(0, 1..20, 2), (1, 1..10, 2), (2, 15..20, 3)]);
+        assert_eq!(catalog.spans().last().unwrap().to.nanos(), 10 * SECOND);
+    }
+
+    #[test]
+    fn a_copy_of_the_cluster_stays_its_rival_once_the_cluster_is_lost() {
+        let (store, catalog) = listing(&[(0, 1..20, 1), (0, 10..30, 1)]);
+        let point = catalog.point_at(Time::from_nanos(30 * SECOND)).unwrap();
+        assert!(matches!(point.claims(&store, ShardId(0)), Err(Error::TwoHistories { .. })));
+        assert!(catalog.check_one_history().is_err());
+        assert!(listing(&[(0, 1..20, 1), (0, 21..30, 1)]).1.check_one_history().is_ok());
     }
 }

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use replica::tape::{Segment, Still, last_multiple};
+use order::Time;
+use replica::tape::{Still, last_multiple};
 
+use crate::backlog::{Backlog, Batch};
+use crate::name::{Name, Object};
 use crate::progress::{Progress, Stretch};
 use crate::seal::Folder;
 use crate::snapshot::{self, Base, Manifest, all_slots};
@@ -14,17 +17,31 @@ const CHAIN_MAX: usize = 32;
 
 pub struct Job {
     pub(crate) settings: Arc<Settings>,
+    pub(crate) backlog: Arc<Backlog>,
     pub(crate) work: Work,
+    /// Present if a failure is to be followed by pruning, as of this time. The store may be full.
+    pub(crate) prunes_at: Option<Time>,
+    /// Otherwise the store should have the cluster's folder already, and a share without it is not mounted.
+    pub may_create_folder: bool,
 }
 
 pub(crate) enum Work {
-    Log(Vec<Arc<Segment>>),
+    Log(Batch),
     Snapshot(Box<Still>),
+    Spool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Log,
+    Snapshot,
+    /// It needs no store.
+    Spool,
 }
 
 /// For [`crate::Archiver::handle_outcome`].
 pub struct Outcome {
-    pub is_snapshot: bool,
+    pub kind: Kind,
     pub result: Result<Written>,
 }
 
@@ -38,35 +55,69 @@ pub struct Written {
 }
 
 impl Job {
-    pub fn is_snapshot(&self) -> bool {
-        matches!(self.work, Work::Snapshot(_))
+    pub fn kind(&self) -> Kind {
+        match self.work {
+            Work::Log(_) => Kind::Log,
+            Work::Snapshot(_) => Kind::Snapshot,
+            Work::Spool => Kind::Spool,
+        }
     }
 
     /// `attempt` must be random. `goes_on` is told the size of each part of a snapshot, and may wait or give up.
-    pub fn run(
+    pub fn run<'a>(
         self,
-        store: &dyn Store,
+        open_store: impl FnOnce() -> std::result::Result<&'a dyn Store, String>,
         attempt: u32,
         goes_on: impl FnMut(usize) -> bool,
     ) -> Outcome {
-        let (is_snapshot, settings) = (self.is_snapshot(), &self.settings);
-        let folder = Folder { store, path: &settings.cluster };
-        let result = match self.work {
-            Work::Log(segments) => log::write(folder, settings.shard, &segments).map(|bytes| {
-                let log =
-                    segments.iter().map(|it| Stretch { after: it.after, through: it.through });
-                let progress = Progress { log: log.collect(), ..Progress::default() };
-                Written { bytes, progress, ..Written::default() }
-            }),
-            Work::Snapshot(still) => write_snapshot(folder, settings, *still, attempt, goes_on),
+        let (kind, settings) = (self.kind(), &*self.settings);
+        let upload = |write: Box<dyn FnOnce(Folder) -> Result<Written> + '_>| {
+            let store = open_store().map_err(Error::Store)?;
+            let result = write(Folder { store, path: &settings.cluster });
+            if let (Err(Error::Store(_)), Some(now)) = (&result, self.prunes_at) {
+                // The upload's own failure is the one to report.
+                let _ = prune::run(store, settings, now);
+            }
+            result
         };
-        Outcome { is_snapshot, result }
+        let result = match self.work {
+            Work::Log(batch) => {
+                upload(Box::new(|it| write_log(it, settings, &self.backlog, batch)))
+            }
+            Work::Snapshot(still) => {
+                upload(Box::new(|it| write_snapshot(it, settings, *still, attempt, goes_on)))
+            }
+            Work::Spool => self.backlog.sync().map(|()| Written::default()).map_err(Error::Spool),
+        };
+        Outcome { kind, result }
     }
+}
 
-    /// For when the store cannot even be opened.
-    pub fn fail(self, why: String) -> Outcome {
-        Outcome { is_snapshot: self.is_snapshot(), result: Err(Error::Store(why)) }
-    }
+fn write_log(
+    folder: Folder,
+    settings: &Settings,
+    backlog: &Backlog,
+    batch: Batch,
+) -> Result<Written> {
+    let (span, object) = match batch {
+        Batch::Segments(segments) => log::seal(settings.shard, &segments),
+        Batch::Spooled(span) => (span, backlog.read(span)?),
+    };
+    let bytes = folder.put_sealed(span.log(settings.shard), object)?;
+    let log = vec![Stretch { after: span.from, through: span.to }];
+    Ok(Written { bytes, progress: Progress { log, ..Progress::default() }, ..Written::default() })
+}
+
+/// Deletes the parts of an attempt that has failed, unless its manifest has got there after all.
+fn take_back(folder: Folder, settings: &Settings, time: Time, attempt: u32) -> Result<()> {
+    let shard = settings.shard;
+    let catalog = Catalog::of_shard(folder.store, folder.path, shard)?;
+    let timelines = catalog.timelines.values().filter(|it| !it.snapshots.contains_key(&time));
+    let objects = timelines.flat_map(|it| it.objects.keys().copied());
+    let parts = objects.filter(
+        |it| matches!(it, Object::Part { id, .. } if (id.time, id.attempt) == (time, attempt)),
+    );
+    folder.delete(parts.map(|object| Name { shard, object }))
 }
 
 fn write_snapshot(
@@ -79,8 +130,9 @@ fn write_snapshot(
     let (time, base) = (still.time, choose_base(folder, settings, &still)?);
     let pace = |bytes| goes_on(bytes).then_some(()).ok_or(Error::Cancelled);
     let id = (settings.shard, attempt);
+    let written = snapshot::write(folder, id, still, base.unwrap_or_default(), pace);
     Ok(Written {
-        bytes: snapshot::write(folder, id, still, base.unwrap_or_default(), pace)?,
+        bytes: written.inspect_err(|_| drop(take_back(folder, settings, time, attempt)))?,
         is_full: base.is_none(),
         unpruned: prune::run(folder.store, settings, time).err(),
         progress: Progress { snapshot: time, ..Progress::default() },

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! archiver   which replica uploads what, and when
+//! backlog    the log that has yet to be uploaded, in memory and on disk
 //! progress   what the replicas tell each other of that
 //! job        carries out one upload
 //! prune      what may be deleted
@@ -16,6 +17,7 @@
 //! It reaches a store only through [`Store`], so the simulator runs all of it.
 
 mod archiver;
+mod backlog;
 mod catalog;
 mod job;
 mod log;
@@ -29,11 +31,12 @@ mod store;
 
 use cluster::{Config, NodeId, ShardId};
 
+pub use self::store::{MemoryStore, Store};
 pub use archiver::{Archiver, Status};
+pub use backlog::Backlog;
 pub use catalog::{Catalog, Listed, Span};
-pub use job::{Job, Outcome, Written};
+pub use job::{Job, Kind, Outcome, Written};
 pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};
-pub use store::{MemoryStore, Store};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -49,11 +52,13 @@ pub enum Error {
     #[error("{0} is of a later release than this one")]
     LaterRelease(String),
     #[error(
-        "two clusters of one name were both writing shard {shard} then, to its folders {earlier} and \
+        "two clusters of one name have both been writing shard {shard}, to its folders {earlier} and \
          {later}. The second began later, as a copy of the cluster would. Move the wrong one out of \
          the archive"
     )]
     TwoHistories { shard: ShardId, earlier: u64, later: u64 },
+    #[error("the archive may get a gap, since this disk cannot keep more of its log: {0}")]
+    Spool(std::io::Error),
     #[error("another replica has taken over")]
     Cancelled,
 }
@@ -73,6 +78,8 @@ pub struct Settings {
     pub cluster: String,
     pub shard: ShardId,
     pub backup: cluster::Backup,
+    /// The disk that the replica's own log may take.
+    pub log_size: usize,
     /// Its place in the line of writers, from 0.
     pub rank: u32,
     pub replicas: u32,
@@ -93,6 +100,7 @@ impl Settings {
             cluster: config.cluster.clone(),
             shard,
             backup,
+            log_size: config.storage.log_size,
             rank: ((lane.0 + hosts.len() - first) % hosts.len()) as u32,
             replicas: hosts.len() as u32,
             wards: wards.filter(|&it| is_lowest && !config.has_shard(it)).collect(),

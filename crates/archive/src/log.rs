@@ -9,9 +9,8 @@ use prost::Message;
 use replica::Claims;
 use replica::tape::{Entry, Segment};
 
-use crate::name::{Name, Object};
-use crate::seal::Folder;
-use crate::{Error, Result};
+use crate::name::Name;
+use crate::{Error, Result, Span, seal};
 
 /// The fields are those of a [`Segment`].
 #[derive(Message)]
@@ -36,7 +35,7 @@ struct Stop {
     nanos: u64,
 }
 
-pub fn write(folder: Folder, shard: ShardId, segments: &[Arc<Segment>]) -> Result<u64> {
+pub fn seal(shard: ShardId, segments: &[Arc<Segment>]) -> (Span, Bytes) {
     let (first, last) = (&segments[0], &segments[segments.len() - 1]);
     let log = Log {
         level: last.level.0,
@@ -45,8 +44,8 @@ pub fn write(folder: Folder, shard: ShardId, segments: &[Arc<Segment>]) -> Resul
         stops: first.stops.iter().map(|it| Stop { number: it.number, nanos: it.nanos }).collect(),
         entries: Vec::from_iter(segments.iter().map(|it| &it.entries[..])).concat().into(),
     };
-    let object = Object::Log { context: first.context, after: first.after, through: last.through };
-    folder.put(Name { shard, object }, &log)
+    let span = Span { to: last.through, ..Span::of(first) };
+    (span, seal::seal(&span.log(shard), &log))
 }
 
 impl Log {

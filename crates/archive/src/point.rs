@@ -58,7 +58,10 @@ impl Catalog {
             let others = self
                 .spans_of(shard)
                 .filter(|it| it.contains(time) && agree(it.context.calendar, context.calendar));
-            let rival = others.map(|it| it.context.timeline).find(|&it| it != context.timeline);
+            let rival = others
+                .map(|it| it.context.timeline)
+                .find(|&it| it != context.timeline)
+                .or(timeline.rival);
             (shard, Recipe { chain, logs, timeline: context.timeline, rival })
         };
         let recipes = self.covering(time, calendar).into_iter().map(recipe).collect();
@@ -74,7 +77,7 @@ impl Catalog {
     }
 }
 
-fn agree(a: Calendar, b: Calendar) -> bool {
+pub(crate) fn agree(a: Calendar, b: Calendar) -> bool {
     a.millis().abs_diff(b.millis()) <= CALENDARS_AGREE_WITHIN_MS
 }
 

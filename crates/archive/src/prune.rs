@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cluster::Backup;
+use cluster::{Backup, ShardId};
 use order::Time;
 use replica::tape::last_multiple;
 
 use crate::catalog::{Catalog, Timeline};
 use crate::name::{Name, Object};
-use crate::{Error, Result, Settings, Store};
+use crate::seal::Folder;
+use crate::{Result, Settings, Store};
 
 /// How far back snapshots and the log are kept.
 #[derive(Clone, Copy)]
@@ -21,32 +22,38 @@ struct Horizons {
     log: Time,
 }
 
-/// `now` is the time of the snapshot that has just been written.
+/// Ages count back from the last snapshot up to `now`.
 pub fn run(store: &dyn Store, settings: &Settings, now: Time) -> Result<()> {
     let own = Catalog::of_shard(store, &settings.cluster, settings.shard)?;
+    let now = own.snapshots(settings.shard).map(|it| it.time().min(now)).max().unwrap_or_default();
     let horizons = horizons(&own, &settings.backup, now);
     let wards = settings.wards.iter().map(|&it| Catalog::of_shard(store, &settings.cluster, it));
     for catalog in [Ok(own)].into_iter().chain(wards) {
         let timelines = catalog?.timelines;
-        let mut inherited = BTreeSet::new();
-        for (&(shard, _), timeline) in &timelines {
-            let first = timeline.snapshots.keys().next().copied();
-            let is_kept =
-                first.or(timeline.spans().last().map(|it| it.to)) >= Some(horizons.snapshots);
-            for (chain, logs) in timeline.lineage.iter().filter(|_| is_kept) {
-                let snapshots = chain.iter().flat_map(|it| it.parts().chain([it.manifest()]));
-                let names = snapshots.chain(logs.iter().map(|it| it.log(shard)));
-                inherited.extend(names.map(|it| it.object));
-            }
-        }
+        let inherited = timelines.iter().flat_map(|(key, it)| inheritance(key.0, it, horizons));
+        let inherited = BTreeSet::from_iter(inherited);
         for (&(shard, _), timeline) in &timelines {
             let objects = needless(timeline, horizons, settings.backup.every);
-            let objects = objects.filter(|it| !inherited.contains(it));
-            let names = objects.map(|object| Name { shard, object }.within(&settings.cluster));
-            store.delete(&Vec::from_iter(names)).map_err(Error::Store)?;
+            let names = objects.map(|object| Name { shard, object });
+            Folder { store, path: &settings.cluster }
+                .delete(names.filter(|it| !inherited.contains(it)))?;
         }
     }
     Ok(())
+}
+
+/// What a timeline needs of earlier ones, while it has kept points before its first snapshot.
+fn inheritance(
+    shard: ShardId,
+    timeline: &Timeline,
+    horizons: Horizons,
+) -> impl Iterator<Item = Name> {
+    let first = timeline.snapshots.keys().next().copied();
+    let is_kept = first.or(timeline.spans().last().map(|it| it.to)) >= Some(horizons.snapshots);
+    timeline.lineage.iter().filter(move |_| is_kept).flat_map(move |(chain, logs)| {
+        let snapshots = chain.iter().flat_map(|it| it.parts().chain([it.manifest()]));
+        snapshots.chain(logs.iter().map(move |it| it.log(shard)))
+    })
 }
 
 /// Age alone deletes nothing: as many objects as would fill the kept time must have followed. So neither an outage

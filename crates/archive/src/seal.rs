@@ -28,12 +28,19 @@ pub struct Folder<'a> {
 impl<'a> Folder<'a> {
     /// Returns the object's size.
     pub fn put(self, name: Name, message: &impl Message) -> Result<u64> {
-        let body = lz4_flex::block::compress_prepend_size(&message.encode_to_vec());
-        let checksum = checksum(&name, FORMAT, &body).to_le_bytes();
-        let object = [MAGIC, &FORMAT.to_le_bytes(), &checksum[..], &body].concat();
+        self.put_sealed(name, seal(&name, message))
+    }
+
+    pub fn put_sealed(self, name: Name, object: Bytes) -> Result<u64> {
         let size = object.len() as u64;
-        self.store.put(&name.within(self.path), object.into()).map_err(Error::Store)?;
+        self.store.put(&name.within(self.path), object).map_err(Error::Store)?;
         Ok(size)
+    }
+
+    pub fn delete(self, names: impl Iterator<Item = Name>) -> Result<()> {
+        self.store
+            .delete(&Vec::from_iter(names.map(|it| it.within(self.path))))
+            .map_err(Error::Store)
     }
 
     pub fn get<M: Message + Default>(self, name: Name) -> Result<M> {
@@ -56,14 +63,27 @@ fn checksum(name: &Name, format: u32, body: &[u8]) -> u128 {
     xxh3_128_with_seed(body, xxh3_64(format!("{format} {name}").as_bytes()))
 }
 
+pub fn seal(name: &Name, message: &impl Message) -> Bytes {
+    let body = lz4_flex::block::compress_prepend_size(&message.encode_to_vec());
+    let checksum = checksum(name, FORMAT, &body).to_le_bytes();
+    [MAGIC, &FORMAT.to_le_bytes(), &checksum[..], &body].concat().into()
+}
+
+/// The format and the body of an object that passes its checksum.
+fn split<'a>(name: &Name, object: &'a [u8]) -> Option<(u32, &'a [u8])> {
+    let (format, rest) = object.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (stated, body) = rest.split_first_chunk()?;
+    let format = u32::from_le_bytes(*format);
+    (u128::from_le_bytes(*stated) == checksum(name, format, body)).then_some((format, body))
+}
+
+pub fn is_sound(name: &Name, object: &[u8]) -> bool {
+    split(name, object).is_some()
+}
+
 fn open<M: Message + Default>(name: &Name, object: &[u8]) -> Result<M> {
-    let split = || {
-        let (format, rest) = object.strip_prefix(MAGIC)?.split_first_chunk()?;
-        let (stated, body) = rest.split_first_chunk()?;
-        let format = u32::from_le_bytes(*format);
-        (u128::from_le_bytes(*stated) == checksum(name, format, body)).then_some((format, body))
-    };
-    let (format, body) = split().ok_or_else(|| Error::damaged(name, "it fails its checksum"))?;
+    let (format, body) =
+        split(name, object).ok_or_else(|| Error::damaged(name, "it fails its checksum"))?;
     if format > FORMAT {
         return Err(Error::LaterRelease(name.to_string()));
     }

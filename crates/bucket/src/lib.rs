@@ -33,6 +33,15 @@ fn create_private(path: &std::path::Path) -> Result<()> {
     made.with_context(|| format!("cannot create {}", path.display()))
 }
 
+fn check_mounted(folder: &std::path::Path) -> Result<()> {
+    folder.metadata().map(drop).with_context(|| {
+        let folder = folder.display();
+        format!(
+            "cannot find {folder}. Mount its share, or create that folder to begin the archive anew"
+        )
+    })
+}
+
 impl Access {
     pub fn of(backup: &cluster::Backup) -> Option<Access> {
         let cluster::Backup { to, endpoint, credentials, .. } = backup.clone();
@@ -47,21 +56,17 @@ impl Access {
         }
     }
 
-    /// As [`Access::open`], but makes a folder that is missing.
-    pub fn create(&self) -> Result<Bucket> {
-        if let StoreUrl::Folder(path) = &self.url {
-            create_private(path)?;
+    /// Opens it for a cluster to write to. The cluster's own folder is private, even where its parent is not.
+    ///
+    /// A share that is not mounted looks like an empty folder. So nothing is written while the cluster's is missing.
+    pub fn open_for(&self, cluster: &str, may_create: bool) -> Result<Bucket> {
+        let StoreUrl::Folder(path) = &self.url else { return self.open() };
+        let own = path.join(cluster);
+        if may_create {
+            create_private(&own)?;
         }
-        self.open()
-    }
-
-    /// As [`Access::create`], and makes the cluster's own folder too. That is private even where its parent is not.
-    pub fn create_for(&self, cluster: &str) -> Result<Bucket> {
-        let bucket = self.create()?;
-        if let StoreUrl::Folder(path) = &self.url {
-            create_private(&path.join(cluster))?;
-        }
-        Ok(bucket)
+        check_mounted(&own)?;
+        Ok(Bucket { own_folder: Some(own), ..self.open()? })
     }
 
     pub fn open(&self) -> Result<Bucket> {
@@ -85,7 +90,7 @@ impl Access {
             }
         };
         let runtime = Builder::new_current_thread().thread_name("bucket").enable_all().build()?;
-        Ok(Bucket { store, runtime })
+        Ok(Bucket { store, runtime, own_folder: None })
     }
 
     fn s3(&self) -> Result<AmazonS3Builder> {
@@ -122,11 +127,14 @@ impl Access {
 pub struct Bucket {
     store: Box<dyn ObjectStore>,
     runtime: Runtime,
+    /// See [`Access::open_for`].
+    own_folder: Option<std::path::PathBuf>,
 }
 
 impl Bucket {
     /// The object appears whole or not at all, and is durable when this returns.
     pub fn put(&self, name: &str, contents: Bytes) -> Result<()> {
+        self.own_folder.as_deref().map_or(Ok(()), check_mounted)?;
         self.run(self.store.put(&Path::parse(name)?, contents.into())).map(drop)
     }
 

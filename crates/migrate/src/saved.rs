@@ -1,7 +1,6 @@
 //! Reads a saved shard's keys as a client would have seen them.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use anyhow::{Result, ensure};
 use cluster::{ShardId, SlotSet};
@@ -30,13 +29,7 @@ impl<'a> Reader<'a> {
         let anchors = snapshot.tables.holds.anchors();
         let unknown = anchors.intersection(&saved.layout.missing());
         ensure!(unknown.is_empty(), "a key was held for slots {unknown}, which no saved shard has");
-        for (&other, _) in sources.iter().filter(|(_, slots)| !slots.is_disjoint(&anchors)) {
-            if let Entry::Vacant(entry) = deciders.entry(other) {
-                entry.insert(saved.read(other, SlotSet::EMPTY)?.tables);
-            }
-        }
-        let known = Vec::from_iter(deciders.iter().map(|(shard, it)| (&sources[shard], &it.holds)));
-        snapshot.tables.holds.complete(&mut snapshot.keyspace, &known);
+        saved.complete_holds(&mut snapshot, slots, sources, deciders)?;
         snapshot.keyspace.set_ageing(snapshot.tables.ageing);
         Ok(snapshot)
     }

@@ -76,6 +76,8 @@ pub struct Still {
 pub enum Taped {
     Segment(Box<Segment>),
     Still(Box<Still>),
+    /// The state at the beginning of a timeline that has no parent, since the shard was formed or restored.
+    Origin(Box<Still>),
     /// What some replica has given to [`Replica::tell_archived`].
     News(Bytes),
 }
@@ -88,7 +90,10 @@ pub(crate) struct Tape {
     last: Time,
     /// The applied time at the last look.
     seen: Time,
+    /// Whether it was live at that look.
     was_live: bool,
+    /// The shard has had no timeline yet.
+    awaits_origin: bool,
     open: Option<Segment>,
     /// Those that were last recorded.
     claims: Claims,
@@ -110,6 +115,7 @@ impl Replica {
             last: self.state.tables.stamp,
             seen: self.order.applied_time(),
             was_live: false,
+            awaits_origin: self.state.tables.timeline().is_none(),
             open: None,
             claims: Claims::default(),
             finished: VecDeque::new(),
@@ -193,11 +199,37 @@ impl Replica {
             }
         } else {
             self.begin_segment(last);
+            self.tape_origin();
         }
         let due = cadence.snapshots.map(|it| last_multiple(applied, it)).filter(|&it| it > seen);
         if let Some((still, tape)) = due.and_then(|it| self.still_at(it)).zip(self.tape.as_mut()) {
             tape.finished.push_back(Taped::Still(still.into()));
         }
+    }
+
+    fn tape_origin(&mut self) -> Option<()> {
+        let open = self.tape.as_ref().filter(|it| it.awaits_origin)?.open.as_ref()?;
+        let context = Context { shards: self.needed_shards(), ..open.context };
+        let still = Still { context, time: open.after, snapshot: self.snapshot() };
+        let tape = self.tape.as_mut()?;
+        tape.awaits_origin = false;
+        tape.finished.push_back(Taped::Origin(still.into()));
+        Some(())
+    }
+
+    /// A copy of the unfinished segment, up to its last envelope.
+    pub fn taped_so_far(&self) -> Option<Segment> {
+        let tape = self.tape.as_ref()?;
+        // A tape that begins at a checkpoint of this state goes on from its stamp.
+        let through = tape.last.max(self.state.tables.stamp);
+        let open = tape.open.as_ref().filter(|it| it.after < through)?;
+        let context = Context { shards: self.needed_shards(), ..open.context };
+        (through <= self.order.applied_time()).then(|| Segment {
+            context,
+            through,
+            level: self.level(),
+            ..open.clone()
+        })
     }
 
     /// Ends the segment now, so that the archive gets the last writes of a cluster that is being stopped.
@@ -249,6 +281,7 @@ impl Replica {
     pub(crate) fn skip_tape(&mut self) {
         if let Some(tape) = &mut self.tape {
             tape.open = None;
+            tape.awaits_origin = self.state.tables.timeline().is_none();
             tape.last = self.state.tables.stamp;
         }
     }

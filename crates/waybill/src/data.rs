@@ -161,11 +161,10 @@ impl Command {
                     date(time.nanos()),
                     to.display()
                 );
-                if !lacking.is_empty() {
-                    println!(
-                        "It lacks slots {lacking}, which have no owner. See `waybill status`."
-                    );
-                }
+                anyhow::ensure!(
+                    lacking.is_empty(),
+                    "it lacks slots {lacking}, which have no owner. Keep your last whole backup too, and see `waybill status`"
+                );
             }
             Command::Restore {
                 node: Node { config, name },

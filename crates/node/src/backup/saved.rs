@@ -1,6 +1,7 @@
 //! A cluster's state at one time, in a backup's folder or in an archive.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use bucket::Access;
 use cluster::{ShardId, SlotSet};
 use order::{Calendar, Time};
-use replica::{Layout, Snapshot};
+use replica::{Layout, Snapshot, Tables};
 
 use super::archived::{Archive, Archived, in_words};
 use super::folder::{Header, read_headers, read_shard};
@@ -82,6 +83,28 @@ impl Saved {
             Shards::InFolder(folder, headers) => read_shard(folder, &headers[&shard], slots),
             Shards::Archived(archived) => archived.read(shard),
         }
+    }
+
+    /// Gives the held keys of `slots` what requests across shards had made of them, which is still with the shards that
+    /// decided those. `sources` has the slots of each saved shard, and `deciders` keeps the tables that this reads.
+    pub fn complete_holds(
+        &self,
+        snapshot: &mut Snapshot,
+        slots: &SlotSet,
+        sources: &BTreeMap<ShardId, SlotSet>,
+        deciders: &mut BTreeMap<ShardId, Tables>,
+    ) -> Result<()> {
+        let mut holds = snapshot.tables.holds.clone();
+        holds.keep_only(slots);
+        let anchors = holds.anchors();
+        for (&other, _) in sources.iter().filter(|(_, slots)| !slots.is_disjoint(&anchors)) {
+            if let Entry::Vacant(entry) = deciders.entry(other) {
+                entry.insert(self.read(other, SlotSet::EMPTY)?.tables);
+            }
+        }
+        let known = Vec::from_iter(deciders.iter().map(|(shard, it)| (&sources[shard], &it.holds)));
+        holds.complete(&mut snapshot.keyspace, &known);
+        Ok(())
     }
 
     /// The cluster whose archive this is, unless the cluster file or the address has named that.

@@ -1,16 +1,18 @@
 //! Runs the jobs of one replica's [`Archiver`], each on a thread of its own. The loop never waits for one.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use archive::{Archiver, Job, Outcome, Settings, Written};
+use archive::{Archiver, Backlog, Job, Kind, Outcome, Settings, Written};
 use bucket::Access;
 use cluster::{Config, NodeId, ShardId};
 use monitor::report;
 use order::Now;
 use replica::Replica;
+use store::Disk;
 use tracing::{info, info_span, warn};
 
 use super::objects::Objects;
@@ -22,6 +24,8 @@ type Opened = (Arc<Access>, Objects);
 
 pub(crate) struct Uploader {
     shard: ShardId,
+    /// The replica's folder, which has the spool.
+    disk: Arc<dyn Disk>,
     cluster: String,
     archiver: Option<Archiver>,
     access: Option<Arc<Access>>,
@@ -34,9 +38,10 @@ pub(crate) struct Uploader {
 }
 
 impl Uploader {
-    pub fn new(shard: ShardId) -> Uploader {
+    pub fn new(shard: ShardId, disk: Arc<dyn Disk>) -> Uploader {
         Uploader {
             shard,
+            disk,
             cluster: String::new(),
             archiver: None,
             access: None,
@@ -50,13 +55,23 @@ impl Uploader {
 
     /// Takes up `[backup]`.
     pub fn configure(&mut self, config: &Config, me: NodeId, replica: &mut Replica) {
-        if !Archiver::configure(&mut self.archiver, Settings::of(config, me, self.shard), replica) {
+        if !Archiver::configure(
+            &mut self.archiver,
+            Settings::of(config, me, self.shard),
+            &self.disk,
+            replica,
+        ) {
             std::mem::take(&mut self.wants_snapshot).store(false, Relaxed);
             self.running.clear();
         }
         self.cluster.clone_from(&config.cluster);
         self.access = Access::of(&config.backup).map(Arc::new);
         self.bytes_per_second = config.storage.transfer_rate;
+    }
+
+    /// See [`Archiver::prepare_checkpoint`].
+    pub fn prepare_checkpoint(&mut self, now: Now, replica: &mut Replica) -> Option<Arc<Backlog>> {
+        Some(self.archiver.as_mut()?.prepare_checkpoint(now, replica))
     }
 
     /// Call it after the replica has advanced.
@@ -78,9 +93,9 @@ impl Uploader {
         let gaps = archiver.gaps();
         let jobs = Vec::from_iter(std::iter::from_fn(|| archiver.poll_job(now, replica)));
         if archiver.gaps() > gaps {
-            warn!(%shard, "the log has outgrown tuning.retain_for_peers, so the archive gets a gap");
+            warn!(%shard, "the log has outgrown its spool, so the archive gets a gap");
         }
-        self.wants_snapshot.store(archiver.wants_snapshot(replica), Relaxed);
+        self.wants_snapshot.store(archiver.wants_snapshot(), Relaxed);
         for job in jobs {
             let (access, opened, wants_snapshot) =
                 (access.clone(), self.idle.take(), self.wants_snapshot.clone());
@@ -123,21 +138,24 @@ fn run(
     goes_on: impl FnMut(usize) -> bool,
 ) -> (Outcome, Option<Opened>) {
     lower_priority(5);
-    let store = match opened.filter(|it| Arc::ptr_eq(&it.0, &access)) {
-        Some((_, store)) => store,
-        None => match access.create_for(cluster) {
-            Ok(bucket) => Objects(bucket.into()),
-            Err(why) => return (job.fail(format!("{why:#}")), None),
-        },
+    let kept = opened.filter(|it| Arc::ptr_eq(&it.0, &access));
+    let store = kept.map_or_else(OnceCell::new, |it| OnceCell::from(it.1));
+    let may_create = job.may_create_folder;
+    let open = || -> Result<&dyn archive::Store, String> {
+        if let Some(store) = store.get() {
+            return Ok(store);
+        }
+        let bucket = access.open_for(cluster, may_create).map_err(|why| format!("{why:#}"))?;
+        Ok(store.get_or_init(|| Objects(bucket.into())))
     };
     let began = Instant::now();
-    let outcome = job.run(&store, rand::random(), goes_on);
-    if let Outcome { is_snapshot: true, result: Ok(Written { bytes, is_full, unpruned, .. }) } =
+    let outcome = job.run(open, rand::random(), goes_on);
+    if let Outcome { kind: Kind::Snapshot, result: Ok(Written { bytes, is_full, unpruned, .. }) } =
         &outcome
     {
         info!(bytes, full = is_full, took = ?began.elapsed(), "archived a snapshot");
         unpruned.iter().for_each(|why| warn!("cannot delete old objects of the archive: {why}"));
     }
-    let opened = outcome.result.is_ok().then_some((access, store));
+    let opened = store.into_inner().filter(|_| outcome.result.is_ok()).map(|it| (access, it));
     (outcome, opened)
 }

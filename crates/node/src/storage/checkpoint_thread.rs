@@ -19,7 +19,7 @@ const WORTH_A_LINE: Duration = Duration::from_secs(1);
 
 pub(super) enum Job {
     Fetch(Box<Fetch>),
-    Save(Box<Capture>),
+    Save(Box<Capture>, Option<Arc<archive::Backlog>>),
 }
 
 #[derive(Default)]
@@ -80,7 +80,14 @@ impl Worker {
     fn run(mut self, jobs: mpsc::Receiver<Job>) {
         let outcome = jobs.into_iter().try_for_each(|job| match job {
             Job::Fetch(fetch) => self.fetch(*fetch),
-            Job::Save(capture) => self.save(*capture),
+            Job::Save(capture, unarchived) => {
+                if let Some(Err(error)) = unarchived.map(|it| it.sync()) {
+                    warn!(
+                        "cannot spool the log, so a restart may leave a gap in the archive: {error}"
+                    );
+                }
+                self.save(*capture)
+            }
         });
         if let Err(Ok(failure)) = outcome.map_err(anyhow::Error::downcast) {
             self.host.remote.fail(failure);

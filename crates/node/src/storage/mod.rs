@@ -151,15 +151,22 @@ impl Storage {
         Ok(())
     }
 
-    /// Hands the threads whatever the replica now needs of them.
-    pub fn submit(&mut self, now: Now, replica: &mut Replica) {
+    /// Hands the threads whatever the replica now needs of them. `unarchived` gives the log that must outlast a checkpoint.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        replica: &mut Replica,
+        mut unarchived: impl FnMut(&mut Replica) -> Option<Arc<archive::Backlog>>,
+    ) {
         self.history.collect(replica);
         self.checkpoint_thread.hurry(self.policy.must_hurry(replica));
         while let Some(task) = self.policy.poll_task(now, replica) {
             match task {
                 Task::Append(write) => self.log.append(write),
                 Task::Fetch(fetch) => self.checkpoint_thread.start(Job::Fetch(fetch)),
-                Task::Save(capture) => self.checkpoint_thread.start(Job::Save(capture)),
+                Task::Save(capture) => {
+                    self.checkpoint_thread.start(Job::Save(capture, unarchived(replica)))
+                }
             }
         }
         self.loans.advance(now.mono, replica);

@@ -54,8 +54,19 @@ pub(crate) fn read(
     config: order::Config,
     now: &dyn Fn() -> Now,
 ) -> store::Result<Restarted> {
-    let began = Instant::now();
     let disk = folder.files.shard(shard.0).map_err(Error::io("open", "the shard's folder"))?;
+    read_on(folder, shard, disk, config, now)
+}
+
+/// The same for files of `shard` that may have been set aside.
+pub(crate) fn read_on(
+    folder: &DataFolder,
+    shard: ShardId,
+    disk: store::RealDisk,
+    config: order::Config,
+    now: &dyn Fn() -> Now,
+) -> store::Result<Restarted> {
+    let began = Instant::now();
     let found = folder.read(shard, disk)?;
     if found.torn_tail {
         warn!(%shard, "dropped the end of the log, which a crash had cut short before its sync");

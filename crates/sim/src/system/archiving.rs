@@ -4,10 +4,11 @@
 //! covers of those must restore to the same.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use archive::{Archiver, Catalog, Job, MemoryStore, Point, Settings, Store};
+use archive::{Archiver, Backlog, Catalog, Job, Kind, MemoryStore, Point, Settings, Store};
 use bytes::Bytes;
 use cluster::{Config, NodeId, ShardId, StoreUrl};
 use order::{Now, Time};
@@ -40,6 +41,8 @@ pub struct Archive {
     pub store: MemoryStore,
     /// The nodes that cannot reach the store.
     pub unreachable_from: Vec<usize>,
+    /// The store refuses every new object, but still lists and deletes.
+    pub is_full: bool,
     /// How many restored states have equalled a replica's.
     pub restored: u64,
     dice: Dice,
@@ -63,6 +66,7 @@ impl Archive {
         Archive {
             store,
             unreachable_from,
+            is_full: false,
             restored: 0,
             dice,
             next_look: Duration::ZERO,
@@ -81,6 +85,7 @@ struct Failing<'a> {
     store: &'a MemoryStore,
     writes_left: AtomicUsize,
     takes_effect: bool,
+    is_full: bool,
 }
 
 impl Failing<'_> {
@@ -96,6 +101,9 @@ impl Failing<'_> {
 
 impl Store for Failing<'_> {
     fn put(&self, name: &str, contents: Bytes) -> Result<(), String> {
+        if self.is_full {
+            return Err("the store is full".into());
+        }
         self.write(|| self.store.put(name, contents))
     }
 
@@ -113,23 +121,38 @@ impl Store for Failing<'_> {
 }
 
 /// One replica's archiver, with its jobs and when each ends.
-#[derive(Default)]
 pub struct Uploads {
+    disk: Arc<dyn store::Disk>,
+    /// What the checkpoint that is under way must sync.
+    unarchived: Option<Arc<Backlog>>,
     archiver: Option<Archiver>,
     running: Vec<(Duration, Job)>,
 }
 
 impl Uploads {
+    pub fn new(disk: Arc<dyn store::Disk>) -> Uploads {
+        Uploads { disk, unarchived: None, archiver: None, running: Vec::new() }
+    }
+
+    pub fn prepare_checkpoint(&mut self, now: Now, replica: &mut Replica) {
+        self.unarchived = self.archiver.as_mut().map(|it| it.prepare_checkpoint(now, replica));
+    }
+
+    /// As on a node, the checkpoint goes on if the spool is full.
+    pub fn sync(&mut self) {
+        let _ = self.unarchived.take().map(|it| it.sync());
+    }
+
     pub fn configure(&mut self, config: &Config, node: usize, shard: usize, replica: &mut Replica) {
         let settings = Settings::of(config, NodeId(node), ShardId(shard));
         let settings = settings.map(|it| Settings { cluster: "simulated".into(), ..it });
-        if !Archiver::configure(&mut self.archiver, settings, replica) {
+        if !Archiver::configure(&mut self.archiver, settings, &self.disk, replica) {
             self.running.clear();
         }
     }
 
     pub fn advance(&mut self, now: Now, node: usize, replica: &mut Replica, net: &mut Network) {
-        let (Some(archiver), Archive { store, dice, unreachable_from, .. }) =
+        let (Some(archiver), Archive { store, dice, unreachable_from, is_full, .. }) =
             (&mut self.archiver, &mut net.archive)
         else {
             return;
@@ -137,17 +160,25 @@ impl Uploads {
         for (_, job) in self.running.extract_if(.., |(end, _)| now.mono >= *end) {
             let writes =
                 if dice.chance(net.plan.store_failures) { dice.below(4) } else { usize::MAX };
-            let store =
-                Failing { store, writes_left: writes.into(), takes_effect: dice.chance(0.5) };
-            let outcome = match unreachable_from.contains(&node) {
-                true => job.fail("no route to the store".into()),
-                false => job.run(&store, dice.bits() as u32, |_| archiver.wants_snapshot(replica)),
+            let store = Failing {
+                store,
+                writes_left: writes.into(),
+                takes_effect: dice.chance(0.5),
+                is_full: *is_full,
             };
+            let open = || match unreachable_from.contains(&node) {
+                true => Err("no route to the store".into()),
+                false => Ok(&store as &dyn Store),
+            };
+            let outcome = job.run(open, dice.bits() as u32, |_| archiver.wants_snapshot());
             archiver.handle_outcome(now, replica, &outcome);
         }
         while let Some(job) = archiver.poll_job(now, replica) {
-            let longest =
-                if dice.chance(net.plan.store_failures) { 6 * SECOND } else { SECOND / 5 };
+            let longest = if job.kind() != Kind::Spool && dice.chance(net.plan.store_failures) {
+                6 * SECOND
+            } else {
+                SECOND / 5
+            };
             self.running.push((now.mono + dice.up_to(longest), job));
         }
     }

@@ -91,22 +91,113 @@ fn a_writer_that_copies_a_peer_archives_nothing_of_what_it_has_skipped() {
     assert!(script.transfers > 0);
 }
 
+/// Writes 200 KB in each second of an outage, with so many bytes of memory for the backlog. Returns how many gaps that leaves.
+fn gaps_after_an_outage(seconds: usize, memory: usize) -> usize {
+    let mut script = start(|plan| plan.retained_bytes = memory);
+    work(&mut script, 3);
+    script.archive().unreachable_from = vec![0, 1, 2, 3];
+    for _ in 0..seconds {
+        fill(&mut script, 0..200);
+        script.wait(1000);
+        assert!(script.archive_statuses().all(|it| it.backlog_bytes < memory + (1 << 18)));
+    }
+    assert!(script.archive_statuses().all(|it| it.is_late));
+    let during = script.archive_statuses().next().unwrap();
+    script.archive().unreachable_from.clear();
+    work(&mut script, 6.max(seconds as u64 / 4));
+    assert!(script.archive_statuses().all(|it| !it.is_late && it.problem.is_none()));
+    let gaps = stretches(&mut script) - 1;
+    assert_eq!([during.gaps > 0, during.problem.unwrap().contains("gap")], [gaps > 0; 2]);
+    gaps
+}
+
 #[test]
-fn a_store_that_stays_away_costs_bounded_memory_and_one_gap() {
+fn a_store_that_stays_away_costs_bounded_memory_and_no_gap() {
+    assert_eq!(gaps_after_an_outage(15, 1 << 20), 0);
+}
+
+#[test]
+fn a_full_spool_costs_one_gap_and_says_so() {
+    assert_eq!(gaps_after_an_outage(60, 300 << 10), 1);
+}
+
+fn applied(script: &Script) -> order::Time {
+    script.replicas().map(|it| it.1.snapshot().tables.stamp).max().unwrap()
+}
+
+/// Fails unless each of these times can be restored, and has all 200 keys.
+fn assert_restores(script: &mut Script, times: &[order::Time]) {
+    let catalog = script.archive().catalog();
+    for &time in times {
+        let span = catalog.spans().into_iter().find(|it| it.contains(time));
+        let span = span.unwrap_or_else(|| panic!("{time:?} is not in {:?}", catalog.spans()));
+        let point = catalog.point(time, span.context.calendar);
+        let state = point.state(
+            &script.archive().store,
+            cluster::ShardId(0),
+            replica::Level::OF_THIS_BUILD,
+        );
+        assert_eq!(state.unwrap().keyspace.key_count(), 200);
+    }
+}
+
+fn restart_all(script: &mut Script) {
+    (0..4).for_each(|node| script.crash(node, Crash::PowerLoss));
+    (0..4).for_each(|node| script.start(node));
+    script.wait_until_whole().unwrap();
+}
+
+#[test]
+fn restarts_of_all_while_the_store_is_away_leave_no_write_out() {
     let mut script = start(|_| {});
     work(&mut script, 3);
     script.archive().unreachable_from = vec![0, 1, 2, 3];
-    for _ in 0..15 {
+    let mut times = Vec::new();
+    for round in 1..9 {
         fill(&mut script, 0..200);
-        script.wait(1000);
-        assert!(script.archive_statuses().all(|it| it.backlog_bytes < 5 << 18));
+        times.push(applied(&script));
+        work(&mut script, 1);
+        if round % 3 == 0 {
+            restart_all(&mut script);
+        }
     }
-    assert!(script.archive_statuses().all(|it| it.is_late));
-    assert!(script.archive_statuses().next().unwrap().gaps > 0);
     script.archive().unreachable_from.clear();
-    work(&mut script, 6);
-    assert!(script.archive_statuses().all(|it| !it.is_late && it.problem.is_none()));
-    assert_eq!(stretches(&mut script), 2);
+    work(&mut script, 25);
+    script.judge_archive().unwrap();
+    assert_restores(&mut script, &times);
+}
+
+#[test]
+fn pruning_keeps_what_a_link_builds_on_until_no_kept_time_needs_it() {
+    let mut script =
+        start(|plan| (plan.backup.keep, plan.backup.every) = (millis(30_000), millis(1000)));
+    work(&mut script, 3);
+    let first = script.archive().catalog().spans().pop().unwrap().context.timeline;
+    script.archive().unreachable_from = vec![0, 1, 2, 3];
+    restart_all(&mut script);
+    work(&mut script, 15);
+    let before_any_snapshot = applied(&script);
+    script.archive().unreachable_from.clear();
+    work(&mut script, 25);
+    assert_restores(&mut script, &[before_any_snapshot]);
+    work(&mut script, 25);
+    script.judge_archive().unwrap();
+    let folder = format!("/{}/", first.nanos());
+    assert!(!script.archive().store.objects().keys().any(|it| it.contains(&folder)));
+}
+
+#[test]
+fn a_store_that_takes_no_object_is_still_pruned() {
+    let mut script =
+        start(|plan| (plan.backup.keep, plan.backup.full_every) = (millis(4000), millis(2000)));
+    work(&mut script, 3);
+    let old = script.archive().store.objects().clone();
+    work(&mut script, 15);
+    // So it would be if `keep` had just been shortened.
+    script.archive().is_full = true;
+    script.archive().store.objects().extend(old.clone());
+    work(&mut script, 5);
+    assert!(!script.archive().store.objects().keys().any(|it| old.contains_key(it)));
 }
 
 #[test]

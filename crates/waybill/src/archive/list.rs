@@ -83,7 +83,8 @@ impl Args {
             meant.iter().any(|it| !it.covers.is_empty()),
             "there is no date that every shard has"
         );
-        Ok(())
+        let is_meant = |catalog: &&Catalog| meant.iter().any(|it| it.cluster == catalog.folder);
+        Ok(archive.catalogs.iter().filter(is_meant).try_for_each(Catalog::check_one_history)?)
     }
 }
 

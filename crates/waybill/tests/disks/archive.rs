@@ -12,7 +12,9 @@ use resp::Reply;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::regrouping::patient;
+use super::regrouping::{
+    back_up, complete_move, kill_shard, nodes_of, patient, restore, start_shard,
+};
 use super::rig::*;
 use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 
@@ -330,4 +332,105 @@ fn another_clusters_archive_replaces_no_data_unless_the_address_names_it() {
     let mut export = Command::new(WAYBILL);
     export.args(["export", "--to"]).arg(store.path().join("dump.rdb"));
     is_refused(from(export, ""), "several clusters");
+}
+
+#[test]
+fn nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart() {
+    let store = TempDir::new().unwrap();
+    let [share, mounted, bare] = ["share", "mounted", "bare"].map(|it| store.path().join(it));
+    let mount = |folder: &std::path::Path| {
+        fs::create_dir_all(folder).unwrap();
+        std::os::unix::fs::symlink(folder, store.path().join("next")).unwrap();
+        fs::rename(store.path().join("next"), &share).unwrap();
+    };
+    mount(&mounted);
+    let cluster = start(
+        1,
+        &format!("backup.to = 'file://{}/jobs'\nbackup.log_every = '1s'", share.display()),
+    );
+    await_cover(&cluster, "");
+    let nodes = cluster.nodes().unwrap();
+    for node in &nodes {
+        eventually("the note of the first upload", || {
+            let mut files = cluster.data_dir(&node.name).join("shard-0").read_dir().ok()?.flatten();
+            files.find(|it| it.file_name().to_string_lossy().ends_with("-begun"))
+        });
+    }
+    mount(&bare);
+    await_log(&cluster, "us-east-0", "Mount its share");
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    cluster.wait_ready("all").unwrap();
+    eventually("the finding", || {
+        json(&cluster, "status")["findings"].to_string().contains("Mount its share").then_some(())
+    });
+    assert_eq!(bare.read_dir().unwrap().count(), 0);
+    mount(&mounted);
+    await_cover(&cluster, &now(&mut patient(&cluster, "eu")));
+}
+
+#[test]
+fn a_restored_shard_has_the_writes_across_shards_that_were_answered_by_its_date() {
+    let store = TempDir::new().unwrap();
+    let url = format!("file://{}", store.path().display());
+    let cluster = start(2, &format!("backup.to = '{url}'\nbackup.log_every = '1s'"));
+    let (mut client, [a, b]) =
+        (patient(&cluster, "ap"), [0, 1].map(|it| key_in_shard("pair", it, 2)));
+    await_cover(&cluster, "");
+    assert_eq!(call(&mut client, &format!("MSET {a} 1 {b} 1")), Reply::OK);
+    let date = now(&mut client);
+    await_cover(&cluster, &await_cover(&cluster, &await_cover(&cluster, &date)));
+    let point = format!("--from {url} --at {date}");
+    // A date can be a little off, so the archive's own word counts.
+    command(&cluster, &format!("restore-keys {point} --key {b} --as {{{a}}}saved"))
+        .output()
+        .unwrap();
+    let saved = number(&mut client, &format!("GET {{{a}}}saved"));
+    kill_shard(&cluster, 1);
+    for node in nodes_of(1) {
+        succeeds(command(&cluster, &format!("restore --name {node} {point} --shard 1 --replace")));
+    }
+    start_shard(&cluster, 1);
+    let mut client = patient(&cluster, "eu");
+    assert_eq!(number(&mut client, &format!("INCRBY {b} 0")), saved);
+}
+
+#[test]
+fn a_whole_restore_is_not_undone_beside_a_shard_that_it_has_given_the_slots_to() {
+    let cluster = start(2, "");
+    complete_move(&mut patient(&cluster, "eu"), 0, 1, "0-99");
+    let backup = back_up(&cluster, "backup");
+    cluster.kill("all").unwrap();
+    for node in cluster.nodes().unwrap() {
+        succeeds(restore(&cluster, &node.name, &backup, ""));
+    }
+    cluster.start("all").unwrap();
+    cluster.wait_ready("all").unwrap();
+    kill_shard(&cluster, 1);
+    let undo = || command(&cluster, "undo-restore --name eu-1 --shard 0,1");
+    is_refused(undo(), "Stop the nodes of all shards");
+    kill_shard(&cluster, 0);
+    succeeds(undo());
+}
+
+#[test]
+fn a_backup_that_lacks_slots_fails() {
+    let cluster = start(2, "");
+    let backup = back_up(&cluster, "backup");
+    let on_shard_1 = |words: &str| {
+        kill_shard(&cluster, 1);
+        for node in nodes_of(1) {
+            succeeds(command(&cluster, &format!("{words} --name {node} --shard 1")));
+        }
+        nodes_of(1).iter().for_each(|node| cluster.start(node).unwrap());
+        let write = format!("SET {} 1", key_in_shard("key", 1, 2));
+        eventually(&write, || {
+            (call(&mut patient(&cluster, "eu-0"), &write) == Reply::OK).then_some(())
+        });
+    };
+    on_shard_1(&format!("restore --replace --from {}", backup.display()));
+    complete_move(&mut patient(&cluster, "eu-0"), 0, 1, "0-99");
+    on_shard_1("undo-restore");
+    let words = format!("backup --name eu-0 --to {}-2", backup.display());
+    is_refused(command(&cluster, &words), "lacks slots 0-99");
 }

@@ -1,0 +1,293 @@
+//! The segments that a replica has not heard to be archived.
+//!
+//! They begin in memory. [`Backlog::sync`] moves them to the *spool*, which is files beside the replica's log. That
+//! happens when they take too much memory, and before a checkpoint replaces the log that they could be made from again.
+//! Each file is the object that the store is to get.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ::store::Disk;
+use bytes::Bytes;
+use cluster::ShardId;
+use prost::Message;
+use replica::tape::Segment;
+
+use crate::name::{Name, Object};
+use crate::progress::Progress;
+use crate::snapshot::OBJECT_BYTES;
+use crate::{Error, Result, Span, log, seal};
+
+/// Behind this many pieces, a segment joins the last one. So a long outage makes few files.
+const SEPARATE_PIECES: usize = 32;
+
+/// An empty file, which says that the store has been known to hold some of the archive.
+const BEGUN: &str = "begun";
+const UNFINISHED: &str = "new";
+
+pub struct Backlog {
+    disk: Arc<dyn Disk>,
+    shard: ShardId,
+    /// Begins the name of each file. It tells stores apart.
+    prefix: String,
+    /// Nobody holds this while they wait for the disk.
+    state: Mutex<State>,
+    /// Held during a sync. It says whether [`BEGUN`] is on disk.
+    syncing: Mutex<bool>,
+}
+
+#[derive(Default)]
+struct State {
+    pieces: BTreeMap<Span, Piece>,
+    memory_bytes: usize,
+    spooled_bytes: u64,
+    needless_files: Vec<String>,
+    has_begun: bool,
+    is_beginning_news: bool,
+    room: Room,
+}
+
+/// The spool takes at most `most` bytes, and at most half of what the disk has free beyond `reserve`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Room {
+    pub most: u64,
+    pub reserve: u64,
+}
+
+struct Piece {
+    /// From when it has waited for its turn.
+    since: Option<Duration>,
+    place: Place,
+}
+
+#[derive(Clone)]
+enum Place {
+    Memory(Arc<Segment>),
+    Spool { bytes: u64 },
+}
+
+/// What becomes one object.
+pub(crate) enum Batch {
+    Segments(Vec<Arc<Segment>>),
+    Spooled(Span),
+}
+
+impl Backlog {
+    /// Finds what an earlier run has spooled for this store.
+    pub(crate) fn open(disk: Arc<dyn Disk>, shard: ShardId, destination: u64) -> Backlog {
+        let (prefix, mut state) = (format!("spool-{destination:016x}-"), State::default());
+        // A disk that cannot list its files stops the replica at its next checkpoint.
+        for file in disk.list().unwrap_or_default() {
+            let own = file.strip_prefix(&prefix).unwrap_or_default().replace('+', "/");
+            if let Some((_, Name { object: Object::Log { context, after, through }, .. })) =
+                Name::parse(&own)
+            {
+                let bytes = disk.open(&file).and_then(|it| it.size()).unwrap_or_default();
+                let piece = Piece { since: None, place: Place::Spool { bytes } };
+                state.insert(Span { from: after, to: through, context }, piece);
+            } else if own == BEGUN {
+                state.has_begun = true;
+            } else if file.starts_with("spool-") {
+                state.needless_files.push(file);
+            }
+        }
+        Backlog { disk, shard, prefix, syncing: state.has_begun.into(), state: state.into() }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.state().memory_bytes
+    }
+
+    pub(crate) fn set_room(&self, room: Room) {
+        self.state().room = room;
+    }
+
+    /// Whether this disk has ever heard of an upload to this store.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.state().has_begun
+    }
+
+    /// Whether a sync has more to do than to spool.
+    pub(crate) fn is_untidy(&self) -> bool {
+        let state = self.state();
+        state.is_beginning_news || !state.needless_files.is_empty()
+    }
+
+    pub(crate) fn push(&self, now: Duration, mut segment: Segment) {
+        let mut state = self.state();
+        let last = state.pieces.last_key_value().filter(|(span, piece)| {
+            let has_room = matches!(&piece.place, Place::Memory(it)
+                if Arc::strong_count(it) == 1 && it.entries.len() < OBJECT_BYTES / 8);
+            has_room && state.pieces.len() > SEPARATE_PIECES && follows(span, &segment)
+        });
+        if let Some(span) = last.map(|it| *it.0)
+            && let Some(Piece { place: Place::Memory(last), .. }) = state.remove(&span)
+        {
+            let mut last = Arc::unwrap_or_clone(last);
+            last.entries.append(&mut segment.entries);
+            segment = Segment { through: segment.through, level: segment.level, ..last };
+        }
+        // A replay of the log makes some again that the spool has.
+        let span = Span::of(&segment);
+        if !state.pieces.contains_key(&span) {
+            segment.entries.shrink_to_fit();
+            state.insert(span, Piece { since: Some(now), place: Place::Memory(segment.into()) });
+        }
+    }
+
+    pub(crate) fn drop_archived(&self, known: &Progress) {
+        let mut state = self.state();
+        state.is_beginning_news |= !std::mem::replace(&mut state.has_begun, true);
+        let archived = state.pieces.keys().filter(|it| known.has(it.from, it.to));
+        Vec::from_iter(archived.copied()).iter().for_each(|it| self.discard(&mut state, it));
+    }
+
+    /// Gives up what the spool has had no room for.
+    pub(crate) fn drop_memory(&self) {
+        let mut state = self.state();
+        state.pieces.retain(|_, it| matches!(it.place, Place::Spool { .. }));
+        state.memory_bytes = 0;
+    }
+
+    /// The oldest segments, once they have waited for `turn`.
+    pub(crate) fn next_batch(&self, now: Duration, turn: Duration) -> Option<Batch> {
+        let mut state = self.state();
+        let oldest = *state.pieces.keys().next()?;
+        let (&first, piece) =
+            state.pieces.iter_mut().take_while(|it| begins(&oldest, it.0)).last()?;
+        if now < *piece.since.get_or_insert(now) + turn {
+            return None;
+        }
+        let segments = state.run_from(first);
+        Some(if segments.is_empty() { Batch::Spooled(first) } else { Batch::Segments(segments) })
+    }
+
+    /// The object in a file of the spool. One that is damaged is given up, and other replicas have its segments.
+    pub(crate) fn read(&self, span: Span) -> Result<Bytes> {
+        let name = self.file(&span);
+        let object = self.disk.read(&name).map_err(|it| it.to_string()).and_then(|it| {
+            seal::is_sound(&span.log(self.shard), &it).then_some(it).ok_or("it is damaged".into())
+        });
+        object.map_err(|why| {
+            self.discard(&mut self.state(), &span);
+            Error::Unreadable { name, why }
+        })
+    }
+
+    /// Makes all that it has durable, and deletes the files that are no longer needed. This waits for the disk.
+    pub fn sync(&self) -> io::Result<()> {
+        let mut is_begun_on_disk = self.syncing.lock().expect("no holder panics");
+        let mut state = self.state();
+        let (needless, has_begun) = (std::mem::take(&mut state.needless_files), state.has_begun);
+        let end = state.pieces.keys().map(|it| it.to).max().unwrap_or_default();
+        state.is_beginning_news = false;
+        drop(state);
+        // The next start finds any that stay.
+        needless.iter().for_each(|file| drop(self.disk.remove(file)));
+        if has_begun && !*is_begun_on_disk {
+            self.write(&format!("{}{BEGUN}", self.prefix), &[])?;
+            *is_begun_on_disk = true;
+        }
+        while let Some(segments) = self.first_in_memory().filter(|it| it[0].after < end) {
+            self.spool(&segments)?;
+        }
+        Ok(())
+    }
+
+    fn first_in_memory(&self) -> Option<Vec<Arc<Segment>>> {
+        let state = self.state();
+        let first = state.pieces.iter().find(|it| matches!(it.1.place, Place::Memory(_)))?;
+        Some(state.run_from(*first.0))
+    }
+
+    fn spool(&self, segments: &[Arc<Segment>]) -> io::Result<()> {
+        let (span, object) = log::seal(self.shard, segments);
+        let (bytes, free) = (object.len() as u64, self.disk.free_bytes()?);
+        let State { spooled_bytes, room, .. } = *self.state();
+        if spooled_bytes + bytes > room.most.min(free.saturating_sub(room.reserve)) {
+            return Err(io::Error::other("the spool is full"));
+        }
+        self.write(&self.file(&span), &object)?;
+        let mut state = self.state();
+        // Its last segment decides, since a writer that is on time has yet to upload that one.
+        let since = segments.iter().filter_map(|it| state.remove(&Span::of(it))?.since).max();
+        let parts = state
+            .pieces
+            .keys()
+            .filter(|it| segments.iter().any(|whole| begins(it, &Span::of(whole))));
+        Vec::from_iter(parts.copied()).iter().for_each(|it| self.discard(&mut state, it));
+        state.needless_files.retain(|it| *it != self.file(&span));
+        state.insert(span, Piece { since, place: Place::Spool { bytes } });
+        Ok(())
+    }
+
+    fn write(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let unfinished = format!("{}{UNFINISHED}", self.prefix);
+        let mut file = self.disk.create(&unfinished)?;
+        file.write_at(0, contents)?;
+        file.sync()?;
+        self.disk.rename(&unfinished, name)?;
+        self.disk.sync_folder()
+    }
+
+    fn discard(&self, state: &mut State, span: &Span) {
+        if let Some(Piece { place: Place::Spool { .. }, .. }) = state.remove(span) {
+            state.needless_files.push(self.file(span));
+        }
+    }
+
+    fn file(&self, span: &Span) -> String {
+        format!("{}{}", self.prefix, span.log(self.shard)).replace('/', "+")
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+impl State {
+    fn insert(&mut self, span: Span, piece: Piece) {
+        self.remove(&span);
+        match &piece.place {
+            Place::Memory(segment) => self.memory_bytes += weight(segment),
+            Place::Spool { bytes } => self.spooled_bytes += bytes,
+        }
+        self.pieces.insert(span, piece);
+    }
+
+    fn remove(&mut self, span: &Span) -> Option<Piece> {
+        self.pieces.remove(span).inspect(|piece| match &piece.place {
+            Place::Memory(segment) => self.memory_bytes -= weight(segment),
+            Place::Spool { bytes } => self.spooled_bytes -= bytes,
+        })
+    }
+
+    /// The segments in memory, from this one on, that make one object.
+    fn run_from(&self, first: Span) -> Vec<Arc<Segment>> {
+        let (mut run, mut bytes) = (Span { to: first.from, ..first }, 0);
+        let segments = self.pieces.range(first..).map_while(|(_, piece)| {
+            let Place::Memory(next) = &piece.place else { return None };
+            let joins = follows(&run, next) && bytes < OBJECT_BYTES;
+            run.to = next.through;
+            bytes += next.entries.len();
+            joins.then(|| next.clone())
+        });
+        segments.collect()
+    }
+}
+
+/// Whether one piece is the beginning of another, as the copy that a checkpoint makes of an unfinished segment is.
+fn begins(part: &Span, whole: &Span) -> bool {
+    (part.from, part.context.timeline) == (whole.from, whole.context.timeline)
+        && part.to <= whole.to
+}
+
+fn follows(span: &Span, next: &Segment) -> bool {
+    next.after == span.to && next.context == span.context
+}
+
+fn weight(segment: &Segment) -> usize {
+    size_of::<Segment>() + segment.claims.encoded_len() + segment.entries.len()
+}
