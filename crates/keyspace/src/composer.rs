@@ -39,7 +39,7 @@ impl<'a> Composer<'a> {
         self.missing = self.missing.wrapping_sub(1);
         match &mut self.sink {
             Some(sink) => {
-                if self.meter.charge_as(Excess::Reply, self.meter.prices().bulk(bytes)) {
+                if self.meter.charge_as(Excess::Reply, self.meter.sending(bytes)) {
                     write(sink);
                 }
             }

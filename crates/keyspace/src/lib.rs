@@ -20,6 +20,7 @@
 mod access;
 mod audience;
 mod backlog;
+mod built;
 mod by_prefix;
 mod cache;
 mod changes;

@@ -23,6 +23,9 @@ pub struct Life {
     /// Present if it is the life of this field of a hash.
     #[prost(bytes = "bytes", optional, tag = "5")]
     pub field: Option<Bytes>,
+    /// Only in a saved list: `key` and `inherited_from` are left out, and are those of the life before.
+    #[prost(bool, tag = "15")]
+    repeats_keys: bool,
 }
 
 impl Life {
@@ -34,6 +37,7 @@ impl Life {
             key: key.clone(),
             inherited_from,
             field: None,
+            repeats_keys: false,
         }
     }
 
@@ -58,6 +62,29 @@ impl Life {
     /// The same life as `key` would have it, whichever key it came from.
     pub fn under(&self, key: &Bytes) -> Life {
         Life { key: key.clone(), inherited_from: None, field: self.field.clone(), ..*self }
+    }
+
+    /// Prepares a list for saving, so that it has a hash's key once, and not once for each field.
+    pub fn omit_repeated_keys<'a>(lives: impl IntoIterator<Item = &'a mut Life>) {
+        let mut last = None;
+        for life in lives {
+            let keys = (life.key.clone(), life.inherited_from.clone());
+            if last.as_ref() == Some(&keys) {
+                (life.key, life.inherited_from, life.repeats_keys) = (Bytes::new(), None, true);
+            }
+            last = Some(keys);
+        }
+    }
+
+    /// Undoes [`Life::omit_repeated_keys`].
+    pub fn fill_in_keys<'a>(lives: impl IntoIterator<Item = &'a mut Life>) {
+        let mut last = Default::default();
+        for life in lives {
+            if std::mem::take(&mut life.repeats_keys) {
+                (life.key, life.inherited_from) = last;
+            }
+            last = (life.key.clone(), life.inherited_from.clone());
+        }
     }
 
     pub fn slot(&self) -> u16 {

@@ -44,6 +44,8 @@ table! {
     once_record: usize = 1500;
     /// Holding a key for another shard, lodging it there, or releasing it.
     held_key: usize = 0, from 2 = 1000;
+    /// Each byte of a hash's key, for each field whose life is listed. Putting that life off looks the key up again.
+    life_key_byte: usize = 0, from 3 = 1;
     /// Adding an entry to the ledger, or removing one.
     ledger_entry: usize = 1200;
     /// Parking or removing a blocked pop: a fixed amount, and more for each of its keys.

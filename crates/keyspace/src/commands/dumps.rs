@@ -24,6 +24,7 @@ pub fn dump(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let entry = db.get(&args[1])?.ok_or(Reply::Nil)?;
     let contents = contents(db, entry)?;
     let walking = contents.len() * db.prices().argument() + entry.weight() / 2;
+    db.meter.copying(entry.weight());
     db.meter.charge_as(Excess::Reply, walking);
     db.meter.check().map_err(Excess::reply)?;
     Ok(Reply::Bulk(rdb::dump(contents).into()))

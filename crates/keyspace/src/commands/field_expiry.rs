@@ -157,6 +157,7 @@ fn begin_lives<'a>(
     let unpacked =
         if let packed @ Hash::Packed(_) = hash_at(db, place)? { packed.len() } else { 0 };
     db.meter().charge((unpacked + 4 * names.len()) * db.prices().lookup());
+    db.meter().charge(names.len() * key.len() * db.prices().life_key_byte());
     db.meter().check().map_err(Excess::reply)?;
     if let Change::Expire { expiry, is_length: true } = change {
         let database = db.context.database;
@@ -295,6 +296,11 @@ fn get_and_change(
     let mut values =
         Vec::from_iter(names.iter().map(|name| blob_or_nil(hash.get(name, db.meter()))));
     // A reply that is too large must be refused while nothing has changed.
+    for value in &values {
+        if let Reply::Bulk(value) = value {
+            db.meter().copying(value.len());
+        }
+    }
     db.meter().expect(Excess::Reply, values.iter().map(|it| db.prices().reply(it)).sum());
     db.meter().check().map_err(Excess::reply)?;
     if let Some(change) = change {

@@ -42,7 +42,7 @@ impl Input<'_> {
     }
 
     pub fn string(&mut self) -> Option<Bytes> {
-        self.meter.charge(self.meter.prices().copy(0)).then_some(())?;
+        self.meter.charge(self.meter.copying(0)).then_some(())?;
         let form @ 0xC0.. = *self.rest.first()? else {
             let length = self.length()?;
             return take(&mut self.rest, length);
@@ -54,7 +54,10 @@ impl Input<'_> {
                 let (packed, length) = (self.length()?, self.length()?);
                 let packed = take(&mut self.rest, packed)?;
                 // No three bytes stand for more than 264.
-                (length / 88 <= packed.len() && self.meter.charge(2 * length)).then_some(())?;
+                (length / 88 <= packed.len()).then_some(())?;
+                // The value gets a copy of what is expanded here.
+                self.meter.copying(2 * length);
+                self.meter.charge(2 * length).then_some(())?;
                 expand(&packed, length).map(Bytes::from)
             }
             _ => None,

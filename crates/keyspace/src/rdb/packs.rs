@@ -21,7 +21,7 @@ fn elements(
     (take(&mut pack, header_bytes)?.get_u32_le() as usize == size).then_some(())?;
     let mut elements = Vec::new();
     while pack != [END][..] {
-        meter.charge(meter.prices().copy(0)).then_some(())?;
+        meter.charge(meter.copying(0)).then_some(())?;
         elements.push(next(&mut pack)?);
     }
     Some(elements)
@@ -75,6 +75,6 @@ pub fn ziplist(pack: Bytes, meter: &Meter) -> Option<Vec<Bytes>> {
 pub fn intset(mut pack: Bytes, meter: &Meter) -> Option<Vec<Bytes>> {
     let (width, count) = (pack.try_get_u32_le().ok()?, pack.try_get_u32_le().ok()? as usize);
     let is_sound = matches!(width, 2 | 4 | 8) && pack.len() == count * width as usize;
-    (is_sound && meter.charge(count * meter.prices().copy(0))).then_some(())?;
+    (is_sound && (0..count).all(|_| meter.charge(meter.copying(0)))).then_some(())?;
     (0..count).map(|_| take_digits(&mut pack, width as usize)).collect()
 }

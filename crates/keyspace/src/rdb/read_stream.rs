@@ -59,7 +59,7 @@ fn node(input: &mut Input, stream: &mut Stream) -> Option<()> {
     fn integer(elements: &mut &[Bytes]) -> Option<i64> {
         resp::parse_integer(elements.split_off_first()?)
     }
-    let (first, prices) = (id_of(input.string()?)?, input.meter.prices());
+    let first = id_of(input.string()?)?;
     let elements = listpack(input.string()?, input.meter)?;
     let rest = &mut elements.get(2..)?;
     let count = integer(rest)?;
@@ -79,7 +79,7 @@ fn node(input: &mut Input, stream: &mut Stream) -> Option<()> {
             first.millis().wrapping_add_signed(millis),
             first.sequence().wrapping_add_signed(sequence),
         );
-        strings.iter().all(|it| input.meter.charge(prices.copy(it.len()))).then_some(())?;
+        strings.iter().all(|it| input.meter.charge(input.meter.copying(it.len()))).then_some(())?;
         if flags & IS_DELETED == 0 {
             (id > stream.marks().last_id && !strings.is_empty()).then_some(())?;
             stream.append(id, &strings);

@@ -57,6 +57,7 @@ fn change(lua: &Lua, edit: fn(&mut [u8])) -> Result<usize, Error> {
 fn rep(lua: &Lua) -> Result<usize, Error> {
     let (text, count) = (lua.string(1)?, lua.integer(2)?.max(0) as usize);
     let length = text.len().saturating_mul(count);
+    lua.hold(length)?;
     lua.expect_memory(length)?;
     lua.charge(lua.prices().memory(length))?;
     lua.answer(Value::String(&text.repeat(count.min(length))))

@@ -16,6 +16,8 @@ pub struct Budget<'a> {
     host: RefCell<&'a mut dyn Host>,
     pub meter: &'static Meter,
     pub memory_max: usize,
+    /// The bytes that Rust code holds for the call, outside the arena. They count toward `memory_max`.
+    pub held: Cell<usize>,
     /// What the meter showed when the host was last told.
     settled: Cell<i64>,
 }
@@ -26,7 +28,13 @@ impl<'a> Budget<'a> {
         let meter = Meter::of_this_thread();
         meter.level.set(host.level().0);
         let memory_max = host.memory_max();
-        let budget = Budget { host: RefCell::new(host), meter, memory_max, settled: Cell::new(0) };
+        let budget = Budget {
+            host: RefCell::new(host),
+            meter,
+            memory_max,
+            held: Cell::new(0),
+            settled: Cell::new(0),
+        };
         budget.allow(allowed);
         budget
     }

@@ -68,6 +68,7 @@ impl<'a> Lua<'a> {
     #[inline]
     pub fn append(&self, text: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
         self.expect_memory(out.len() + text.len())?;
+        self.hold(text.len())?;
         self.charge(self.prices().memory(text.len()) + 1)?;
         out.extend_from_slice(text);
         Ok(())
@@ -76,7 +77,8 @@ impl<'a> Lua<'a> {
     /// As [`Lua::append`], for a number with at most so many digits.
     pub fn append_number(&self, value: f64, digits: usize, out: &mut Vec<u8>) -> Result<(), Error> {
         self.charge(number::price(value, digits, self.prices()))?;
+        let before = out.len();
         number::write(value, digits, out);
-        Ok(())
+        self.hold(out.len() - before)
     }
 }

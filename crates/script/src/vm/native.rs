@@ -102,7 +102,9 @@ unsafe fn enter(
             }
             Err(error) => lua.exit_for(error),
         };
+        let held = context.budget.held.get();
         let exit = context.budget.meter.in_rust(run);
+        context.budget.held.set(held);
         match exit {
             Exit::Return(results) => results,
             Exit::Throw => ffi::lua_error(state),

@@ -131,10 +131,21 @@ impl<'a> Lua<'a> {
 
     /// Stops the script if a string of this length could never be made.
     pub fn expect_memory(&self, bytes: usize) -> Result<(), Error> {
-        if self.context.arena.used().saturating_add(bytes) > self.context.budget.memory_max {
+        let used = self.context.arena.used().saturating_add(self.context.budget.held.get());
+        if used.saturating_add(bytes) > self.context.budget.memory_max {
             self.context.budget.stop();
         }
         self.charge(0)
+    }
+
+    /// Counts bytes that are about to be allocated outside the arena, until the running function returns.
+    #[inline]
+    pub fn hold(&self, bytes: usize) -> Result<(), Error> {
+        if !self.level().reaches(level::Level::THIRD) {
+            return Ok(());
+        }
+        self.context.budget.held.update(|held| held.saturating_add(bytes));
+        self.expect_memory(0)
     }
 
     // Reading.

@@ -126,7 +126,7 @@ impl<'a> Hash<'a> {
 
 fn charge_field((name, value): (&[u8], Blob), meter: &Meter) -> bool {
     let prices = meter.prices();
-    meter.charge_as(Excess::Reply, prices.next_entry() + prices.copy(name.len()))
+    meter.charge_as(Excess::Reply, prices.next_entry() + meter.copying(name.len()))
         && meter.charge_copy(value.copied_bytes())
 }
 

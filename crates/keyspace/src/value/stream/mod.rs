@@ -331,5 +331,8 @@ impl Stream {
 }
 
 fn charge(record: Record, meter: &Meter) -> bool {
-    meter.charge_as(Excess::Reply, Record::copying_cost(record.strings(), meter.prices()))
+    // Its id and its arrays take about as much as five strings.
+    meter.copying(4 * meter.limits().built_string());
+    let strings = record.strings().inspect(|it| _ = meter.copying(it.len()));
+    meter.charge_as(Excess::Reply, Record::copying_cost(strings, meter.prices()))
 }

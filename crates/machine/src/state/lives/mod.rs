@@ -66,9 +66,9 @@ impl Lives {
         self.unsettled.list.back_mut().into_iter().for_each(|it| it.note_once_id(id));
     }
 
-    pub(super) fn save(&self) -> Option<SavedLives> {
+    pub(super) fn save(&self, level: keyspace::Level) -> Option<SavedLives> {
         let (Lives { finding, settled_age, .. }, (unsettled, shifts)) =
-            (self, self.unsettled.save());
+            (self, self.unsettled.save(level));
         let saved = SavedLives { finding: *finding, settled_age: *settled_age, unsettled, shifts };
         (saved != SavedLives::default()).then_some(saved)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use keyspace::{Keyspace, Life};
+use keyspace::{Keyspace, Level, Life};
 use prost::Message;
 use timestamp::{Ageing, Time};
 
@@ -156,12 +156,18 @@ impl<'a> PutOffs<'a> {
 }
 
 impl Unsettled {
-    pub fn save(&self) -> (Vec<Begun>, Vec<Shift>) {
+    pub fn save(&self, level: Level) -> (Vec<Begun>, Vec<Shift>) {
         let shift = |(life, &(to, at)): (&Life, &(u64, Time))| Shift { life: life.clone(), to, at };
-        (self.list.clone().into(), self.shifts.iter().map(shift).collect())
+        let mut list = Vec::from(self.list.clone());
+        let mut shifts = Vec::from_iter(self.shifts.iter().map(shift));
+        if level.reaches(Level::THIRD) {
+            Life::omit_repeated_keys(lives_in(&mut list, &mut shifts));
+        }
+        (list, shifts)
     }
 
-    pub fn load(list: Vec<Begun>, shifts: Vec<Shift>) -> Unsettled {
+    pub fn load(mut list: Vec<Begun>, mut shifts: Vec<Shift>) -> Unsettled {
+        Life::fill_in_keys(lives_in(&mut list, &mut shifts));
         let shifts = shifts.into_iter().map(|it| (it.life, (it.to, it.at)));
         Unsettled { list: list.into(), shifts: shifts.collect() }
     }
@@ -329,6 +335,13 @@ impl Unsettled {
         }
         self.shifts.insert(life, (least, into.at));
     }
+}
+
+fn lives_in<'a>(
+    list: &'a mut [Begun],
+    shifts: &'a mut [Shift],
+) -> impl Iterator<Item = &'a mut Life> {
+    list.iter_mut().flat_map(|it| &mut it.keys).chain(shifts.iter_mut().map(|it| &mut it.life))
 }
 
 /// The envelopes that may have a life which is over at this age, and not brief.
