@@ -25,6 +25,17 @@ pub struct ScriptCall {
     pub nanos: u64,
 }
 
+impl ScriptCall {
+    /// Stands for all the requests of the envelope with this stamp. No count of calls gets that high.
+    pub fn of_envelope(nanos: u64) -> ScriptCall {
+        ScriptCall { number: nanos, nanos }
+    }
+
+    pub fn is_envelope(self) -> bool {
+        self.number == self.nanos
+    }
+}
+
 impl Config {
     /// The calls that the operator has stopped in `shard`, in order.
     pub fn stopped_scripts(&self, shard: ShardId) -> Vec<ScriptCall> {
@@ -46,12 +57,15 @@ impl Config {
     pub fn name_of_call(&self, shard: ShardId, ScriptCall { number, nanos }: ScriptCall) -> String {
         let check =
             crc32fast::hash(format!("{} {shard} {number} {nanos}", self.cluster).as_bytes());
-        format!("{number}-{nanos}-{check:08x}")
+        // Release 0.2 would not heed the stop of an envelope, so it must not be able to read its name.
+        let first = if number == nanos { "envelope".into() } else { number.to_string() };
+        format!("{first}-{nanos}-{check:08x}")
     }
 
     pub fn call_named(&self, shard: ShardId, name: &str) -> Option<ScriptCall> {
         let mut parts = name.split('-').map(|part| part.parse().ok());
-        let call = ScriptCall { number: parts.next()??, nanos: parts.next()?? };
+        let (number, nanos) = (parts.next()?, parts.next()??);
+        let call = ScriptCall { number: number.unwrap_or(nanos), nanos };
         (self.name_of_call(shard, call) == name).then_some(call)
     }
 }
@@ -68,7 +82,8 @@ pub(crate) fn check(config: &Config, shards: usize) -> Result<(), Mistake> {
             return mistake(
                 "call",
                 "no node of this shard has named such a call; copy `shard` and `call` from a \
-                 `script_interrupted` or `script_slow` line of a node's log",
+                 `script_interrupted` or `script_slow` line of a node's log, or from a \
+                 `request_interrupted` or `request_slow` line",
             );
         }
     }

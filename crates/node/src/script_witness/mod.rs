@@ -1,4 +1,4 @@
-//! Names the script in which a node died or is stuck, and refuses a `stop_scripts` that may come too late.
+//! Names the script or envelope in which a node died or is stuck, and refuses a `stop_scripts` that may come too late.
 //!
 //! `replica::Oversight` explains the whole procedure, and docs/recovery.md the operator's part.
 
@@ -26,7 +26,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 struct ScriptWitness {
     watched: Arc<Watched>,
-    /// Starts the thread that looks for slow scripts. Most replicas never need one.
+    /// Starts the thread that looks for slow calls, at the first call.
     watcher: Once,
 }
 
@@ -40,7 +40,30 @@ struct Watched {
 /// Gives the replica of `shard` its witness, and logs the script that its last run did not finish.
 /// Fails if the cluster file would change the result of a call that this replica may have finished.
 pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config) -> Result<()> {
-    let (config, path) = (folder.config(), folder.files.shard_path(shard.0).join("scripts"));
+    let (of_envelopes, of_scripts): (Vec<_>, Vec<_>) =
+        replica.scripts.stops.iter().partition(|it| it.is_envelope());
+    let mut new_stops = Vec::new();
+    replica.scripts.witness = Some(open(folder, shard, "scripts", &of_scripts, &mut new_stops)?);
+    replica.scripts.envelope_witness =
+        Some(open(folder, shard, "envelopes", &of_envelopes, &mut new_stops)?);
+    let peers = (0..folder.config().hosts(shard).len()).filter(|&lane| lane != replica.lane);
+    replica.consent = Consent::new(&new_stops, peers);
+    if !new_stops.is_empty() {
+        let message = "the shard passes a new `stop_scripts` only once all its nodes have started";
+        warn!(event = "script_stop_awaits_all", %shard, "{message}");
+    }
+    Ok(())
+}
+
+/// Opens the note of this name, and adds those of its `stops` that this replica has yet to pass to `new_stops`.
+fn open(
+    folder: &DataFolder,
+    shard: ShardId,
+    name: &str,
+    stops: &[ScriptCall],
+    new_stops: &mut Vec<ScriptCall>,
+) -> Result<Arc<dyn Witness>> {
+    let (config, path) = (folder.config(), folder.files.shard_path(shard.0).join(name));
     let trouble = || format!("cannot use {}", path.display());
     let mut note = Note::open(&path).with_context(trouble)?;
     let interrupted = note.take_over(machine_boot());
@@ -53,7 +76,7 @@ pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config
             "this node's last run ended in a script",
         );
     }
-    let (stops, finished) = (&replica.scripts.stops, note.finished());
+    let finished = note.finished();
     let recorded = note.stops().with_context(trouble)?;
     let find_changed = |ones: &[ScriptCall], others: &[ScriptCall]| {
         let changed = ones.iter().find(|it| it.number <= finished && !others.contains(it));
@@ -86,17 +109,10 @@ pub fn attach(folder: &DataFolder, shard: ShardId, replica: &mut replica::Config
         note = note.with_stops(stops).with_context(trouble)?;
     }
 
-    let new_stops = &stops[stops.partition_point(|stop| stop.number <= finished)..];
-    let peers = (0..config.hosts(shard).len()).filter(|&lane| lane != replica.lane);
-    replica.consent = Consent::new(new_stops, peers);
-    if !new_stops.is_empty() {
-        let message = "the shard passes a new `stop_scripts` only once all its nodes have started";
-        warn!(event = "script_stop_awaits_all", %shard, "{message}");
-    }
+    new_stops.extend(stops.iter().filter(|stop| stop.number > finished));
 
     let watched = Arc::new(Watched { config: config.clone(), shard, note });
-    replica.scripts.witness = Some(Arc::new(ScriptWitness { watched, watcher: Once::new() }));
-    Ok(())
+    Ok(Arc::new(ScriptWitness { watched, watcher: Once::new() }))
 }
 
 impl Witness for ScriptWitness {
@@ -128,7 +144,12 @@ fn machine_boot() -> u64 {
 fn report(config: &Config, shard: ShardId, event: &str, running: Running, what: &str) {
     let (script, call) =
         (running.script, running.call.map(|call| config.name_of_call(shard, call)));
-    warn!(event, %shard, %script, call, "{what}; see docs/recovery.md");
+    if running.call.is_some_and(ScriptCall::is_envelope) {
+        let (event, what) = (event.replace("script", "request"), what.replace("script", "request"));
+        warn!(event, %shard, call, "{what}; see docs/recovery.md");
+    } else {
+        warn!(event, %shard, %script, call, "{what}; see docs/recovery.md");
+    }
 }
 
 /// Runs on a thread of its own, so that it notices a script wherever that is stuck.

@@ -109,6 +109,28 @@ fn a_stop_covers_its_call_and_the_next_seconds_but_nothing_before() {
     assert_eq!(rig.run_op(incr()), Reply::Integer(3));
 }
 
+#[test]
+fn a_stop_of_an_envelope_refuses_all_commands_for_some_seconds() {
+    let mut rig = Rig::new();
+    rig.run_op(once("earlier", "rpush jobs a"));
+    let nanos = (rig.time + Duration::from_micros(1)).nanos();
+    rig.state.oversight.stops.push(ScriptCall::of_envelope(nanos));
+    let ops = [
+        multi(["del jobs"]),
+        command("lpop jobs"),
+        command("rpush jobs b"),
+        command("flushall"),
+        once("later", "rpush jobs c"),
+        eval("return redis.call('del', 'jobs')"),
+    ];
+    for (_, reply) in rig.send(1, &ops) {
+        assert!(matches!(&reply, Reply::Error(it) if it.contains("the operator")), "{reply:?}");
+    }
+    assert_eq!(rig.run_op(once("earlier", "rpush jobs a")), Reply::Integer(1));
+    rig.wait(1, 11 * SECOND);
+    assert_eq!(rig.run_op(once("later", "rpush jobs c")), Reply::Integer(2));
+}
+
 /// A replica that starts from a checkpoint does not know what ran in the envelope before.
 #[test]
 fn a_script_is_cheaper_when_repeated_in_one_envelope_and_only_then() {
