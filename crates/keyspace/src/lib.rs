@@ -79,7 +79,7 @@ pub use needs::{Need, Needs, Readiness};
 pub use notifications::{EventClasses, Notifier};
 pub use patch::{Patch, SlotChunks};
 pub use queue::Queue;
-pub use rdb::{Rdb, dump_libraries, libraries_in};
+pub use rdb::{Rdb, Trailers, dump_libraries, libraries_in};
 pub use removals::Removals;
 pub use slot::Slot;
 pub use taken::{Origin, Taken};

@@ -113,6 +113,49 @@ fn dumps_agree_with_redis_8() {
     compare(theirs, ours, &["xpending", "n", "g", "-", "+", "9"].map(Bytes::from));
 }
 
+#[test]
+fn stream_values_at_the_edges_of_a_width_survive_dumps() {
+    for (redis, takes_ours) in [(Some(Redis::start()), false), (Redis::start_8(), true)] {
+        let Some(redis) = redis else { continue };
+        let (theirs, ours) = (&mut redis.connect(Protocol::Resp3), &mut Ours::of_this_build());
+        for length in [125, 16_378, 2_097_146].into_iter().flat_map(|it| it - 1..=it + 1) {
+            let key = &length.to_string();
+            theirs.say(&["xadd", key, "1", "body", &"x".repeat(length), "amount", "300"]);
+            let range = ["xrange", key, "-", "+"];
+            let entries = theirs.say(&range);
+            assert_eq!(restore(ours, key, dump(theirs, key)), Reply::OK, "{length}");
+            assert!(ours.say(&range) == entries, "{length}");
+            if takes_ours {
+                assert_eq!(restore(theirs, key, dump(ours, key)), Reply::OK, "{length}");
+                assert!(theirs.say(&range) == entries, "{length}");
+            }
+        }
+    }
+}
+
+#[test]
+fn redis_loads_an_exported_library_whose_own_code_uses_globals() {
+    let mut function = script::Function::default();
+    (function.name, function.description) = ("Ping".into(), Some("it's\n1".into()));
+    for redis in [Some(Redis::start()), Redis::start_8()].into_iter().flatten() {
+        let theirs = &mut redis.connect(Protocol::Resp3);
+        for (name, is_shown) in
+            [("redis.log", true), ("redis.call", false), ("string.format", false), ("_G", false)]
+        {
+            let source = format!(
+                "#!lua name=jobs\nlocal alias = {name}\n\
+                 redis.register_function('Ping', function(_, args) return redis.call('echo', args[1]) end) -- end"
+            );
+            let library = script::Script::of_library(source.as_bytes());
+            let exported = script::source_for_redis(&library, std::slice::from_ref(&function));
+            assert_eq!(exported == source.as_bytes(), is_shown);
+            let load = ["function", "load", "replace", str::from_utf8(&exported).unwrap()];
+            assert_eq!(theirs.say(&load), Reply::bulk("jobs"));
+            assert_eq!(theirs.say(&["fcall", "Ping", "0", "hello"]), Reply::bulk("hello"));
+        }
+    }
+}
+
 /// A panic would stop every replica of the shard, and anyone can work out the checksum.
 #[test]
 fn a_damaged_dump_is_refused_or_gives_a_value_that_all_commands_can_use() {

@@ -107,7 +107,7 @@ pub fn call(
 }
 
 /// Returns false, with the error on the stack, if that code fails.
-fn run_own_code(lua: &Lua) -> Result<bool, vm::Error> {
+pub(crate) fn run_own_code(lua: &Lua) -> Result<bool, vm::Error> {
     lua.charge(lua.prices().call())?;
     registration::open(lua)?;
     Ok(matches!(lua.last(), Value::Function(_)) && lua.call_protected(0, Some(0), None)?)

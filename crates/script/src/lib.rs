@@ -19,6 +19,7 @@ mod convert;
 mod functions;
 mod library;
 mod number;
+mod portable;
 mod refusals;
 mod source;
 mod vm;
@@ -31,6 +32,7 @@ use resp::Reply;
 pub use functions::{Function, call, library_name, register};
 pub use level::Level;
 pub use level::fixed::compiling::{MEMORY_MAX, SOURCE_BYTES_MAX};
+pub use portable::source_for_redis;
 pub use source::{CompileError, Flags, Script, Sha};
 use vm::Value;
 

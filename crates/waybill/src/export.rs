@@ -8,7 +8,7 @@ use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use cluster::ShardId;
-use migrate::export::{Exported, export, export_set_aside};
+use migrate::export::{Exported, Trailers, export, export_set_aside};
 use node::backup::{self, Saved, Source};
 
 #[derive(clap::Args)]
@@ -38,13 +38,17 @@ pub struct Args {
     /// Write only the keys that this shard has kept of the slots that it lost; see `waybill status`
     #[arg(long, value_name = "SHARD")]
     set_aside: Option<ShardId>,
+    /// Encode streams as Redis 7.0 does. It matters only for rare values, and the export then says so
+    #[arg(long = "for-redis-7-0")]
+    is_for_redis_7_0: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        let trailers = if self.is_for_redis_7_0 { Trailers::Padded } else { Trailers::Shortest };
         let Some((config, name)) = self.config.zip(self.name) else {
             let from = self.from.expect("it is required without --config");
-            return write(&self.point.source(&from, None)?, self.set_aside, &self.to);
+            return write(&self.point.source(&from, None)?, self.set_aside, &self.to, trailers);
         };
         ensure!(!self.to.exists(), "{} exists already; name a new file", self.to.display());
         // What a run that was killed has left must not be in the way.
@@ -52,20 +56,30 @@ impl Args {
             .to
             .with_added_extension(format!("{:08x}.backup", RandomState::new().hash_one(()) as u32));
         backup::take(&node::news::locate_for(&config, &name)?, &name, &folder)?;
-        let written = write(&Source::Folder(folder.clone()), self.set_aside, &self.to);
+        let written = write(&Source::Folder(folder.clone()), self.set_aside, &self.to, trailers);
         fs::remove_dir_all(&folder)?;
         written
     }
 }
 
-fn write(source: &Source, set_aside: Option<ShardId>, to: &Path) -> Result<()> {
+fn write(source: &Source, set_aside: Option<ShardId>, to: &Path, trailers: Trailers) -> Result<()> {
     let saved = Saved::open(source)?;
-    let Exported { keys, bytes, unclaimed } = match set_aside {
-        Some(shard) => export_set_aside(&saved, shard, to)?,
-        None => export(&saved, to)?,
+    let Exported { keys, bytes, unclaimed, depends_on_trailers } = match set_aside {
+        Some(shard) => export_set_aside(&saved, shard, to, trailers)?,
+        None => export(&saved, to, trailers)?,
     };
     let (date, size) = (crate::data::date(saved.date.nanos()), ByteSize(bytes));
     println!("Wrote {keys} keys as of {date} to {} ({size}).", to.display());
+    if depends_on_trailers {
+        let advice = match trailers {
+            Trailers::Shortest => "Redis 8.8 and Valkey 9.1. For Redis 7.0, export with",
+            Trailers::Padded => "Redis 7.0. For Redis 8.8 or Valkey 9.1, export without",
+        };
+        println!(
+            "A stream has a value of a length that versions of Redis encode differently. This file \
+             suits {advice} --for-redis-7-0."
+        );
+    }
     if unclaimed > 0 {
         println!(
             "Left out: {unclaimed} unclaimed jobs, which are in no list. To keep them, see `waybill \

@@ -3,14 +3,37 @@
 /// Its size in bytes (4), and its number of elements (2).
 const HEADER_BYTES: usize = 6;
 
+/// At three sizes of an element, servers differ in the width of its trailer, and each reads only its own.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Trailers {
+    /// Redis 7.0 puts a zero in front.
+    Padded,
+    /// Redis 8.8 and Valkey 9.1 do not.
+    Shortest,
+}
+
+impl Trailers {
+    pub(super) fn differ_at(size: usize) -> bool {
+        matches!(size, 16_383 | 2_097_151 | 268_435_455)
+    }
+
+    pub(super) fn width(self, size: usize) -> usize {
+        let is_padded = self == Trailers::Padded && Trailers::differ_at(size);
+        size.ilog2() as usize / 7 + 1 + usize::from(is_padded)
+    }
+}
+
 pub struct Listpack {
+    trailers: Trailers,
+    /// Whether the other kind of trailers would have given other bytes.
+    pub depends_on_trailers: bool,
     bytes: Vec<u8>,
     elements: usize,
 }
 
 impl Listpack {
-    pub fn new() -> Listpack {
-        Listpack { bytes: vec![0; HEADER_BYTES], elements: 0 }
+    pub fn new(trailers: Trailers) -> Listpack {
+        Listpack { trailers, depends_on_trailers: false, bytes: vec![0; HEADER_BYTES], elements: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -49,13 +72,9 @@ impl Listpack {
         self.bytes.extend_from_slice(body);
         self.elements += 1;
         let size = prefix.len() + body.len();
-        let groups = trailer_bytes(size) - 1;
+        self.depends_on_trailers |= Trailers::differ_at(size);
+        let groups = self.trailers.width(size) - 1;
         self.bytes.push((size >> (7 * groups)) as u8);
         self.bytes.extend((0..groups).rev().map(|group| (size >> (7 * group)) as u8 | 0x80));
     }
-}
-
-/// Beyond one group, Redis takes the next width one size earlier than it must.
-pub fn trailer_bytes(size: usize) -> usize {
-    1 + [128, 16_383, 2_097_151, 268_435_455].iter().filter(|&&it| size >= it).count()
 }

@@ -9,6 +9,7 @@ mod read;
 mod read_stream;
 mod write;
 
+pub use listpack::Trailers;
 pub use read::libraries_in;
 pub(crate) use read::{WRONG_SEAL, body_of, decode};
 pub(crate) use write::dump;

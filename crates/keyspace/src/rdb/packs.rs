@@ -1,7 +1,7 @@
 //! Reads the three forms in which Redis packs a small collection into one string.
 
 use super::input::{digits, take, take_digits};
-use super::listpack::trailer_bytes;
+use super::listpack::Trailers;
 use crate::meter::Meter;
 use bytes::{Buf, Bytes};
 
@@ -15,7 +15,7 @@ fn elements(
     mut pack: Bytes,
     header_bytes: usize,
     meter: &Meter,
-    next: fn(&mut Bytes) -> Option<Bytes>,
+    next: impl Fn(&mut Bytes) -> Option<Bytes>,
 ) -> Option<Vec<Bytes>> {
     let size = pack.len();
     (take(&mut pack, header_bytes)?.get_u32_le() as usize == size).then_some(())?;
@@ -47,7 +47,9 @@ pub fn listpack(pack: Bytes, meter: &Meter) -> Option<Vec<Bytes>> {
             }
             _ => take_digits(pack, *[2, 3, 4, 8].get(usize::from(first - 0xF1))?)?,
         };
-        take(pack, trailer_bytes(before - pack.len()))?;
+        let is_padded = pack.first() == Some(&0) || !meter.level().reaches(level::Level::THIRD);
+        let trailers = if is_padded { Trailers::Padded } else { Trailers::Shortest };
+        take(pack, trailers.width(before - pack.len()))?;
         Some(element)
     })
 }

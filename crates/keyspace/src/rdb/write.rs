@@ -8,9 +8,10 @@ use std::io::{Result, Write};
 
 use cluster::Database;
 use crc::{Digest, Table};
+use level::Level;
 
 use super::CHECKSUM;
-use super::listpack::Listpack;
+use super::listpack::{Listpack, Trailers};
 use super::read_stream::SAME_FIELDS;
 use crate::{ConsumerGroup, Contents, Elements, Listed, Record, StreamId, StreamMarks};
 
@@ -26,17 +27,18 @@ const NODE_BYTES: usize = 4096;
 const VERSION: u16 = 10;
 
 /// One value, followed by the version and a checksum.
-pub fn dump(contents: Contents) -> Vec<u8> {
-    sealed(|rdb| rdb.value(None, contents))
+pub fn dump(contents: Contents, level: Level) -> Vec<u8> {
+    let trailers = if level.reaches(Level::THIRD) { Trailers::Shortest } else { Trailers::Padded };
+    sealed(trailers, |rdb| rdb.value(None, contents))
 }
 
 /// What `FUNCTION DUMP` gives, for the texts of libraries of functions.
 pub fn dump_libraries<'a>(mut sources: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    sealed(|rdb| sources.try_for_each(|source| rdb.add_library(source)))
+    sealed(Trailers::Shortest, |rdb| sources.try_for_each(|source| rdb.add_library(source)))
 }
 
-fn sealed(write: impl FnOnce(&mut Rdb<Vec<u8>>) -> Result<()>) -> Vec<u8> {
-    let mut rdb = Rdb { output: Vec::new(), checksum: CHECKSUM.digest(), database: None };
+fn sealed(trailers: Trailers, write: impl FnOnce(&mut Rdb<Vec<u8>>) -> Result<()>) -> Vec<u8> {
+    let mut rdb = Rdb::new(Vec::new(), trailers);
     let written = write(&mut rdb).and_then(|()| rdb.bytes(&VERSION.to_le_bytes()));
     written.expect("a vector grows");
     rdb.output.extend_from_slice(&rdb.checksum.finalize().to_le_bytes());
@@ -47,11 +49,23 @@ pub struct Rdb<W> {
     output: W,
     checksum: Digest<'static, u64, Table<16>>,
     database: Option<Database>,
+    trailers: Trailers,
+    depends_on_trailers: bool,
 }
 
 impl<W: Write> Rdb<W> {
-    pub fn begin(output: W) -> Result<Rdb<W>> {
-        let mut rdb = Rdb { output, checksum: CHECKSUM.digest(), database: None };
+    fn new(output: W, trailers: Trailers) -> Rdb<W> {
+        let checksum = CHECKSUM.digest();
+        Rdb { output, checksum, database: None, trailers, depends_on_trailers: false }
+    }
+
+    /// Whether it has a stream that only servers with its kind of trailers can read.
+    pub fn depends_on_trailers(&self) -> bool {
+        self.depends_on_trailers
+    }
+
+    pub fn begin(output: W, trailers: Trailers) -> Result<Rdb<W>> {
+        let mut rdb = Rdb::new(output, trailers);
         rdb.bytes(format!("REDIS{VERSION:04}").as_bytes())?;
         Ok(rdb)
     }
@@ -143,7 +157,9 @@ impl<W: Write> Rdb<W> {
         for node in nodes {
             let first = node[0].id();
             self.string([first.millis(), first.sequence()].map(u64::to_be_bytes).as_flattened())?;
-            self.string(&stream_node(node))?;
+            let pack = stream_node(node, self.trailers);
+            self.depends_on_trailers |= pack.depends_on_trailers;
+            self.string(&pack.finish())?;
         }
         self.number(records.len() as u64)?;
         let first_id = records.first().map_or(StreamId::MIN, |record| record.id());
@@ -206,8 +222,8 @@ impl<W: Write> Rdb<W> {
 }
 
 /// A node begins with the first entry's field names. An entry that has the same ones omits them.
-fn stream_node(records: &[Record]) -> Vec<u8> {
-    let (first, mut pack) = (records[0].id(), Listpack::new());
+fn stream_node(records: &[Record], trailers: Trailers) -> Listpack {
+    let (first, mut pack) = (records[0].id(), Listpack::new(trailers));
     let names = Vec::from_iter(records[0].strings().step_by(2));
     // The live entries, and the deleted ones.
     [records.len() as i64, 0, names.len() as i64].into_iter().for_each(|it| pack.integer(it));
@@ -228,5 +244,5 @@ fn stream_node(records: &[Record]) -> Vec<u8> {
         // Lets Redis walk backward.
         pack.integer((pack.len() - before) as i64);
     }
-    pack.finish()
+    pack
 }

@@ -16,13 +16,44 @@ pub fn open(lua: &Lua) -> Result<(), Error> {
     let registry = lua.push_registry()?;
     lua.push_table(0)?;
     lua.set_field(registry, CALLBACKS)?;
-    let inner = |table, name| lua.field(table, name).and_then(|_| lua.table(lua.top()));
-    let view = inner(inner(registry, GLOBALS)?, "redis")?;
-    let members = inner(lua.metatable(view.0)?.ok_or("a view has no metatable")?, "__index")?;
+    let (_, members) = push_globals_and_redis(lua, registry)?;
     lua.push_native(register_function)?;
     lua.set_field(members, "register_function")?;
     lua.truncate(top);
     lua.settings().registered.replace(Some(Vec::new()));
+    Ok(())
+}
+
+/// The tables that really hold the globals and the members of `redis`.
+fn push_globals_and_redis(lua: &Lua, registry: Table) -> Result<(Table, Table), Error> {
+    let inner = |table, name| lua.field(table, name).and_then(|_| lua.table(lua.top()));
+    let globals = inner(registry, GLOBALS)?;
+    let view = inner(globals, "redis")?;
+    Ok((globals, inner(lua.metatable(view.0)?.ok_or("a view has no metatable")?, "__index")?))
+}
+
+/// Makes it an error to name anything that Redis hides from a library's own code.
+pub fn hide_as_redis_does(lua: &Lua) -> Result<(), Error> {
+    let top = lua.top();
+    let (globals, members) = push_globals_and_redis(lua, lua.push_registry()?)?;
+    for (table, shown) in [(globals, &["redis"][..]), (members, &["log", "LOG_", "REDIS_VERSION"])]
+    {
+        lua.for_each(table, |key, _| {
+            let begins_with =
+                |it: &&str| matches!(key, Value::String(name) if name.starts_with(it.as_bytes()));
+            if !shown.iter().any(begins_with) {
+                lua.push(key)?;
+                lua.push(Value::Nil)?;
+                lua.set_pair(table)?;
+            }
+            Ok(true)
+        })?;
+        let metatable = lua.push_table(0)?;
+        lua.push_native(|_| Err("Redis hides this name".into()))?;
+        lua.set_field(metatable, "__index")?;
+        lua.set_metatable(table);
+    }
+    lua.truncate(top);
     Ok(())
 }
 
