@@ -39,6 +39,8 @@ fn exported_to(program: &str, cluster: &TestCluster) -> Redis {
         let mut command = Command::new(WAYBILL);
         command.args(["export", "--name", "eu-0", "--config"]).arg(cluster.config_path());
         command.arg("--to").arg(&file);
+        // The system's own server is Redis 7.0.
+        command.args((program == "redis-server").then_some("--for-redis-7-0"));
         command
     };
     assert_says(export(), 0, &["Wrote "]);
