@@ -66,7 +66,7 @@ pub use command::{
     Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, Uses, commands, fits_arity,
     lookup, lookup_at,
 };
-pub use commands::streams::Resumption;
+pub use commands::streams::{Resumption, leases::LEASES};
 pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal, parse_database};
 pub use context::{Carried, Context, Effects, Turn};
 pub use guard::{Guard, Listing};
@@ -87,7 +87,7 @@ pub use tombstones::Change;
 pub use undo::UndoLog;
 pub use value::end_of;
 pub use value::{
-    Consumer, ConsumerGroup, Kind, Name, Pending, Record, Score, StreamId, StreamMarks,
+    Consumer, ConsumerGroup, Idempotence, Kind, Name, Pending, Record, Score, StreamId, StreamMarks,
 };
 pub use versions::{VERSIONS_KEPT_FOR, Versions};
 

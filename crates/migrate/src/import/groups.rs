@@ -1,14 +1,18 @@
 //! A stream's consumer groups: how they are read from either server, and the commands that make them.
 
 use bytes::Bytes;
-use keyspace::{ConsumerGroup, StreamId};
+use keyspace::{ConsumerGroup, LEASES, StreamId};
 use resp::Reply;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::connection::{Connection, Result, array, bulk, fixed, integer, unexpected};
 use super::read::parse_id;
 
 const PAGE_ENTRIES: usize = 1000;
+
+/// How many milliseconds apart a job's due dates may be. `WB.DEFER` takes a delay, so a copy is due
+/// later by the time that its write took to arrive.
+const DUE_SLACK: u64 = 10_000;
 
 #[derive(Clone)]
 pub struct Group {
@@ -24,20 +28,24 @@ pub struct Group {
 struct Pending {
     id: Bytes,
     owner: Bytes,
-    /// Negative if the entry has been handed back.
-    idle: i64,
+    /// The Unix millisecond of its delivery, or `None` if it has been handed back. For a leased or
+    /// delayed job this is when it is due, which may be in the future.
+    date: Option<i64>,
     deliveries: i64,
 }
 
-/// Times are left out, since they run on.
+/// The only times that count are the due dates of jobs.
 impl PartialEq for Group {
     fn eq(&self, other: &Group) -> bool {
         fn facts(group: &Group) -> impl Iterator<Item = (&Bytes, &Bytes, i64)> {
             group.pending.iter().map(|it| (&it.id, &it.owner, it.deliveries))
         }
+        let mut dates =
+            self.pending.iter().zip(&other.pending).filter_map(|(a, b)| a.date.zip(b.date));
         (&self.name, &self.last_id, &self.consumers)
             == (&other.name, &other.last_id, &other.consumers)
             && facts(self).eq(facts(other))
+            && (self.name != LEASES || dates.all(|(a, b)| a.abs_diff(b) <= DUE_SLACK))
     }
 }
 
@@ -64,19 +72,48 @@ pub fn read(server: &mut Connection, key: &[u8]) -> Result<Option<Vec<Group>>> {
 
 fn read_pending(server: &mut Connection, key: &[u8], group: &[u8]) -> Result<Option<Vec<Pending>>> {
     let (mut all, mut next, count) = (Vec::<Pending>::new(), Some(0), PAGE_ENTRIES.to_string());
+    let mut may_be_ahead = false;
     while let Some(first) = next.map(|id: u128| format!("{}-{}", id >> 64, id as u64)) {
         let request = [b"XPENDING", key, group, first.as_bytes(), b"+", count.as_bytes()];
         let Some(page) = rows(server, &request)? else { return Ok(None) };
-        let is_full = page.len() == PAGE_ENTRIES;
+        let (is_full, now) = (page.len() == PAGE_ENTRIES, server.time()?);
         for row in page {
             let [id, owner, idle, deliveries] = fixed(row)?;
             let (idle, deliveries) = (integer(idle)?, integer(deliveries)?);
-            all.push(Pending { id: bulk(id)?, owner: bulk(owner)?, idle, deliveries });
+            may_be_ahead |= idle == 0;
+            let date = (idle >= 0).then(|| now - idle);
+            all.push(Pending { id: bulk(id)?, owner: bulk(owner)?, date, deliveries });
         }
         let last = all.last().filter(|_| is_full).map(|it| parse_id(&it.id)).transpose()?;
         next = last.and_then(|id| id.checked_add(1));
     }
+    if may_be_ahead && group == LEASES {
+        return with_due_dates(server, key, all);
+    }
     Ok(Some(all))
+}
+
+/// `XPENDING` shows any date in the future as an idle time of 0. Only `XINFO` tells the date itself.
+fn with_due_dates(
+    server: &mut Connection,
+    key: &[u8],
+    mut jobs: Vec<Pending>,
+) -> Result<Option<Vec<Pending>>> {
+    let count = jobs.len().to_string();
+    let request = [b"XINFO", &b"STREAM"[..], key, b"FULL", b"COUNT", count.as_bytes()];
+    let Some(stream) = rows(server, &request)? else { return Ok(None) };
+    let groups = array(field(&Reply::Array(stream), "groups"))?;
+    let mut dates = FxHashMap::default();
+    for group in groups.iter().filter(|it| bulk(field(it, "name")).is_ok_and(|it| it == LEASES)) {
+        for row in array(field(group, "pending"))? {
+            let [id, _, date, _] = fixed(row)?;
+            dates.insert(bulk(id)?, integer(date)?);
+        }
+    }
+    for job in &mut jobs {
+        job.date = job.date.map(|shown| dates.get(&job.id).copied().unwrap_or(shown));
+    }
+    Ok(Some(jobs))
 }
 
 fn rows(server: &mut Connection, request: &[&[u8]]) -> Result<Option<Vec<Reply>>> {
@@ -102,18 +139,13 @@ fn field(fields: &Reply, name: &str) -> Reply {
 }
 
 impl Group {
-    /// That of a saved stream, which `has` some ids. `now` is in Unix milliseconds.
-    pub fn of_saved(
-        name: &[u8],
-        group: &ConsumerGroup,
-        now: i64,
-        has: impl Fn(StreamId) -> bool,
-    ) -> Group {
+    /// That of a saved stream, which `has` some ids.
+    pub fn of_saved(name: &[u8], group: &ConsumerGroup, has: impl Fn(StreamId) -> bool) -> Group {
         let pending =
             group.pending_from(StreamId::MIN).filter(|it| has(it.0)).map(|(id, it)| Pending {
                 id: id.to_string().into(),
                 owner: Bytes::copy_from_slice(it.owner.as_deref().unwrap_or_default()),
-                idle: if it.owner.is_some() { (now - it.since as i64).max(0) } else { -1 },
+                date: it.owner.as_ref().map(|_| it.since as i64),
                 deliveries: it.deliveries as i64,
             });
         Group {
@@ -134,42 +166,51 @@ impl Group {
         self.pending.retain(|it| !deleted.contains(&it.id));
     }
 
-    /// The commands that give the stream `key`, which has its entries and marks, this group.
-    pub fn commands(&self, key: &[u8]) -> impl Iterator<Item = Vec<Bytes>> {
+    /// The steps that give this group to a stream which has its entries and marks.
+    pub fn steps(&self) -> impl Iterator<Item = Step<'_>> {
+        let parts = [Part::Cursor].into_iter().chain(self.consumers.iter().map(Part::Consumer));
+        parts.chain(self.pending.iter().map(Part::Pending)).map(|part| Step { group: self, part })
+    }
+}
+
+pub struct Step<'a> {
+    group: &'a Group,
+    part: Part<'a>,
+}
+
+enum Part<'a> {
+    Cursor,
+    Consumer(&'a Bytes),
+    Pending(&'a Pending),
+}
+
+impl Step<'_> {
+    /// Its commands for the stream `key`. `now` is Waybill's time, in Unix milliseconds.
+    pub fn commands(self, key: &[u8], now: i64) -> Vec<Vec<Bytes>> {
         let line =
             |words: &[&[u8]]| Vec::from_iter(words.iter().map(|it| Bytes::copy_from_slice(it)));
-        let (name, read) = (&self.name[..], self.entries_read.unwrap_or(-1).to_string());
-        let group = line(&[
-            b"XGROUP",
-            b"CREATE",
-            key,
-            name,
-            &self.last_id,
-            b"ENTRIESREAD",
-            read.as_bytes(),
-        ]);
-        let consumers = self
-            .consumers
-            .iter()
-            .map(move |it| line(&[b"XGROUP", b"CREATECONSUMER", key, name, it]));
-        let pending = self.pending.iter().map(move |Pending { id, owner, idle, deliveries }| {
-            let mut command = match idle {
-                ..0 => line(&[b"XNACK", key, name, b"FAIL", b"IDS", b"1", id]),
-                _ => line(&[
-                    b"XCLAIM",
-                    key,
-                    name,
-                    owner,
-                    b"0",
-                    id,
-                    b"JUSTID",
-                    b"IDLE",
-                    idle.to_string().as_bytes(),
-                ]),
-            };
-            command.extend(line(&[b"FORCE", b"RETRYCOUNT", deliveries.to_string().as_bytes()]));
-            command
-        });
-        [group].into_iter().chain(consumers).chain(pending)
+        let digits = |number: i64| number.to_string().into_bytes();
+        let Group { name, last_id, entries_read, .. } = self.group;
+        match self.part {
+            Part::Cursor => {
+                let read = digits(entries_read.unwrap_or(-1));
+                vec![line(&[b"XGROUP", b"CREATE", key, name, last_id, b"ENTRIESREAD", &read])]
+            }
+            Part::Consumer(it) => vec![line(&[b"XGROUP", b"CREATECONSUMER", key, name, it])],
+            Part::Pending(Pending { id, owner, date, deliveries }) => {
+                let mut claim = match date.map(|it| digits(it.max(0))) {
+                    None => line(&[b"XNACK", key, name, b"FAIL", b"IDS", b"1", id]),
+                    Some(date) => {
+                        line(&[b"XCLAIM", key, name, owner, b"0", id, b"JUSTID", b"TIME", &date])
+                    }
+                };
+                claim.extend(line(&[b"FORCE", b"RETRYCOUNT", &digits(*deliveries)]));
+                // `XCLAIM` takes no date in the future.
+                let due = date.filter(|&it| it > now && name == LEASES);
+                let defer = (id.strip_suffix(b"-0").zip(due))
+                    .map(|(token, due)| line(&[b"WB.DEFER", key, token, &digits(due - now)]));
+                [claim].into_iter().chain(defer).collect()
+            }
+        }
     }
 }

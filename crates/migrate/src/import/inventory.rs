@@ -18,6 +18,8 @@ pub struct Inventory {
     pub pairs: Vec<Pair>,
     pub keys: u64,
     pub libraries: Libraries,
+    /// False if the source may have libraries that it would not list.
+    pub knows_libraries: bool,
     /// What cannot be copied, other than single keys.
     pub left_out: Vec<String>,
 }
@@ -31,6 +33,7 @@ impl Inventory {
             pairs: Vec::from_iter(only),
             keys: 0,
             libraries: Libraries::new(),
+            knows_libraries: true,
             left_out: Vec::new(),
         };
         for (master, address) in inventory.masters.addresses.clone().into_iter().enumerate() {
@@ -112,6 +115,7 @@ impl Inventory {
         match libraries::list(server)? {
             Ok(libraries) => self.libraries.extend(libraries),
             Err(refusal) if listed.map_or(is_forbidden(&refusal), |count: u64| count > 0) => {
+                self.knows_libraries = false;
                 self.left_out.push(format!("any function libraries at {at}: {refusal}"));
             }
             Err(_) => {}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use resp::Reply;
 
 use super::Mode;
-use super::connection::{Connection, Result, array, bulk, text, unexpected};
+use super::connection::{Answer, Connection, Failure, Result, array, bulk, text, unexpected};
 
 /// Each library's text, by its name.
 pub type Libraries = BTreeMap<String, Bytes>;
@@ -35,9 +35,44 @@ pub fn copy(libraries: &Libraries, target: &mut Connection, mode: Mode) -> Resul
         let reason = match (mode, present.contains_key(name)) {
             (Mode::Add | Mode::Verify, true) => Some("Waybill has another text for it".into()),
             (Mode::Verify, false) => Some("Waybill lacks it".into()),
-            _ => target.ask(&[b"FUNCTION", b"LOAD", b"REPLACE", code])?.err(),
+            _ => change(target, &[b"FUNCTION", b"LOAD", b"REPLACE", code])?.err(),
         };
         left_out.extend(reason.map(|reason| format!("the function library {name}: {reason}")));
     }
     Ok(left_out)
+}
+
+/// Deletes the target's libraries that are not among `libraries`. If the cluster `is_shared`, it returns a line for each instead.
+pub fn sweep(
+    libraries: &Libraries,
+    target: &mut Connection,
+    is_shared: bool,
+) -> Result<Vec<String>> {
+    let present = match list(target)? {
+        Ok(present) => present,
+        Err(refusal) if refusal.starts_with("TRYAGAIN") => return Err(Failure::Passing(refusal)),
+        // Functions are off, or not for this user, whose imports have then loaded none.
+        Err(_) => Libraries::new(),
+    };
+    let mut kept = Vec::new();
+    for name in present.keys().filter(|name| !libraries.contains_key(*name)) {
+        if is_shared {
+            kept.push(format!("Kept: the function library {name} is only in Waybill"));
+        } else if let Err(why) = change(target, &[b"FUNCTION", b"DELETE", name.as_bytes()])? {
+            return Err(Failure::Lasting(format!(
+                "cannot delete the function library {name}: {why}"
+            )));
+        }
+    }
+    Ok(kept)
+}
+
+/// No fence covers a change of a library, so the import must not succeed while one is unanswered.
+fn change(target: &mut Connection, command: &[&[u8]]) -> Result<Answer> {
+    target.ask(command).map_err(|failure| {
+        Failure::Lasting(format!(
+            "{failure}; that node may still change a function library, so import again once it \
+             answers or has been stopped"
+        ))
+    })
 }

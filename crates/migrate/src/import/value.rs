@@ -30,6 +30,8 @@ pub struct Marks {
     pub last_id: Bytes,
     /// How many entries were ever added, and the highest id deleted. Redis 6 has neither.
     pub history: Option<(i64, Bytes)>,
+    /// The duration and the size that `XCFGSET` sets, if the server has that command.
+    pub idmp_limits: Option<[u64; 2]>,
     pub has_groups: bool,
     /// Only a key that is read as a large one comes with them.
     pub groups: Vec<super::groups::Group>,
@@ -53,6 +55,7 @@ impl Summary {
             ours.last_id == theirs.last_id
                 && (ours.history.is_none() || ours.history == theirs.history)
         });
+        let limits = |it: &Summary| it.marks.as_ref()?.idmp_limits;
         if self.head.kind != copy.head.kind {
             Some("has another type in Waybill")
         } else if self.digest != copy.digest || !marks_agree {
@@ -64,6 +67,8 @@ impl Summary {
             .any(|(ours, theirs)| ours.groups != theirs.groups)
         {
             Some("has other consumer groups in Waybill")
+        } else if limits(self).zip(limits(copy)).is_some_and(|(ours, theirs)| ours != theirs) {
+            Some("has other XCFGSET limits in Waybill")
         } else {
             (!expiries_agree).then_some("has another expiry in Waybill")
         }

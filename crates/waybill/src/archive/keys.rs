@@ -40,7 +40,7 @@ pub struct Args {
     /// Overwrite a key that has that name now
     #[arg(long)]
     replace: bool,
-    /// Take the key's TTL away
+    /// Take away the TTLs of the key and of its fields
     #[arg(long)]
     persist: bool,
     #[command(flatten)]
@@ -69,7 +69,11 @@ impl Args {
             let [key, name] = [key, name].map(|it| String::from_utf8_lossy(it));
             missed += usize::from(outcome.is_err());
             match outcome {
-                Ok(()) => println!("{name} now has what {key} had at {date}."),
+                Ok(0) => println!("{name} now has what {key} had at {date}."),
+                Ok(expired) => println!(
+                    "{name} now has what {key} had at {date}, but for {expired} fields whose TTLs \
+                     have run out since. To restore those too, add --replace --persist."
+                ),
                 Err(why) => eprintln!("{key} of {date} was not restored as {name}: {why}"),
             }
         })?;

@@ -1,6 +1,7 @@
 //! `waybill import` and `waybill export`, against real Redis servers and a real Redis Cluster.
 
 mod contents;
+mod copies;
 mod redis;
 
 use std::process::{Command, Output, Stdio};

@@ -28,6 +28,13 @@ pub struct Idempotence {
     pub duplicates: u64,
 }
 
+impl Idempotence {
+    /// The duration and the size that `XCFGSET` sets.
+    pub fn limits(self) -> [u64; 2] {
+        [self.seconds, self.most]
+    }
+}
+
 impl Default for Idempotence {
     fn default() -> Idempotence {
         Idempotence { seconds: 100, most: 100, added: 0, duplicates: 0 }
