@@ -73,6 +73,6 @@ The old machine's own word that it has retired could stand in for the third witn
 
 **A copy of the old shard.** An independent check replaced two of four nodes, and stopped all. It put one of those two, and a present holder, back to disks from before both replacements, and started only them and the other former holder.
 They served, and handed out a job again. The shard took no writes 12 s after the rest had started.
-The three see just what a power cut before the replacements would have left, and must start from that. So the promises count a former holder's old disk as the shard's one bad disk.
+The three see just what a power cut before the replacements would have left, and must start from that. So the promises counted a former holder's old disk as the shard's one bad disk, until [starts learned to wait](old-disks.md).
 
 The simulator has no hellos, so former holders are heard there though real nodes refuse them. It never combines spares with a replacement by hand, and its spares learn of a revised file at once.

@@ -18,7 +18,7 @@ pub enum Phase {
     /// It is closing its lane in order to exit.
     Leaving,
     /// It was replaced by a machine at another address, or the shard has gone on in another
-    /// founding.
+    /// founding, or without writes that it has applied.
     Retired,
 }
 
@@ -156,6 +156,8 @@ pub enum Event {
     AwaitsPartner { lane: usize },
     OtherFounding { lane: usize },
     Outvoted,
+    HoldsLostWrites,
+    Distrusted,
     AwaitsEveryPeer,
     Contradicted { lane: usize },
     FencedOff { ahead: Duration },
@@ -197,7 +199,10 @@ impl fmt::Display for Event {
                 write!(f, "retired: a machine of generation {generation} has this lane")
             }
             Event::AwaitsPeer { lane } => {
-                write!(f, "another machine may hold this lane, so lane {lane} must answer too")
+                write!(
+                    f,
+                    "old disks or another machine could undo a write, so lane {lane} must answer too"
+                )
             }
             Event::AwaitsPartner { lane } => {
                 write!(
@@ -216,6 +221,12 @@ impl fmt::Display for Event {
             }
             Event::Contradicted { lane } => {
                 write!(f, "the disk is provisional, and lane {lane} is in another founding")
+            }
+            Event::HoldsLostWrites => {
+                write!(f, "halted: the shard has lost writes that it has applied")
+            }
+            Event::Distrusted => {
+                write!(f, "not trusting the disk: a peer knows of a boot that it lacks")
             }
             Event::Outvoted => write!(f, "retired: a majority belongs to another founding"),
         }

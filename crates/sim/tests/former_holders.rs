@@ -23,8 +23,11 @@ fn running(replicas: usize) -> Verdict<World> {
 }
 
 fn run(world: &mut World, machines: &[usize]) -> Verdict {
-    machines.iter().try_for_each(|&machine| world.power_on(machine))?;
-    world.run_for(Duration::from_secs(4))
+    for _ in 0..1 + usize::from(world.links.len() == 2) {
+        machines.iter().try_for_each(|&machine| world.end_wait_for_former_holder(machine))?;
+        world.run_for(Duration::from_secs(4))?;
+    }
+    Ok(())
 }
 
 fn commits(world: &mut World, machine: usize) -> Verdict<bool> {
@@ -134,14 +137,14 @@ fn two_lost_machines_of_four_are_replaced_on_the_operators_word_for_one() -> Ver
     let successors = [C, D].map(|machine| world.succeed(machine));
     run(&mut world, &successors)?;
     assert_eq!(successors.map(|machine| awaited(&world, machine)), [Some(D), Some(C)]);
-    world.take_over(successors[0])?;
+    world.take_over(successors[0]);
     run(&mut world, &successors)?;
     assert!(commits(&mut world, successors[1])?);
     Ok(())
 }
 
 #[test]
-fn an_empty_disk_starts_beside_two_running_peers_in_any_generation() -> Verdict {
+fn an_empty_disk_needs_its_third_peer_or_an_excuse_in_any_generation() -> Verdict {
     let mut world = running(4)?;
     let successor = world.succeed(C);
     run(&mut world, &[successor])?;
@@ -149,7 +152,31 @@ fn an_empty_disk_starts_beside_two_running_peers_in_any_generation() -> Verdict 
     for machine in [A, successor] {
         world.wipe(machine);
         run(&mut world, &[machine])?;
+        assert_eq!(awaited(&world, machine), Some(D));
+        world.excuse(machine, D);
+        run(&mut world, &[])?;
         assert!(commits(&mut world, machine)?);
+    }
+    Ok(())
+}
+
+/// `c` misses a write, and all but `d` then go back to before it.
+#[test]
+fn old_disks_wait_for_the_only_one_that_has_a_write() -> Verdict {
+    for old in [&[A, B][..], &[A, B, C]] {
+        let mut world = running(4)?;
+        let disks = Vec::from_iter(old.iter().map(|&it| (it, world.copy_disk(it))));
+        world.divide(&[C]);
+        run(&mut world, &[])?;
+        assert!(commits(&mut world, D)?);
+        world.crash(D);
+        disks.into_iter().for_each(|(machine, disk)| world.swap_disk(machine, disk));
+        run(&mut world, &[])?;
+        world.divide(&[]);
+        run(&mut world, old)?;
+        assert_eq!(awaited(&world, A), Some(D));
+        run(&mut world, &[D])?;
+        assert!(commits(&mut world, A)?);
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ mod former_holders;
 mod foundings;
 mod head_starts;
 mod link;
+mod lost_writes;
 #[cfg(feature = "mutations")]
 mod mutations;
 mod ordering;

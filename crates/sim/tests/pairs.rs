@@ -45,6 +45,7 @@ fn recovers(pairs: bool, is_busy: bool, dead: usize, other: usize, gap: i64) -> 
     run(&mut world, 500, is_busy);
     world.wipe(other);
     world.power_on(other).unwrap();
+    world.excuse(other, dead);
     commits_again(&mut world, other)
 }
 
@@ -70,6 +71,7 @@ fn the_three_that_outlive_a_region_can_all_restart_at_once() {
         run(&mut world, 100, true);
         (0..4).for_each(|lane| world.crash(lane));
         (0..4).filter(|&it| it != dead).for_each(|it| world.power_on(it).unwrap());
+        excuse(&mut world, dead);
         assert!(commits_again(&mut world, (dead + 1) % 4));
     }
 }
@@ -81,6 +83,7 @@ fn after_all_four_have_crashed_at_once_three_wait_for_the_fourth() {
         run(&mut world, 500, true);
         (0..4).for_each(|lane| world.crash(lane));
         (0..3).for_each(|lane| world.power_on(lane).unwrap());
+        excuse(&mut world, 3);
         assert_eq!(commits_again(&mut world, 0), !pairs);
         world.power_on(3).unwrap();
         assert!(commits_again(&mut world, 0));
@@ -123,5 +126,11 @@ fn a_replica_that_allows_no_pairs_is_named_by_nobody() {
     [1, 2].into_iter().for_each(|lane| world.crash(lane));
     world.wipe(1);
     world.power_on(1).unwrap();
+    excuse(&mut world, 2);
     assert!(commits_again(&mut world, 1));
+}
+
+fn excuse(world: &mut World, absent: usize) {
+    (0..4).for_each(|lane| world.excuse(lane, absent));
+    run(world, 5000, false);
 }

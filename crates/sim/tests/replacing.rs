@@ -35,8 +35,10 @@ fn assert_third_machine_wins(before: fn(&mut World), blindly: fn(&mut World)) {
         let mut world = World::new(Config { ceiling_lead, ..Config::new(0, 4, seed) });
         before(&mut world);
         world.replace(D);
-        world.take_over(SECOND).unwrap();
+        world.take_over(SECOND);
         run(&mut world, &[0, 1, SECOND]);
+        [0, 1].into_iter().for_each(|machine| world.excuse(machine, C));
+        (0..3).for_each(|_| run(&mut world, &[]));
         assert!(world.order(SECOND).unwrap().is_started());
         world.crash(SECOND);
 
@@ -105,13 +107,13 @@ fn after_the_second_machine_has_told_one_peer_of_a_boot_and_forgotten_it() {
         run(&mut world, &[SECOND]);
         world.crash(C);
         world.wipe(SECOND);
-        world.take_over(SECOND).unwrap();
+        world.take_over(SECOND);
 
         heal(&mut world);
         run(&mut world, &[SECOND]);
         assert!(world.order(SECOND).unwrap().is_started());
         world.replace(SECOND);
-        world.take_over(THIRD).unwrap();
+        world.take_over(THIRD);
         run(&mut world, &[THIRD]);
         assert!(world.order(THIRD).unwrap().is_started());
 

@@ -112,7 +112,8 @@ pub enum Command {
 
 const TAKE_OVER_RISK: &str = "\
 Take over only if every machine that this node's shards have replaced is off and will never start \
-again, and this node has the latest cluster file. If you are wrong, a replaced machine and the absent \
+again, no running peer has an old disk, and this node has the latest cluster file. \
+If you are wrong, a replaced machine and the absent \
 replica can later make a majority with any node that loses its disk. Acknowledged writes are then \
 lost, and jobs are handed out twice. Bringing the absent replica back has no such risk.";
 
@@ -244,6 +245,7 @@ impl Command {
                 )?;
                 println!("{TRUST_RISK}\n");
                 println!("The next start of {name}, and no later one, trusts shards {shards:?}.");
+                print_waiver_terms();
             }
             Command::TakeOver { node: Node { config, name }, shard, accept_risk } => {
                 ensure!(
@@ -255,10 +257,16 @@ impl Command {
                 println!(
                     "The next start of {name}, and no later one, takes over shards {shards:?}."
                 );
+                print_waiver_terms();
             }
         }
         Ok(())
     }
+}
+
+fn print_waiver_terms() {
+    let minutes = node::storage::WAIVER_MINUTES;
+    println!("Start it within {minutes} minutes, from this very folder, and without a reboot.");
 }
 
 /// Says so if it is. A script that forms or restores every node need not know which are spares.

@@ -1,4 +1,4 @@
-//! `waybill excuse`: lets shards that have restarted serve without hearing from one that is down.
+//! `waybill excuse`: lets replicas that have restarted serve without hearing from a shard or a region that is down.
 
 use std::collections::BTreeSet;
 use std::thread;
@@ -7,7 +7,7 @@ use std::time::Instant;
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, NodeId, ShardId};
-use monitor::report::Replica;
+use monitor::report::{Activity, Replica};
 use monitor::{Answer, words};
 use node::http::{SURVEY_TIMEOUT, survey};
 use node::redis_client::{self, Credentials};
@@ -22,18 +22,32 @@ backup since slots last moved. If you are wrong, a slot can have two owners, and
 twice. Check the dates on the nodes that remain, too: if they are all ahead, keys expire early. Bringing \
 the shard back has no such risk.";
 
+const REGION_RISK: &str = "\
+Excuse a region only if its silent nodes have really stopped, and no shard has more than one disk that is \
+old or empty. If you are wrong, acknowledged writes can be lost, and jobs handed out twice. Bringing those \
+nodes back has no such risk.";
+
 #[derive(clap::Args)]
 #[command(
     after_help = "A shard whose replicas have all restarted asks the others whether it still \
     owns its slots. If one is down, and too few are serving to speak for it, as after a power cut, it waits. \
-    The excuse holds for the shards that wait now, and for no later start."
+    Likewise, replicas that restart together wait for every other replica of their shard. \
+    The excuse holds for those that wait now, and for no later start."
 )]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// The shards that are down
-    #[arg(long, value_name = "N[,N...]", value_delimiter = ',', required = true)]
+    #[arg(
+        long,
+        value_name = "N[,N...]",
+        value_delimiter = ',',
+        required_unless_present = "region"
+    )]
     shard: Vec<ShardId>,
+    /// The regions whose silent nodes have stopped
+    #[arg(long, value_name = "NAME[,NAME...]", value_delimiter = ',', conflicts_with = "shard")]
+    region: Vec<String>,
     /// If one runs after all, jobs may be handed out twice. Without this, it only explains the risk
     #[arg(long)]
     accept_risk: bool,
@@ -45,6 +59,17 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let (config, credentials) =
             (node::news::locate(&self.cluster.path())?, self.login.credentials());
+        if !self.region.is_empty() {
+            for region in &self.region {
+                let is_known = config.node_ids().any(|it| config.nodes[it].region == *region);
+                ensure!(is_known, "the cluster file has no region {region}");
+            }
+            ensure!(
+                self.accept_risk,
+                "{REGION_RISK}\nNothing was changed. To go on, add --accept-risk"
+            );
+            return excuse_regions(&config, &credentials, &self.region);
+        }
         let excused = &self.shard;
         for &shard in excused {
             ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
@@ -68,11 +93,52 @@ impl Args {
                 println!("Every shard serves, but for {}.", words::shards(excused));
                 return Ok(());
             } else if Instant::now() >= deadline {
-                bail!("{}; see `waybill status`", describe(&answers, &waiting));
+                let (problem, shards) = (describe(&answers, &waiting), config.shard_ids().count());
+                let most = wire::Roll::new(&Default::default(), shards, |_| false).may_be_excused();
+                ensure!(
+                    excused.len() <= most,
+                    "{problem}. At most {most} of {shards} shards can be excused, since the rest may all \
+                     have missed a move. Bring one back, or restore it"
+                );
+                bail!("{problem}; see `waybill status`");
             }
-            tell_all(&config, &credentials, &answers, excused)?;
+            let others = unserving(&config, &answers).filter(|(_, it)| !excused.contains(it));
+            let absent = Vec::from_iter(excused.iter().map(|it| it.0));
+            let excuses = others.map(|(node, shard)| (node, command("EXCUSE", shard, &absent)));
+            tell_all(&config, &credentials, excuses)?;
             thread::sleep(SURVEY_TIMEOUT / 4);
         }
+    }
+}
+
+/// A replica heeds an excuse only for a peer that is silent, so the regions' running nodes lose nothing by it.
+fn excuse_regions(config: &Config, credentials: &Credentials, regions: &[String]) -> Result<()> {
+    node::raise_file_limit();
+    let nodes = Vec::from_iter(config.node_ids());
+    let deadline = Instant::now() + SETTLES_WITHIN;
+    loop {
+        let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
+        let waiting = BTreeSet::from_iter(unserving(config, &answers).map(|(_, shard)| shard));
+        let is_loading = answers.iter().flatten().any(|it| it.activity == Activity::Recovering);
+        let is_late = Instant::now() >= deadline;
+        if waiting.is_empty() && !is_loading && replicas(&answers).next().is_some() {
+            println!("No replica waits for {}.", regions.join(", "));
+            return Ok(());
+        } else if is_late && waiting.is_empty() {
+            bail!("the nodes are down, or still reading their disks; see `waybill status`");
+        } else if is_late {
+            bail!("{}; see `waybill status`", describe(&answers, &Vec::from_iter(waiting)));
+        }
+        let mut excuses = Vec::new();
+        for (node, shard) in unserving(config, &answers) {
+            for (lane, &host) in config.hosts(shard).iter().enumerate() {
+                if host != node && regions.contains(&config.nodes[host].region) {
+                    excuses.push((node, command("EXCUSE-LANE", shard, &[lane])));
+                }
+            }
+        }
+        tell_all(config, credentials, excuses.into_iter())?;
+        thread::sleep(SURVEY_TIMEOUT / 4);
     }
 }
 
@@ -80,16 +146,26 @@ fn replicas(answers: &[Answer]) -> impl Iterator<Item = &Replica> {
     answers.iter().flatten().flat_map(|report| &report.replicas)
 }
 
-/// Tells each replica that waits through its own node. It fails only if another try would.
+/// The replicas that run and do not serve yet.
+fn unserving(config: &Config, answers: &[Answer]) -> impl Iterator<Item = (NodeId, ShardId)> {
+    config.node_ids().flat_map(move |node| {
+        let own = answers[node].iter().flat_map(|report| &report.replicas);
+        own.filter(|it| !it.ownership.is_serving).map(move |it| (node, it.shard))
+    })
+}
+
+fn command(verb: &str, shard: ShardId, absent: &[usize]) -> Vec<String> {
+    let numbers = [&shard.0].into_iter().chain(absent).map(usize::to_string);
+    ["WB.MOVE".into(), verb.into()].into_iter().chain(numbers).collect()
+}
+
+/// Sends each excuse to the node of the replica that waits. It fails only if another try would.
 fn tell_all(
     config: &Config,
     credentials: &Credentials,
-    answers: &[Answer],
-    excused: &[ShardId],
+    excuses: impl Iterator<Item = (NodeId, Vec<String>)>,
 ) -> Result<()> {
-    let tell = |node: NodeId, shard: ShardId| {
-        let shards = [shard].into_iter().chain(excused.iter().copied()).map(|it| it.to_string());
-        let command = Vec::from_iter(["WB.MOVE".into(), "EXCUSE".into()].into_iter().chain(shards));
+    let tell = |node: NodeId, command: Vec<String>| {
         let client = redis_client::connect(config, node, credentials);
         match client.and_then(|mut it| it.call_ok(&command)) {
             Err(problem) if is_final(problem.as_ref()) => Err(problem),
@@ -98,14 +174,7 @@ fn tell_all(
         .with_context(|| format!("{} refuses the excuse", config.nodes[node].name))
     };
     thread::scope(|scope| {
-        let mut threads = Vec::new();
-        for node in config.node_ids() {
-            for it in answers[node].iter().flat_map(|report| &report.replicas) {
-                if !it.ownership.is_serving && !excused.contains(&it.shard) {
-                    threads.push(scope.spawn(move || tell(node, it.shard)));
-                }
-            }
-        }
+        let threads = Vec::from_iter(excuses.map(|(node, it)| scope.spawn(move || tell(node, it))));
         threads.into_iter().try_for_each(|it| it.join().expect("telling does not panic"))
     })
 }

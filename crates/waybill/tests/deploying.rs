@@ -896,7 +896,7 @@ fn a_new_machine_says_which_peer_it_waits_for_and_an_operator_can_end_the_wait()
     eventually("the log's notice", || site.log("new").contains("waits for c-0").then_some(()));
     eventually("the finding", || {
         let (Ok(status) | Err(status)) = site.run("status --config cluster.toml");
-        (status.contains("waits for c-0") && status.contains("take-over")).then_some(())
+        (status.contains("waits for c-0") && status.contains("--region c ")).then_some(())
     });
 
     kill(&mut site, "new");
@@ -932,15 +932,29 @@ fn with_one_of_three_regions_down_a_node_restarts_only_on_a_trusted_disk() {
 
     kill(&mut site, "b-0");
     site.run(&format!("{trust} --accept-risk")).unwrap();
+    let (folder, copy) = (site.path("data/b-0"), site.path("data/copy"));
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-a")
+            .args([&folder, &copy])
+            .status()
+            .unwrap()
+            .success()
+    );
     site.start("b-0", "cluster.toml", "b-0");
     set(&mut site.connect(3, Some("app")), "after");
     assert_eq!(call(&mut site.connect(3, Some("app")), "GET before"), Reply::bulk("1"));
 
-    // The operator's word was for one start, and cannot be given for an empty disk.
+    // The operator's word was for one start, does not come back with a copy, and cannot be given for an empty disk.
     kill(&mut site, "b-0");
     assert_writes_stop(&mut site);
     kill(&mut site, "b-0");
-    fs::remove_dir_all(site.path("data/b-0")).unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(copy, &folder).unwrap();
+    assert_writes_stop(&mut site);
+    assert!(site.log("b-0").contains("the folder has been copied"));
+    kill(&mut site, "b-0");
+    fs::remove_dir_all(folder).unwrap();
     assert!(site.run(&format!("{trust} --accept-risk")).unwrap_err().contains("is empty"));
 }
 

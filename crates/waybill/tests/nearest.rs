@@ -85,6 +85,11 @@ fn a_node_restarts_while_a_region_is_down_even_with_an_empty_disk() {
             cluster.wipe("us-west").unwrap();
         }
         cluster.start("us-west").unwrap();
+        if wipes {
+            let waits = || cluster.log("us-west-0").contains("awaits_peer");
+            eventually("the empty disk to ask for eu", || waits().then_some(()));
+            crate::common::excuse(&cluster, "eu");
+        }
         // Until it has started, two of four are down, and a write may rightly get `UNKNOWN`.
         cluster.wait_ready("us-west").unwrap();
         write(&cluster, "us-west", round);

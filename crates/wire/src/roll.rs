@@ -41,6 +41,12 @@ impl Roll {
         may_miss(self.established.len())
     }
 
+    /// How many shards an operator can excuse. The starting shard must hear more than may have missed a move.
+    pub fn may_be_excused(&self) -> usize {
+        let needed = if self.vouchers() == 1 { 0 } else { self.vouchers() };
+        self.established.len().saturating_sub(1 + needed)
+    }
+
     /// How many established shards that serve can speak for those that are silent.
     pub fn vouchers(&self) -> usize {
         may_miss(self.in_use.len()) + 1

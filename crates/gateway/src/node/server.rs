@@ -30,8 +30,8 @@ pub struct Server {
     pub lists: GivenLists,
     /// Those that the gateway's caller has yet to take.
     pub searches: VecDeque<Search>,
-    /// Each shard whose nearest replica has yet to be told that it may start without another.
-    pub excuses: Vec<[cluster::ShardId; 2]>,
+    /// Each shard whose nearest replica has yet to be told that it may start without another, or without a peer.
+    pub excuses: Vec<(cluster::ShardId, wire::Request)>,
 }
 
 impl Server {

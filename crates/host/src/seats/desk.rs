@@ -127,6 +127,12 @@ impl Desk {
             }
             _ => {}
         }
+        // The spare may be the machine from which this one is taking the seat.
+        if let Some((spare, generation)) = notice.as_ref().zip(self.me.generation.checked_sub(1)) {
+            let fingerprint = crc32fast::hash(spare.node.peer.as_str().as_bytes());
+            let address = order::machine_address(generation, fingerprint);
+            hosted.iter_mut().for_each(|it| it.replica_mut().order_mut().hear_stopped(address));
+        }
         let level = notice.as_ref().map_or(Level::OF_THIS_BUILD, |it| Level(it.level));
         if let Some(notice) = notice.filter(|_| self.notices.len() < NODES_MAX) {
             self.notices.insert(notice.node.name.clone(), (notice, now));

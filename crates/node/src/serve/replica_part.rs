@@ -25,7 +25,9 @@ use crate::seats::holder;
 use crate::settings;
 
 #[derive(Debug, thiserror::Error)]
-#[error("this node has retired: another machine or founding has taken its place, as logged above")]
+#[error(
+    "this node has retired: another machine or founding has taken its place, or its shard has lost writes, as logged above"
+)]
 pub struct Retired;
 
 /// What the gateway part sends to this one.

@@ -11,12 +11,12 @@
 //! `Remote`, and [`Storage::collect`] runs that in the next turn.
 
 mod checkpoint_thread;
-pub(crate) mod excuses;
 mod folder;
 mod log_thread;
 mod pacer;
 mod remote;
 pub(crate) mod restart;
+pub(crate) mod waiver;
 
 use std::io::{self, Read, Write};
 use std::sync::{Arc, Mutex, mpsc};
@@ -39,6 +39,7 @@ pub use folder::{DataFolder, describe_spare, form, seat_of, take_over, trust_dis
 use log_thread::LogThread;
 pub(crate) use pacer::Pacer;
 pub(crate) use remote::{Remote, Turn};
+pub use waiver::WAIVER_MINUTES;
 
 /// A blocking transfer link, past its handshake, whose reads and writes time out.
 pub trait Stream: Read + Write + Send {}

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use super::{Core, Effect};
 use crate::message::{Body, Message};
-use crate::record::Record;
 use crate::status::Event;
 use crate::{Now, Rule, Time, plausible};
 
@@ -119,7 +118,7 @@ impl Core {
         let step = if self.disk.has_records() { lead / 8 } else { lead * 2 / 5 };
         if target > self.clock.ceiling + step {
             self.clock.ceiling = target;
-            self.log(Record::Ceiling(target));
+            self.disk.log(self.ceiling_record(Vec::new()));
         }
     }
 }

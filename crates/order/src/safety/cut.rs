@@ -123,7 +123,8 @@ impl Core {
     /// has applied nothing, those are its whole log.
     pub fn restate(&self, cut: &Cut) -> Vec<Bytes> {
         let boots = Record::Boots(Boots { boots: self.boots.clone() });
-        let mut records = vec![boots.to_bytes(), Record::Ceiling(self.clock.ceiling).to_bytes()];
+        let past_terms = self.lanes.iter().flat_map(|lane| lane.past_terms()).collect();
+        let mut records = vec![boots.to_bytes(), self.ceiling_record(past_terms)];
         for (lane, &covered) in self.lanes.iter().zip(&cut.positions) {
             records.extend(lane.live_terms().map(|term| Record::Term(term).to_bytes()));
             records.extend(lane.after(covered).map(|envelope| envelope.record.clone()));
@@ -131,13 +132,14 @@ impl Core {
         records.extend(self.memo.clone().map(|memo| Record::Memo(memo).to_bytes()));
         records.extend(self.lineage.records().map(|record| record.to_bytes()));
         records.extend(self.member.map(|member| Record::Member(member).to_bytes()));
-        records.extend(self.take_over.map(|address| Record::TakeOver(address).to_bytes()));
         records
     }
 
-    /// Whether `cut` includes envelopes that have not been applied here.
+    /// Whether `cut` includes envelopes that have not been applied here, and cannot lack any that have.
     pub fn is_behind(&self, cut: &Cut) -> bool {
-        if Rule::FoundingIdentity.is_kept() {
+        if self.contradicting_peers() > 0 {
+            false
+        } else if Rule::FoundingIdentity.is_kept() {
             cut.is_past(&self.cut())
         } else {
             cut.has_higher_position(&self.cut())

@@ -20,6 +20,9 @@ use crate::{Error, Time, ensure};
 /// Envelopes that arrived ahead of a gap are kept up to this size. The rest are fetched later.
 const EARLY_BYTES_MAX: usize = 64 << 20;
 
+/// The ends of this many terms are remembered after their envelopes have been dropped.
+const DROPPED_TERMS_MAX: usize = 64;
+
 pub(crate) struct Lane {
     index: usize,
     /// The highest term known to exist.
@@ -27,6 +30,8 @@ pub(crate) struct Lane {
     /// What is known of each term from `kept.term` on. A term that has no fence, accepted proposal
     /// or seal is left out.
     terms: BTreeMap<u64, TermRecord>,
+    /// The seals of the latest terms before `kept.term`, by which a returning peer's disk is checked.
+    dropped_terms: BTreeMap<u64, u64>,
     /// Envelopes up to here have been dropped from memory.
     pub kept: Position,
     /// The last envelope applied.
@@ -54,6 +59,7 @@ impl Lane {
             index,
             top: 0,
             terms: BTreeMap::from([(0, TermRecord::sealed(index, start))]),
+            dropped_terms: BTreeMap::new(),
             kept: start,
             cursor: start,
             head: start,
@@ -151,6 +157,25 @@ impl Lane {
     pub fn live_terms(&self) -> impl Iterator<Item = TermRecord> {
         let known = self.terms.range(self.cursor.term..self.top).map(|(_, &term)| term);
         known.chain([self.term(self.top)])
+    }
+
+    /// The seals that are still known of the terms before the cursor's.
+    pub fn past_terms(&self) -> impl Iterator<Item = TermRecord> {
+        let dropped = self.dropped_terms.iter().map(|(&term, &seq)| Position::new(term, seq));
+        let kept = self.seals_from(0).take_while(|end| end.term < self.cursor.term);
+        dropped.chain(kept).map(|end| TermRecord::sealed(self.index, end))
+    }
+
+    /// The term's seal, even if its envelopes have been dropped.
+    pub fn end_of(&self, term: u64) -> Option<u64> {
+        self.seal(term).or(self.dropped_terms.get(&term).copied())
+    }
+
+    pub fn note_dropped(&mut self, term: TermRecord) {
+        self.dropped_terms.extend(term.seal.map(|seq| (term.term, seq)));
+        if self.dropped_terms.len() > DROPPED_TERMS_MAX {
+            self.dropped_terms.pop_first();
+        }
     }
 
     /// Merges in news of a term. Returns whether anything changed.
@@ -316,6 +341,12 @@ impl Lane {
         })
     }
 
+    /// The last applied envelope in memory that is not after `position`.
+    pub fn applied_up_to(&self, position: Position) -> Option<&Envelope> {
+        let count = self.applied.partition_point(|envelope| envelope.position() <= position);
+        self.applied.get(count.checked_sub(1)?)
+    }
+
     pub fn oldest_applied(&self) -> Option<&Envelope> {
         self.applied.front()
     }
@@ -326,8 +357,9 @@ impl Lane {
         while let Some(old) = self.applied.pop_front_if(|first| first.position() <= self.kept) {
             self.applied_bytes -= old.weight();
         }
-        while self.terms.first_key_value().is_some_and(|(&term, _)| term < self.kept.term) {
-            self.terms.pop_first();
+        while let Some(first) = self.terms.first_entry().filter(|it| *it.key() < self.kept.term) {
+            let term = first.remove();
+            self.note_dropped(term);
         }
     }
 

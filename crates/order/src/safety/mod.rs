@@ -14,6 +14,7 @@ mod heartbeat;
 mod invariants;
 pub mod lane;
 pub mod last_word;
+mod lost_writes;
 mod pairs;
 pub mod peer;
 mod seal;
@@ -41,7 +42,7 @@ use self::start::Life;
 use self::tenure::Tenure;
 use crate::envelope::{Envelope, Partners};
 use crate::message::{Body, Chunk, Message, Packet};
-use crate::record::{self, Boot, Member, Position, Record, TermRecord};
+use crate::record::{self, Applied, Boot, CeilingEntry, Member, Position, Record, TermRecord};
 use crate::status::Event;
 use crate::{Config, Error, MAX_REPLICAS, MAX_TIME, Now, Rule, Time, ensure, nanos};
 
@@ -60,8 +61,8 @@ pub struct Core {
     lanes: Vec<Lane>,
     boots: Vec<Boot>,
     member: Option<Member>,
-    /// The address for which an operator has written [`Core::take_over_record`].
-    take_over: Option<u64>,
+    /// How far earlier boots are known to have applied.
+    applied_before: Applied,
     clock: Clock,
     memo: Option<Bytes>,
 
@@ -76,6 +77,13 @@ pub struct Core {
     sealings: Sealings,
     is_cleared: bool,
     uptime: Option<start::Uptime>,
+    /// See [`Core::trust_disk`].
+    is_trusted: bool,
+    /// See [`Core::take_over`].
+    takes_over: bool,
+    /// See [`Core::excuse`].
+    excused: [bool; MAX_REPLICAS],
+    predecessor: Option<succession::Predecessor>,
 
     // The caller sets these three. Any value is safe.
     partners: Partners,
@@ -167,7 +175,7 @@ impl Core {
             lanes: (0..replicas).map(Lane::new).collect(),
             boots: vec![Boot::default(); replicas],
             member: None,
-            take_over: None,
+            applied_before: Applied::default(),
             clock: Clock::default(),
             memo: None,
             life: Life::Flushing,
@@ -178,6 +186,10 @@ impl Core {
             sealings: Sealings::default(),
             is_cleared: false,
             uptime: None,
+            is_trusted: false,
+            takes_over: false,
+            excused: Default::default(),
+            predecessor: None,
             partners: Partners::NONE,
             head_start: Duration::ZERO,
             deaf_to: 0,
@@ -210,9 +222,17 @@ impl Core {
             Record::Ceiling(ceiling) => {
                 ensure(ceiling < MAX_TIME, "ceiling")?;
                 self.clock.ceiling = self.clock.ceiling.max(ceiling);
+                let CeilingEntry { applied, past_terms, .. } = record::decode(bytes)?;
+                for term in past_terms {
+                    term.check(replicas)?;
+                    self.lanes[term.lane as usize].note_dropped(term);
+                }
+                if applied.last_time >= self.applied_before.last_time {
+                    self.applied_before = applied;
+                }
             }
-            Record::Member(member) => (self.member, self.take_over) = (Some(member), None),
-            Record::TakeOver(address) => self.take_over = Some(address),
+            Record::Member(member) => self.member = Some(member),
+            Record::TakeOver(_) => {}
             Record::Memo(memo) => self.memo = Some(memo),
             Record::Mark(mark) => self.lineage.replay_mark(mark, &self.config)?,
             Record::Founding(founding) => {
@@ -298,10 +318,13 @@ impl Core {
             cluster_time: self.now.cluster_time,
             deaf_to: self.deaf_to,
             envelopes,
+            applied: (matches!(body, Body::Hello(_)) && !self.has_new_disk())
+                .then(|| self.ever_applied()),
             body: Some(body),
             challenge: self.lineage.challenge(),
             founding: self.lineage.founding().cloned(),
             is_cleared: self.is_cleared,
+            unused: self.unused_token(),
         };
         Packet { to, bulk: message.is_bulk(), bytes: record::encode(&message) }
     }
@@ -330,6 +353,14 @@ impl Core {
     /// Takes a message that is meant for me. Envelopes and seals are valid whoever brings them, but
     /// the rest counts only from its author's latest boot.
     pub(crate) fn handle(&mut self, Admitted(message): Admitted) -> Result<(), Error> {
+        let handled = self.handle_body(message);
+        if matches!(handled, Err(Error::LostWrites)) && self.is_from_latest_boot(message) {
+            self.note_contradiction(message.author as usize);
+        }
+        handled
+    }
+
+    fn handle_body(&mut self, message: &Message) -> Result<(), Error> {
         if let Some(Body::Chunk(chunk)) = &message.body {
             return self.handle_chunk(chunk, &message.envelopes);
         }
@@ -405,6 +436,9 @@ impl Core {
     /// Merges in what has been learned about a term, and logs it if it is new.
     fn learn(&mut self, news: TermRecord) -> Result<(), Error> {
         let lane = news.lane as usize;
+        if self.voids_applied(news) {
+            return Err(Error::LostWrites);
+        }
         if !self.lanes[lane].learn(news)? {
             return Ok(());
         }

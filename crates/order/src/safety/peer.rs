@@ -8,6 +8,8 @@ use crate::{MAX_REPLICAS, Time};
 
 #[derive(Default)]
 pub(crate) struct Peer {
+    /// Whether its order lacks envelopes that I have applied.
+    pub contradicts: bool,
     /// The latest time that the peer has vouched for.
     pub time: Time,
     /// The peer's acknowledgement of each lane.

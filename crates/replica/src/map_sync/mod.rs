@@ -372,8 +372,16 @@ impl MapSync {
                 && self.others.contains_key(&it.taker_id())
                 && Rule::UngivenMoveAwaitsTaker.is_kept()
         });
+        // A few shards may have missed any one move, so more than those must answer.
+        let roll = self.roll(map);
+        let others = Vec::from_iter(roll.established.iter().filter_map(|it| self.others.get(it)));
+        let answers = others.iter().filter(|it| it.logged.is_some()).count();
+        let may_excuse = roll.vouchers() == 1
+            || answers >= roll.vouchers().min(others.len())
+            || !Rule::ExcuseNeedsWitnesses.is_kept();
         let is_excused = |shard| {
             self.excused.contains(&shard)
+                && may_excuse
                 && (self.is_silent(shard) || !Rule::ExcuseNeedsSilence.is_kept())
                 && forgotten.is_none_or(|it| it.taker() != shard)
                 && copying.is_none_or(|it| it.taker_id() != shard)
@@ -615,6 +623,7 @@ impl Replica {
         if let Some(mut heard) = self.map_sync.unlogged.clone()
             && self.term.is_some()
             && self.yield_superseded(&mut heard)
+            && self.outbid_abandoned(&mut heard)
             && self.raise_clock_to_latest(now)
         {
             self.intake.propose_owners(heard);
@@ -633,6 +642,33 @@ impl Replica {
         heard.concede(&superseded, me);
         superseded.is_empty()
             || matches!(phase, Phase::Asking { from } if self.order.applied_time() >= from)
+    }
+
+    /// The whole cluster may have gone back to before a move, and `heard` be from a disk from after it. This shard
+    /// then keeps the slots that it has served since. Returns false if the replica cannot tell yet whether it has.
+    fn outbid_abandoned(&self, heard: &mut OwnerMap) -> bool {
+        let (sync, moves) = (&self.map_sync, &self.state.tables.moves);
+        let (me, map, applied) = (sync.me, moves.owners().map(), self.order.applied_time());
+        let contested = map.outbid_in(heard).intersection(moves.owned());
+        if contested.is_subset(&moves.without_epoch()) || !Rule::AbandonedClaimsLose.is_kept() {
+            return true;
+        }
+        if matches!(sync.phase, Phase::Asking { from: at } | Phase::Cleared { at } if applied < at)
+        {
+            return false;
+        }
+        let start = map.start(me).merged(heard.start(me));
+        let served = match sync.may_serve() && !start.rests_on_excuse() {
+            true => Some(applied),
+            // If the shard has served on other disks since, it is these that the cluster has left.
+            false => moves.owners().served().filter(|&it| start.ended <= Some(it)),
+        };
+        let bid = served.map(|served| map.against_abandoned(heard, &contested, me, served));
+        if bid.is_some_and(|it| heard.merge(&it)) && start.has_ended() {
+            // A shard tells the others of a change in its start, and not of a claim to a slot that it has already.
+            heard.raise_start(me, Start { ended: served, ..start });
+        }
+        true
     }
 
     /// Answers, asks, and takes the next step towards serving. Call it after applying envelopes.

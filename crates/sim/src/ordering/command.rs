@@ -35,7 +35,7 @@ pub const RULES: [(&str, Rule); 16] = [
 /// The rules that only an operator's deeds, or very few seeds, put to the test.
 const RARE_RULES: [(&str, Rule); 2] = [
     ("founding-identity", Rule::FoundingIdentity),
-    ("empty-disk-needs-started-peers", Rule::EmptyDiskNeedsStartedPeers),
+    ("start-needs-started-peers", Rule::StartNeedsStartedPeers),
 ];
 
 fn parse_rule(name: &str) -> Result<Rule, String> {

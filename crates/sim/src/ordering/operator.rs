@@ -265,6 +265,7 @@ impl Operator {
         while !world.has_retired(victim) || world.machines[usurper].rebuilding {
             require(world.now < deadline, "progress", || "a replaced machine runs on".into())?;
             world.run_for(Duration::from_millis(100))?;
+            world.end_wait_for_former_holder(usurper)?;
         }
         // The operator throws the second machine away, and raises the first one's generation.
         world.machines.pop();
@@ -285,14 +286,8 @@ impl Operator {
         let lanes = self.lanes();
         (0..lanes).for_each(|machine| self.world().crash(machine));
         let majority = Vec::from_iter((0..=lanes / 2).map(|step| (first + step) % lanes));
-        majority.iter().try_for_each(|&machine| self.trust(machine))?;
+        majority.iter().try_for_each(|&machine| self.world().trust_disk(machine))?;
         self.demand_commits(&majority)
-    }
-
-    fn trust(&mut self, machine: usize) -> Result<(), Violation> {
-        let record = self.world().recover(machine, 0)?.trusting_record();
-        self.world().machines[machine].disk.log.extend(record);
-        Ok(())
     }
 
     fn play_scenes(&mut self, deed: Deed) -> Result<(), Violation> {
@@ -309,7 +304,7 @@ impl Operator {
                     self.adversary.backups[index] = copies;
                 }
                 if deed == Deed::TrustDisk && deserves_trust {
-                    self.trust(index)?;
+                    self.world().trust_disk(index)?;
                 }
             }
             self.adopt_replacement();
@@ -336,7 +331,7 @@ impl Operator {
     }
 
     fn has_booted(&self, machine: usize) -> bool {
-        self.adversary.world.recover(machine, 0).is_ok_and(|it| it.trusting_record().is_some())
+        self.adversary.world.recover(machine, 0).is_ok_and(|it| it.can_be_trusted())
     }
 
     /// A shard tolerates one bad disk at a time, so the operator destroys these before a mistake.
@@ -377,7 +372,16 @@ impl Operator {
             let world = self.world();
             let mut waiting = Vec::new();
             for &machine in machines {
-                world.power_on(machine)?;
+                // A crash can keep a boot from the disk though a peer has heard of it. The word is then given again.
+                let is_doubted =
+                    world.order(machine).is_some_and(|it| !it.is_trusted() && !it.has_relearned());
+                if world.machines[machine].is_trusted && is_doubted {
+                    world.crash(machine);
+                }
+                world.end_wait_for_former_holder(machine)?;
+                for absent in (0..world.config.replicas).filter(|it| !machines.contains(it)) {
+                    world.excuse(machine, absent);
+                }
                 let new_ops = &world.judge.ops[first_new_op..];
                 if !new_ops.iter().any(|op| op.lane == machine && op.acknowledged) {
                     waiting.push(letter(machine));

@@ -91,10 +91,22 @@ fn a_shard_is_added_while_another_is_down_and_gets_slots_once_that_is_back() -> 
 }
 
 #[test]
+fn an_excuse_does_not_count_if_all_that_answer_may_have_missed_a_move() -> Verdict {
+    let mut scene = Scene::new(plan(4))?;
+    (0..12).for_each(|node| scene.world.crash(node, Crash::PowerLoss));
+    (0..9).for_each(|node| scene.world.excuse(node, if node < 6 { &[2, 3] } else { &[3] }));
+    (0..2).for_each(|shard| scene.world.start_shard(shard));
+    assert!(!scene.serves_soon(0)?);
+    scene.world.start_shard(2);
+    assert!(scene.serves_soon(0)?);
+    Ok(())
+}
+
+#[test]
 fn after_a_power_cut_the_shards_serve_once_they_are_told_to_do_without_the_lost_ones() -> Verdict {
-    for (left, lost) in [(3, "3"), (1, "1 2 3")] {
-        let mut scene = Scene::new(plan(4))?;
-        (0..12).for_each(|node| scene.world.crash(node, Crash::PowerLoss));
+    for (shards, left, lost) in [(4, 3, "3"), (3, 1, "1 2"), (6, 4, "4 5")] {
+        let mut scene = Scene::new(plan(shards))?;
+        (0..3 * shards).for_each(|node| scene.world.crash(node, Crash::PowerLoss));
         (0..left).for_each(|shard| scene.world.start_shard(shard));
         assert!(!scene.serves_soon(0)?);
         for node in 0..3 * left {
@@ -154,7 +166,7 @@ pub fn taker_alone_goes_forward_again(plan: Plan) -> Verdict {
     // What it has logged while it waited must not help its next start.
     scene.restart(1);
     scene.serves_soon(1)?;
-    scene.end("1")
+    scene.end("2")
 }
 
 /// All but the taker go back to before a move, and are told that the taker is dead. One of them is to move the slot again.

@@ -133,3 +133,13 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         thread::sleep(Duration::from_millis(20));
     }
 }
+
+/// Lets the replicas that are starting do without this region.
+pub fn excuse(cluster: &TestCluster, region: &str) {
+    let mut command = std::process::Command::new(WAYBILL);
+    command
+        .args(["excuse", "--accept-risk", "--region", region, "--config"])
+        .arg(cluster.config_path());
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

@@ -239,6 +239,7 @@ fn a_node_that_shares_a_core_takes_clients_after_a_long_replay_or_when_it_cannot
     drop(alone);
     ["us-east", "us-west"].into_iter().for_each(|region| start_again(&cluster, region));
     let (_process, mut client) = start_crowded();
+    crate::common::excuse(&cluster, "ap");
     assert_eq!(call(&mut client, "SET needs eu"), Reply::OK);
     assert_has(&mut client, 0..10_000);
 }

@@ -16,6 +16,7 @@ const VERBS: &[&str] = &[
     "CLOSE shard",
     "DISCARD shard",
     "EXCUSE shard absent-shard [absent-shard ...]",
+    "EXCUSE-LANE shard absent-lane",
     "OWNERS",
     "START from to slots [PACE bytes-per-second]",
     "STATUS shard",
@@ -43,9 +44,15 @@ pub fn run(call: &mut Call, args: &[Bytes]) -> Handled {
         }
         [verb, it] if is(verb, "discard") => (shard(it)?, MoveCommand::Discard(())),
         [verb, it, absent @ ..] if is(verb, "excuse") && !absent.is_empty() => {
-            let excuses = absent.iter().map(|absent| Ok([shard(it)?, shard(absent)?]));
-            let excuses = excuses.collect::<Result<Vec<_>, Reply>>()?;
+            let excuse = |absent| Ok((shard(it)?, wire::Request::Excuse(shard(absent)?.0 as u32)));
+            let excuses = absent.iter().map(excuse).collect::<Result<Vec<_>, Reply>>()?;
             call.server.excuses.extend(excuses);
+            return Ok(Reply::OK.into());
+        }
+        [verb, it, lane] if is(verb, "excuse-lane") => {
+            let lane = number(lane)?.try_into().or(Err(keyspace::errors::NOT_INTEGER))?;
+            let excuse = (shard(it)?, wire::Request::ExcusePeer(lane));
+            call.server.excuses.push(excuse);
             return Ok(Reply::OK.into());
         }
         [verb] if is(verb, "owners") => {

@@ -141,7 +141,7 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(OURS, "wb.ledger", 2, Refused, super::ledger::keys_of_shard).alone()
         .doc("shard", "Is `WB.UNCLAIMED` with no key, for one shard."),
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
-        .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | EXCUSE shard absent [absent ...] | OWNERS>",
+        .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | EXCUSE shard absent [absent ...] | EXCUSE-LANE shard lane | OWNERS>",
              "Moves slots from one shard to another."),
     row(OURS, "wb.revise", 5, Refused, moves::revise).alone().needs(Some(Role::Admin))
         .doc("shard revision base edition", "Claims a revision of the cluster file, for `waybill apply`."),

@@ -279,13 +279,8 @@ impl World {
         }
         if takes_over {
             let config = node.config(seat, &self.net.plan);
-            for (&shard, disk) in &node.disks {
-                storage::take_over(
-                    shard,
-                    cluster_file::settings(&config, seat),
-                    disk,
-                    &self.net.plan,
-                );
+            for &shard in node.disks.keys() {
+                storage::take_over(shard, cluster_file::settings(&config, seat), &mut self.net);
             }
         }
         let level = own.level;

@@ -134,6 +134,9 @@ fn upgrade(site: &mut Site) {
     let (told, (majority, rest)) = (told(site), site.majority_and_rest());
     site.start(WAYBILL, &majority);
     let client = &mut site.client(0);
+    if !rest.is_empty() {
+        succeeds(site.command(WAYBILL, "excuse --region r3 --accept-risk"));
+    }
     // The pops that were blocked have lost their clients, so this job must stay or be listed.
     assert_eq!(call(client, "RPUSH idle job"), Reply::Integer(1));
     assert_has_everything(client, &told);
