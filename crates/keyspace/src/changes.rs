@@ -120,6 +120,11 @@ impl Changes {
         self.list.is_empty()
     }
 
+    /// Leaves the changes so far without notifications, if they have had none.
+    pub fn keep_quiet(&mut self) {
+        self.told = self.list.len();
+    }
+
     /// The changes since the last call.
     pub(crate) fn take_untold(&mut self) -> &[ChangedKey] {
         &self.list[std::mem::replace(&mut self.told, self.list.len())..]

@@ -141,6 +141,12 @@ fn expiries_move_to_a_shard_of_another_age_whole_and_as_edits() {
         taker.keyspace.set_slot(slot, builder.finish().unwrap());
     }
     assert_eq!(taker.run("hpttl h fields 3 a b c"), integers([107, 507, -1]));
-    taker.keyspace.shift_expiries(&SlotSet::all(), time(200).nanos(), 1000, time(0));
+    taker.keyspace.shift_expiries(
+        &SlotSet::all(),
+        time(200).nanos(),
+        1000,
+        time(0),
+        &mut Default::default(),
+    );
     assert_eq!(taker.run("hpttl h fields 3 a b c"), integers([-2, 1507, -1]));
 }

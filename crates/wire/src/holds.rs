@@ -136,11 +136,27 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
 pub enum Form {
     Absent = 0,
-    /// Only that it is there, and its expiry.
+    /// All but its contents. Unless it is a plain string, a holder of level 3 packs a [`Stub`] in their place.
     Stub = 1,
     Whole = 2,
     /// It is a collection or too large, and is not held.
     Withheld = 3,
+}
+
+/// What a command can learn of a key that it replaces or removes. Each expiry is a last millisecond.
+#[derive(Clone, PartialEq, Message)]
+pub struct Stub {
+    #[prost(uint32, tag = "1")]
+    pub kind: u32,
+    #[prost(uint64, optional, tag = "2")]
+    pub expiry: Option<u64>,
+    #[prost(uint64, optional, tag = "3")]
+    pub first_field_expiry: Option<u64>,
+    /// Absent unless all its fields expire.
+    #[prost(uint64, optional, tag = "4")]
+    pub last_field_expiry: Option<u64>,
+    #[prost(bool, tag = "5")]
+    pub is_lock: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -216,6 +232,9 @@ pub struct Value {
     pub keeps_life: bool,
     #[prost(message, required, tag = "4")]
     pub version: Version,
+    /// The holder need not announce an end of the old value, since that was replaced in time or its end has been announced.
+    #[prost(bool, tag = "5")]
+    pub settles_end: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

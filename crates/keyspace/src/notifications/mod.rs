@@ -101,12 +101,15 @@ impl Notifier<'_> {
 
 impl Context {
     /// Publishes the events of the changes that were made outside any command, such as by the sweep.
+    /// It leaves out those that `withholds` takes upon itself.
     #[inline]
-    pub fn notify_of_chores(&mut self) {
+    pub fn notify_of_chores(&mut self, mut withholds: impl FnMut(&ChangedKey) -> bool) {
         if self.carried.events.are_on() {
             let Effects { changed, published: messages, .. } = &mut self.effects;
             let mut notifier = Notifier { classes: self.carried.events, messages };
-            changed.take_untold().iter().for_each(|change| _ = notifier.say_if_unasked(change));
+            for change in changed.take_untold().iter().filter(|it| !withholds(it)) {
+                notifier.say_if_unasked(change);
+            }
         }
     }
 

@@ -97,7 +97,22 @@ macro_rules! types {
             $($variant = $number,)*
         }
 
+        impl Entry {
+            /// A key of this kind that has nothing in it.
+            pub fn empty(label: Label, kind: Kind) -> Entry {
+                match kind {
+                    Kind::String => Entry::of_string(label, b""),
+                    Kind::Hash => Entry::of_table(label, Table::default()),
+                    $(Kind::$variant => Entry::boxed(label, Body::$variant(Default::default())),)*
+                }
+            }
+        }
+
         impl Kind {
+            pub fn numbered(number: u32) -> Option<Kind> {
+                [Kind::String, Kind::Hash, $(Kind::$variant),*].into_iter().find(|&it| it as u32 == number)
+            }
+
             /// As `TYPE` gives it.
             pub fn name(self) -> &'static str {
                 match self {

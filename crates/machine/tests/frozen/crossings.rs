@@ -65,7 +65,8 @@ pub fn crossings(log: &mut Recorder) {
     for (attempt, packed) in [(second, Default::default()), (first, loan.guests[0].packed.clone())]
     {
         let mut keys = Vec::from(all.map(|(key, _)| Fate { key: key.into(), value: None }));
-        keys[0].value = Some(Value { packed, shift: 7, keeps_life: true, version });
+        keys[0].value =
+            Some(Value { packed, shift: 7, keeps_life: true, version, settles_end: false });
         send(log, Step::Release(Verdict { id: attempt.id, anchor: 1, as_of: log.time, keys }));
     }
     log.run("incr {b}s");

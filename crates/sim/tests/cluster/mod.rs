@@ -9,6 +9,7 @@ mod clocks;
 mod cluster_address;
 mod consumers;
 mod crossing_limits;
+mod crossing_twins;
 mod crossings;
 mod dates;
 pub mod dead_shards;

@@ -15,6 +15,7 @@ use timestamp::Time;
 use wire::holds::{Attempt, AttemptId, Fate, Verdict, Version};
 
 use super::detached;
+use super::ends::End;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Held {
@@ -39,6 +40,9 @@ pub struct Held {
     /// after that, or they would keep each other at a shard that none of them needs. Absent below level 3.
     #[prost(message, optional, tag = "7")]
     pub named: Option<Time>,
+    /// What the sweep has freed of it, and no event has told of.
+    #[prost(enumeration = "End", tag = "8")]
+    pub untold: i32,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -121,6 +125,7 @@ impl HeldKeys {
             members: vec![member],
             crossed,
             named,
+            untold: End::Nothing.into(),
         });
         (version, 0)
     }
@@ -140,6 +145,18 @@ impl HeldKeys {
             self.bytes -= size::HOLD;
         }
         Some(before)
+    }
+
+    pub fn note_end(&mut self, key: &[u8], end: End) {
+        if let Some(held) = self.keys.get_mut(key).filter(|it| it.untold() < end) {
+            Arc::make_mut(held).set_untold(end);
+        }
+    }
+
+    pub fn forget_end(&mut self, key: &[u8]) {
+        if let Some(held) = self.keys.get_mut(key) {
+            Arc::make_mut(held).set_untold(End::Nothing);
+        }
     }
 
     pub fn restore(&mut self, held: Held, shift: i64) {

@@ -13,11 +13,13 @@
 //! decisions  the new values that holders may not have stored yet
 //! decider    runs a request with other shards' keys as its guests
 //! vigil      tells whether a guest's life is truly over
+//! ends       events for lives that end while their keys are held
 //! sight      reads of held keys
 //! ```
 
 mod decider;
 mod decisions;
+mod ends;
 mod held;
 mod holder;
 mod notices;

@@ -194,7 +194,11 @@ impl Moves {
 
 impl State {
     /// Runs a step of a move. A step for a taker is answered with its [`Standing`].
-    pub(super) fn run_move_step(&mut self, encoded: &Bytes) -> Reply {
+    pub(super) fn run_move_step(
+        &mut self,
+        encoded: &Bytes,
+        history: &mut keyspace::history::Recorder,
+    ) -> Reply {
         let Ok(Step { id, giver, restarts, level, action: Some(action) }) =
             Step::decode(encoded.clone())
         else {
@@ -221,7 +225,7 @@ impl State {
             Action::Open(slots) if slots.is_sound() => self.open_arrival(giver, id, slots),
             Action::Decline(it) if it.slots.is_sound() => self.decline_arrival(giver, id, it),
             Action::Open(_) | Action::Decline(_) => Standing::default(),
-            Action::Parcel(parcel) => self.receive_parcel(giver, id, parcel),
+            Action::Parcel(parcel) => self.receive_parcel(giver, id, parcel, history),
             Action::Refuse(()) => self.refuse_arrival(giver, id),
             Action::Late(late) => self.receive_late(giver, id, late),
             own => {

@@ -523,3 +523,49 @@ fn holds_and_decisions_go_with_their_slots_and_into_an_export() {
         });
     }
 }
+
+#[test]
+fn a_release_stores_the_mark_of_a_lock_as_it_was_decided() {
+    for (writes, is_lock) in
+        [(["set {b}lock 2", "incr {a}n"], true), (["del {b}lock", "set {b}lock 2"], false)]
+    {
+        let mut pair = Pair::new();
+        pair.holder.run("set {b}lock 1 nx px 300");
+        let holding = pair.hold("{b}lock", Need::Nothing);
+        let (_, verdict) = pair.decide(&holding, multi(writes)).unwrap();
+        pair.wait(Duration::from_millis(if is_lock { 400 } else { 0 }));
+        pair.release(&verdict);
+        let stored = pair.holder.state.keyspace.outline(b"{b}lock", pair.holder.time);
+        assert_eq!(stored.unwrap().is_lock, is_lock);
+    }
+}
+
+#[test]
+fn a_field_that_ends_between_hold_and_decision_breaks_a_watch() {
+    for need in [Need::Stamp, Need::Value] {
+        let mut pair = Pair::new();
+        // The first attempt only has the deciding shard time such lives.
+        let [_, second] = [(); 2].map(|()| {
+            pair.holder.run("hset {b}cart kept 1");
+            pair.holder.run("hsetex {b}cart px 300 fields 1 seat 7");
+            pair.settle();
+            let holding = pair.hold("{b}cart", need);
+            pair.wait(Duration::from_millis(400));
+            let time = pair.holder.time;
+            let watch =
+                Watch { key: "{b}cart".into(), stamp: Some(time), began: time, read_at: time };
+            let Op::Transaction { commands, .. } = multi(["incr {a}sold"]) else { unreachable!() };
+            pair.decide(&holding, Op::Transaction { watches: vec![watch], commands })
+        });
+        assert_eq!(second.unwrap().0, Reply::NilArray);
+    }
+}
+
+#[test]
+fn a_list_that_is_on_its_way_to_its_holder_is_not_removed_by_the_decider() {
+    let mut pair = Pair::new();
+    pair.decider.run("rpush {a}draft job");
+    let [first, second] = [Need::Presence, Need::Nothing].map(|it| pair.hold("{b}jobs", it));
+    pair.decide(&first, command("rename {a}draft {b}jobs")).unwrap();
+    assert!(pair.decide(&second, command("del {b}jobs {a}draft")).is_none());
+}
