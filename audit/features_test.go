@@ -30,7 +30,7 @@ const (
 		trio.read 2 40..50 MGET x y z => [nil nil nil]`
 	splitTrio = `trio.write 1 0..10 MSET page:x a page:y a page:z a => OK
 		trio.write 1 20..60 MSET page:x b page:y b page:z b => -UNKNOWN
-		trio.read 2 40..50 MGET page:x page:y page:z => [a b a]`
+		trio.read 2 40..50 MGET page:x page:y page:z => [b b b]`
 	idlePops = `idle.0 1 0..200 LPOP k => nil
 		idle.0 1 201..202 LPOP k => nil
 		idle.0 1@ap-0 203..400 RPUSH k a => 1
@@ -92,7 +92,7 @@ var featureCases = []testCase{
 	{check: "trio", record: oneTrio, sound: "[a a a]", planted: "[nil nil nil]"},
 	{check: "trio", record: "alike 1 0..1 MGET x y z => [2 2 2]", sound: "2]", planted: "nil]"},
 	{check: "once", record: "first-reply 1 0..1 WB.ONCE id MSETNX x 1 y 1 => 1", sound: "=> 1", planted: "=> 0"},
-	{check: "split", record: splitTrio, sound: "-UNKNOWN", planted: "OK"},
+	{check: "split", record: splitTrio, sound: "[b b b]", planted: "[a b a]"},
 	{check: "split", record: splitTrio, sound: "-UNKNOWN", planted: "-TRYAGAIN"},
 	{check: "one-name", record: "token.count 1 0..1 EXISTS x y z => 1", sound: "=> 1", planted: "=> 2"},
 	{check: "one-name", record: "token.count 1 0..1 KEYS * => [x]", sound: "[x]", planted: "[]"},

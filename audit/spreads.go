@@ -16,7 +16,7 @@ const (
 
 func trio(name string) []string { return words(name+"{a}", name+"{b}", name+"{c}") }
 
-// trios are written atomically, or by a split write if the prefix is cachePrefix.
+// trios are written atomically, even if the prefix makes them cache keys.
 func trios(prefix string) workload {
 	return func(r *Run) {
 		choose := func(c *Client) []string { return trio(fmt.Sprint(prefix, r.Era(), "/", c.Intn(4))) }
@@ -53,11 +53,8 @@ func checkTrios(h *History, r *Report) {
 		}
 		latest, values, check := mayBeLatest(writes[read.Cmd[1]], read), list(read.Reply), "trio"
 		isWhole := values[0] == values[1] && values[1] == values[2]
-		if strings.HasPrefix(read.Cmd[1], cachePrefix) { // Only the parts of writes in doubt may differ from the rest.
-			rest := slices.DeleteFunc(slices.Clone(values), func(value any) bool {
-				return slices.ContainsFunc(latest, func(op *Op) bool { _, its := trioWrite(op); return !op.Done() && its == value })
-			})
-			check, isWhole = "split", len(slices.Compact(rest)) <= 1
+		if strings.HasPrefix(read.Cmd[1], cachePrefix) {
+			check = "split"
 		}
 		r.Expect(check, isWhole, read.Got, "%v sees a part of one of %v", read, latest)
 		mayBeNew := !slices.ContainsFunc(latest, func(op *Op) bool { return op.precedes(read) })

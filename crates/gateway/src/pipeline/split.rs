@@ -132,12 +132,12 @@ impl Split {
     }
 }
 
-/// How a write has been split. Each of its commands has become one *step* for each of its keys.
+/// How a deletion has been split. Each of its commands has become one *step* for each of its keys.
 pub struct SplitWrite {
     /// A lone command has a piece for each step. A transaction has one for each slot, which is a transaction too.
     pub(super) is_transaction: bool,
-    /// For each command, the number of its steps, and how their replies make one if there can be several.
-    pub(super) commands: Vec<(usize, Option<Merge>)>,
+    /// For each command, the number of its steps.
+    pub(super) commands: Vec<usize>,
     pub(super) piece_of_step: Vec<u32>,
     /// For each piece, the fingerprints of the keys that it writes.
     pub(super) keys: Vec<SmallVec<[u32; 2]>>,
@@ -173,15 +173,11 @@ impl SplitWrite {
         let mut next_step = || {
             let rest = rests.get_mut(*pieces.next()? as usize)?;
             let (reply, length) = Reply::decode(rest).ok()??;
-            Some((reply, rest.split_off(..length)?))
+            rest.split_off(..length).map(|_| reply)
         };
-        for &(steps, merge) in &self.commands {
-            let Some(merge) = merge else {
-                whole.extend_from_slice(next_step()?.1);
-                continue;
-            };
-            let parts = (0..steps).map(|_| Some(next_step()?.0)).collect::<Option<_>>()?;
-            merge.merge(parts, 0).encode(protocol, &mut whole);
+        for &steps in &self.commands {
+            let parts = (0..steps).map(|_| next_step()).collect::<Option<_>>()?;
+            Merge::Sum.merge(parts, 0).encode(protocol, &mut whole);
         }
         Some(whole)
     }

@@ -107,3 +107,30 @@ fn rivals_need_no_shard_in_which_none_of_them_has_a_key() {
     let heard = contend(&mut script, [&first, &second]);
     assert!(heard.len() > 100 && heard.iter().all(|it| !it.contains("OOM")), "{heard:?}");
 }
+
+#[test]
+fn a_write_of_cache_keys_is_whole_though_one_of_them_is_held() {
+    let cache = cluster::Cache { keys: vec!["*page".into()], databases: None };
+    let mut script = Script::new(Plan { cache, ..Plan::new(2, 3) });
+    let [first, second] = [0, 1].map(|it| script.tag(it));
+    assert_eq!(
+        script.call_at(0, &format!("MSET {first}order 1 {first}page 1 {second}page 1")),
+        "OK"
+    );
+    let holder = script.connect_raw(4);
+    script.wait(2000);
+    script.send_raw(holder, &[format!("MSET {first}order 2 {second}page 2")]);
+    script.wait(100);
+    assert_eq!(script.call_at(0, &format!("DEL {first}page {second}page")), "2");
+}
+
+#[test]
+fn only_a_deletion_of_cache_keys_may_pass_the_limit_on_keys() {
+    let cache = cluster::Cache { keys: vec!["page*".into()], databases: None };
+    let mut script = Script::new(Plan { cache, ..Plan::new(2, 3) });
+    let words = |suffix| String::from_iter((0..26_000).map(|it| format!(" page{it}{suffix}")));
+    assert_eq!(script.call_at(0, "MSET page1 1 page2 1 page3 1 page4 1"), "OK");
+    script.wait(2000);
+    assert!(script.call_at(0, &format!("MSET{}", words(" 2"))).starts_with("CROSSSLOT"));
+    assert_eq!(script.call_at(0, &format!("DEL{}", words(""))), "4");
+}

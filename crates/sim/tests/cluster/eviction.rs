@@ -133,7 +133,7 @@ fn the_eviction_of_anything_else_is_named() {
 }
 
 #[test]
-fn a_split_write_that_is_torn_and_does_not_say_so_is_named() {
+fn a_write_of_cache_keys_that_is_torn_is_named_whatever_its_answer() {
     let alter = |plan: &mut Plan| {
         plan.shards = 2;
         Features::from([Feature::Eviction]).add_to(plan);
@@ -148,6 +148,11 @@ fn a_split_write_that_is_torn_and_does_not_say_so_is_named() {
     assert!(verdict(|it| it.keys += 1).contains("split writes"));
     let refuse = |it: &mut SplitCall| it.answer = Some((it.sent, Answer::Error("TRYAGAIN".into())));
     assert!(verdict(refuse).contains("split writes"));
+    let tear = |it: &mut SplitCall| {
+        it.keys += 1;
+        it.answer = Some((it.sent, Answer::Error("UNKNOWN".into())));
+    };
+    assert!(verdict(tear).contains("split writes"));
 }
 
 #[cfg(feature = "mutations")]

@@ -1,4 +1,4 @@
-//! A write that is split across shards succeeds only if all its pieces ran at one time, and is refused only if none ran.
+//! A write of cache keys across shards runs on all of them at one time or on none, whatever its answer.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ pub fn check(history: &History, plan: &Plan) -> Verdict {
         let is_at_once = written.iter().all(|(_, stamp)| stamp.abs_diff(written[0].1) <= DRIFT);
         let is_true = match answer.code() {
             None => keys.len() == call.keys && is_at_once && *answer == call.expected,
-            Some("UNKNOWN") => true,
+            Some("UNKNOWN") => keys.is_empty() || keys.len() == call.keys && is_at_once,
             Some(_) => answer.is_refusal() && keys.is_empty(),
         };
         promise!("split writes", is_true, "{call:?} wrote {written:?}");
