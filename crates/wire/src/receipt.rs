@@ -30,6 +30,9 @@ pub struct Receipt {
     pub item_start: u32,
     #[prost(uint32, tag = "7")]
     pub item_end: u32,
+    /// When the item left its key, if this receipt is for a repeat of a `WB.ONCE` pop. Absent below level 3.
+    #[prost(message, optional, tag = "8")]
+    pub removed_at: Option<Time>,
 }
 
 impl Receipt {
@@ -99,4 +102,19 @@ pub struct Recalled {
     pub popped_at: Time,
     #[prost(message, required, tag = "3")]
     pub receipt: Receipt,
+}
+
+/// An item whose reply was never sent. Unlike a [`crate::Doubt`], this finds its entry in any shard. It never makes one.
+#[derive(Clone, PartialEq, Message)]
+pub struct Unsent {
+    /// See [`Receipt::named`].
+    #[prost(fixed64, tag = "1")]
+    pub name: u64,
+    #[prost(message, required, tag = "2")]
+    pub popped_at: Time,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub key: Bytes,
+    /// The item is to go back where it came from.
+    #[prost(bool, tag = "4")]
+    pub returns: bool,
 }

@@ -5,21 +5,20 @@
 //! in doubt when a node dies, and hold up moves. So the gateway keeps a copy until the connection's next command,
 //! and *recalls* it to the ledger if the connection breaks first. Only if it can keep none does the receipt stay open.
 //!
-//! A shard lists each removal once however often it is told, so a recall is simply repeated until its owner has it.
+//! A shard lists each removal once however often it is told, so a recall is simply [repeated](super::reports) until its owner has it.
 //!
 //! Under load the next command comes soon. So at first the gateway keeps the shard's message as it is, and copies out
 //! only the items that are still unread after [`PACKED_FOR`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use wire::{Recalled, Receipt, ReceiptId, Time};
+use wire::{Recalled, Receipt, ReceiptId, Time, Unsent};
+
+use super::reports::{Report, Reports, weight};
 
 const PACKED_FOR: Duration = Duration::from_millis(500);
-
-/// A settlement carries about this much of recalled items.
-const SETTLEMENT_BYTES: usize = 256 << 10;
 
 /// The items of one `Outcomes`.
 #[derive(Clone, Default)]
@@ -53,19 +52,14 @@ pub struct Recalls {
     /// By the number of their outcomes.
     packed: BTreeMap<u64, Kept>,
     copies: BTreeMap<ReceiptId, Vec<Recalled>>,
-    /// The items for this shard's ledger, each with the serial of the first batch that carried it.
-    outgoing: VecDeque<(Recalled, Option<u64>)>,
+    /// The replies that were never sent, by number and position.
+    unsent: BTreeMap<u64, (Packed, BTreeMap<u32, bool>)>,
     bytes: usize,
 }
 
 impl Recalls {
     pub fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    /// Whether any item is on its way to a ledger.
-    pub fn is_busy(&self) -> bool {
-        !self.outgoing.is_empty()
     }
 
     /// Keeps the items of one of so many `replies`, which came at `since`.
@@ -128,42 +122,22 @@ impl Recalls {
         items
     }
 
-    /// Has this shard list an item, which another may have handed out before its slot moved.
-    pub fn send(&mut self, item: Recalled) {
-        self.bytes += weight(&item);
-        self.outgoing.push_back((item, None));
+    /// Notes a reply that was never sent, and whether its items are to go back.
+    pub fn note_unsent(&mut self, receipt: ReceiptId, items: &Packed, returns: bool) {
+        let new = || (items.clone(), BTreeMap::new());
+        self.unsent.entry(receipt.number).or_insert_with(new).1.insert(receipt.position, returns);
     }
 
-    /// Takes back the items that this shard may no longer be able to list.
-    pub fn withdraw(&mut self, is_elsewhere: impl Fn(&Recalled) -> bool) -> Vec<Recalled> {
-        let (gone, left): (VecDeque<_>, _) =
-            self.outgoing.drain(..).partition(|(item, _)| is_elsewhere(item));
-        self.outgoing = left;
-        gone.into_iter().map(|(item, _)| item).inspect(|it| self.bytes -= weight(it)).collect()
-    }
-
-    /// The items for the batch with this serial. Each is repeated until the shard has applied one that has it.
-    pub fn for_settlement(&mut self, serial: u64) -> Vec<Recalled> {
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        for (item, first_serial) in &mut self.outgoing {
-            first_serial.get_or_insert(serial);
-            items.push(item.clone());
-            bytes += weight(item);
-            if bytes >= SETTLEMENT_BYTES {
-                break;
+    /// Names the items of those replies. A repeat may yet deliver those of a `WB.ONCE` pop, so they are left out.
+    pub fn report_unsent(&mut self, reports: &mut Reports) {
+        for (number, (items, replies)) in std::mem::take(&mut self.unsent) {
+            let is_unsent = |it: &Receipt| it.once.is_empty() && replies.contains_key(&it.position);
+            let wanted = items.unpack().filter(is_unsent);
+            for (name, receipt) in Receipt::named((items.session, number), wanted) {
+                let (key, popped_at) = (Bytes::copy_from_slice(&receipt.key), items.popped_at);
+                let returns = replies[&receipt.position];
+                reports.push(Report::Unsent(Unsent { name, popped_at, key, returns }));
             }
         }
-        items
     }
-
-    pub fn settled(&mut self, serial: u64) {
-        let is_applied = |it: &mut (_, Option<u64>)| it.1.is_some_and(|first| first <= serial);
-        while let Some((item, _)) = self.outgoing.pop_front_if(is_applied) {
-            self.bytes -= weight(&item);
-        }
-    }
-}
-
-fn weight(Recalled { receipt, .. }: &Recalled) -> usize {
-    size_of::<Recalled>() + receipt.key.len() + receipt.item.len()
 }

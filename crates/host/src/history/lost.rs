@@ -14,9 +14,13 @@ use cluster::{Config, Database, JobRoute, ShardId, SlotSet};
 use keyspace::history::settlement_names;
 use order::Time;
 
-use super::query::{Found, Query, Question, Trace, Trail};
+use super::query::{Found, Place, Query, Question, Trace, Trail};
 
 pub const DEFAULT_GRACE: Duration = Duration::from_secs(5);
+
+/// Records this close in time may be in either order. The shards of a pipeline apply it at one time, each with a stamp
+/// that may lead that a little, and an index counts only within one shard.
+pub(super) const SIMULTANEOUS: Duration = Duration::from_micros(1);
 
 /// How often a look begins again because slots have changed hands during it.
 const ATTEMPTS: usize = 20;
@@ -91,7 +95,7 @@ impl Losses {
 #[derive(Default)]
 struct Job {
     takes: Vec<Take>,
-    departures: BTreeSet<(Time, u32)>,
+    departures: BTreeSet<Place>,
     /// For each copy that was in a key at the last look, when that key had last changed.
     waiting: Vec<Time>,
 }
@@ -128,7 +132,7 @@ impl Watch {
     pub fn look(&mut self, config: &Config, ask: Ask) -> Result<Verdicts, String> {
         let shards = Vec::from_iter(config.shard_ids());
         for _ in 0..ATTEMPTS {
-            let takes = ask_all(&shards, |shard| self.takes_query(shard), ask)?;
+            let takes = self.read_takes(&shards, ask)?;
             let traces = match self.trace_query(&takes) {
                 Some(query) => ask_all(&shards, |_| query.clone(), ask)?,
                 None => Vec::new(),
@@ -156,6 +160,18 @@ impl Watch {
         Losses { route: self.route.clone(), takes }
     }
 
+    /// Each shard's new takes, however many pages they fill.
+    fn read_takes(&self, shards: &[ShardId], ask: Ask) -> Result<Vec<Found>, String> {
+        let mut answers = ask_all(shards, |shard| self.takes_query(shard), ask)?;
+        for (&shard, found) in shards.iter().zip(&mut answers) {
+            while let through @ Some(_) = found.rest_through {
+                let query = |shard| Query { through, ..self.takes_query(shard) };
+                ask_all(&[shard], query, ask)?.into_iter().for_each(|it| found.add_earlier(it));
+            }
+        }
+        Ok(answers)
+    }
+
     fn takes_query(&self, shard: ShardId) -> Query {
         let after = self.read_through.get(&shard).copied();
         Query {
@@ -175,7 +191,7 @@ impl Watch {
         let jobs = takes.clone().map(|it| it.trail.job).collect();
         let databases = BTreeSet::from_iter(takes.clone().map(|it| it.trail.database as u8));
         Some(Query {
-            after: takes.map(|it| it.traced_through).min()?,
+            after: takes.map(|it| it.traced_through).min()? - SIMULTANEOUS,
             question: Some(Question::Trace(Trace { route: self.route.clone(), jobs })),
             databases: databases.into_iter().collect(),
             ..Query::default()
@@ -212,8 +228,8 @@ impl Watch {
 
     fn add_traces(&mut self, traces: &[Found]) {
         self.jobs.values_mut().for_each(|job| job.waiting.clear());
-        for Trail { job, time, index, .. } in traces.iter().flat_map(|it| &it.departures) {
-            self.jobs.entry(*job).or_default().departures.insert((*time, *index));
+        for trail in traces.iter().flat_map(|it| &it.departures) {
+            self.jobs.entry(trail.job).or_default().departures.insert(trail.place());
         }
         for Trail { job, time, .. } in traces.iter().flat_map(|it| &it.waiting) {
             self.jobs.entry(*job).or_default().waiting.push(*time);
@@ -310,17 +326,23 @@ impl Take {
 }
 
 impl Job {
-    /// Gives each take, from the last to the first, the earliest later trace that no other take has.
+    /// Gives each take, from the last to the first, the earliest trace that may be later and that no other take has.
     fn match_takes(&mut self) {
         let (mut departures, mut waiting) = (self.departures.clone(), self.waiting.iter());
-        self.takes.sort_by_key(|it| (it.trail.time, it.trail.index));
-        let places = Vec::from_iter(self.takes.iter().map(|it| (it.trail.time, it.trail.index)));
+        self.takes.sort_by_key(|it| it.trail.place());
+        let places = Vec::from_iter(self.takes.iter().map(|it| it.trail.place()));
+        // Release 0.2 tells no departure's id.
+        let is_take = |&(time, index, id): &Place| match id {
+            0 => places.binary_search_by_key(&(time, index), |it| (it.0, it.1)).is_ok(),
+            _ => places.binary_search(&(time, index, id)).is_ok(),
+        };
         for take in self.takes.iter_mut().rev() {
-            let Trail { time, index, .. } = take.trail;
-            // Equal jobs that were taken together have not been put back in between.
-            let is_other = |it: &&(Time, u32)| it.0 > time || places.binary_search(it).is_err();
-            let later = departures.range((time, index + 1)..).find(is_other).copied();
-            let departure = later.and_then(|it| departures.take(&it)).map(|(time, _)| time);
+            let Trail { time, index, may_be_back_at_once, .. } = take.trail;
+            let follows = |it: &&Place| {
+                !is_take(it) || it.0 > time || may_be_back_at_once && (it.0, it.1) > (time, index)
+            };
+            let later = departures.range((time - SIMULTANEOUS, 0, 0)..).find(follows).copied();
+            let departure = later.and_then(|it| departures.take(&it)).map(|(time, ..)| time);
             take.delivered_by = departure.or_else(|| waiting.next().copied());
         }
     }
@@ -337,4 +359,37 @@ pub(super) fn ask_all(
         answer => answer.map_err(|why| format!("shard {shard} did not answer: {why}")),
     };
     shards.iter().zip(answers).map(check).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn trail(nanos: u64, index: u32, id: u64) -> Trail {
+        Trail { time: Time::from_nanos(nanos), index, id, ..Trail::default() }
+    }
+
+    #[test]
+    fn a_pop_in_another_shard_of_the_same_run_delivers_a_job_whatever_its_index() {
+        let take = trail(9000, 7, 1);
+        let pops = [(9000, 0, true), (9000, 7, true), (8999, 0, true), (5000, 9, false)];
+        for (nanos, index, delivers) in pops {
+            let departures = [take, trail(nanos, index, 2)].map(|it| it.place()).into();
+            let mut job = Job { takes: vec![Take::new(take)], departures, waiting: Vec::new() };
+            job.match_takes();
+            assert_eq!(!job.takes[0].is_open(), delivers, "{nanos} {index}");
+        }
+    }
+
+    #[test]
+    fn takes_are_read_to_their_last_page() {
+        let page = |query: Query| {
+            let last = query.through.map_or(3, |it| it.nanos());
+            let rest_through = (last > 1).then(|| Time::from_nanos(last - 1));
+            Ok(Found { departures: vec![trail(last, 0, last)], rest_through, ..Found::default() })
+        };
+        let ask: Ask = &mut |shards, query| vec![page(query(shards[0]))];
+        let found = Watch::default().read_takes(&[ShardId(0)], ask).unwrap().remove(0);
+        assert_eq!((found.departures.len(), found.rest_through), (3, None));
+    }
 }

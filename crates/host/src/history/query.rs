@@ -214,9 +214,10 @@ impl Found {
         leading.map(|gap| Time::from_nanos(gap.through)).max()
     }
 
-    /// Adds the answer to the same [`Find`] for the records up to `rest_through`.
-    fn add_earlier(&mut self, page: Found) {
+    /// Adds the answer to the same question for the records up to `rest_through`.
+    pub(super) fn add_earlier(&mut self, page: Found) {
         self.removals.extend(page.removals);
+        self.departures.extend(page.departures);
         self.settled.extend(page.settled);
         self.gaps.extend(page.gaps);
         self.settled_after = self.settled_after.max(page.settled_after);
@@ -247,6 +248,18 @@ pub(super) struct Trail {
     /// The item lacks the id that the route names, so it stands for itself.
     #[prost(bool, tag = "6")]
     pub lacks_id: bool,
+    /// If the same commit takes the job again, that may be this very item, and need not be an equal one.
+    #[prost(bool, tag = "7")]
+    pub may_be_back_at_once: bool,
+}
+
+/// The time, index and id of a record.
+pub(super) type Place = (Time, u32, u64);
+
+impl Trail {
+    pub fn place(&self) -> Place {
+        (self.time, self.index, self.id)
+    }
 }
 
 /// An item that has left a key or is in it. In that case its time is the key's last change.

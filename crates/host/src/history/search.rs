@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, JobRoute, SlotSet};
-use keyspace::history::{Event, Record, Series, records};
-use keyspace::{Keyspace, Kind, glob_matches, is_literal};
+use keyspace::history::{Event, Record, Request, Series, records};
+use keyspace::{Keyspace, Kind, Origin, glob_matches, is_literal};
 use memchr::memmem::Finder;
 use order::Time;
 use replica::Snapshot;
@@ -260,7 +260,9 @@ fn trail_of(identity: &Identity, record: &Record, found: &mut Found) -> Option<T
         return None;
     };
     let trail = identity.trail(record.database, origin.value(item));
-    Some(Trail { time: record.time, index: record.index, ..trail })
+    // Only a list holds equal items, and only a script can push what it has popped before the commit ends.
+    let may_be_back_at_once = origin != Origin::List || record.request == Request::Script;
+    Some(Trail { time: record.time, index: record.index, may_be_back_at_once, ..trail })
 }
 
 struct Takes(Identity);
@@ -283,8 +285,9 @@ struct Traces {
 
 impl Collector for Traces {
     fn add(&self, record: &Record, found: &mut Found) -> f64 {
-        let trail = trail_of(&self.identity, record, found);
-        found.departures.extend(trail.filter(|it| self.jobs.contains(&it.job)));
+        let trail =
+            trail_of(&self.identity, record, found).filter(|it| self.jobs.contains(&it.job));
+        found.departures.extend(trail.map(|it| Trail { id: record.id(), ..it }));
         0.0
     }
 }

@@ -11,7 +11,7 @@ use keyspace::glob_matches;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::identity::Identity;
-use super::lost::{Ask, ask_all};
+use super::lost::{Ask, SIMULTANEOUS, ask_all};
 use super::query::{Query, Question, Removal, Sighting, Trace};
 
 /// Dates and times have no word of letters and digits that is this long. A UUID has two.
@@ -62,7 +62,7 @@ pub fn sightings(
     let wanted = jobs.iter().flat_map(|&(_, job, item)| likenesses(item).chain([job]));
     let query = Query {
         question: Some(Question::Sightings(Trace { route: route.clone(), jobs: wanted.collect() })),
-        after: lost.iter().map(|it| it.time.previous()).min().unwrap_or_default(),
+        after: lost.iter().map(|it| it.time - SIMULTANEOUS).min().unwrap_or_default(),
         ..Query::default()
     };
     let answers = ask_all(&Vec::from_iter(config.shard_ids()), |_| query.clone(), ask)?;
@@ -80,11 +80,15 @@ pub fn sightings(
     let all = BTreeSet::from_iter(jobs.iter().map(|it| it.1));
     for &(take, job, item) in &jobs {
         let under = |name| seen.get(&name).into_iter().flatten();
-        let is_later = |it: &&&Sighting| {
-            (it.trail.time, it.trail.index) > (take.time, take.index) && !fits(ignored, &it.key)
-        };
         let is_in =
             |patterns, it: &Sighting| it.trail.database == take.database && fits(patterns, &it.key);
+        let is_later = |it: &&&Sighting| {
+            let may_follow = match is_in(&route.from, it) {
+                true => (it.trail.time, it.trail.index) > (take.time, take.index),
+                false => it.trail.time >= take.time - SIMULTANEOUS,
+            };
+            may_follow && !fits(ignored, &it.key)
+        };
         for it in under(job).filter(is_later) {
             if !is_in(&route.from, it) && !is_in(&route.into, it) {
                 sighted.entry(it.key.clone()).or_default().same.insert(take.id);

@@ -90,18 +90,27 @@ impl Marks {
     /// Whether the entry's item has been put back from the history. Each put-back answers for one entry, and
     /// then has its name.
     pub fn take_put_back(&mut self, entry: &Unclaimed) -> bool {
-        if self.slots.is_empty() {
-            return false;
-        }
-        let (time, (database, key)) = (entry.popped_at, Database::of_qualified(&entry.key));
-        let name = removal_hash(database, key, &entry.item, time);
-        let [first, last] = [0, u32::MAX].map(|index| Removal { time, name, index: Some(index) });
-        let Some((&found, _)) = self.slots.range(first..=last).next() else { return false };
+        let Some(found) = self.put_back_of(entry) else { return false };
         self.slots.remove(&found);
         if entry.name != 0 {
             self.insert(Mark::of_entry(entry));
         }
         true
+    }
+
+    /// Whether its item has been put back or settled, whether or not it was listed first.
+    pub fn is_settled(&self, entry: &Unclaimed) -> bool {
+        self.has(entry) || self.put_back_of(entry).is_some()
+    }
+
+    fn put_back_of(&self, entry: &Unclaimed) -> Option<Removal> {
+        if self.slots.is_empty() {
+            return None;
+        }
+        let (time, (database, key)) = (entry.removal_time(), Database::of_qualified(&entry.key));
+        let name = removal_hash(database, key, &entry.item, time);
+        let [first, last] = [0, u32::MAX].map(|index| Removal { time, name, index: Some(index) });
+        self.slots.range(first..=last).next().map(|(&found, _)| found)
     }
 
     /// Those of these slots that an earlier clone lacks.

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use cluster::{Database, slot_of_qualified};
 use keyspace::history::removal_hash;
 use keyspace::{Context, Origin};
+use level::Level;
 use resp::Reply;
 use timestamp::Time;
-use wire::Recalled;
+use wire::{Doubt, Recalled, Unsent};
 
 use super::ledger::{self, Unclaimed};
 use super::{Mark, State, StepKind, qualified};
@@ -46,6 +47,30 @@ impl State {
         }
         if !listed.is_empty() {
             session.forget_overdue_entries(&listed);
+        }
+        has_all
+    }
+
+    /// Labels the entries of these items as undelivered. Returns false if some are in another shard, or may be.
+    pub(super) fn label_unsent(&mut self, items: &[Unsent]) -> bool {
+        if !self.level().reaches(Level::THIRD) {
+            return true;
+        }
+        let (mut has_all, prices, tables) = (true, self.prices(), &mut self.tables);
+        for &Unsent { name, popped_at, ref key, returns } in items {
+            self.budget.charge(prices.ledger_entry() + key.len());
+            let slot = slot_of_qualified(key);
+            if !tables.moves.owned().contains(slot) {
+                has_all = false;
+            } else if let Some(id) = tables.ledger.id_named(popped_at, name) {
+                let doubt = Doubt { undelivered: true, returns, ..Doubt::default() };
+                // An entry that has been labelled before may have failed to return since.
+                if tables.ledger.get(key, id).is_some_and(|it| !it.undelivered) {
+                    tables.ledger.relabel(key, id, &doubt);
+                }
+            } else {
+                has_all &= !tables.moves.awaits_late_entries_of(slot);
+            }
         }
         has_all
     }
@@ -125,7 +150,7 @@ impl State {
             if reply.is_error() {
                 return reply;
             }
-            let removal = removal_hash(context.database, key, &entry.item, entry.popped_at);
+            let removal = removal_hash(context.database, key, &entry.item, entry.removal_time());
             context.carried.history.note_settled(key, removal);
         }
         if context.undo.is_none() {

@@ -111,3 +111,21 @@ fn the_judge_names_an_item_that_goes_back_twice_out_of_turn_or_although_it_was_d
         assert_eq!(judge_history(&history, script.plan()).unwrap_err().promise, "returns");
     }
 }
+
+#[test]
+fn they_go_back_after_an_outage_in_which_their_key_has_moved() {
+    for after in [500, 9000] {
+        let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
+        let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
+        let mut script = abandon(plan);
+        script.wait(40);
+        script.cut_off(0);
+        script.wait(9000);
+        assert_eq!(script.freshest(giver).unwrap().stats().unclaimed, 2);
+        let operator = script.client(3);
+        script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
+        script.wait(after);
+        script.heal();
+        end_with_all_queued(script);
+    }
+}

@@ -162,3 +162,16 @@ fn a_job_that_is_too_large_to_copy_is_listed_only_if_its_connection_breaks_first
         assert_eq!(script.end().unclaimed, u64::from(!is_read));
     }
 }
+
+#[test]
+fn a_node_stays_until_it_has_listed_the_jobs_of_a_worker_that_has_died() {
+    let mut script = hang(Plan::new(1, 3), 8000);
+    script.wait(5000);
+    script.cut_off(0);
+    script.wait(5000);
+    script.leave(0);
+    script.wait(15_000);
+    script.heal();
+    script.wait(8000);
+    assert_eq!(script.end().unclaimed, 3);
+}

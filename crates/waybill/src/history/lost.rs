@@ -36,7 +36,7 @@ pub struct Args {
     /// For jobs that are not JSON: a regular expression whose first match, or its first group, identifies one
     #[arg(long, value_name = "REGEX", conflicts_with = "id")]
     id_pattern: Option<String>,
-    /// How long a scheduler may hold jobs without delivering any of them [default: 5s, and for as long as its
+    /// How long a scheduler may hold jobs without delivering any of them [default: 5s, and for as long as a
     /// node is silent or cut off]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     grace: Option<Duration>,
@@ -102,8 +102,9 @@ impl Args {
             self.judge(route.clone(), &shards).context("cannot tell which jobs are lost")?;
         if self.put_back && !self.accept_risk && !outcome.lost.is_empty() {
             let objections = self.objections(&route, &outcome, &shards);
-            outcome.objections =
-                objections.context("cannot check the options; nothing was changed")?;
+            outcome
+                .objections
+                .extend(objections.context("cannot check the options; nothing was changed")?);
         }
         let how = self.put_back.then_some(Settlement::PutBack);
         if let Some(how) = how.or(self.dismiss.then_some(Settlement::Dismiss))
@@ -132,8 +133,9 @@ impl Args {
         if let Some((ids, scope)) = search_for_lost(&verdicts) {
             lost = settle::records(shards, &ids, scope)?.0;
         }
+        let mut objections = Vec::new();
         if self.grace.is_none() && !lost.is_empty() {
-            let stalled = outages::stalled(shards, &lost.iter().map(|it| &it.node[..]).collect());
+            let stalled = outages::stalled(shards);
             // An outage may have ended only just before its nodes were asked.
             if self.put_back {
                 std::thread::sleep(grace);
@@ -144,14 +146,15 @@ impl Args {
                 .for_each(|it| _ = ids.remove(&it.id));
             lost.retain(|it| ids.contains(&it.id));
             verdicts.in_flight += verdicts.lost.extract_if(.., |it| !ids.contains(&it.1)).count();
-            doubts.extend(stalled.iter().map(|node| {
+            let reasons = if self.put_back { &mut objections } else { &mut doubts };
+            reasons.extend(stalled.iter().map(|node| {
                 format!(
-                    "{node} is silent or cannot write, so the jobs that were taken through it may yet be pushed. \
-                     Ask again when it is back, or give --grace if their scheduler is gone."
+                    "{node} is silent or cannot write, so jobs may yet be pushed through it. \
+                     Ask again when it is back, or give --grace if it or their scheduler is gone."
                 )
             }));
         }
-        Ok(Outcome { verdicts, lost, doubts, objections: Vec::new(), settled: None })
+        Ok(Outcome { verdicts, lost, doubts, objections, settled: None })
     }
 
     /// The evidence that the jobs only seem lost, because the options are wrong.

@@ -18,12 +18,16 @@ fn date_of_millis(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(date).to_string()
 }
 
+/// A longer cell shifts only its own row.
+const PADDED_MAX: usize = 256;
+
 pub fn table(removals: &[&Removal], settled: &HashSet<u64>) {
     let heading = ["id", "removed at", "through", "by", "db", "from", "item"].map(String::from);
     let rows = removals.iter().map(|removal| row(removal, settled));
     let rows = Vec::from_iter([heading].into_iter().chain(rows));
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
-    let widths: [usize; 6] = std::array::from_fn(|column| width(column).unwrap_or(0));
+    let widths: [usize; 6] =
+        std::array::from_fn(|column| width(column).unwrap_or(0).min(PADDED_MAX));
     for [cells @ .., item] in &rows {
         let padded = cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         println!("{}{item}", padded.collect::<String>());

@@ -335,3 +335,35 @@ fn jobs_whose_pushes_wait_out_an_outage_are_not_put_back() {
     cluster.kill("eu").unwrap();
     assert_eq!(lost_by(&cluster, &by_default), jobs(0..2));
 }
+
+#[test]
+fn nothing_is_put_back_while_any_node_may_have_a_push_but_a_dead_one_hides_nothing() {
+    let cluster = TestCluster::start(2);
+    let (mut scheduler, by_default) =
+        (patient_client(&cluster, "eu-0"), LOST.replace(" --grace 0s", ""));
+    take(&mut scheduler, &jobs(0..2));
+    call(&mut scheduler, &format!("rpush queue:a {}", job(0)));
+    cluster.pause("ap-1").unwrap();
+    eventually("a refusal", || {
+        let Printed { code, output, .. } = waybill(&cluster, &format!("{by_default} --put-back"));
+        assert!(!output.contains("Put back: 1."));
+        (code == 3 && output.contains("ap-1 is silent")).then_some(())
+    });
+    cluster.resume("ap-1").unwrap();
+    cluster.kill("eu-1").unwrap();
+    eventually("the job to be named", || {
+        (lost_by(&cluster, &by_default) == jobs([1])).then_some(())
+    });
+}
+
+#[test]
+fn a_job_that_one_commit_takes_several_times_is_lost_once_at_most() {
+    let cluster = TestCluster::start(1);
+    let mut scheduler = patient_client(&cluster, "eu");
+    let poll = "for _ = 1, 3 do redis.call('zadd', KEYS[1], 1, ARGV[1]) redis.call('zpopmin', KEYS[1]) end";
+    for job in jobs(0..2) {
+        scheduler.call_ok(&["eval", poll, "1", "schedule", &job]).unwrap();
+    }
+    call(&mut scheduler, &format!("rpush queue:a {}", job(0)));
+    assert_eq!(lost_by(&cluster, LOST), jobs([1]));
+}

@@ -180,7 +180,9 @@ fn a_repeat_whose_reply_is_lost_lists_the_items_that_were_confirmed_but_never_re
         let items = rig.pop_unread(1, once("id", pop));
         rig.recall(&[]);
         let repeated = rig.pop_unread(2, once("id", pop));
-        assert!(items.iter().map(|it| &it.receipt).eq(repeated.iter().map(|it| &it.receipt)));
+        let dated =
+            |it: &Recalled| Receipt { removed_at: Some(it.popped_at), ..it.receipt.clone() };
+        assert!(items.iter().map(dated).eq(repeated.iter().map(|it| it.receipt.clone())));
         rig.doubt(2, 1);
         rig.recall(&items);
         assert_eq!(rig.labels("q"), in_doubt(3));
@@ -215,4 +217,56 @@ fn a_repeat_or_a_put_back_stops_a_recall_in_any_database() {
     run(&mut rig, Op::Once(Once { id, digest: "lpush".into() }, words("lpush q b")));
     assert!(rig.recall(&[repeated, put_back, unread].concat()));
     assert_eq!(Vec::from_iter(rig.state.ledger().iter().map(|it| &it.item)), ["c"]);
+}
+
+/// Pops a job under `WB.ONCE`. Returns the op by which the history puts it back, and the hash of its removal.
+fn pop_once(rig: &mut Rig) -> (Op, u64) {
+    rig.run("rpush q job");
+    rig.send(1, &[once("id", "lpop q")]);
+    let time = rig.state.tables.stamp;
+    let hash = keyspace::history::removal_hash(Database::ZERO, b"q", b"job", time);
+    let name = wire::RecordName { id: hash + 1, time, index: 0 };
+    let id = format!("\0{}", Once::id_to_settle(name)).into();
+    (Op::Once(Once { id, digest: "lpush".into() }, words("lpush q job")), hash)
+}
+
+#[test]
+fn a_pop_that_was_repeated_is_one_removal_to_the_ledger_and_the_history() {
+    for is_put_back_first in [false, true] {
+        let rig = &mut Rig::new();
+        let (put_back, hash) = pop_once(rig);
+        rig.send(2, &[once("id", "lpop q")]);
+        rig.doubt(2, 1);
+        rig.restart();
+        is_put_back_first.then(|| rig.run_op(put_back));
+        rig.state.history.take();
+        rig.run("wb.requeue q 1");
+        assert_eq!(rig.read("llen q"), Reply::Integer(1));
+        let batch = rig.state.history.take().remove(0);
+        let mut events = keyspace::history::records(&batch.series[2]).map(|it| it.event);
+        assert!(
+            is_put_back_first || events.any(|it| it == keyspace::history::Event::Settled(hash))
+        );
+    }
+}
+
+#[test]
+fn a_repeat_does_not_hand_out_a_job_that_the_history_has_put_back() {
+    for is_doubted in [false, true] {
+        let rig = &mut Rig::new();
+        let (put_back, _) = pop_once(rig);
+        rig.send(3, &[put_back]);
+        is_doubted.then(|| rig.doubt(1, 1));
+        assert_error(rig.send(2, &[once("id", "lpop q")]).remove(0).1, "ERR the item");
+    }
+}
+
+#[test]
+fn a_put_back_that_has_failed_can_be_tried_again() {
+    let rig = &mut Rig::new();
+    let (put_back, _) = pop_once(rig);
+    rig.run("set q string");
+    assert_error(rig.run_op(put_back.clone()), "WRONGTYPE");
+    rig.run("del q");
+    (0..2).for_each(|_| assert_eq!(rig.run_op(put_back.clone()), Reply::Integer(1)));
 }
