@@ -87,7 +87,8 @@ pub use tombstones::Change;
 pub use undo::UndoLog;
 pub use value::end_of;
 pub use value::{
-    Consumer, ConsumerGroup, Idempotence, Kind, Name, Pending, Record, Score, StreamId, StreamMarks,
+    Consumer, ConsumerGroup, Idempotence, Kind, Name, Pending, Record, Score, Skew, StreamId,
+    StreamMarks,
 };
 pub use versions::{VERSIONS_KEPT_FOR, Versions};
 

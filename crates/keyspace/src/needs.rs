@@ -8,12 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cluster::Database;
 use smallvec::SmallVec;
-use timestamp::Time;
+use timestamp::{Calendar, Time};
 
 use crate::access::{Place, Present};
 use crate::commands::streams::leases::LEASES;
 use crate::keyspace::Keyspace;
-use crate::value::Kind;
+use crate::value::{Kind, Stream};
 
 /// Any one of these ends a command's wait. The keys that it needs an item of come first, as in its arguments.
 pub type Needs<'a> = SmallVec<[(&'a Bytes, Need); 2]>;
@@ -77,6 +77,22 @@ impl Keyspace {
         Time::from_nanos((millis.max(0) as u64).saturating_mul(1_000_000))
     }
 
+    /// The date less the age, whenever the age is not standing still.
+    pub fn dating(&self) -> Calendar {
+        Calendar::from_millis(self.calendar().millis().saturating_add(self.ageing().dated()))
+    }
+
+    /// When a stream's clock shows `due`, as seen at `time`.
+    fn when_shown(&self, stream: &Stream, due: u64, time: Time) -> Readiness {
+        let present = Present::new(self, time.nanos());
+        if due <= stream.now(present) {
+            return Readiness::Now;
+        }
+        let date =
+            if stream.tie().is_some() { stream.skew(|| self.dating()).date(due) } else { due };
+        Readiness::At(date.max(present.unix_millis() + 1))
+    }
+
     /// Whether a qualified key meets a need at `time`.
     pub fn readiness(&self, qualified: &[u8], need: &Need, time: Time) -> Readiness {
         let (database, key) = Database::of_qualified(qualified);
@@ -91,10 +107,12 @@ impl Keyspace {
             Some((stream, stream.group(name)?))
         };
         let now_if = |is_met| if is_met { Readiness::Now } else { Readiness::NotYet };
-        let first_pending = |name: &[u8]| Some(group(name)?.1.line().next()?.0);
-        let from = |date: Option<u64>| match date {
-            Some(date) if date > self.date_at(time) => Readiness::At(date),
-            date => now_if(date.is_some()),
+        let first_pending = |name: &[u8]| {
+            group(name).and_then(|(stream, group)| Some((stream, group.line().next()?.0)))
+        };
+        let once_idle = |name: &[u8], idle: u64| match first_pending(name) {
+            Some((stream, since)) => self.when_shown(stream, since.saturating_add(idle), time),
+            None => Readiness::NotYet,
         };
         match need {
             Need::Item(kind) => now_if(entry.is_some_and(|it| it.kind() == *kind)),
@@ -103,10 +121,8 @@ impl Keyspace {
             }
             // An entry whose date lies ahead counts as idle for no time.
             Need::IdleEntry(name, 0) => now_if(first_pending(name).is_some()),
-            Need::IdleEntry(name, idle) => {
-                from(first_pending(name).map(|it| it.saturating_add(*idle)))
-            }
-            Need::DueJob => from(first_pending(LEASES)),
+            Need::IdleEntry(name, idle) => once_idle(name, *idle),
+            Need::DueJob => once_idle(LEASES, 0),
         }
     }
 }

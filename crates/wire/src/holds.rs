@@ -185,7 +185,7 @@ pub struct Guest {
 pub struct Loan {
     #[prost(message, required, tag = "1")]
     pub since: Time,
-    /// The milliseconds by which its expiries are behind order time.
+    /// The milliseconds by which its age, and so each expiry, is behind order time.
     #[prost(sint64, tag = "2")]
     pub written_off: i64,
     #[prost(message, repeated, tag = "3")]

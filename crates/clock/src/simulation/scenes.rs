@@ -1103,3 +1103,30 @@ fn wall_clocks_that_step_back_during_a_pause_set_no_clock_back() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn the_date_does_not_follow_a_fast_disk_at_a_cold_start() -> Verdict {
+    let mut world = running(4, 1)?;
+    world.nodes.iter_mut().for_each(|node| node.clock = None);
+    (world.is_judged, world.date_ahead_max) = (|_| false, Nanos::MAX);
+    world.nodes[1].wall_error = 120 * SECOND;
+    world.nodes[1].disk += std::time::Duration::from_secs(120);
+    (0..3).for_each(|node| world.start(node));
+    world.run(10 * SECOND)?;
+    expect(world.ahead(0).is_some_and(|it| it > 100 * SECOND), "order time has not leapt")?;
+    expect(world.date_ahead(0).is_some_and(|it| it.abs() < SECOND), "the date has leapt too")
+}
+
+#[test]
+fn a_stall_without_a_leap_lets_no_slow_wall_clock_set_the_date() -> Verdict {
+    let mut world = running(4, 1)?;
+    world.is_judged = |_| false;
+    world.nodes[3].clock = None;
+    world.nodes[1].wall_error = -3600 * SECOND;
+    world.nodes.iter_mut().for_each(|node| node.slowness = 400 * MILLISECOND);
+    world.nodes[0].paused_until = world.now + SECOND;
+    world.run(15 * SECOND)?;
+    world.nodes.iter_mut().for_each(|node| node.slowness = 0);
+    world.run(10 * SECOND)?;
+    expect(world.calendars[0].millis().abs() < 1000, "the calendar has stepped")
+}

@@ -14,6 +14,9 @@ use bytes::Bytes;
 use resp::Reply;
 
 fn contents<'a>(db: &mut Reader<'a>, entry: &'a Entry) -> Result<Contents<'a>, Reply> {
+    if let Ok(stream) = entry.stream() {
+        return Ok(stream.dated(stream.skew(|| db.present().calendar)));
+    }
     match entry.table().and_then(|it| it.first_end()) {
         Some(_) => Ok(db.whole_hash(entry)?.dated(db.present().calendar)),
         None => Ok(entry.value().export()),

@@ -153,7 +153,7 @@ impl<'a> Holder<'a> {
 
     /// Whether it is a stream that no longer has all its entries.
     pub fn has_dropped_entries(&self) -> bool {
-        matches!(self.0.value().export(), Contents::Stream((count, _), marks, _) if marks.added > count as u64)
+        matches!(self.0.value().export(), Contents::Stream((count, _), marks, ..) if marks.added > count as u64)
     }
 }
 

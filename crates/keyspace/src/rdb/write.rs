@@ -13,7 +13,7 @@ use level::Level;
 use super::CHECKSUM;
 use super::listpack::{Listpack, Trailers};
 use super::read_stream::SAME_FIELDS;
-use crate::{ConsumerGroup, Contents, Elements, Listed, Record, StreamId, StreamMarks};
+use crate::{ConsumerGroup, Contents, Elements, Listed, Record, Skew, StreamId, StreamMarks};
 
 pub(super) const LIBRARY: u8 = 0xF5;
 const EXPIRY: u8 = 0xFC;
@@ -120,9 +120,9 @@ impl<W: Write> Rdb<W> {
                 rdb.string(&name)?;
                 rdb.bytes(&score.to_le_bytes())
             }),
-            Contents::Stream((_, records), marks, groups) => {
+            Contents::Stream((_, records), marks, groups, skew) => {
                 self.stream(&Vec::from_iter(records), marks)?;
-                self.each(groups, |rdb, (name, group)| rdb.group(name, group))
+                self.each(groups, |rdb, (name, group)| rdb.group(name, group, skew))
             }
         }
     }
@@ -170,7 +170,7 @@ impl<W: Write> Rdb<W> {
         self.number(marks.added)
     }
 
-    fn group(&mut self, name: &[u8], group: &ConsumerGroup) -> Result<()> {
+    fn group(&mut self, name: &[u8], group: &ConsumerGroup, skew: Skew) -> Result<()> {
         self.string(name)?;
         let (last_id, read) = (group.cursor.last_id, group.cursor.entries_read.unwrap_or(u64::MAX));
         for number in [last_id.millis(), last_id.sequence(), read, group.pending_count() as u64] {
@@ -178,11 +178,11 @@ impl<W: Write> Rdb<W> {
         }
         // In this format every pending entry has a consumer, so those that were handed back get a nameless one.
         let mut consumers = BTreeMap::from_iter(
-            group.consumers().map(|(name, it)| (name, (it.times.seen, vec![]))),
+            group.consumers().map(|(name, it)| (name, (skew.date(it.times.seen), vec![]))),
         );
         for (id, pending) in group.pending_from(StreamId::MIN) {
             self.bytes(&id.to_bytes())?;
-            self.bytes(&pending.since.to_le_bytes())?;
+            self.bytes(&skew.date(pending.since).to_le_bytes())?;
             self.number(pending.deliveries)?;
             consumers.entry(pending.owner.as_deref().unwrap_or_default()).or_default().1.push(id);
         }

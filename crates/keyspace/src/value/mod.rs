@@ -24,7 +24,7 @@ pub(crate) use score::refuse_hexadecimal;
 pub use set::{Member, Set};
 pub use sorted_set::SortedSet;
 pub use stream::{Consumer, ConsumerGroup, Cursor, Idempotence, Pending, Producers};
-pub use stream::{Record, Stream, StreamId, StreamMarks};
+pub use stream::{Record, Skew, Stream, StreamId, StreamMarks};
 pub use string::Blob;
 pub use types::{Builder, Decoded, Items, Kind, Type, Value};
 

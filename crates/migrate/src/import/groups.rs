@@ -1,7 +1,7 @@
 //! A stream's consumer groups: how they are read from either server, and the commands that make them.
 
 use bytes::Bytes;
-use keyspace::{ConsumerGroup, LEASES, StreamId};
+use keyspace::{ConsumerGroup, LEASES, Skew, StreamId};
 use resp::Reply;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -140,12 +140,17 @@ fn field(fields: &Reply, name: &str) -> Reply {
 
 impl Group {
     /// That of a saved stream, which `has` some ids.
-    pub fn of_saved(name: &[u8], group: &ConsumerGroup, has: impl Fn(StreamId) -> bool) -> Group {
+    pub fn of_saved(
+        name: &[u8],
+        group: &ConsumerGroup,
+        skew: Skew,
+        has: impl Fn(StreamId) -> bool,
+    ) -> Group {
         let pending =
             group.pending_from(StreamId::MIN).filter(|it| has(it.0)).map(|(id, it)| Pending {
                 id: id.to_string().into(),
                 owner: Bytes::copy_from_slice(it.owner.as_deref().unwrap_or_default()),
-                date: it.owner.as_ref().map(|_| it.since as i64),
+                date: it.owner.as_ref().map(|_| skew.date(it.since) as i64),
                 deliveries: it.deliveries as i64,
             });
         Group {

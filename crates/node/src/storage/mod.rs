@@ -52,6 +52,8 @@ pub type Dial = Arc<dyn Fn(ShardId, Lane) -> io::Result<Box<dyn Stream>> + Send 
 #[derive(Clone)]
 pub struct Hooks {
     pub now: Arc<dyn Fn() -> Now + Send + Sync>,
+    /// See [`replica::Config::started`].
+    pub started: Option<replica::Uptime>,
     pub wake: crate::Wake,
     pub dial: Dial,
     pub alarms: Alarms,

@@ -94,7 +94,8 @@ impl Driver {
                 self.own_step.send(view, errands, || Action::End(stage as i32));
             }
             (Phase::Draining, _) => {
-                let late = || Action::Late(late_entries(view.state, departure, &self.standing));
+                let late =
+                    || Action::Late(late_entries(view.state, departure, &self.standing).into());
                 self.question.send(view, errands, late);
             }
             (_, Stage::Taken | Stage::Finished | Stage::Refused | Stage::Full) => {}

@@ -1,7 +1,7 @@
 //! Measures how much time has surely passed on this machine between two turns.
 //!
 //! That is the monotonic clock, checked by the wall clock over a long turn and by the node's region. Across a restart
-//! there is only the wall clock.
+//! it is the wall clock, checked by the monotonic one unless the machine has been rebooted.
 
 use std::time::Duration;
 
@@ -26,6 +26,28 @@ pub struct Lap {
     pub loss: Duration,
 }
 
+/// An instant by the clock that a kernel keeps from its boot on.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Uptime {
+    /// Tells one boot from any other.
+    #[prost(fixed64, tag = "1")]
+    pub boot: u64,
+    #[prost(uint64, tag = "2")]
+    pub nanos: u64,
+}
+
+impl Uptime {
+    pub(super) fn after(self, length: Duration) -> Uptime {
+        Uptime { nanos: self.nanos + length.as_nanos() as u64, ..self }
+    }
+
+    /// Absent if there was a reboot in between.
+    pub(super) fn since(self, earlier: Uptime) -> Option<Duration> {
+        let nanos = self.nanos.checked_sub(earlier.nanos).filter(|_| self.boot == earlier.boot);
+        nanos.map(Duration::from_nanos)
+    }
+}
+
 #[derive(Default)]
 pub struct Elapsed {
     /// The last reading of the machine's monotonic and wall clocks.
@@ -35,6 +57,8 @@ pub struct Elapsed {
     wall: Time,
     /// The wall clock as the last process left it.
     stopped: Time,
+    /// The time from then to this process's start, if one kernel has seen both. It is zero once it has been counted.
+    stop: Option<Duration>,
     /// The time that the region has yet to bear out.
     unchecked: Duration,
     /// The part of that by which turns were too long.
@@ -51,6 +75,11 @@ pub struct Elapsed {
 impl Elapsed {
     pub fn since(stopped: Time) -> Elapsed {
         Elapsed { wall: stopped, stopped, ..Elapsed::default() }
+    }
+
+    /// The kernel has measured the stop, if that is present.
+    pub fn with_stop(self, stop: Option<Duration>) -> Elapsed {
+        Elapsed { stop, ..self }
     }
 
     pub fn set_clocks(&mut self, mono: Duration, wall: Time) {
@@ -79,7 +108,7 @@ impl Elapsed {
         self.unchecked.min(self.skipped) > WALLS_DOUBT_MAX
     }
 
-    /// Until the replica has started, this goes by the wall clock alone.
+    /// Until the replica has started, this goes by the wall clock, less any step that the kernel shows.
     pub fn lap(&mut self, now: Duration, bounds: Bounds, is_started: bool) -> Lap {
         let by_mono = now.saturating_sub(self.mono);
         self.mono += by_mono;
@@ -88,7 +117,12 @@ impl Elapsed {
         let last = Some(std::mem::replace(&mut self.wall, wall)).filter(|&it| it != Time::ZERO);
         let last = last.unwrap_or(wall);
         if !is_started {
-            return Lap { gain: wall.since(last), loss: last.since(wall) };
+            // The stop shows in the first turn in which the wall clock has moved.
+            let by_boot = self.stop.map(|stop| stop + by_mono);
+            self.stop = by_boot.map(|it| if wall > last { Duration::ZERO } else { it });
+            let has_stepped = |it: &Duration| wall.since(last) > *it + *it / TRIM_ONE_IN + TURN_MAX;
+            let gain = by_boot.filter(has_stepped).unwrap_or(wall.since(last));
+            return Lap { gain, loss: last.since(wall) };
         }
         let turn = by_mono.min(wall.since(last).max(TURN_MAX));
         let gain = turn + turn.min(TURN_MAX) / TRIM_ONE_IN;
@@ -151,6 +185,19 @@ mod tests {
                 elapsed.lap(mono, bounds, true).loss
             });
             assert_eq!(losses.sum::<Duration>().as_secs(), if is_taken_back { 20 } else { 0 });
+        }
+    }
+
+    #[test]
+    fn a_step_of_the_wall_clock_counts_as_a_stop_only_across_a_reboot() {
+        let (start, second) = (Time::from_nanos(1 << 60), Duration::from_secs(1));
+        let stopped = Uptime { boot: 1, nanos: 500 };
+        for (boot, counted) in [(1, 8), (2, 3608)] {
+            let started = Uptime { boot, ..stopped.after(7 * second) };
+            let mut elapsed = Elapsed::since(start).with_stop(started.since(stopped));
+            elapsed.set_clocks(second, start + 3608 * second);
+            let bounds = Bounds { earliest: start, latest: None };
+            assert_eq!(elapsed.lap(second, bounds, false).gain.as_secs(), counted);
         }
     }
 

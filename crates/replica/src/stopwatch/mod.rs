@@ -24,6 +24,7 @@ use order::{Now, Order, Time};
 use prost::Message;
 
 use crate::Config;
+pub use elapsed::Uptime;
 use elapsed::{Elapsed, Lap};
 use quorum::Words;
 use word::{DEBT_MIN, TOLERANCE, Word, is_late, span};
@@ -70,6 +71,8 @@ pub struct Stopwatch {
     /// What `square` was when it last had an envelope written at once.
     hastened: Time,
     presumes_lives: bool,
+    /// See [`Config::started`].
+    started: Option<Uptime>,
 }
 
 impl Stopwatch {
@@ -77,7 +80,7 @@ impl Stopwatch {
         let memo = order.memo().and_then(|it| Word::decode(it).ok()).filter(Word::is_sound);
         let saved = memo.unwrap_or(Word { timed: Time::MAX, ..Word::default() });
         let is_exacting = order.replicas() > 1;
-        let mut own = Word { lane: config.lane as u32, is_exacting, ..saved.clone() };
+        let mut own = Word { lane: config.lane as u32, is_exacting, uptime: None, ..saved.clone() };
         // The envelopes that came soon after the saved word were punctual, or there would be a newer one.
         let mut presumed = own.at + 2 * GRACE;
         if !Rule::LatenessIsRemembered.is_kept() {
@@ -93,10 +96,11 @@ impl Stopwatch {
             witnessed = witnessed.max(through.min(own.horizon + 2 * GRACE));
         }
         let stopped = if Rule::OutagesCount.is_kept() { own.wall } else { Time::ZERO };
+        let stop = config.started.zip(saved.uptime).and_then(|(now, then)| now.since(then));
         let mut stopwatch = Stopwatch {
             heard: vec![None; order.replicas()],
             is_saved_stale: false,
-            elapsed: Elapsed::since(stopped),
+            elapsed: Elapsed::since(stopped).with_stop(stop),
             knows_time: false,
             has_run: false,
             in_touch_since: None,
@@ -113,6 +117,7 @@ impl Stopwatch {
             is_in_doubt: false,
             hastened: Time::ZERO,
             presumes_lives: config.presumes_lives,
+            started: config.started,
             own,
             saved,
         };
@@ -327,8 +332,9 @@ impl Stopwatch {
         let by_disk = self.saved.timed + self.own.wall.since(self.saved.wall);
         let is_overstated = self.saved.at != Time::ZERO && self.own.timed + DEBT_MIN / 2 < by_disk;
         if std::mem::take(&mut self.is_saved_stale) || is_overstated {
-            order.set_memo(self.own.encode_to_vec().into());
-            self.saved = self.own.clone();
+            let uptime = self.started.map(|it| it.after(self.elapsed.clocks().0));
+            self.saved = Word { uptime, ..self.own.clone() };
+            order.set_memo(self.saved.encode_to_vec().into());
         }
         if self.knows_time && order.is_started() && self.heard.len() > 1 && !self.awaits_region() {
             order.set_note(self.own.encode_to_vec());

@@ -46,6 +46,9 @@ pub struct Word {
     /// Its shard has other replicas, so there is no [`TOLERANCE`].
     #[prost(bool, tag = "16")]
     pub is_exacting: bool,
+    /// When `wall` was read. Only the disk is told.
+    #[prost(message, optional, tag = "17")]
+    pub uptime: Option<super::Uptime>,
 }
 
 impl Word {

@@ -8,7 +8,7 @@ use crate::command::Outcome;
 use crate::commands::args::{at_least, integer, is};
 use crate::commands::count;
 use crate::errors::{SYNTAX, error, quote};
-use crate::value::{ConsumerGroup, Pending, StreamId};
+use crate::value::{ConsumerGroup, Pending, Stream, StreamId};
 use bytes::Bytes;
 use resp::Reply;
 
@@ -32,17 +32,22 @@ struct Claim<'a> {
 }
 
 impl<'a> Claim<'a> {
-    fn new(db: &Writer, args: &'a [Bytes], command: &str) -> Result<Claim<'a>, Reply> {
-        let (least_idle, now) =
-            (number(&args[4], "min-idle-time", command)?, db.present().unix_millis());
+    fn new(args: &'a [Bytes], command: &str) -> Result<Claim<'a>, Reply> {
+        let least_idle = number(&args[4], "min-idle-time", command)?;
         Ok(Claim {
             consumer: &args[3],
             least_idle,
-            now,
-            since: now,
+            now: 0,
+            since: 0,
             deliveries: None,
             just_ids: false,
         })
+    }
+
+    /// Call it once the stream has been found.
+    fn read_clock(&mut self, db: &Writer, stream: &Stream) {
+        self.now = stream.now(db.present());
+        self.since = self.now;
     }
 
     fn allows(&self, pending: &Pending) -> bool {
@@ -66,7 +71,8 @@ pub fn xclaim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (place, name) = (db.place(&args[1])?, &args[2]);
     let (stream, _) =
         groups::find(db, place, name)?.ok_or_else(|| no_key_or_group(place.key, name, ""))?;
-    let mut claim = Claim::new(db, args, "XCLAIM")?;
+    let mut claim = Claim::new(args, "XCLAIM")?;
+    claim.read_clock(db, stream);
     let ids = Vec::from_iter(args[5..].iter().map_while(|id| ids::exact(id).ok()));
     let (mut words, mut is_forced, mut last_id) =
         (args[5 + ids.len()..].iter(), false, StreamId::MIN);
@@ -81,7 +87,10 @@ pub fn xclaim(db: &mut Writer, args: &[Bytes]) -> Outcome {
             "FORCE" => is_forced = true,
             "JUSTID" => claim.just_ids = true,
             "IDLE" if takes_value => claim.since = past((now as i64).wrapping_sub(value()?)),
-            "TIME" if takes_value => claim.since = past(value()?),
+            "TIME" if takes_value => {
+                let skew = stream.skew(|| db.present().calendar);
+                claim.since = u64::try_from(value()?).map_or(now, |it| skew.time(it).min(now));
+            }
             "RETRYCOUNT" if takes_value => claim.deliveries = u64::try_from(value()?).ok(),
             "LASTID" if takes_value => last_id = ids::exact(words.next().expect("there is one"))?,
             _ => {
@@ -123,7 +132,7 @@ pub fn xclaim(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 pub fn xautoclaim(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let (mut claim, first) = (Claim::new(db, args, "XAUTOCLAIM")?, ids::first(&args[5])?);
+    let (mut claim, first) = (Claim::new(args, "XAUTOCLAIM")?, ids::first(&args[5])?);
     let (mut words, mut wanted) = (args[6..].iter(), 100);
     while let Some(word) = words.next() {
         const BAD_COUNT: &str = "ERR COUNT must be > 0";
@@ -140,6 +149,7 @@ pub fn xautoclaim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (place, name) = (db.place(&args[1])?, &args[2]);
     let (stream, group) =
         groups::find(db, place, name)?.ok_or_else(|| no_key_or_group(place.key, name, ""))?;
+    claim.read_clock(db, stream);
     let mut page = Page::new(db, name.len() + claim.consumer.len());
     page.begin(wanted, db);
     let (mut claimed, mut replies, mut deleted, mut next) = (vec![], vec![], vec![], StreamId::MIN);

@@ -81,13 +81,14 @@ pub fn xreadgroup(db: &mut Writer, args: &[Bytes]) -> Outcome {
             .ok_or_else(|| no_key_or_group(key, group, " in XREADGROUP with GROUP option"))?;
         reads.push((place, position(id)?));
     }
-    let (now, mut found) = (db.present().unix_millis(), Vec::new());
+    let mut found = Vec::new();
     let mut page = Page::new(db, group.len() + consumer.len());
     for (place, after) in reads {
         if page.is_overfull(db) {
             break;
         }
         let (stream, state) = groups::find(db, place, group)?.expect("it was found above");
+        let now = stream.now(db.present());
         let delivery = Delivery { cursor: state.cursor, ..Delivery::default() };
         page.begin(request.count.unwrap_or(usize::MAX), db);
         let mut reading =

@@ -4,7 +4,7 @@ use super::pending::{listed, owner_reply};
 use super::{id_reply, map_reply};
 use crate::commands::count;
 use crate::meter::Meter;
-use crate::value::{Consumer, ConsumerGroup, Pending, Stream, StreamId};
+use crate::value::{Consumer, ConsumerGroup, Pending, Skew, Stream, StreamId};
 use resp::Reply;
 
 /// One reply for each group or consumer.
@@ -53,12 +53,13 @@ pub fn consumers(group: &ConsumerGroup, now: u64, meter: &Meter) -> Reply {
 }
 
 /// The groups of `XINFO STREAM FULL`, with the first `shown` pending entries of each and of each consumer.
-pub fn in_full(stream: &Stream, shown: usize, meter: &Meter) -> Reply {
+pub fn in_full(stream: &Stream, skew: Skew, shown: usize, meter: &Meter) -> Reply {
     each(stream.groups(), meter, |_, group| {
         let pending = |consumer: Option<&[u8]>| {
             let row = |(id, it): (StreamId, &Pending)| {
                 let owner = consumer.is_none().then(|| owner_reply(it));
-                let numbers = [it.since, it.deliveries].map(|it| Reply::Integer(it as i64));
+                let numbers =
+                    [skew.date(it.since), it.deliveries].map(|it| Reply::Integer(it as i64));
                 Reply::Array([id_reply(id)].into_iter().chain(owner).chain(numbers).collect())
             };
             Reply::Array(
@@ -67,8 +68,11 @@ pub fn in_full(stream: &Stream, shown: usize, meter: &Meter) -> Reply {
         };
         let consumers = each(group.consumers(), meter, |name, consumer: &Consumer| {
             vec![
-                ("seen-time", Reply::Integer(consumer.times.seen as i64)),
-                ("active-time", Reply::Integer(consumer.times.active.map_or(-1, |it| it as i64))),
+                ("seen-time", Reply::Integer(skew.date(consumer.times.seen) as i64)),
+                (
+                    "active-time",
+                    Reply::Integer(consumer.times.active.map_or(-1, |it| skew.date(it) as i64)),
+                ),
                 ("pel-count", count(consumer.pending_count())),
                 ("pending", pending(Some(name))),
             ]

@@ -194,9 +194,11 @@ fn destroy(db: &mut Writer, args: &[Bytes]) -> Outcome {
 }
 
 fn create_consumer(db: &mut Writer, args: &[Bytes]) -> Outcome {
-    let (place, name, now) = (db.place(&args[2])?, &args[4], db.present().unix_millis());
+    let (place, name) = (db.place(&args[2])?, &args[4]);
     db.charge_request(ConsumerGroup::change_cost(name.len(), db.prices()));
-    if existing(db, place, &args[3])?.1.consumer(name).is_some() {
+    let (stream, group) = existing(db, place, &args[3])?;
+    let now = stream.now(db.present());
+    if group.consumer(name).is_some() {
         return Err(count(0));
     }
     require_room(db, name);

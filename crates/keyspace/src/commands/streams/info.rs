@@ -38,8 +38,9 @@ pub fn xinfo<'a>(db: &mut Reader<'a>, args: &[Bytes]) -> Outcome {
         }
         ("groups", [key]) => Ok(group_info::groups(stream(db, key)?, db.meter)),
         ("consumers", [key, name]) => {
-            let group = stream(db, key)?.group(name).ok_or_else(|| no_group(key, name))?;
-            Ok(group_info::consumers(group, db.present().unix_millis(), db.meter))
+            let stream = stream(db, key)?;
+            let group = stream.group(name).ok_or_else(|| no_group(key, name))?;
+            Ok(group_info::consumers(group, stream.now(db.present()), db.meter))
         }
         (known @ ("help" | "stream" | "groups" | "consumers"), _) => {
             Err(errors::arity(&format!("xinfo|{known}")))
@@ -87,9 +88,10 @@ fn describe(db: &mut Reader, stream: &Stream, verb: &[u8], options: &[Bytes]) ->
     }
     let mut oldest = stream.ascending(StreamId::MIN, StreamId::MAX, db.meter);
     if let Some(shown) = shown {
+        let skew = stream.skew(|| db.present().calendar);
         fields.extend([
             ("entries", records_reply(oldest, shown)),
-            ("groups", group_info::in_full(stream, shown, db.meter)),
+            ("groups", group_info::in_full(stream, skew, shown, db.meter)),
         ]);
     } else {
         let newest = stream.descending(StreamId::MIN, StreamId::MAX, db.meter).next();

@@ -1,7 +1,7 @@
 //! Leases on the jobs of a list: `WB.TAKE`, `WB.DONE`, `WB.DEFER` and `WB.LATER`.
 //!
 //! A job that has been taken or delayed is an entry of a stream, and is pending in that stream's group
-//! [`LEASES`]. Its entry's id is its *token*, its date of delivery says when it is *due*, and its count of deliveries
+//! [`LEASES`]. Its entry's id is its *token*, its time of delivery says when it is *due*, and its count of deliveries
 //! is that of its tries. So moves, backups and rollbacks carry leases as they do any stream.
 //!
 //! A lease that ends changes nothing. Only the next take does, which gives the job a new entry and so a new token.
@@ -11,7 +11,7 @@ use resp::Reply;
 use std::time::Duration;
 
 use super::follow::{blocking_time, millis};
-use super::{Page, current, edit};
+use super::{Page, current, edit, new_tie, time_in};
 use crate::access::{Place, Reader, Writer};
 use crate::collections::End;
 use crate::command::{BLOCK_MILLIS_MAX, Command, Outcome};
@@ -138,11 +138,18 @@ fn edit_or_make(
     place: Place,
     change: impl FnOnce(&mut Stream),
 ) -> Result<(), Reply> {
+    let tie = new_tie(db);
+    let change = |stream: &mut Stream| {
+        stream.change_tied(tie, |it| {
+            change(it);
+            Ok(())
+        })
+    };
     if db.get(place).is_some() {
-        return db.edit(place, |entry| entry.stream_mut().map(change)).map(drop);
+        return db.edit(place, |entry| entry.stream_mut().and_then(change)).map(drop);
     }
     let mut stream = Stream::default();
-    change(&mut stream);
+    change(&mut stream)?;
     db.put(place, Entry::of_stream(db.label(place, None), stream));
     Ok(())
 }
@@ -193,7 +200,7 @@ pub fn take(db: &mut Writer, args: &[Bytes]) -> Outcome {
     if let Some((_, dead)) = take.tries {
         db.get(db.place(dead)?).map(Entry::list).transpose()?;
     }
-    let now = db.present().unix_millis();
+    let now = time_in(db, stream);
     // A backlog of any size can be worked off, since a take returns fewer jobs before it costs too much.
     let mut page = Page::new(db, LEASES.len() + TAKEN.len());
     page.begin(take.count, db);
@@ -252,7 +259,7 @@ pub fn idle(db: &mut Reader, args: &[Bytes]) -> Outcome {
     }
     let stream = db.get(take.taken)?.map(Entry::stream).transpose()?;
     let first = stream.and_then(|it| it.group(LEASES)?.line().next());
-    let is_any_due = first.is_some_and(|(due, _)| due <= db.present().unix_millis());
+    let is_any_due = first.zip(stream).is_some_and(|((due, _), it)| due <= it.now(db.present()));
     only_if(!is_any_due && db.get(take.list)?.is_none(), Reply::NilArray)
 }
 
@@ -284,7 +291,7 @@ pub fn done(db: &mut Writer, args: &[Bytes]) -> Outcome {
 pub fn defer(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let delay = delay(&args[3]).map_err(|error| db.meter().refuse(error))?;
     let place = db.place(&args[1])?;
-    let (id, due) = (find_job(db, place, &args[2])?, db.present().unix_millis() + delay);
+    let (id, due) = (find_job(db, place, &args[2])?, time_in(db, current(db, place)?) + delay);
     super::groups::edit(db, place, LEASES, |group| {
         let job = group.pending(id).expect("it has been found").clone();
         group.assign(id, job.owner.as_deref(), due, job.deliveries);
@@ -294,7 +301,8 @@ pub fn defer(db: &mut Writer, args: &[Bytes]) -> Outcome {
 
 pub fn later(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (delay, place) = (delay(&args[2])?, db.place(&args[1])?);
-    let (token, now) = (first_token(db, current(db, place)?, 1)?, db.present().unix_millis());
+    let stream = current(db, place)?;
+    let (token, now) = (first_token(db, stream, 1)?, time_in(db, stream));
     db.charge_request(pending_cost(db));
     edit_or_make(db, place, |stream| {
         add_job(stream, token, args[3].clone(), (now, now + delay), 0)

@@ -45,16 +45,27 @@ fn current<'a>(db: &'a Writer, place: Place) -> Result<Option<&'a Stream>, Reply
     db.get(place).map(Entry::stream).transpose()
 }
 
+/// What the clock of a stream shows, or would if the stream were made now.
+fn time_in(db: &Writer, stream: Option<&Stream>) -> u64 {
+    stream.map_or(db.present().unix_millis(), |it| it.now(db.present()))
+}
+
+/// What ties a stream's clock to the shard's age from now on. Below level 3 nothing does.
+fn new_tie(db: &Writer) -> Option<timestamp::Calendar> {
+    db.meter().level().reaches(Level::THIRD).then(|| db.present().calendar)
+}
+
 /// Changes a stream that has been found. With `Err`, `change` must have changed nothing.
 fn edit<R>(
     db: &mut Writer,
     place: Place,
     change: impl FnOnce(&mut Stream) -> Result<R, Reply>,
 ) -> Result<R, Reply> {
+    let tie = new_tie(db);
     let edited = db.edit(place, |entry| {
         let stream = entry.stream_mut()?;
         let before = stream.len();
-        Ok((change(stream)?, stream.len() < before))
+        Ok((stream.change_tied(tie, change)?, stream.len() < before))
     });
     let (result, has_deleted) = edited?.expect("the caller has found it");
     if has_deleted {

@@ -36,10 +36,10 @@ impl<'a> Query<'a> {
 
 pub fn xpending(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let query = (args.len() > 3).then(|| Query::parse(&args[3..])).transpose()?;
-    let group = read(db, &args[1])?.and_then(|stream| stream.group(&args[2]));
-    let group = group.ok_or_else(|| no_key_or_group(&args[1], &args[2], ""))?;
+    let found = read(db, &args[1])?.and_then(|it| Some((it, it.group(&args[2])?)));
+    let (stream, group) = found.ok_or_else(|| no_key_or_group(&args[1], &args[2], ""))?;
     let Some(query) = query else { return Ok(summary(group, db.meter)) };
-    let now = db.present().unix_millis();
+    let now = stream.now(db.present());
     let idle = |it: &Pending| it.owner.as_ref().map(|_| now.saturating_sub(it.since) as i64);
     let found = listed(group, query.consumer.map(|it| &it[..]), query.first, db.meter)
         .take_while(|(id, _)| *id <= query.last)

@@ -1,7 +1,6 @@
 //! A consumer group: how far it has read, its consumers, and the entries that await acknowledgement.
 //!
-//! Times here are dates in Unix milliseconds, as in Redis, so they mean the same on any shard and in any
-//! backup. A wrong date can only have an entry claimed sooner or later.
+//! Times here are milliseconds by the stream's own [clock](super::clock).
 
 use super::StreamId;
 use super::Title;

@@ -2,6 +2,7 @@
 //! into chunks as a list is. Each item is an entry's id, and then its framed fields and values.
 //! Beside them it has consumer groups, and a record of what producers have sent.
 
+mod clock;
 mod groups;
 mod keys;
 mod notes;
@@ -9,6 +10,7 @@ mod producers;
 mod progress;
 mod stored;
 
+pub use clock::Skew;
 pub use groups::{Consumer, ConsumerGroup, Cursor, Pending};
 pub use producers::{Idempotence, Producers};
 
@@ -126,6 +128,10 @@ pub struct Stream {
     marks: StreamMarks,
     groups: ByName<ConsumerGroup>,
     groups_weight: usize,
+    /// How many pending entries its groups have in all.
+    pending: usize,
+    /// See [`Stream::tie`].
+    tie: Option<timestamp::Calendar>,
     pub producers: Producers,
 }
 
@@ -138,6 +144,8 @@ impl Stream {
             marks,
             groups,
             groups_weight: self.groups_weight,
+            pending: self.pending,
+            tie: self.tie,
             producers,
         }
     }
@@ -301,6 +309,7 @@ impl Stream {
         let Some(group) = self.groups.remove(name) else { return };
         let weight = group.weight();
         self.groups_weight -= weight;
+        self.pending -= group.pending_count();
         crate::reaper::discard(group, weight);
     }
 
@@ -311,7 +320,9 @@ impl Stream {
     ) -> Option<R> {
         let (_, group) = self.groups.get_mut(name)?;
         self.groups_weight -= group.weight();
+        self.pending -= group.pending_count();
         let result = change(group);
+        self.pending += group.pending_count();
         self.groups_weight += group.weight();
         Some(result)
     }

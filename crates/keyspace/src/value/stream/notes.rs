@@ -8,6 +8,7 @@ use super::producers::{Idempotence, Sent};
 use super::{ID_BYTES, Stream, StreamId};
 use bytes::Bytes;
 use prost::Message;
+use timestamp::Calendar;
 
 #[derive(Message)]
 struct Note {
@@ -41,6 +42,8 @@ enum Subject {
     /// Numbers: the four of [`Idempotence`].
     Idempotence = 3,
     Message = 4,
+    /// Numbers: [`Stream::tie`], in two's complement. A stream's changes repeat it for as long as it is tied.
+    Tie = 5,
 }
 
 fn note(
@@ -87,12 +90,19 @@ fn of_message(id: StreamId, sent: Option<&Sent>) -> Vec<u8> {
     note(Subject::Message, names, id, sent.map(|_| []))
 }
 
+fn of_tie(tie: Calendar) -> Vec<u8> {
+    note(Subject::Tie, (b"", None), StreamId::MIN, Some([tie.millis() as u64]))
+}
+
 impl Stream {
     /// How many [`Stream::notes`] it has.
     pub fn note_count(&self) -> usize {
         let of_groups = self.groups().map(|(_, it)| 1 + it.consumer_count() + it.pending_count());
         let has_settings = self.producers.settings != Idempotence::default();
-        of_groups.sum::<usize>() + usize::from(has_settings) + self.producers.sent.len()
+        of_groups.sum::<usize>()
+            + usize::from(has_settings)
+            + self.producers.sent.len()
+            + usize::from(self.tie().is_some())
     }
 
     /// All that it has beside its entries and marks. [`Stream::restore`] takes them.
@@ -109,6 +119,7 @@ impl Stream {
         of_groups
             .chain(settings.map(of_settings))
             .chain(sent.map(|(id, it)| of_message(id, Some(it))))
+            .chain(self.tie().map(of_tie))
     }
 
     /// The notes that make [`Stream::without_entries`] of `earlier` like this one.
@@ -135,6 +146,7 @@ impl Stream {
         self.producers
             .sent
             .compare(&earlier.producers.sent, |id, it| notes.push(of_message(id, it)));
+        notes.extend(self.tie().map(of_tie));
         notes
     }
 
@@ -173,6 +185,7 @@ impl Stream {
             }
             (Subject::Message, None) => self.producers.forget(id),
             (Subject::Message, Some([])) => self.producers.put(name, member?, id),
+            (Subject::Tie, Some(&[tie])) => self.tie = Some(Calendar::from_millis(tie as i64)),
             _ => return None,
         }
         Some(())

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed as mix;
 
-use super::{Stream, StreamMarks};
+use super::{Skew, Stream, StreamMarks};
 use crate::chunks::edits::{self, KEEP, MISFIT, PUSH};
 use crate::chunks::{
     ChunkError, Pieces, pieces, put_numbers, put_string, take_number, take_string,
@@ -20,6 +20,14 @@ fn take_marks(input: &mut &[u8]) -> Result<StreamMarks, ChunkError> {
         *number = take_number(input)?;
     }
     Ok(StreamMarks::from_numbers(numbers))
+}
+
+impl Stream {
+    /// For another system's format, which has dates.
+    pub(crate) fn dated(&self, skew: Skew) -> Contents<'_> {
+        let groups = (self.group_count(), Box::new(self.groups()) as _);
+        Contents::Stream((self.len(), Box::new(self.unmetered())), self.marks, groups, skew)
+    }
 }
 
 impl<'a> Type<'a> for &'a Stream {
@@ -43,8 +51,7 @@ impl<'a> Type<'a> for &'a Stream {
     }
 
     fn export(self) -> Contents<'a> {
-        let groups = (self.group_count(), Box::new(self.groups()) as _);
-        Contents::Stream((self.len(), Box::new(self.unmetered())), self.marks, groups)
+        self.dated(Skew::default())
     }
 
     fn tag(self) -> u8 {
@@ -61,7 +68,8 @@ impl<'a> Type<'a> for &'a Stream {
 
     fn decode(tag: u8, _: Label, input: &mut &[u8]) -> Result<Option<Decoded>, ChunkError> {
         let marks = (tag == TAG).then(|| take_marks(input)).transpose()?;
-        Ok(marks.and_then(|marks| Decoded::begun(Stream { marks, ..Stream::default() })))
+        let stream = marks.map(|marks| Stream { marks, ..Stream::default() });
+        Ok(stream.and_then(|stream| Decoded::begun(Arriving { stream, earlier: None, shift: 0 })))
     }
 
     fn encode_edits(self, earlier: Self, out: &mut Vec<u8>) -> Pieces<'a> {
@@ -70,42 +78,44 @@ impl<'a> Type<'a> for &'a Stream {
     }
 
     fn decode_edits(self, input: &mut &[u8]) -> Result<Box<dyn Builder>, ChunkError> {
-        let stream = self.without_entries(take_marks(input)?);
-        Ok(Box::new(Spliced { stream, earlier: self.items.clone() }))
+        let stream = Stream { tie: None, ..self.without_entries(take_marks(input)?) };
+        Ok(Box::new(Arriving { stream, earlier: Some(self.items.clone()), shift: 0 }))
     }
 }
 
-impl Builder for Stream {
-    fn add(&mut self, input: &mut &[u8]) -> Result<(), ChunkError> {
-        let is_sound = self.restore(take_string(input)?);
-        is_sound.then_some(()).ok_or(ChunkError::Damaged("a stream's entry is malformed"))
-    }
-
-    fn finish(self: Box<Self>, label: Label) -> Result<Entry, ChunkError> {
-        Ok(Entry::of_stream(label, *self))
-    }
-}
-
-/// A stream whose entries are made anew, from pushes and from what is left of its earlier ones.
-struct Spliced {
+/// A stream that is being read.
+struct Arriving {
     stream: Stream,
-    earlier: List,
+    /// What is left of its earlier entries, if it comes as edits of those.
+    earlier: Option<List>,
+    shift: i64,
 }
 
-impl Builder for Spliced {
+impl Builder for Arriving {
     fn add(&mut self, input: &mut &[u8]) -> Result<(), ChunkError> {
+        let Some(earlier) = &mut self.earlier else {
+            let is_sound = self.stream.restore(take_string(input)?);
+            return is_sound
+                .then_some(())
+                .ok_or(ChunkError::Damaged("a stream's entry is malformed"));
+        };
         let fits = match edits::take(input)? {
             (item, PUSH) => self.stream.restore(item),
             (_, KEEP) => {
-                let len = edits::skip(&mut self.earlier, input)?;
-                self.stream.restore_from(&mut self.earlier, len)
+                let len = edits::skip(earlier, input)?;
+                self.stream.restore_from(earlier, len)
             }
             _ => false,
         };
         fits.then_some(()).ok_or(MISFIT)
     }
 
-    fn finish(self: Box<Self>, label: Label) -> Result<Entry, ChunkError> {
+    fn shift_expiries(&mut self, millis: i64) {
+        self.shift = millis;
+    }
+
+    fn finish(mut self: Box<Self>, label: Label) -> Result<Entry, ChunkError> {
+        self.stream.shift_tie(self.shift);
         Ok(Entry::of_stream(label, self.stream))
     }
 }

@@ -123,6 +123,16 @@ impl Tables {
         self.ageing.written_off().as_millis() as u64
     }
 
+    /// The milliseconds by which another shard is to take the age for behind order time. After a write-off the age
+    /// stands still, and is less far behind than it will be. A life that was converted by the whole sum would lose the rest.
+    pub(super) fn lag_for_loans(&self) -> i64 {
+        let [stamp, age] = [self.stamp, self.age()].map(|it| (it.nanos() / 1_000_000) as i64);
+        match self.levels.in_force().reaches(level::Level::THIRD) {
+            true => (self.written_off() as i64).min(stamp - age),
+            false => self.written_off() as i64,
+        }
+    }
+
     /// The first order time up to `time` at which a life would end that the next envelope may yet put off.
     pub fn first_unsettled_end(&self, time: Time) -> Option<Time> {
         self.lives.unsettled.first_end(time, self.ageing).filter(|&end| end <= time)
@@ -201,7 +211,9 @@ impl Tables {
             return self.restore_grants(sources, calendar, time);
         }
         self.ageing = Ageing::default();
-        self.start_timing(time, calendar);
+        // A lone survivor raises the time on its disk by its own clock, so only the findings vouch for any of it.
+        let timed = sources.clone().map(|it| it.ageing.until().unwrap_or(time)).max();
+        self.start_timing(timed.map_or(time, |it| it.min(time)), calendar);
         let unsettled = sources.flat_map(|it| it.lives.unsettled.restored(it.written_off()));
         let mut unsettled = Vec::from_iter(unsettled);
         unsettled.sort_by_key(|it| it.stamp);
@@ -272,6 +284,7 @@ impl State {
     pub fn has_lives(&self) -> bool {
         self.keyspace.next_end().is_some()
             || self.tables.once.next_expiry().is_some()
+            || self.keyspace.has_tied_streams()
             || self.is_moving_lives()
     }
 
@@ -281,10 +294,10 @@ impl State {
             || self.tables.holds.have_lives(self.tables.stamp)
     }
 
-    /// An order time before which no key ends.
+    /// An order time before which no key or lease ends.
     pub fn first_end(&self) -> Time {
         let first = self.keyspace.next_expiry().unwrap_or(Time::MAX);
-        if self.is_moving_lives() { Time::ZERO } else { first }
+        if self.is_moving_lives() || self.keyspace.has_tied_streams() { Time::ZERO } else { first }
     }
 
     /// Comes before an envelope's chores and batches. The stamp before its own was `last`.
@@ -355,8 +368,7 @@ impl State {
         let (tables, keyspace) = (&self.tables, &self.keyspace);
         self.trail.record(time, &[], || {
             let age = Time::from_nanos(tables.ageing.at(time.nanos()));
-            let dating = tables.calendar().millis().saturating_add(tables.ageing.dated());
-            let (dating, ended) = (Calendar::from_millis(dating), keyspace.lives_over_at(age));
+            let (dating, ended) = (keyspace.dating(), keyspace.lives_over_at(age));
             StepKind::Aged { age, dating, had_lives, delays, ended, begun: Vec::new() }
         });
     }

@@ -227,7 +227,7 @@ impl State {
             Action::Open(_) | Action::Decline(_) => Standing::default(),
             Action::Parcel(parcel) => self.receive_parcel(giver, id, parcel, history),
             Action::Refuse(()) => self.refuse_arrival(giver, id),
-            Action::Late(late) => self.receive_late(giver, id, late),
+            Action::Late(late) => self.receive_late(giver, id, *late),
             own => {
                 self.advance_departure(id, own);
                 self.record_departure();

@@ -89,7 +89,7 @@ fn saves_of_a_move() -> Vec<Saved> {
     let entries = Vec::from_iter(rigs[0].state.ledger_entries(&slots).cloned());
     let late =
         Late { after, through: rigs[0].state.last_ledger_id(), entries, is_last: true, part: None };
-    assert_eq!(run(&mut rigs, 1, Action::Late(late)).stage(), Stage::Finished);
+    assert_eq!(run(&mut rigs, 1, Action::Late(late.into())).stage(), Stage::Finished);
     run(&mut rigs, 0, Action::End(Stage::Finished as i32));
     saves
 }
@@ -167,7 +167,7 @@ fn a_shard_that_is_restored_beside_the_other_side_of_a_move_leaves_the_slot_one_
                 step(giver, id, Action::Release(()));
                 let late =
                     Late { after: departure.last_ledger_id, is_last: true, ..Late::default() };
-                stage = step(taker, id, Action::Late(late)).stage();
+                stage = step(taker, id, Action::Late(late.into())).stage();
             }
             step(giver, id, Action::End(stage as i32));
         }
