@@ -328,7 +328,7 @@ fn a_node_refuses_to_start_unsafely_and_says_how_to_fix_it() {
         (good.replace("\"certs\"", "\"gone\""), "cannot read the certificate"),
         (good.replace("cluster = \"", "cluster = \"x"), "waybill certify"),
         (good.replace("$v=19$", "$?"), "waybill hash-password"),
-        (good.replace("client_tls", "client_tsl"), "line 8"),
+        (good.replace("client_tls", "client_tsl"), "line 9"),
         (good, "cannot listen on 127.0.0.2"),
     ] {
         site.edit(|_| file);
