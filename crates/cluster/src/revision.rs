@@ -34,6 +34,10 @@ impl Config {
         if self.founding_shards() != old.founding_shards() {
             return Err(format!("`founding_shards` must stay {}", old.founding_shards()));
         }
+        // It would stop every node that still runs an earlier release.
+        if self.least_level > old.least_level {
+            return Err("`least_level` cannot be raised; run `waybill upgrade --finish`".into());
+        }
         for (position, node) in old.nodes.iter().enumerate() {
             let same = self.nodes.get(position);
             if same.is_none_or(|it| (&it.name, &it.region) != (&node.name, &node.region)) {

@@ -313,6 +313,23 @@ fn status_names_form_when_it_was_forgotten() {
 }
 
 #[test]
+fn a_new_cluster_has_this_releases_level_though_its_file_names_none() {
+    let (site, level) = (Site::init(3), node::Level::OF_THIS_BUILD);
+    let line = format!("least_level = {level}\n");
+    site.edit(|file| file.replace(&line, ""));
+    let site = site.form_and_start(3);
+    let mut client = site.connect(2, Some("admin"));
+    eventually("a write", || (call(&mut client, "SET key 1") == Reply::OK).then_some(()));
+    let login =
+        format!("--config cluster.toml --user admin --password {}", site.passwords["admin"]);
+    let told = eventually("the level", || site.run(&format!("upgrade {login}")).ok());
+    assert!(told.starts_with(&format!("Runs at level {level}")), "{told}");
+
+    site.edit(|file| line + &file);
+    site.reload("a-0", "`least_level` cannot be raised");
+}
+
+#[test]
 fn a_node_refuses_to_start_unsafely_and_says_how_to_fix_it() {
     let site = Site::init(1);
     let good = fs::read_to_string(site.path("cluster.toml")).unwrap();

@@ -11,6 +11,7 @@
 //! `Remote`, and [`Storage::collect`] runs that in the next turn.
 
 mod checkpoint_thread;
+pub(crate) mod first_level;
 mod folder;
 mod log_thread;
 mod pacer;
