@@ -135,7 +135,7 @@ impl Witness for ScriptWitness {
 }
 
 /// Differs after each restart of the machine. Where the kernel does not say, it differs at each call.
-pub(crate) fn machine_boot() -> u64 {
+fn machine_boot() -> u64 {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     u128::from_str_radix(&id.trim().replace('-', ""), 16)
         .map_or_else(|_| rand::random(), |it| it as u64)

@@ -1,7 +1,8 @@
 //! What `trust-disk` and `take-over` let a replica's next start do without, as a file in its folder.
 //!
 //! The operator's word is true of one folder at one moment, so a copy of the file must not work. The file therefore
-//! names the [`Occasion`] on which it was written.
+//! names the [`Occasion`] on which it was written. A file system's snapshot keeps even that, so the file also names
+//! a [`Ticket`], which is on no disk.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -10,13 +11,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cluster::ShardId;
+use rustix::shm;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::DataFolder;
 
-/// A waiver lapses after this many minutes, since a file system's snapshot keeps even inodes and their times.
+/// A waiver lapses after this many minutes, since what was stopped may run again.
 pub const WAIVER_MINUTES: i64 = 15;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,12 +31,11 @@ pub(crate) struct Waiver {
     pub excused_shards: Vec<ShardId>,
 }
 
-/// Tells one opening of a folder from those of its copies, and from those after a start or a reboot.
+/// Tells one opening of a folder from those of its copies, and from those after a start.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Occasion {
     /// The lock file's inode, length and ctime. Every start changes that file, and no copy can set a ctime.
     lock: (u64, u64, i64, i64),
-    machine_boot: u64,
     uptime_seconds: i64,
 }
 
@@ -43,7 +44,6 @@ impl Occasion {
         let lock = folder.lock_metadata()?;
         Ok(Occasion {
             lock: (lock.ino(), lock.len(), lock.ctime(), lock.ctime_nsec()),
-            machine_boot: crate::script_witness::machine_boot(),
             uptime_seconds: clock_gettime(ClockId::Boottime).tv_sec,
         })
     }
@@ -53,13 +53,31 @@ impl Occasion {
         let age = self.uptime_seconds.saturating_sub(given.uptime_seconds);
         if self.lock != given.lock {
             Some("the folder has been copied, used or given another owner since")
-        } else if self.machine_boot != given.machine_boot {
-            Some("it was run on another machine, or before a reboot")
         } else if !(0..=WAIVER_MINUTES * 60).contains(&age) {
             Some("it was run too long ago")
         } else {
             None
         }
+    }
+}
+
+/// The name of an empty object in the machine's shared memory. That ends at its first use, or at a reboot.
+#[derive(Serialize, Deserialize)]
+struct Ticket(u64);
+
+impl Ticket {
+    fn issue() -> io::Result<Ticket> {
+        let (ticket, flags) = (Ticket(rand::random()), shm::OFlags::CREATE | shm::OFlags::EXCL);
+        shm::open(ticket.name(), flags, shm::Mode::RUSR)?;
+        Ok(ticket)
+    }
+
+    fn redeem(self) -> bool {
+        shm::unlink(self.name()).is_ok()
+    }
+
+    fn name(&self) -> String {
+        format!("/waybill-waiver-{:016x}", self.0)
     }
 }
 
@@ -75,7 +93,8 @@ pub(super) fn amend(
 ) -> Result<()> {
     let (path, mut waiver) = (path(folder, shard), take(folder, shard)?);
     change(&mut waiver);
-    fs::write(&path, serde_json::to_vec(&(&folder.occasion, waiver))?)
+    let ticket = Ticket::issue().context("cannot write to /dev/shm")?;
+    fs::write(&path, serde_json::to_vec(&(&folder.occasion, ticket, waiver))?)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -86,10 +105,14 @@ pub(crate) fn take(folder: &DataFolder, shard: ShardId) -> Result<Waiver> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Waiver::default()),
         other => other.with_context(|| format!("cannot use {}", path.display()))?,
     };
-    let why = match serde_json::from_slice::<(Occasion, Waiver)>(&bytes) {
-        Ok((given, waiver)) => match folder.occasion.objection(&given) {
-            None => return Ok(waiver),
-            Some(why) => why,
+    let why = match serde_json::from_slice::<(Occasion, Ticket, Waiver)>(&bytes) {
+        Ok((given, ticket, waiver)) => match (ticket.redeem(), folder.occasion.objection(&given)) {
+            (true, None) => return Ok(waiver),
+            (_, Some(why)) => why,
+            (false, None) => {
+                "it has served a start already, or was run before a reboot, as another user or with \
+                 another /dev/shm"
+            }
         },
         Err(_) => "its file is damaged",
     };
@@ -107,14 +130,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_waiver_in_a_snapshot_lapses_with_time_and_at_a_reboot() {
-        let at = |machine_boot, uptime_seconds| Occasion {
-            lock: (1, 2, 3, 4),
-            machine_boot,
-            uptime_seconds,
-        };
-        let holds = |now: Occasion| now.objection(&at(7, 100)).is_none();
-        assert_eq!([at(7, 100), at(7, 1000)].map(holds), [true; 2]);
-        assert_eq!([at(7, 99), at(7, 1001), at(8, 100)].map(holds), [false; 3]);
+    fn a_waiver_lapses_with_time() {
+        let at = |uptime_seconds| Occasion { lock: (1, 2, 3, 4), uptime_seconds };
+        let holds = |now| at(now).objection(&at(100)).is_none();
+        assert_eq!([99, 100, 1000, 1001].map(holds), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_waiver_that_comes_back_with_a_snapshot_is_void() {
+        let site = tempfile::tempdir().unwrap();
+        let text = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = 'a'\nshards = [0]\n\
+            client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\n";
+        let config = cluster::Config::parse_at(text, &site.path().join("cluster.toml")).unwrap();
+        let (folder, shard) = (DataFolder::open(&config, "a").unwrap(), ShardId(0));
+        folder.files.shard(0).unwrap();
+        amend(&folder, shard, |it| it.takes_over = true).unwrap();
+        let snapshot = fs::read(path(&folder, shard)).unwrap();
+        assert!(take(&folder, shard).unwrap().takes_over);
+        fs::write(path(&folder, shard), snapshot).unwrap();
+        assert!(!take(&folder, shard).unwrap().takes_over);
     }
 }
