@@ -1,6 +1,7 @@
 //! Spares take the seats of nodes that die or are drained, under a job queue.
 
 mod applying;
+mod growing;
 mod joining;
 mod queue;
 mod restarting;
