@@ -37,7 +37,11 @@ pub(super) fn read(
         });
         match outcome {
             Ok(()) => {
-                let is_whole = account.is_none_or(|account| account.judge(&remains).lost == 0);
+                // A booking that was still on its way can fall between the reads of the leases and of the bookings.
+                // A job that is really booked and leased can only become one that is booked twice, so asking again hides none.
+                let is_whole = account.map(|it| it.judge(&remains)).is_none_or(|verdict| {
+                    verdict.lost == 0 && (verdict.duplicated == 0 || remains.booked.is_none())
+                });
                 if is_whole || is_late || remains.unclaimed.is_none() {
                     return Ok(remains);
                 }
