@@ -48,7 +48,7 @@ One of the two must see the other, so both never succeed. An edit that ends its 
 
 Two that use different shards, by `--via-shard`, share no log. Started together on ten real nodes, both exited 0 in 24 of 25 tries, and one edit was lost. So a machine now takes only the first file of a revision
 from an operator, and whoever is refused anywhere exits 1. In 25 more tries, 22 had one winner, whose edit held. In 3 both exited 1 and said to look at `waybill config`. The later order time wins everywhere, as before.
-Two operators who reach no machine in common can still both succeed.
+Two operators who reached no machine in common could still both succeed, until [success took a quorum](bugs/applies-that-never-met.md).
 
 ## What went wrong
 

@@ -24,7 +24,7 @@ pub struct News {
 pub struct Edition {
     #[prost(uint32, tag = "1")]
     pub revision: u32,
-    /// The order time at which it was logged, in nanoseconds.
+    /// The order time at which it was logged, in nanoseconds. See [`EditionRank::is_provisional`] for zero.
     #[prost(fixed64, tag = "2")]
     pub time: u64,
     /// It has the hashes of passwords, so only nodes and admins may see it.
@@ -56,6 +56,13 @@ impl Edition {
     pub fn rank(&self) -> EditionRank {
         let checksum = crc32fast::hash(self.text.as_bytes());
         EditionRank { revision: self.revision, time: self.time, checksum }
+    }
+}
+
+impl EditionRank {
+    /// Whether it was applied with too few nodes in reach to rule out a rival, and so yields to any of its revision.
+    pub fn is_provisional(self) -> bool {
+        self.time == 0
     }
 }
 
@@ -115,6 +122,11 @@ impl Config {
             }
         }
         self.seat(&news.holders);
+    }
+
+    /// The `edition` by which a revised copy shows that it was made from this file.
+    pub fn edition_of_copies(&self) -> String {
+        self.edition.clone().unwrap_or_else(|| format!("after-{}", self.revision))
     }
 
     /// Whether this file is later than `applied`, or is a copy of it that has perhaps been edited.

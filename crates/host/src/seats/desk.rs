@@ -114,7 +114,7 @@ impl Desk {
             (Some(Wish::Appoint(vacancy)), Some(spare)) if vacancy.seat().0 < seats => {
                 self.appoint(now, vacancy, spare, hosted);
             }
-            (Some(Wish::StepAside(it)), Some(_))
+            (Some(Wish::StepAside(it)), _)
                 if (it.seat(), it.generation) == (self.me.seat(), self.me.generation) =>
             {
                 self.intend(Intent::StepAside { until });
@@ -154,6 +154,7 @@ impl Desk {
             spares: self.spares(now).filter(|it| it.node.region == region).collect(),
             orders: self.orders.values().map(|it| it.0).collect(),
             verdicts: questions.into_iter().map(verdict).collect(),
+            lacks_peers: hosted.iter().any(|it| it.replica().order().lacks_peers()),
             has_turn: self.intent != Intent::Stay && hosted.iter().all(|it| has_turn(it.replica())),
         }
     }

@@ -25,7 +25,7 @@ pub(super) enum Wish {
     /// Give the caller this seat.
     #[prost(message, tag = "4")]
     Appoint(Vacancy),
-    /// Take a turn and stop, since the caller is ready to take this seat, which is the holder's own.
+    /// Take a turn and stop, since a spare is ready to take this seat, which is the holder's own.
     #[prost(message, tag = "5")]
     StepAside(Vacancy),
     /// Pass this order on to the spares.
@@ -41,6 +41,12 @@ impl Call {
     pub fn vacate(seat: NodeId, generation: u32, accepts_risk: bool) -> Call {
         let order = Vacancy { seat: seat.0 as u32, generation, accepts_risk, absence_ms: 0 };
         Call { wish: Some(Wish::Vacate(order)), ..Call::default() }
+    }
+
+    /// Tells the seat's holder that a spare is ready for it. The spare says so too, if it can reach the holder.
+    pub fn step_aside(seat: NodeId, generation: u32) -> Call {
+        let order = Vacancy { seat: seat.0 as u32, generation, ..Vacancy::default() };
+        Call { wish: Some(Wish::StepAside(order)), ..Call::default() }
     }
 
     /// Asks the holder to take a turn to stop, and to keep it for a few seconds. See [`Reply::has_turn`].
@@ -92,6 +98,9 @@ pub struct Notice {
     /// In a reply, how long ago the spare said this.
     #[prost(uint32, tag = "6")]
     pub age_ms: u32,
+    /// It has all the shards of the seat that it is taking.
+    #[prost(bool, tag = "7")]
+    pub has_copied: bool,
 }
 
 /// A seat that is silent or to be drained, and that more than `replace_after` keeps a spare from taking.
@@ -182,6 +191,9 @@ pub struct Reply {
     /// It may stop now, and none of its shards will lack two replicas.
     #[prost(bool, tag = "9")]
     pub has_turn: bool,
+    /// One of its replicas can get no further until it hears more of its peers.
+    #[prost(bool, tag = "10")]
+    pub lacks_peers: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -177,9 +177,9 @@ impl Spare {
         let prospects = if own.is_some() { Vec::new() } else { prospects };
         let chosen = self.choose(now, &prospects);
         let mut calls = self.calls(&prospects, own);
-        if let Some((vacancy, sponsor)) = chosen
-            && self.continue_copying(vacancy)
-        {
+        let ready = chosen.filter(|&(vacancy, _)| self.continue_copying(vacancy));
+        self.notice.has_copied = ready.is_some();
+        if let Some((vacancy, sponsor)) = ready {
             calls.entry(sponsor).or_default().wish = Some(Wish::Appoint(vacancy));
             let step_aside = vacancy.is_ordered().then_some(Wish::StepAside(vacancy));
             calls.entry(vacancy.seat()).or_default().wish = step_aside;

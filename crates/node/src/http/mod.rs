@@ -38,7 +38,7 @@ pub(crate) use probe::{Probe, Sample};
 use reporter::Reporter;
 use server::Server;
 pub(crate) use survey::ask_any;
-pub use survey::{SURVEY_TIMEOUT, survey, survey_machines, survey_slots};
+pub use survey::{SURVEY_TIMEOUT, survey, survey_machines, survey_named, survey_slots};
 
 /// The most files that this module holds open.
 pub(crate) fn files_needed(config: &Config) -> usize {

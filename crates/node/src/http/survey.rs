@@ -29,7 +29,25 @@ pub fn survey(config: &Config, nodes: &[NodeId], timeout: Duration) -> Result<Ve
 
 /// Asks every node, whether or not it has a seat.
 pub fn survey_machines(config: &Config, timeout: Duration) -> Result<Vec<(Contact, Answer)>> {
-    let (password, nodes) = (HttpPassword::load(config)?, config.expected_contacts());
+    survey_contacts(config, config.expected_contacts(), timeout)
+}
+
+/// Asks the nodes of these names. Each says for itself whether it has a seat.
+pub fn survey_named(
+    config: &Config,
+    names: &[String],
+    timeout: Duration,
+) -> Result<Vec<(Contact, Answer)>> {
+    let named = config.contacts().into_iter().filter(|it| names.contains(&it.name));
+    survey_contacts(config, named.collect(), timeout)
+}
+
+fn survey_contacts(
+    config: &Config,
+    nodes: Vec<Contact>,
+    timeout: Duration,
+) -> Result<Vec<(Contact, Answer)>> {
+    let password = HttpPassword::load(config)?;
     let answers = block_on(ask_each("/report", config, password.as_ref(), &nodes, timeout))?;
     Ok(nodes.into_iter().zip(answers).collect())
 }
@@ -45,7 +63,7 @@ pub(crate) fn ask_any<T>(
     config: &Config,
     addresses: Vec<Address>,
     path: &'static str,
-    read: impl Fn(Bytes) -> Option<T>,
+    mut read: impl FnMut(&Address, Bytes) -> Option<T>,
 ) -> Result<Option<(Address, T)>> {
     // Some subcommands can do without the HTTP port, and so without its password.
     let login = HttpPassword::load(config).ok().flatten().map(|it| it.header());
@@ -60,7 +78,7 @@ pub(crate) fn ask_any<T>(
             match tokio::time::timeout(SURVEY_TIMEOUT / 20, requests.join_next()).await {
                 Ok(None) => break,
                 Ok(Some(Ok((address, Ok(page))))) => {
-                    if let Some(found) = read(page) {
+                    if let Some(found) = read(&address, page) {
                         return Some((address, found));
                     }
                 }

@@ -45,15 +45,19 @@ impl Edit {
         locate_from(&self.own)
     }
 
-    /// It must be a copy of the `present` file, or have been given the next number.
+    /// It must be a copy of the `present` file. One that has no `edition` to tell that by may have the next number instead.
     pub fn check_follows(&self, present: &Config) -> Result<()> {
         let (path, ours, theirs) = (self.own.path.display(), self.revision, present.revision);
         let next = theirs.checked_add(1).context("the cluster has used up its revisions")?;
-        if ours == next || (ours, &self.own.config.edition) == (theirs, &present.edition) {
+        let follows = match &self.own.config.edition {
+            None => ours == next || ours == theirs && present.edition.is_none(),
+            Some(base) => ours >= theirs && *base == present.edition_of_copies(),
+        };
+        if follows {
             return Ok(());
         }
         ensure!(
-            ours < next,
+            ours < next || self.own.config.edition.is_some(),
             "{path} says that it is revision {ours}, but {theirs} is in force. If it has all that \
              `waybill config` prints, give it `revision = {next}`"
         );
@@ -86,7 +90,8 @@ impl Edit {
 pub const REDO: &str = "Save what `waybill config` prints to a new file beside this one, make your change there, and apply that";
 
 impl Numbered {
-    pub fn is_in_force(&self, present: &Config) -> bool {
+    /// Whether it is the file that was last applied. A host may have edited its copy of that since.
+    pub fn was_applied_as(&self, present: &Config) -> bool {
         present.edition == Some(format!("{:08x}", self.edition))
     }
 }

@@ -69,6 +69,7 @@ impl<'a> Draft<'a> {
         let file = (text + new_tables).parse();
         let mut file: DocumentMut = file.context("write each node as a [[node]] table")?;
         file["revision"] = value(i64::from(old.revision) + 1);
+        file["edition"].or_insert(value(old.edition_of_copies()));
         file["founding_shards"].or_insert(value(old.founding_shards() as i64));
         Ok(Draft { path, old, file })
     }

@@ -24,7 +24,7 @@ struct Public {
     users_digest: Option<u32>,
 }
 
-/// The cluster file at `path`, brought up to date by whichever machine answers first: its settings, its nodes, and who
+/// The cluster file at `path`, brought up to date by the machines that answer first: its settings, its nodes, and who
 /// holds each seat. The users and the paths stay this file's. If none answers, so does all the rest.
 pub fn locate(path: &Path) -> Result<Config> {
     locate_from(&OwnFile::read(path)?)
@@ -38,13 +38,8 @@ pub fn locate_for(path: &Path, name: &str) -> Result<Config> {
 }
 
 pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
-    let mut addresses = Vec::from_iter(own.config.contacts().into_iter().filter_map(|it| it.http));
-    addresses.shuffle(&mut rand::rng());
-    let read = |body| Public::decode(body).ok().filter(|it| it.cluster == own.config.cluster);
-    let found = ask_any(&own.config, addresses, "/news", read)?.unwrap_or_default().1;
-    let mut news = News::default();
-    news.merge(&found.news);
-    let (text, mut config) = own.in_force(None, &news)?;
+    let found = gather(own)?;
+    let (text, mut config) = own.in_force(None, &found.news)?;
     config.applied_users_digest = found.users_digest.filter(|_| text != own.text);
     // This port has no TLS, so it has no say in whether a password is sent in the clear.
     config.security.client_tls = own.config.security.client_tls;
@@ -54,6 +49,27 @@ pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
     config.hosts_by_hearsay = &hosts(&config) - &hosts(&own.config);
     config.users = own.config.users.clone();
     Ok(config)
+}
+
+/// Merges the news of two regions, or of two machines if there is one region. One that is cut off or banned has old news.
+fn gather(own: &OwnFile) -> Result<Public> {
+    let (mut machines, has_regions) = (own.config.contacts(), own.config.regions().len() > 1);
+    machines.shuffle(&mut rand::rng());
+    let (mut all, mut heard) = (Public::default(), Vec::new());
+    let addresses = machines.iter().filter_map(|it| it.http.clone()).collect();
+    ask_any(&own.config, addresses, "/news", |address, body| {
+        let told = Public::decode(body).ok().filter(|it| it.cluster == own.config.cluster)?;
+        if told.news.file_rank() > all.news.file_rank() {
+            all.users_digest = told.users_digest;
+        }
+        all.news.merge(&told.news);
+        heard.extend(machines.iter().find(|it| it.http.as_ref() == Some(address)));
+        let (_, config) = own.in_force(None, &all.news).ok()?;
+        let welcome = heard.iter().filter(|it| config.check_not_banned(&it.name).is_ok());
+        let places = welcome.map(|it| if has_regions { &it.region } else { &it.name });
+        (BTreeSet::from_iter(places).len() >= 2).then_some(())
+    })?;
+    Ok(all)
 }
 
 pub(super) fn make_public(cluster: &str, news: &News) -> Vec<u8> {

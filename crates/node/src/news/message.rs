@@ -92,6 +92,9 @@ pub struct Condition {
     /// It is a spare, or all its replicas have caught up and take writes.
     #[prost(bool, tag = "7")]
     pub is_serving: bool,
+    /// In answer to a check, the settings that were edited on its host, and that the checked file would put back.
+    #[prost(string, repeated, tag = "8")]
+    pub host_edits: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]

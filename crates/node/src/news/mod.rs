@@ -5,6 +5,7 @@
 //! ```text
 //! desk       one machine's copy: takes news in, saves it, passes it on, and answers requests
 //! own_file   which cluster file is in force: the machine's own, or a later one in the news
+//! host_edits which edits of the machine's own file another file would undo
 //! link       dialling a machine by name, and admitting one
 //! message    what is said on such a link
 //! locate     brings a subcommand's cluster file up to date
@@ -12,6 +13,7 @@
 //! ```
 
 mod desk;
+mod host_edits;
 pub(crate) mod link;
 mod locate;
 pub mod message;

@@ -82,7 +82,8 @@ impl<'a> Relay<'a> {
             *counts.entry(&config.nodes[seat].region).and_modify(|it| *it += 1).or_insert(0)
         });
         let address = |&seat: &NodeId| config.nodes[seat].http.clone();
-        let ready = ask_any(config, seats.iter().filter_map(address).collect(), "/ready", Some)?;
+        let ready =
+            ask_any(config, seats.iter().filter_map(address).collect(), "/ready", |_, _| Some(()))?;
         if let Some((ready, _)) = ready {
             seats.sort_by_key(|seat| address(seat).as_ref() != Some(&ready));
         }

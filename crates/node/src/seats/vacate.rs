@@ -13,7 +13,7 @@ use host::seats::{Call, Hindrance, Notice, Reply};
 use host::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 
 use crate::news::Relay;
-use crate::news::message::Ask;
+use crate::news::message::{Answer, Ask};
 use crate::redis_client::Credentials;
 use crate::storage::describe_spare;
 
@@ -26,7 +26,12 @@ enum Stage {
     Waiting,
     Held(Hindrance),
     Copying(String),
+    /// The spare has its copies, and the holder has not begun to stop.
+    Ready(String),
+    Stopping,
     Starting(String),
+    /// The spare that was appointed hears too few of its peers.
+    Stranded(String),
     /// The spare that was appointed does not answer.
     Lost(String),
 }
@@ -37,7 +42,12 @@ impl Stage {
         match self {
             Stage::Held(Hindrance::TooFewReplicas) => 0,
             Stage::NoSpare => 2,
-            Stage::Waiting | Stage::Held(_) | Stage::Lost(_) => 10,
+            Stage::Waiting
+            | Stage::Held(_)
+            | Stage::Ready(_)
+            | Stage::Stranded(_)
+            | Stage::Lost(_) => 10,
+            Stage::Stopping => 40,
             Stage::Copying(_) | Stage::Starting(_) => u32::MAX,
         }
     }
@@ -49,6 +59,13 @@ impl Stage {
             Stage::Held(why) => why.to_string(),
             Stage::Copying(spare) => format!("{spare} is copying the shards"),
             Stage::Starting(spare) => format!("{spare} has been appointed, and is catching up"),
+            Stage::Ready(spare) => {
+                format!("{spare} is ready, but {} does not step aside", old.node.name)
+            }
+            Stage::Stopping => format!("{} is stopping; see its log", old.node.name),
+            Stage::Stranded(spare) => {
+                format!("{spare} has been appointed, and waits for more of its peers")
+            }
             Stage::Lost(spare) => format!("{spare} has been appointed, and has yet to answer"),
         }
     }
@@ -79,6 +96,8 @@ pub fn vacate(
     let (mut known, mut names) = (Holders::from(&old), Vec::from_iter(all.clone()));
     let (mut last, mut since) = (Stage::Waiting, Instant::now());
     let (mut is_told, mut failed_copies) = (false, 0);
+    let (step_aside, mut is_stopping) =
+        (Ask::Seat(Call::step_aside(seat, old.generation).into()), false);
     loop {
         let answers = relay.ask_all(&names, order.clone())?.into_iter();
         let answers = answers.filter_map(|(name, it)| Some((name, it.ok()?.into_seat().ok()?)));
@@ -88,12 +107,27 @@ pub fn vacate(
         replies.iter().for_each(|reply| _ = known.merge(&reply.holders));
         let holder = known.get(seat).expect("it began with one");
         let successor = (holder.generation > old.generation).then(|| holder.node.name.clone());
+        ensure!(
+            successor.as_deref() != Some(name),
+            "{name} has its seat again, since the spare that took it has failed; see `waybill nodes`"
+        );
+        let reply_of = |name: &str| names.iter().position(|it| it == name).map(|it| &replies[it]);
         let stage = match successor.clone() {
             Some(_) if holder.is_settled => return Ok(holder.clone()),
-            Some(spare) if names.contains(&spare) => Stage::Starting(spare),
-            Some(spare) => Stage::Lost(spare),
-            None => stage_of(&replies, seat.0 as u32),
+            Some(spare) => match reply_of(&spare) {
+                Some(reply) if reply.lacks_peers => Stage::Stranded(spare),
+                Some(_) => Stage::Starting(spare),
+                None => Stage::Lost(spare),
+            },
+            None => match stage_of(&replies, seat.0 as u32) {
+                Stage::Ready(_) if is_stopping => Stage::Stopping,
+                stage => stage,
+            },
         };
+        if matches!(stage, Stage::Ready(_) | Stage::Stopping) && reply_of(name).is_some() {
+            let reply = relay.ask(name, step_aside.clone()).and_then(Answer::into_seat);
+            is_stopping |= reply.is_ok_and(|it| it.has_turn);
+        }
         if stage != last {
             failed_copies += usize::from(stage == Stage::Held(Hindrance::CopyFails));
             (last, since, is_told) = (stage, Instant::now(), false);
@@ -105,6 +139,10 @@ pub fn vacate(
         }
         if since.elapsed() >= HANDSHAKE_TIMEOUT * last.patience() || failed_copies > COPY_RETRIES {
             let why = last.describe(&old);
+            ensure!(
+                !matches!(last, Stage::Stranded(_)),
+                "{why}. `waybill status` names them. If they are gone for good, recover the shard"
+            );
             ensure!(successor.is_none(), "{why}. Start it, or replace it in its turn");
             let may_waive =
                 matches!(last, Stage::Held(Hindrance::NoMajority | Hindrance::PeersUnheard));
@@ -129,7 +167,8 @@ fn stage_of(replies: &[Reply], seat: u32) -> Stage {
     spares.dedup_by_key(|it| &it.node.name);
     let hindrance = |it: &&Notice| Some(it.held.iter().find(|held| held.seat == seat)?.why());
     if let Some(spare) = spares.iter().find(|it| it.taking == Some(seat)) {
-        Stage::Copying(spare.node.name.clone())
+        let name = spare.node.name.clone();
+        if spare.has_copied { Stage::Ready(name) } else { Stage::Copying(name) }
     } else if let Some(why) = spares.iter().find_map(hindrance) {
         Stage::Held(why)
     } else if spares.iter().any(|it| it.taking.is_none()) {

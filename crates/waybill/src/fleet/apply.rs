@@ -11,11 +11,12 @@ use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, Edition, EditionRank, Role, ShardId};
 use node::http::SURVEY_TIMEOUT;
 use node::init::{Edit, Numbered, REDO};
-use node::news::message::{Ask, File};
+use node::news::message::{Ask, Condition, File};
 use node::news::{NotAnAdmin, OVERTAKEN, PIECE_BYTES, Relay, locate};
 use resp::Reply;
 use wire::Claim;
 
+use super::quorum::Quorum;
 use super::{Roll, claim, list, machines};
 use crate::login::LoginArgs;
 use crate::status::ClusterFile;
@@ -33,7 +34,8 @@ pub struct Show {
 #[command(
     after_help = "Edit the cluster file, and run this with an admin's login. It raises `revision` in that \
     file. It exits with 1 and changes nothing if any node refuses the file, or if another edit has been \
-    applied since the file was last current. A node that is down gets the change when it starts."
+    applied since the file was last current. A node that is down gets the change when it starts. \
+    It also exits with 1 if too few nodes answer to rule out another edit."
 )]
 pub struct Apply {
     #[command(flatten)]
@@ -41,6 +43,9 @@ pub struct Apply {
     /// Log the change in this shard, because the lowest is down. It then cannot add or remove nodes or shards
     #[arg(long, value_name = "N")]
     via_shard: Option<ShardId>,
+    /// Go on although the file lacks edits that were made on the hosts
+    #[arg(long)]
+    undo_host_edits: bool,
     /// Only have the nodes check the file
     #[arg(long)]
     dry_run: bool,
@@ -74,19 +79,29 @@ impl Apply {
         );
         let present = Config::parse(&text).context("this program cannot read the file in force")?;
         let unchanged = edit.numbered(present.revision, &present)?;
-        if unchanged.is_in_force(&present) {
-            println!("This file is in force already, as revision {}.", present.revision);
+        let is_unchanged = unchanged.was_applied_as(&present);
+        if !is_unchanged {
+            edit.check_follows(&present)?;
+            check_access(edit.config(), &present, unchanged.text.len(), &mut relay)?;
+            check_bans(edit.config(), &config)?;
+        }
+        let (shard, is_lowest) = self.shard(edit.config(), &present)?;
+        let names = machines_to_ask(edit.config(), &present, &config);
+        let mut running = present.clone();
+        running.keep_paths_of(&config);
+        running.seat(&config.holders());
+        let quorum = Quorum { running, new: edit.config(), needs_most: !is_lowest };
+        let may_undo = self.undo_host_edits || is_unchanged;
+        let mut change =
+            Change { edit: &edit, present, latest, names, shard, relay, quorum, may_undo };
+        if is_unchanged && change.is_in_force(&unchanged)? {
+            println!("This file is in force already, as revision {}.", change.present.revision);
             if !self.dry_run {
                 save(&edit, &unchanged);
             }
             return Ok(());
         }
-        edit.check_follows(&present)?;
-        check_access(edit.config(), &present, unchanged.text.len(), &mut relay)?;
-        check_bans(edit.config(), &config)?;
-        let shard = self.shard(edit.config(), &present)?;
-        let names = machines_to_ask(edit.config(), &present, &config);
-        let mut change = Change { edit: &edit, present, latest, names, shard, relay };
+        edit.check_follows(&change.present)?;
         if self.dry_run {
             let roll = change.check(&change.numbered(change.present.revision + 1)?)?;
             println!("{} nodes would take this file up.", roll.conditions.len());
@@ -96,18 +111,20 @@ impl Apply {
         change.carry_out()
     }
 
-    /// The shard that logs the change.
-    fn shard(&self, new: &Config, present: &Config) -> Result<ShardId> {
+    /// The shard that logs the change, and whether that is the lowest.
+    fn shard(&self, new: &Config, present: &Config) -> Result<(ShardId, bool)> {
         let lowest = present.shard_ids().find(|&it| new.has_shard(it));
         let lowest = lowest.context("the file has none of the shards that are in use")?;
-        let Some(other) = self.via_shard.filter(|&it| it != lowest) else { return Ok(lowest) };
+        let Some(other) = self.via_shard.filter(|&it| it != lowest) else {
+            return Ok((lowest, true));
+        };
         ensure!(present.has_shard(other), "the cluster has no shard {other}");
         let seats = |it: &Config| Vec::from_iter(it.nodes.iter().map(|it| it.shards.clone()));
         ensure!(
             seats(new) == seats(present),
             "only shard {lowest} can log a change of nodes or shards; leave out --via-shard"
         );
-        Ok(other)
+        Ok((other, false))
     }
 }
 
@@ -170,19 +187,58 @@ struct Change<'a> {
     names: Vec<String>,
     shard: ShardId,
     relay: Relay<'a>,
+    quorum: Quorum<'a>,
+    /// Whether it may undo edits that were made on the hosts.
+    may_undo: bool,
 }
 
 impl Change<'_> {
+    /// Whether the nodes run on the file that was last applied, and not on edits of it.
+    fn is_in_force(&mut self, file: &Numbered) -> Result<bool> {
+        let mut roll = self.check(file)?;
+        if host_edits(&roll).is_some() {
+            return Ok(false);
+        }
+        if self.latest.is_some_and(EditionRank::is_provisional) {
+            self.quorum.needs_most = true;
+            let behind =
+                roll.conditions.extract_if(.., |_, it| it.revision < self.present.revision);
+            roll.silent.extend(behind.map(|(name, _)| name));
+        }
+        ensure!(self.quorum.is_in(&roll)?, "{}", may_have_rival(&roll));
+        Ok(true)
+    }
+
     fn carry_out(&mut self) -> Result<()> {
         let (claim, file, checked) = self.claim()?;
-        let revision = claim.revision;
-        let edition = Edition { revision, time: claim.logged.nanos(), text: file.text.clone() };
+        let (revision, new) = (claim.revision, self.edit.config());
+        let is_provisional = !self.quorum.is_in(&checked)?;
+        // It must rank below any rival, and its nodes must be able to take that up in its place.
+        let can_yield = revision == claim.base + 1
+            && !self.latest.is_some_and(EditionRank::is_provisional)
+            && Config::parse(&file.text)?.has_same_placement(&self.present);
+        ensure!(
+            !is_provisional || can_yield,
+            "too few nodes answer to rule out another edit, so nothing was changed. Start {}, or edit \
+             the file on the hosts and reload them",
+            list(&checked.silent)
+        );
+        let time = if is_provisional { 0 } else { claim.logged.nanos() };
+        let edition = Edition { revision, time, text: file.text.clone() };
         let names = Vec::from_iter(checked.conditions.keys().cloned());
         let published = Roll::call(&mut self.relay, &names, Ask::Publish(edition));
-        if published.as_ref().is_err_and(|it| it.is::<NotAnAdmin>()) {
+        // Another edit may have ended the login too.
+        let ends_login = self.present.users.is_empty() != new.users.is_empty()
+            || self
+                .present
+                .users
+                .iter()
+                .any(|it| it.role == Role::Admin && !new.users.contains(it));
+        if ends_login && published.as_ref().is_err_and(|it| it.is::<NotAnAdmin>()) {
             save(self.edit, &file);
             println!("Revision {revision} is in force, and has ended this login.");
             describe(&checked);
+            ensure!(!is_provisional, "{}", may_have_rival(&checked));
             return Ok(());
         }
         let mut roll = published
@@ -192,8 +248,12 @@ impl Change<'_> {
             last => last
                 .with_context(|| format!("revision {revision} may be in force; run this again"))?,
         };
+        // A node that has a later revision may never have had this one.
+        let is_outranked = roll.conditions.values().any(|it| it.revision > revision);
         ensure!(
-            (last == claim || last.base >= revision) && !roll.refusals.contains_key(OVERTAKEN),
+            (last == claim || last.base >= revision)
+                && !is_outranked
+                && !roll.refusals.contains_key(OVERTAKEN),
             "another edit was applied at the same time, and may have replaced this one. See `waybill config`"
         );
         save(self.edit, &file);
@@ -202,8 +262,13 @@ impl Change<'_> {
             roll.refusals.entry(why).or_default().push(name);
         }
         println!("Revision {revision} is in force on {} nodes.", roll.conditions.len());
-        describe(&Roll { silent: [&checked.silent[..], &roll.silent].concat(), ..checked });
-        roll.complaint().map_or(Ok(()), |lines| bail!("some nodes have not taken it up:{lines}"))
+        roll.silent.splice(..0, checked.silent.clone());
+        describe(&Roll { silent: roll.silent.clone(), ..checked });
+        if let Some(lines) = roll.complaint() {
+            bail!("some nodes have not taken it up:{lines}");
+        }
+        ensure!(!is_provisional && self.quorum.is_in(&roll)?, "{}", may_have_rival(&roll));
+        Ok(())
     }
 
     /// If another claim is in the way, its operator may have died before any node had the file. So this waits for that
@@ -247,11 +312,38 @@ impl Change<'_> {
         let file = File { text: file.text.clone(), latest: self.latest };
         let roll = Roll::call(&mut self.relay, &self.names, Ask::Check(file))?;
         ensure!(!roll.refusals.contains_key(OVERTAKEN), "{OVERTAKEN}. {REDO}");
-        match roll.complaint() {
-            Some(lines) => bail!("the file was refused, and nothing was changed:{lines}"),
-            None => Ok(roll),
+        if let Some(lines) = roll.complaint() {
+            bail!("the file was refused, and nothing was changed:{lines}");
         }
+        if let Some(edits) = host_edits(&roll).filter(|_| !self.may_undo) {
+            bail!(
+                "this file would undo {edits}. Nothing was changed. Make the same edits in it, or add \
+                 --undo-host-edits"
+            );
+        }
+        Ok(roll)
     }
+}
+
+fn may_have_rival(roll: &Roll) -> String {
+    format!(
+        "the nodes that answer have this file, but they are too few to rule out another edit, which would \
+         replace it. Run this again once more of these are back: {}",
+        list(&roll.silent)
+    )
+}
+
+/// The nodes that name any `settings`, and those settings.
+fn summarize(roll: &Roll, settings: fn(&Condition) -> &[String]) -> Option<(String, String)> {
+    let naming = roll.conditions.iter().filter(|(_, it)| !settings(it).is_empty());
+    let names = Vec::from_iter(naming.clone().map(|(name, _)| name.clone()));
+    let all = BTreeSet::from_iter(naming.flat_map(|(_, it)| settings(it)).cloned());
+    (!names.is_empty()).then(|| (list(&names), Vec::from_iter(all).join(", ")))
+}
+
+fn host_edits(roll: &Roll) -> Option<String> {
+    let (names, settings) = summarize(roll, |it| &it.host_edits)?;
+    Some(format!("edits on the hosts of {names}: {settings}"))
 }
 
 /// The change stands even if this fails.
@@ -265,11 +357,10 @@ fn describe(roll: &Roll) {
     if !roll.silent.is_empty() {
         println!("No answer from {}. Each gets the file when it is back.", list(&roll.silent));
     }
-    let waiting = roll.conditions.iter().filter(|(_, it)| !it.awaits_restart.is_empty());
-    let (names, settings): (Vec<_>, Vec<_>) =
-        waiting.map(|(name, it)| (name.clone(), it.awaits_restart.clone())).unzip();
-    if !names.is_empty() {
-        let settings = Vec::from_iter(BTreeSet::from_iter(settings.concat())).join(", ");
-        println!("These wait for `waybill restart` on {}: {settings}.", list(&names));
+    if let Some(edits) = host_edits(roll) {
+        println!("It undoes {edits}.");
+    }
+    if let Some((names, settings)) = summarize(roll, |it| &it.awaits_restart) {
+        println!("These wait for `waybill restart` on {names}: {settings}.");
     }
 }

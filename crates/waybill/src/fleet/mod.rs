@@ -3,6 +3,7 @@
 //! ```text
 //! apply    `waybill config` and `waybill apply`
 //! claim    how a shard's log decides between two edits
+//! quorum   how many machines an edit must reach
 //! restart  `waybill restart`
 //! join     `waybill invite` and `waybill join`
 //! ```
@@ -10,6 +11,7 @@
 pub mod apply;
 mod claim;
 pub mod join;
+mod quorum;
 pub mod restart;
 
 use std::collections::BTreeMap;

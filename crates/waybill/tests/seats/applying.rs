@@ -11,7 +11,7 @@ const PASSWORDS: [&str; 2] = ["the first password", "the second password"];
 
 /// An operator's copy of the cluster file.
 pub struct Operator {
-    path: PathBuf,
+    pub path: PathBuf,
     password: Option<&'static str>,
 }
 
@@ -22,7 +22,7 @@ impl Operator {
         Operator { path, password: None }
     }
 
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         fs::read_to_string(&self.path).unwrap()
     }
 
@@ -31,7 +31,7 @@ impl Operator {
         self
     }
 
-    fn replace(&self, old: &str, new: &str) -> &Operator {
+    pub fn replace(&self, old: &str, new: &str) -> &Operator {
         assert!(self.text().contains(old), "{old}");
         fs::write(&self.path, self.text().replacen(old, new, 1)).unwrap();
         self
@@ -45,7 +45,7 @@ impl Operator {
         printed
     }
 
-    fn tries(&self, words: &str) -> (i32, String) {
+    pub fn tries(&self, words: &str) -> (i32, String) {
         let mut command = Command::new(WAYBILL);
         command.args(words.split(' ')).arg("--config").arg(&self.path);
         let output =
@@ -56,7 +56,7 @@ impl Operator {
 
     /// Checks that an edit is refused, and takes it back.
     #[track_caller]
-    fn is_refused(&self, says: &str, edit: impl FnOnce(&Operator) -> &Operator) {
+    pub fn is_refused(&self, says: &str, edit: impl FnOnce(&Operator) -> &Operator) {
         let before = self.text();
         edit(self).runs("apply", 1, says);
         fs::write(&self.path, before).unwrap();

@@ -5,6 +5,8 @@ mod growing;
 mod joining;
 mod queue;
 mod restarting;
+mod rivals;
+mod vacating;
 
 use std::process::Command;
 

@@ -150,3 +150,19 @@ fn a_restart_halts_before_any_shard_lacks_two_replicas() {
         assert_eq!(absences(&cluster, "ap-0").len(), 1);
     });
 }
+
+#[test]
+fn a_restart_goes_past_a_node_that_is_replaced_as_it_restarts() {
+    let (cluster, installed) = Installed::cluster(1);
+    let gate = cluster.dir().join("gate");
+    let wait = format!("until [ -e '{}' ]; do sleep 0.1; done", gate.display());
+    installed.replace(&format!("[ \"$1\" = node ] && echo waiting at the gate >&2 && {wait}"));
+    thread::scope(|scope| {
+        let restart = scope.spawn(|| succeeds(&cluster, "restart eu-0 --timeout 10m"));
+        await_line(&cluster, "eu-0", "waiting at the gate");
+        let replaced = waybill(&cluster, "replace eu-0");
+        fs::write(&gate, "").unwrap();
+        assert_eq!(replaced.0, 0, "{replaced:?}");
+        assert!(restart.join().unwrap().contains("Restarted eu-0"));
+    });
+}

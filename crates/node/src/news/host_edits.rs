@@ -1,0 +1,75 @@
+//! Finds the edits of a host's own cluster file that an `apply` would undo.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use toml::{Table, Value};
+
+/// These are each host's own, or are written by `apply`.
+const UNCOMPARED: [&str; 6] =
+    ["revision", "edition", "founding_shards", "data", "certificates", "http_password_file"];
+
+/// Each value by its dotted name. In a list, each item is also its own key.
+type Settings = BTreeMap<(String, Option<String>), String>;
+
+/// The settings in which the host's `own` file differs from the edition that it is a copy of, and the `new` file does not.
+/// That edition must be the `applied` file or the new one.
+pub fn undone(own: &str, applied: Option<&str>, new: &str) -> Vec<String> {
+    if Some(own) == applied {
+        return Vec::new();
+    }
+    let [own, applied, new] =
+        [own, applied.unwrap_or_default(), new].map(|it| it.parse::<Table>().unwrap_or_default());
+    let is_base =
+        |it: &&Table| it.contains_key("edition") && it.get("edition") == own.get("edition");
+    let Some(base) = [&new, &applied].into_iter().find(is_base) else { return Vec::new() };
+    let [own, base, new] = [&own, base, &new].map(|table| {
+        let mut settings = Settings::new();
+        add_table("", table, &mut settings);
+        settings
+    });
+    let keys = own.keys().chain(base.keys());
+    let undone = keys.filter(|it| own.get(it) != base.get(it) && new.get(it) == base.get(it));
+    BTreeSet::from_iter(undone.map(|(name, _)| name.clone())).into_iter().collect()
+}
+
+fn add_table(prefix: &str, table: &Table, settings: &mut Settings) {
+    for (key, value) in table.iter().filter(|(key, _)| !UNCOMPARED.contains(&key.as_str())) {
+        let name = format!("{prefix}{key}");
+        match value {
+            Value::Table(inner) => add_table(&format!("{name}."), inner, settings),
+            Value::Array(items) => add_list(&name, items, settings),
+            _ => _ = settings.insert((name, None), value.to_string()),
+        }
+    }
+}
+
+fn add_list(name: &str, items: &[Value], settings: &mut Settings) {
+    for (position, item) in items.iter().enumerate() {
+        if let Value::Table(inner) = item {
+            let label = item.get("name").and_then(Value::as_str);
+            let label = label.map_or_else(|| position.to_string(), String::from);
+            add_table(&format!("{name}.{label}."), inner, settings);
+        } else {
+            settings.insert((name.into(), Some(item.to_string())), String::new());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_a_new_file_puts_back_is_undone() {
+        let file = |edition, banned, limit, users| {
+            format!(
+                "edition = '{edition}'\nsecurity.banned = [{banned}]\nlimits.max_clients = {limit}\nuser = [{users}]"
+            )
+        };
+        let (both, one) = ("{ name = 'app' }, { name = 'admin' }", "{ name = 'admin' }");
+        let (applied, own) = (file("a", "", 1, both), file("a", "'x'", 2, one));
+        let undone_by = |new: String| undone(&own, Some(&applied), &new);
+        assert_eq!(undone_by(file("b", "'y'", 3, both)), ["security.banned", "user.app.name"]);
+        assert_eq!(undone_by(file("b", "'y', 'x'", 1, one)), ["limits.max_clients"]);
+    }
+}
