@@ -120,6 +120,17 @@ fn one_clients_costly_reads_do_not_delay_anothers() {
 
 #[test]
 fn pops_pass_a_flood_of_reads_at_their_gateway() {
+    delay_of_pops_by_a_flood();
+}
+
+/// New connections stand in the writers' line until they have been read once.
+#[test]
+#[should_panic(expected = "the flood's start delays pops")]
+fn known_bug_many_new_readers_delay_the_pops_of_their_gateway() {
+    assert!(delay_of_pops_by_a_flood() < millis(100), "the flood's start delays pops");
+}
+
+fn delay_of_pops_by_a_flood() -> Duration {
     let mut scene = Scene::new(Plan::finite(2, 4));
     scene.set_capacity(0, Capacity { gateway_cores: 0.3, ..Capacity::VM });
     scene.load.add_queue(&scene.script, &[0], 0, 20.0);
@@ -136,6 +147,7 @@ fn pops_pass_a_flood_of_reads_at_their_gateway() {
     assert!(pops[1].failed() == 0 && delay < reads.percentile(50) / 2, "{delay:?}");
     assert!(reads.goodput > 2000.0, "{reads}");
     scene.end();
+    delay
 }
 
 /// Each worker has a connection and one pop at a time, so the pops take many more reads of sockets than the flood does.
