@@ -80,6 +80,9 @@ pub struct Faults {
     /// Make the links slow, and some ops large
     #[arg(long)]
     narrow: bool,
+    /// Excuse a replica that is cut off while others restart together
+    #[arg(long)]
+    excuses: bool,
     /// Add an operator, who does these deeds between the faults, or any if none is named
     #[arg(long, value_enum, value_name = "DEED", num_args = 0..)]
     operator: Option<Vec<Deed>>,
@@ -98,6 +101,7 @@ impl Faults {
             pairs: self.pairs,
             last_words: self.last_words,
             narrow: self.narrow,
+            excuses: self.excuses,
             trace: self.replay.is_some(),
         };
         let seeds = self.replay.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);
