@@ -221,18 +221,20 @@ fn a_spare_that_pauses_while_it_copies_is_passed_over() {
 #[cfg(feature = "mutations")]
 #[test]
 fn the_log_appoints_one_of_two_spares_that_race() {
-    let rule = replica::Rule::AppointmentsNameTheirGeneration;
-    needs(rule, "one holder", plan(1, 2), |script| {
+    fn race<const PAUSE: u64>(script: &mut Script) -> Verdict {
         switch::take_out([Rule::SparesPair]);
         let [first, second] = spares(script);
         script.set_copy_time(5);
         script.destroy(SEAT);
         await_that(script, "the first does not copy", is_taking(first))?;
-        script.pause_station(second, millis(260));
+        script.pause_station(second, millis(PAUSE));
         let outcome = script.run_for(millis(5000));
         switch::take_out::<Rule>([]);
         outcome
-    });
+    }
+    // If both ask at once, one envelope has both appointments, and nobody could see the first.
+    play(plan(1, 2), race::<260>);
+    needs(replica::Rule::AppointmentsNameTheirGeneration, "one holder", plan(1, 2), race::<400>);
 }
 
 #[test]
