@@ -5,8 +5,8 @@
 - **How it showed.** Leases still ended early after their fix, in a new cluster. It ran at level 2.
 - **Cause.** Only `least_level = 3` in the file started a cluster at level 3, and only `init`, `serve` and `local up` write that line.
 - **Fix.** `waybill form` records its release's level beside each founding shard, and the replica puts that in its envelopes.
-  Added shards get no such record, since their cluster may be half upgraded. A running cluster also refuses a file that raises
-  `least_level`, which would have stopped every node of 0.2.0.
+  Added shards record `least_level`, since their cluster may be half upgraded. That is now all that the setting does: an independent
+  check of upgrades had put it in one host's file, and every node of 0.2.0 stopped.
 - **Rejected.** Rising at a founder's first start needs no file, but would stop the nodes of 0.2.0 in a cluster that 0.2.0 had formed.
 - **Cost.** Form a cluster with the oldest release that will run it.
 - **Test.** `deploying::a_new_cluster_has_this_releases_level_though_its_file_names_none`.

@@ -34,7 +34,7 @@ impl Config {
         if self.founding_shards() != old.founding_shards() {
             return Err(format!("`founding_shards` must stay {}", old.founding_shards()));
         }
-        // It would stop every node that still runs an earlier release.
+        // A shard that is added could then stop nodes that run an earlier release.
         if self.least_level > old.least_level {
             return Err("`least_level` cannot be raised; run `waybill upgrade --finish`".into());
         }

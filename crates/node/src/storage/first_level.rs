@@ -1,6 +1,6 @@
-//! The level at which `waybill form` founded a shard, as a file in its folder.
+//! The level at which a shard was founded, as a file in its folder.
 //!
-//! With it a new cluster has every fix of its release, though its cluster file names no `least_level`.
+//! With it a new cluster has every fix of its release, and no cluster file can raise a shard that exists.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
@@ -16,16 +16,17 @@ fn path(folder: &DataFolder, shard: ShardId) -> PathBuf {
     folder.files.shard_path(shard.0).join("first-level")
 }
 
-/// A shard that is added to a running cluster gets no file, since that cluster may still have nodes of an earlier release.
+/// A shard that is added goes by the cluster file, since its cluster may still have nodes of an earlier release.
 pub(super) fn record(folder: &DataFolder, shard: ShardId) -> Result<()> {
-    if shard.0 >= folder.config().founding_shards() {
-        return Ok(());
-    }
+    let config = folder.config();
+    let level = if shard.0 < config.founding_shards() {
+        Level::OF_THIS_BUILD
+    } else {
+        config.least_level.map_or(Level::LOWEST_SERVED, Level)
+    };
     let path = path(folder, shard);
     fs::File::create(&path)
-        .and_then(|mut file| {
-            write!(file, "{}", Level::OF_THIS_BUILD).and_then(|()| file.sync_all())
-        })
+        .and_then(|mut file| write!(file, "{level}").and_then(|()| file.sync_all()))
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
