@@ -32,10 +32,19 @@ client.disconnect();
 """
 
 
-def copy(source: socket.socket, sink: socket.socket) -> None:
+# While this is set, the first node's replies go nowhere. So some pushes are applied and unanswered when it is killed.
+losing_replies = threading.Event()
+reply_lost = threading.Semaphore(0)
+
+
+def copy(source: socket.socket, sink: socket.socket, may_lose: bool) -> None:
     with suppress(OSError):
         while data := source.recv(65536):
-            sink.sendall(data)
+            if may_lose and losing_replies.is_set():
+                for _ in range(data.count(b"\n")):
+                    reply_lost.release()
+            else:
+                sink.sendall(data)
     with suppress(OSError):
         sink.shutdown(socket.SHUT_RDWR)
 
@@ -47,7 +56,7 @@ def balance(listener: socket.socket, ports: list[int]) -> None:
         for port in ports:
             with suppress(OSError):
                 node = socket.create_connection(("127.0.0.1", port))
-                for ends in [(client, node), (node, client)]:
+                for ends in [(client, node, False), (node, client, port == ports[0])]:
                     threading.Thread(target=copy, args=ends, daemon=True).start()
                 break
 
@@ -73,6 +82,10 @@ def main(waybill: str, folder: str) -> None:
         runs = [pool.submit(produce, port, kind, n) for kind in KINDS for n in range(PRODUCERS)]
         while not ioredis.done() and not all(reader.lindex(it, 5 * PRODUCERS) for it in lists):
             time.sleep(0.01)
+        losing_replies.set()
+        for _ in range(len(lists) * PRODUCERS):
+            if not reply_lost.acquire(timeout=2):
+                break
         fault = ["local", "fault", "--dir", folder, "kill", nodes[0]["name"]]
         subprocess.run([waybill, *fault], check=True)
         ioredis.result()

@@ -40,7 +40,7 @@ pub use holds::{Clients, Holds, MAX_HOLD};
 pub use ids::{Lane, NodeId, ShardId};
 pub use lost::{JobRoute, LostAlarm};
 pub use news::{Edition, EditionRank, Joined, News};
-pub use patience::{LATE_AFTER, Patience, closes_with_reset};
+pub use patience::{LATE_AFTER, Patience, sends_without_reading};
 pub use permissions::Permissions;
 pub use resilience::Resilience;
 pub use security::{Role, Security, User};

@@ -20,9 +20,21 @@ const LIBRARIES: [(&str, Option<u64>, u64); 3] = [
     ("ioredis", None, 50),
 ];
 
-/// Whether a library ends even a healthy connection with a reset, but reads each lone reply before it sends more.
-pub fn closes_with_reset(library: &str) -> bool {
-    library.starts_with("jedis")
+/// Whether a library shares one connection among its callers, and so may send a request while a reply lies unread.
+pub fn sends_without_reading(library: &str) -> bool {
+    const SHARING: [&str; 9] = [
+        "ioredis",
+        "iovalkey",
+        "node-redis",
+        "lettuce",
+        "glide",
+        "redis-rs",
+        "rueidis",
+        "valkey-go",
+        "se.redis",
+    ];
+    let library = library.to_ascii_lowercase();
+    SHARING.iter().any(|name| library.starts_with(name))
 }
 
 /// How long a client is sure to wait for a reply.

@@ -19,7 +19,7 @@ use redis::{Connection, Redis, Server, name_of};
 use resp::{Protocol, Reply};
 
 /// On a busy machine most nodes can stall for a second, and a read then rightly gets `TRYAGAIN`, which Redis never says.
-const PATIENT: &str = "clients.hold = '50s'";
+const PATIENT: &str = "clients.hold = '50s'\nclients.late_after = '50s'";
 
 type Script = Vec<Vec<Bytes>>;
 

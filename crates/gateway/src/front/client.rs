@@ -313,7 +313,7 @@ impl Client {
 
     /// The connection was reset or has timed out.
     pub fn note_break(&mut self, node: &mut Node) {
-        if cluster::closes_with_reset(&self.profile.library) {
+        if !cluster::sends_without_reading(&self.profile.library) {
             self.confirm_delivery(self.unread.read_in_turn(), node);
         }
         self.unread.note_break(&mut node.shards);
@@ -353,7 +353,7 @@ impl Client {
         node.events.push_back(Event::Abort(self.profile.id));
         self.unread.note_break(&mut node.shards);
         self.stop_parsing();
-        self.disconnect(now, &mut node.shards);
+        self.disconnect(now, node);
     }
 
     pub fn confirm_delivery(&mut self, position: u64, node: &mut Node) {
@@ -365,7 +365,10 @@ impl Client {
     }
 
     /// The client will send no more. Nobody is there to wait for a job, or through an outage.
-    pub fn end_input(&mut self, now: Duration, shards: &mut Shards) {
+    pub fn end_input(&mut self, now: Duration, Node { shards, retries, .. }: &mut Node) {
+        for plan in self.pipeline.held_in_doubt(now) {
+            retries.note_abandoned(now, self.conduct.peer().host, plan);
+        }
         if self.is_open() {
             self.life = Life::InputEnded;
         }
@@ -378,13 +381,14 @@ impl Client {
     }
 
     /// The socket is gone.
-    pub fn disconnect(&mut self, now: Duration, shards: &mut Shards) {
+    pub fn disconnect(&mut self, now: Duration, node: &mut Node) {
+        let shards = &mut node.shards;
         for (popped, was_never_sent) in self.output.close() {
             shards.get_mut(popped.shard).deliveries().doubt(popped.receipt, was_never_sent);
         }
         self.unread.note_end(shards);
         shards.show(|view| self.pipeline.withdraw_reads(view));
-        self.end_input(now, shards);
+        self.end_input(now, node);
     }
 
     /// A stopping node serves a client as usual while there are follow-ups, unless it asks for work.
@@ -486,7 +490,15 @@ impl Client {
         let allows_stale_reads = allows_stale_reads || is_stale_reader;
         self.patience = config.clients.patience_of(&self.profile.library);
         self.output.is_muted = self.profile.is_muted;
-        self.pipeline.set_policy(Policy { hold, holds_reads, is_strict, allows_stale_reads });
+        let may_resend = holds_reads && !hold.is_zero() && self.profile.may_repeat_writes();
+        let resends_after = may_resend.then_some(self.patience.reply);
+        self.pipeline.set_policy(Policy {
+            hold,
+            holds_reads,
+            resends_after,
+            is_strict,
+            allows_stale_reads,
+        });
     }
 
     pub fn count_usage(&mut self, server: &mut Server) {
@@ -646,7 +658,12 @@ impl Client {
     #[inline]
     fn interpret(&mut self, now: Duration, args: Args, node: &mut Node) -> Action {
         let Node { server, shards, pubsub, follow_ups, .. } = node;
-        self.profile.writes_lower_case |= !args[0].iter().any(u8::is_ascii_uppercase);
+        if !self.profile.writes_lower_case && !args[0].iter().any(u8::is_ascii_uppercase) {
+            self.profile.writes_lower_case = true;
+            if self.pipeline.holds_writes() {
+                self.apply_profile(&server.config);
+            }
+        }
         let may_be_push = self.conduct.may_be_push(&args, follow_ups);
         let mut call = Call { now, profile: &mut self.profile, server, shards, pubsub };
         let action = commands::interpret(&mut call, args, self.pipeline.is_empty());
@@ -777,7 +794,8 @@ impl Client {
                 Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
-        let Node { server, shards, follow_ups, .. } = node;
+        let is_resend = !node.retries.is_empty() && self.review_retry(arrival.now, &mut plan, node);
+        let Node { server, shards, follow_ups, retries, .. } = node;
         let is_watched = !follow_ups.is_empty() || follow_ups.is_stopping();
         if is_watched && !self.admit(&plan, arrival, follow_ups) {
             self.dismiss(arrival.now, true);
@@ -795,7 +813,10 @@ impl Client {
                 && plan.bytes() <= OVERDRAFT_BYTES
                 && are_committing(&plan, arrival.now, shards)
         };
-        if is_overloaded && !self.pipeline.holds_writes() && !may_wait() {
+        if is_resend {
+            shards.show(|view| self.pipeline.push_refused(plan, arrival, Failure::Unknown, view));
+        } else if is_overloaded && !self.pipeline.holds_writes() && !may_wait() {
+            retries.note_failure(arrival.now, arrival.waiting_since, &plan);
             shards
                 .show(|view| self.pipeline.push_refused(plan, arrival, Failure::Overloaded, view));
         } else {
@@ -807,6 +828,16 @@ impl Client {
             self.stop_parsing();
         }
         0
+    }
+
+    /// Dates a retry by its first try. Returns whether the write is a second copy of one that is in doubt.
+    fn review_retry(&self, now: Duration, plan: &mut Plan, node: &mut Node) -> bool {
+        node.retries.sweep(now);
+        if let Some((first, change)) = node.retries.first_try(plan).zip(plan.change.as_mut()) {
+            let age = node.shards.time_since((first, wire::Time::ZERO), now, wire::Time::ZERO);
+            change.retried_for = age.as_secs_f64().ceil() as u16;
+        }
+        node.retries.take_resend(now, self.conduct.peer().host, plan)
     }
 
     #[inline]
@@ -881,6 +912,9 @@ impl Client {
             if command.plan().setup.is_some() || command.plan().finish.is_some() {
                 self.record_watches(&command);
                 record_scripts(&command, &mut node.shards);
+            }
+            if command.plan().memory().is_some() {
+                node.retries.note_end(now, &command);
             }
             self.conduct.report_result(&command, &mut node.follow_ups, &mut node.shards);
             let protocol = self.profile.protocol;

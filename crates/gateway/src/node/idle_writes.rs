@@ -72,7 +72,7 @@ impl IdleWrites {
 fn name_of(plan: &Plan) -> Option<u32> {
     let Plan { change: Some(change), setup: None, finish: None, .. } = plan else { return None };
     match change.kind {
-        _ if change.is_once => None,
+        _ if plan.is_once() => None,
         WriteKind::Pop if change.may_be_idle => change.keys.first().copied(),
         WriteKind::Script => match plan.decode()? {
             Op::Command(args) => Some(wire::fingerprint(&args[1])),

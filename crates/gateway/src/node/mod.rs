@@ -8,6 +8,7 @@
 //! slowlog       the latest slow commands
 //! load          which keys are hot
 //! idle_writes   which writes are likely to change nothing
+//! retries       the writes that it could not finish, and whose clients may send them again
 //! unfinished    the memory of commands that have not fully arrived
 //! topology      what cluster clients are told
 //! old_lists     whether such a client's list of masters lacks one
@@ -28,6 +29,7 @@ pub mod monitors;
 mod old_lists;
 pub mod pubsub;
 pub mod releaser;
+mod retries;
 pub mod server;
 pub mod slowlog;
 pub mod topology;
@@ -57,6 +59,7 @@ pub struct Node {
     pub shards: Shards,
     pub pacer: Pacer,
     pub idle_writes: idle_writes::IdleWrites,
+    pub retries: retries::Retries,
     pub confirmations: Confirmations,
     pub pubsub: PubSub,
     pub follow_ups: FollowUps,
@@ -79,6 +82,7 @@ impl Node {
             shards: Shards::new(&config, seed),
             pacer: Pacer::default(),
             idle_writes: Default::default(),
+            retries: Default::default(),
             confirmations: Confirmations::default(),
             pubsub: PubSub::new(&config),
             follow_ups: FollowUps::default(),

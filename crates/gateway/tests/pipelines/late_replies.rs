@@ -149,10 +149,11 @@ fn the_cluster_file_can_say_how_long_clients_wait() {
 
 /// A worker gets a job, sends another request, and resets its connection at once.
 #[test]
-fn the_reset_with_which_jedis_closes_spares_the_jobs_that_it_has_gone_past() {
+fn a_reset_spares_the_jobs_that_its_client_has_gone_past() {
     let part_of_pipeline = "ECHO padding\r\n".repeat(600);
     for (library, ahead, next, is_in_doubt) in [
         ("jedis", "", "PING\r\n", false),
+        ("redis-py", "", "PING\r\n", false),
         ("jedis", "", "", true),
         ("jedis", &part_of_pipeline[..], "PING\r\n", true),
         ("ioredis", "", "PING\r\n", true),

@@ -10,6 +10,7 @@ mod hot_reads;
 mod late_replies;
 mod leaving;
 mod long_gaps;
+mod resends;
 mod retries;
 mod rig;
 mod runs;

@@ -96,7 +96,7 @@ fn repeat_during_a_cut(parks_first: bool, cut_seconds: u64) -> String {
     }
     let calls = script.send(first, vec![once.clone()]);
     if parks_first {
-        script.wait(310_000);
+        script.wait(370_000);
         script.cut_off(0);
     }
     script.wait(3000);

@@ -3,11 +3,11 @@
 
 use std::collections::VecDeque;
 
-use keyspace::{Access, Command, glob_matches};
+use keyspace::{Command, glob_matches};
 use resp::{Args, Reply};
 use wire::{Op, Screen};
 
-use crate::pipeline::plan::{Growth, Plan, Work};
+use crate::pipeline::plan::{Growth, Memory, Plan, Work};
 
 /// A job that comes back after more than this many others goes to the ledger instead.
 const HANDED_MAX: usize = 512;
@@ -29,7 +29,7 @@ impl Handed {
     }
 
     pub fn screen(&self, plan: &mut Plan, patterns: &[String]) {
-        if plan.change.as_ref().is_none_or(|it| it.growth != Growth::Likely || it.is_once) {
+        if plan.is_once() || plan.change.as_ref().is_none_or(|it| it.growth != Growth::Likely) {
             return;
         }
         let (Some(op), Work::One(piece)) = (plan.decode(), &mut plan.work) else { return };
@@ -51,6 +51,7 @@ impl Handed {
             screen.handed_back.sort_unstable();
             piece.op = Op::with_screen(&piece.op, &screen);
             plan.crossing.iter_mut().for_each(|it| it.request = piece.op.clone());
+            plan.change.iter_mut().for_each(|it| _ = it.memory.get_or_insert(Memory::Items));
         }
     }
 
@@ -61,7 +62,5 @@ impl Handed {
 
 /// A transaction with such a command may be moving a job, so its pushes all count.
 fn may_take_job((command, args): (Option<&Command>, &Args)) -> bool {
-    command.is_none_or(|it| {
-        it.access == Access::Write && !it.grows && !it.publishes() && !it.may_set_ttl(args)
-    })
+    command.is_none_or(|it| it.may_take(args))
 }

@@ -18,6 +18,15 @@ pub struct Sender<'a> {
 }
 
 impl<'a> Sender<'a> {
+    /// The sender that an `XADD` names, and the entry's fields and values.
+    pub fn of(args: &'a [Bytes]) -> Option<(Sender<'a>, &'a [Bytes])> {
+        let (mut words, mut sender) = (args.get(2..)?, None);
+        while Sender::take_option(&mut sender, &mut words).ok()? || words.split_off_first()? != "*"
+        {
+        }
+        Some((sender?, words))
+    }
+
     /// Takes the option off the front of `words`. Returns false if they start with something else.
     pub fn take_option(
         sender: &mut Option<Sender<'a>>,

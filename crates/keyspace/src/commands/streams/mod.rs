@@ -21,7 +21,7 @@ pub use claims::{xautoclaim, xclaim, xnack};
 pub use consume::{needs_of_consumer, xreadgroup};
 pub use follow::{Form, Resumption, first_key_at, resumption, timeout, xread};
 pub use groups::xgroup;
-pub use idempotence::xcfgset;
+pub use idempotence::{Sender, xcfgset};
 pub use info::xinfo;
 pub use pending::xpending;
 pub use ranges::{xlen, xrange, xrevrange};

@@ -1,0 +1,118 @@
+//! Knows a write for the retry of one that this node could not finish, where no shard could.
+//!
+//! - A shard remembers some writes for a while, and so runs them once. But a retry that is refused here renews nothing
+//!   there. So the node remembers when it first failed each, and the retry is as old as that.
+//! - Under the cluster file's hold, a client may time out while its write is in doubt, hang up, and send it again.
+//!   That copy is not run, and gets the `UNKNOWN` that the first was owed.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use wire::{ONCE_WINDOW, Op};
+
+use crate::pipeline::plan::{Memory, Plan};
+use crate::pipeline::{Command, Failure, Stage};
+
+/// No more writes of either kind are noted. Those that are in doubt come first, as an outage begins.
+const NOTED_MAX: usize = 1 << 18;
+
+/// A client that sends a write again by itself has done so by then.
+const RESENT_WITHIN: Duration = Duration::from_secs(5);
+
+struct Failed {
+    first: Duration,
+    last: Duration,
+}
+
+struct Abandoned {
+    copies: usize,
+    at: Duration,
+}
+
+#[derive(Default)]
+pub struct Retries {
+    failed: BTreeMap<u64, Failed>,
+    abandoned: BTreeMap<(IpAddr, u64), Abandoned>,
+    next_sweep: Duration,
+}
+
+impl Retries {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.failed.is_empty() && self.abandoned.is_empty()
+    }
+
+    /// A write that came at `since` has ended without an answer from its shard.
+    pub fn note_failure(&mut self, now: Duration, since: Duration, plan: &Plan) {
+        let Some(name) = plan.memory().and_then(|_| name_of(plan)) else { return };
+        if self.failed.len() < NOTED_MAX || self.failed.contains_key(&name) {
+            self.failed.entry(name).or_insert(Failed { first: since, last: now }).last = now;
+        }
+    }
+
+    /// A write that shards remember has left its pipeline.
+    pub fn note_end(&mut self, now: Duration, command: &Command) {
+        let plan = command.plan();
+        let is_final = match command.stage() {
+            // Whoever has checked must be able to send it anew, and only a `WB.ONCE` can take a new id for that.
+            Stage::Failed { failure: Failure::Forgotten } => !plan.is_once(),
+            Stage::Failed { .. } | Stage::Withdrawn | Stage::Cancelled => false,
+            _ => true,
+        };
+        if !is_final {
+            // A pop that has parked had no earlier reply to repeat.
+            let since = if command.has_waited() { now } else { command.waiting_since() };
+            self.note_failure(now, since, plan);
+        } else if !self.failed.is_empty() {
+            name_of(plan).and_then(|name| self.failed.remove(&name));
+        }
+    }
+
+    /// When the first of the failed tries of this write came.
+    pub fn first_try(&self, plan: &Plan) -> Option<Duration> {
+        Some(plan.memory().and_then(|_| self.failed.get(&name_of(plan)?))?.first)
+    }
+
+    /// A client of this host has hung up while the write was in doubt.
+    pub fn note_abandoned(&mut self, now: Duration, host: IpAddr, plan: &Plan) {
+        // The job of a pop goes back, so a second pop does no harm.
+        let is_harmless = plan.memory().is_some() || plan.takes();
+        if !is_harmless
+            && self.abandoned.len() < NOTED_MAX
+            && let Some(name) = name_of(plan)
+        {
+            let known = self.abandoned.get(&(host, name)).map_or(0, |it| it.copies);
+            self.abandoned.insert((host, name), Abandoned { copies: known + 1, at: now });
+        }
+    }
+
+    /// Whether the write is a copy of an abandoned one. Each of those answers for one copy.
+    pub fn take_resend(&mut self, now: Duration, host: IpAddr, plan: &Plan) -> bool {
+        let may_be = !self.abandoned.is_empty() && plan.is_write();
+        let known = may_be.then(|| self.abandoned.get_mut(&(host, name_of(plan)?))).flatten();
+        let known = known.filter(|it| it.copies > 0 && now < it.at + RESENT_WITHIN);
+        known.map(|it| it.copies -= 1).is_some()
+    }
+
+    /// Forgets the writes that nobody retries any more.
+    pub fn sweep(&mut self, now: Duration) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + RESENT_WITHIN;
+            self.failed.retain(|_, it| now < it.last + ONCE_WINDOW);
+            self.abandoned.retain(|_, it| now < it.at + RESENT_WITHIN);
+        }
+    }
+}
+
+/// What all tries of a write have in common.
+fn name_of(plan: &Plan) -> Option<u64> {
+    let request = plan.request()?;
+    if plan.memory() == Some(Memory::Id)
+        && let Ok((Op::Once(once, _), _)) = Op::decode(request.clone())
+    {
+        // A put-back always has the same id, and goes by the history for older tries.
+        return once.settled_record().is_none().then(|| wire::Screen::hash(&once.id));
+    }
+    Some(wire::Screen::hash(request))
+}

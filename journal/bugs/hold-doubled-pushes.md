@@ -1,0 +1,20 @@
+# The cluster file's hold doubled pushes
+
+**Fixed.** Found by an independent check of the manual's caveats.
+
+**How it showed.** With `clients.hold`, a cut of 10 s made stock redis-py queue jobs twice, and its callers saw no error.
+
+**Cause.** A push that was on its way as the cut began was applied by the other regions, and then waited for its answer with the unsent ones. Its client timed out and sent it again.
+
+**Fix.** There are two rules, for the file's hold only.
+
+- A push that has been sent gets `UNKNOWN` within `late_after`, if its library may re-send. That holds wherever the copy would have gone.
+- A node notes each write in doubt whose client hangs up after a long wait, and gives its host's next copy `UNKNOWN` (`gateway/src/node/retries.rs`).
+  That covers counters, scripts, any timeout, and a write that leaves at the heal just before its client gives up.
+
+The plan was `UNKNOWN` for every write in doubt. But the hold is there because the workers of Celery, RQ and arq exit on errors, and most of a worker's writes only keep books.
+
+**Cost.** Producers see errors as a cut begins. A node cannot tell Celery, which never times out, from any other user of redis-py. So Celery now gets `UNKNOWN`, after which it publishes again by default, unless `library_late_after` is raised.
+A write that is no push, or that left at the heal, is still applied twice if its copy goes to another node.
+
+**Test.** The first three tests of `crates/gateway/tests/pipelines/resends.rs`.
