@@ -284,3 +284,21 @@ fn a_user_with_strict_writes_is_strict_until_the_connection_says_otherwise() {
     assert!(!is_refused_as_strict("WB.WRITES OVERLAPPED\r\nINCR a"));
     assert!(!is_refused_as_strict("INCR b"));
 }
+
+#[test]
+fn a_monitor_stays_with_the_admin_who_began_it() {
+    let mut session = Session::of(Role::Admin);
+    session.send("MONITOR");
+    for login in ["AUTH other secret", "HELLO 2 AUTH other secret"] {
+        assert!(session.send(login).contains("-ERR a monitor cannot log in as another user"));
+    }
+}
+
+#[test]
+fn a_monitor_sees_no_password_under_once() {
+    let mut session = Session::of(Role::Admin);
+    session.send("MONITOR");
+    let shown = session.send("WB.ONCE id AUTH hunter2\r\nWB.ONCE id HELLO 2 AUTH app hunter2")
+        + &session.replies(START);
+    assert!(shown.lines().all(|it| it.starts_with('-') || !it.contains("hunter2")), "{shown}");
+}

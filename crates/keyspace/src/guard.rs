@@ -88,6 +88,10 @@ impl<'a> Guard<'a> {
         is_fine.then_some(()).ok_or(NO_KEY)
     }
 
+    pub fn may_access(self, database: Database, key: &[u8]) -> bool {
+        self.permissions.has_database(database) && self.fits(&self.permissions.keys, key)
+    }
+
     /// Succeeds if the user may access every key that fits the pattern.
     pub fn check_key_pattern(self, pattern: &[u8]) -> Result<(), Reply> {
         let allowed = &self.permissions.keys;

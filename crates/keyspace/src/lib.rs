@@ -76,7 +76,7 @@ pub use life::Life;
 pub use listing::{Contents, Elements, Listed};
 pub use meter::{Excess, Meter};
 pub use needs::{Need, Needs, Readiness};
-pub use notifications::{EventClasses, Notifier};
+pub use notifications::{EventClasses, Notifier, notified_key};
 pub use patch::{Patch, SlotChunks};
 pub use queue::Queue;
 pub use rdb::{Rdb, Trailers, dump_libraries, libraries_in};

@@ -2,6 +2,7 @@
 
 mod bunch;
 pub mod local;
+mod subscribing;
 
 use std::time::Duration;
 
@@ -19,13 +20,14 @@ use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
 use crate::front::commands::{self, Action, Call, STRANGER_LIMITS};
 use crate::front::connection::{
-    Enrolment, Handed, Input, Login, Mark, Output, PasswordCheck, Profile, Timing, Vouching,
+    Enrolment, Handed, Hearing, Input, Login, Mark, Output, PasswordCheck, Profile, Timing,
+    Vouching,
 };
 use crate::front::quick::Stop;
 use crate::grace::Departure;
 use crate::node::Node;
 use crate::node::latency::Kind;
-use crate::node::pubsub::{Delivery, Loss, PubSub};
+use crate::node::pubsub::PubSub;
 use crate::node::server::{Server, Usage};
 use crate::pipeline::plan::{Finish, Piece, Plan, Planned, Work, WriteKind};
 use crate::pipeline::{
@@ -50,6 +52,10 @@ const STRANGER_OUTPUT_BYTES: usize = 64 << 10;
 
 /// How long a node that is leaving goes on taking commands of a pipeline that it has begun.
 const FINISH_PIPELINE_WITHIN: Duration = Duration::from_millis(500);
+
+/// Input that ends this soon after its last command has been half closed by a client that awaits the replies. A later end
+/// is more likely the death of a worker, whose job must then stay in its queue.
+const HALF_CLOSE_WITHIN: Duration = Duration::from_millis(10);
 
 /// About how long a home in this region takes to answer a ping.
 const PONG_TAKES: Duration = Duration::from_millis(2);
@@ -83,7 +89,9 @@ pub struct Served {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Life {
     Open,
-    /// The client has sent all that it will. What is in the input is still run.
+    /// The client has sent all that it will, and that is still run, up to a command that has to block.
+    HalfClosed,
+    /// The same, but the client has probably gone, so it is run only up to a command that may block.
     InputEnded,
     /// Nothing more is parsed. The connection closes when its pipeline is empty.
     Draining,
@@ -105,6 +113,11 @@ pub struct Client {
     is_subscriber: bool,
     /// The position in the output at which its last notice ends. It gets no more until then.
     notices_end: u64,
+    hearing: Hearing,
+    /// The position in the output at which it was last told to forget all that it has cached.
+    pub forgetting_ends: u64,
+    /// When its last input may have reached the socket.
+    last_sent: Duration,
     /// Its deferred command waits for the homes that it has pinged in this turn.
     awaits_homes: bool,
     pub wait: Wait,
@@ -139,6 +152,9 @@ impl Client {
             departure: Departure::Staying,
             is_subscriber: false,
             notices_end: 0,
+            hearing: Hearing::START,
+            forgetting_ends: 0,
+            last_sent: now,
             awaits_homes: false,
             wait: Wait::default(),
             priority: (Priority::default(), 0),
@@ -156,6 +172,11 @@ impl Client {
 
     pub fn is_open(&self) -> bool {
         self.life == Life::Open
+    }
+
+    /// Whether it gets output that answers no command. One that is being closed must not, or a slow reader would never be.
+    pub fn takes_pushes(&self) -> bool {
+        self.life < Life::Draining && !self.output.is_closed()
     }
 
     pub fn priority(&self) -> Priority {
@@ -230,6 +251,9 @@ impl Client {
                 self.dismiss(now, true);
             }
             self.wait = self.dispatch(now, node);
+            if self.life == Life::HalfClosed {
+                self.withdraw_if_unwanted(&mut node.shards);
+            }
             let has_notices = self.is_subscriber && self.write_notices(now, node, &mut notices_due);
             if !self.write_replies(now, node) && !has_notices {
                 break;
@@ -304,6 +328,7 @@ impl Client {
                 self.bunching.note_overlap();
             }
             let since = self.input.receive(now, bytes);
+            self.last_sent = since;
             if since < now {
                 self.pipeline.note_behind(now);
             }
@@ -323,29 +348,6 @@ impl Client {
     pub fn note_written(&mut self, now: Duration, bytes: usize) {
         self.output.consume(now, bytes);
         self.review_fences();
-    }
-
-    /// Gives a subscriber its next notices, if the socket has taken the last. Returns whether it must
-    /// then be served.
-    #[inline]
-    pub fn refill(&mut self, now: Duration, node: &mut Node) -> bool {
-        if !self.is_subscriber {
-            return false;
-        }
-        let (unconfirmed, mut due) = (self.unconfirmed(&node.pubsub), Duration::MAX);
-        self.write_notices(now, node, &mut due);
-        due < Duration::MAX || self.unconfirmed(&node.pubsub) < unconfirmed
-    }
-
-    /// Closes the connection of a subscriber that would otherwise miss messages.
-    pub fn lose_subscriptions(&mut self, now: Duration, loss: Loss, node: &mut Node) {
-        match loss {
-            Loss::TooSlow => self.abort(now, node),
-            Loss::Gap { reply } => {
-                reply.into_iter().for_each(|reply| self.answer_later(now, reply));
-                self.dismiss(now, false);
-            }
-        }
     }
 
     /// Closes the connection, and drops its output.
@@ -370,12 +372,25 @@ impl Client {
             retries.note_abandoned(now, self.conduct.peer().host, plan);
         }
         if self.is_open() {
+            let is_prompt = now <= self.last_sent + HALF_CLOSE_WITHIN;
+            self.life = if is_prompt { Life::HalfClosed } else { Life::InputEnded };
+        }
+        if self.life == Life::HalfClosed && self.output.is_closed() {
             self.life = Life::InputEnded;
         }
         self.profile.hold = Some(Duration::ZERO);
         self.pipeline.end_hold(now, false);
-        // As in Redis, nothing behind the blocking pop runs.
-        if shards.show(|view| self.pipeline.withdraw_blocking_pop(view)) {
+        self.withdraw_if_unwanted(shards);
+    }
+
+    /// Ends a blocking command once the input has ended. As in Redis, nothing behind it runs.
+    fn withdraw_if_unwanted(&mut self, shards: &mut Shards) {
+        // A pop with nothing behind it is just what a worker leaves that has given up.
+        let is_awaited =
+            |it: &Command| !it.has_waited() && (!it.plan().is_write() || !self.input.is_empty());
+        let is_wanted = self.life == Life::HalfClosed
+            && self.pipeline.blocked_command().is_some_and(is_awaited);
+        if !is_wanted && shards.show(|view| self.pipeline.withdraw_blocking_pop(view)) {
             self.stop_parsing();
         }
     }
@@ -444,7 +459,11 @@ impl Client {
 
     /// The memory held for a command or a transaction that the client has not finished sending, or that is blocked.
     pub fn unfinished_bytes(&self) -> usize {
-        self.input.unfinished_bytes() + self.profile.transaction.bytes() + self.waiting_bytes()
+        let tracked = self.profile.tracking.as_ref().map_or(0, |it| it.bytes());
+        self.input.unfinished_bytes()
+            + tracked
+            + self.profile.transaction.bytes()
+            + self.waiting_bytes()
     }
 
     /// A blocked command may never end. So it counts as unfinished, since that memory can be taken away,
@@ -473,6 +492,17 @@ impl Client {
             self.apply_profile(&server.config);
         } else {
             server.stats.wrong_certificates += 1;
+        }
+    }
+
+    /// Takes up changed settings. Writes that are being held stop waiting if their hold is gone.
+    pub fn follow_settings(&mut self, now: Duration, config: &Config) {
+        self.pipeline.set_limits(config);
+        if self.profile.hold.is_none() && config.holds.of(&self.profile.user).is_zero() {
+            self.pipeline.end_hold(now, true);
+        }
+        if self.is_open() && matches!(self.departure, Departure::Staying) {
+            self.apply_profile(config);
         }
     }
 
@@ -670,6 +700,12 @@ impl Client {
         if may_be_push && matches!(&action, Action::Reply(reply) if reply.is_error()) {
             follow_ups.note_write(self.conduct.peer(), Written::Rejected, shards);
         }
+        if let Some(tracker) = &mut self.profile.tracking
+            && !self.profile.transaction.is_open()
+            && !matches!(action, Action::Send(_))
+        {
+            tracker.drop_request();
+        }
         action
     }
 
@@ -822,10 +858,8 @@ impl Client {
         } else {
             self.pipeline.push(plan, arrival);
         }
-        if self.life == Life::InputEnded
-            && shards.show(|view| self.pipeline.withdraw_blocking_pop(view))
-        {
-            self.stop_parsing();
+        if matches!(self.life, Life::HalfClosed | Life::InputEnded) {
+            self.withdraw_if_unwanted(shards);
         }
         0
     }
@@ -860,45 +894,6 @@ impl Client {
         let is_first =
             if plan.takes() { arrival.found_connection_idle } else { self.pipeline.is_empty() };
         !is_first
-    }
-
-    /// How many replies it is owed as a subscriber.
-    #[inline]
-    fn unconfirmed(&self, pubsub: &PubSub) -> usize {
-        let subscriber = self.is_subscriber.then(|| pubsub.subscriber(self.profile.id)).flatten();
-        subscriber.map_or(0, |subscriber| subscriber.unanswered())
-    }
-
-    /// Writes its next messages and confirmations, and sets when more are `due`. Returns whether
-    /// there were any.
-    fn write_notices(&mut self, now: Duration, node: &mut Node, due: &mut Duration) -> bool {
-        if self.output.written() < self.notices_end {
-            return false;
-        }
-        let (protocol, mut has_written) = (self.profile.protocol, false);
-        *due = node.pubsub.take_notices(now, self.profile.id, |delivery| {
-            has_written = true;
-            match delivery {
-                Delivery::Reply(reply) => self.output.push_reply(reply, protocol),
-                Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
-                Delivery::Message { words, payload, time } => {
-                    node.shards.show(|view| self.pipeline.raise_floor(time, view));
-                    self.output.push_message(words, payload, protocol);
-                }
-            }
-        });
-        if has_written {
-            self.notices_end = self.output.written() + self.output.len() as u64;
-        }
-        has_written
-    }
-
-    fn review_subscriptions(&mut self, now: Duration, node: &mut Node) {
-        if self.life >= Life::Draining || self.output.is_closed() {
-            node.pubsub.remove(self.profile.id);
-        }
-        self.is_subscriber = node.pubsub.subscriber(self.profile.id).is_some();
-        node.pubsub.report(now, &mut node.shards);
     }
 
     /// Writes the replies that are ready, in order. Returns whether the pipeline has moved.
@@ -1145,7 +1140,8 @@ impl Client {
     fn rest(&mut self, node: &mut Node) {
         self.pipeline.shrink();
         self.input.shrink();
-        let has_ended = self.life == Life::InputEnded && self.unconfirmed(&node.pubsub) == 0;
+        let has_ended = matches!(self.life, Life::HalfClosed | Life::InputEnded)
+            && self.unconfirmed(&node.pubsub) == 0;
         if (has_ended || self.life == Life::Draining) && !self.output.is_closed() {
             self.life = Life::Closing;
             node.events.push_back(Event::Close(self.profile.id));

@@ -4,6 +4,7 @@
 //! client      joins the layers for one connection
 //! connection  its input, its output, and what it has chosen
 //! commands    checks each command, and runs those that need no shard
+//! listeners   closes the subscribers that would miss messages, or get them twice
 //! pushes      writes invalidations, and the lines of `MONITOR`
 //! quick       answers plain reads from this node's replica, with no plan
 //! share       confines a cluster client's keyless command to this node's slots
@@ -13,6 +14,7 @@
 pub mod client;
 pub mod commands;
 pub mod connection;
+mod listeners;
 mod pushes;
 mod quick;
 pub mod scheduler;
@@ -28,6 +30,7 @@ use rustc_hash::FxHashMap;
 
 use crate::event::ClientId;
 use crate::node::Node;
+use crate::node::pubsub::Loss;
 use crate::pipeline::{Interruption, Rank, Wait};
 use crate::shards::Shards;
 use client::local::{Ready, answer_quickly};
@@ -40,6 +43,10 @@ use scheduler::Scheduler;
 pub struct Front {
     pub clients: FxHashMap<ClientId, Box<Client>>,
     pub scheduler: Scheduler,
+    pub ration: pushes::Ration,
+    next_channel_review: Duration,
+    /// The open connections that a `CLIENT TRACKING` has named with `REDIRECT`.
+    redirect_targets: BTreeSet<ClientId>,
 }
 
 impl Front {
@@ -123,6 +130,7 @@ impl Front {
             node.follow_ups.note_gone(client.conduct.peer());
             self.clients.remove(&id);
             self.scheduler.remove(id);
+            self.redirect_targets.remove(&id);
             node.shards.witnesses_mut().forget(id);
             node.server.tracking.remove(id);
             node.server.monitors.remove(id);
@@ -139,6 +147,9 @@ impl Front {
         node.strangers.set(id, as_stranger);
         let rank = client.pipeline.needs_turn(wait).then(|| client.pipeline.rank());
         self.scheduler.sleep(id, wait, rank, timeout);
+        if client.has_missed_message() {
+            self.close_subscriber(now, id, Loss::Gap, node);
+        }
         if let Wait::Shard(shard) = wait {
             node.note_demand(now, shard);
         }

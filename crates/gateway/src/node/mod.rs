@@ -13,6 +13,7 @@
 //! topology      what cluster clients are told
 //! old_lists     whether such a client's list of masters lacks one
 //! pubsub        the subscriptions, and their messages
+//! notified      the slots whose notifications cluster clients get here
 //! tracking      the keys that clients have cached
 //! monitors      the connections that watch all commands
 //! courier       the steps of a move, on a replica's behalf
@@ -26,6 +27,7 @@ mod large_release;
 pub mod latency;
 pub mod load;
 pub mod monitors;
+pub mod notified;
 mod old_lists;
 pub mod pubsub;
 pub mod releaser;
@@ -62,6 +64,7 @@ pub struct Node {
     pub retries: retries::Retries,
     pub confirmations: Confirmations,
     pub pubsub: PubSub,
+    pub notified: notified::Notified,
     pub follow_ups: FollowUps,
     pub unfinished: Unfinished,
     /// All input of the clients that have not logged in. It has its own limit, so that they evict no user.
@@ -85,6 +88,7 @@ impl Node {
             retries: Default::default(),
             confirmations: Confirmations::default(),
             pubsub: PubSub::new(&config),
+            notified: Default::default(),
             follow_ups: FollowUps::default(),
             unfinished: Unfinished::new(config.max_unfinished_bytes()),
             strangers: Unfinished::new(unfinished::STRANGERS_BYTES_MAX),

@@ -74,7 +74,7 @@ impl Monitors {
 
 /// All that follows the word `AUTH` is hidden, so that a malformed login shows no password either.
 fn first_secret(args: &[Bytes]) -> Option<usize> {
-    let searched = if is(&args[0], "hello") { args } else { &args[..1] };
+    let searched = if is(&args[0], "hello") || is(&args[0], "wb.once") { args } else { &args[..1] };
     searched.iter().position(|word| is(word, "auth")).map(|at| at + 1)
 }
 

@@ -50,6 +50,38 @@ impl<'a> Topology<'a> {
         Some(Topology { directory, assignments, shards, me })
     }
 
+    /// Gives all slots of each home that the list lacks to the marker of a neighbour, and moves no others. That looks
+    /// like a failover in Redis Cluster. Redisson loses the shard channels of any slot that passes between listed masters.
+    pub fn show_failovers(&mut self) {
+        let (directory, map) = (self.directory, self.shards.map());
+        let health = Vec::from_iter(self.shards.iter().map(|shard| shard.home().health()));
+        let plain = assign(directory, &health, map);
+        let masters = BTreeSet::from_iter(plain.iter().map(|it| it.node));
+        let successor = |shard: ShardId| {
+            let home = directory.homes[shard].filter(|it| !masters.contains(&it.node))?.node;
+            let count = directory.nodes.len();
+            let rank = |it: &Keeper| (Reverse(health[it.shard]), (home + count - it.node) % count);
+            let listed = homes_near(directory, shard).filter(|it| masters.contains(&it.node));
+            Some(count + listed.min_by_key(rank)?.node)
+        };
+        let mut shown = Vec::new();
+        for shard in ShardId::all(health.len()) {
+            let successor = successor(shard);
+            for it in &plain {
+                let (common, node) = (
+                    map.slots(shard).intersection(&it.slots.clone().into()),
+                    successor.unwrap_or(it.node),
+                );
+                shown.extend(common.ranges().map(|slots| Assignment { slots, node }));
+            }
+        }
+        // A stand-in may be in the list only to scan a shard that it keeps.
+        if masters.iter().all(|&master| shown.iter().any(|it| it.node == master)) {
+            self.assignments = joined(shown);
+            mark_if_short(&mut self.assignments, directory, &health, map);
+        }
+    }
+
     /// The masters that have slots. Clients would connect to any other that was listed, and it may be down.
     pub fn masters(&self) -> BTreeSet<usize> {
         self.assignments.iter().map(|it| it.node).collect()
@@ -112,6 +144,12 @@ impl<'a> Topology<'a> {
     }
 }
 
+/// The slots that this node would advertise at itself if the homes had this health, with any that a marker would take.
+pub fn slots_here(directory: &Directory, health: &[Health], map: &SlotMap) -> SlotSet {
+    let all = assign(directory, health, map).into_iter();
+    all.filter(|it| it.node == directory.me).map(|it| it.slots).collect()
+}
+
 fn hash_slots() -> SlotSet {
     SlotSet::from(0..SLOTS as u16)
 }
@@ -147,7 +185,8 @@ fn mark_if_short(
         !masters.contains(&home_of(directory, shard))
             && !map.slots(shard).is_disjoint(&hash_slots())
     };
-    if !ShardId::all(health.len()).any(is_missing) {
+    if masters.last() >= Some(&directory.nodes.len()) || !ShardId::all(health.len()).any(is_missing)
+    {
         return;
     }
     let fittest = homes_near(directory, ShardId(0)).min_by_key(|it| Reverse(health[it.shard]));
@@ -201,6 +240,10 @@ fn assign(directory: &Directory, health: &[Health], map: &SlotMap) -> Vec<Assign
                 .extend(nodes.iter().enumerate().map(share).filter(|it| !it.slots.is_empty()));
         }
     }
+    joined(assignments)
+}
+
+fn joined(mut assignments: Vec<Assignment>) -> Vec<Assignment> {
     assignments.sort_unstable_by_key(|it| it.slots.start);
     assignments.dedup_by(|next, last| {
         last.slots.end = if last.node == next.node { next.slots.end } else { last.slots.end };

@@ -41,6 +41,10 @@ impl Unfinished {
         }
     }
 
+    pub fn set_limit(&mut self, limit: usize) {
+        self.limit = limit;
+    }
+
     /// Records what a connection holds now. One that holds less than before has finished something,
     /// and goes to the back of the line.
     pub fn set(&mut self, id: ClientId, bytes: usize) {

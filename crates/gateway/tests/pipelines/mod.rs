@@ -10,6 +10,7 @@ mod hot_reads;
 mod late_replies;
 mod leaving;
 mod long_gaps;
+mod open_connections;
 mod resends;
 mod retries;
 mod rig;

@@ -66,8 +66,16 @@ fn a_list_from_an_outage_names_a_master_that_always_refuses_to_count_or_flush() 
         let [asker, client] = [(); 2].map(|()| rig.client_at(Entrance::Cluster));
         let names_marker = |rig: &mut Rig| {
             rig.advance();
-            rig.send(asker, "CLUSTER NODES\r\n");
-            rig.listen(asker, 1).contains(" n0:16380@")
+            let has =
+                [("Lettuce", " n0:16380@"), ("Redisson", " n2:16380@")].map(|(library, marker)| {
+                    rig.send(
+                        asker,
+                        &format!("CLIENT SETINFO LIB-NAME {library}\r\nCLUSTER NODES\r\n"),
+                    );
+                    rig.listen(asker, 1).contains(marker)
+                });
+            assert_eq!(has[0], has[1]);
+            has[0]
         };
         rig.gateway.handle_link_down(rig.now, replica(3));
         assert!(names_marker(&mut rig) && is_refused(&mut rig, client, command));

@@ -61,6 +61,19 @@ struct Touched<'a> {
     is_gone: bool,
 }
 
+/// The database and the key that a message is about, if it is on a channel of keyspace notifications.
+pub fn notified_key<'a>(channel: &'a [u8], payload: &'a [u8]) -> Option<(Database, &'a [u8])> {
+    let (space, rest) = channel.strip_prefix(b"__key")?.split_at_checked("space@".len())?;
+    let (number, rest) = rest.split_at(rest.iter().position(|it| !it.is_ascii_digit())?);
+    let (database, name) =
+        (Database::new(resp::parse_integer(number)?)?, rest.strip_prefix(b"__:")?);
+    match space {
+        b"space@" => Some((database, name)),
+        b"event@" => Some((database, payload)),
+        _ => None,
+    }
+}
+
 impl Notifier<'_> {
     /// `key` is qualified by its database.
     fn say(&mut self, class: EventClasses, event: &'static str, key: &[u8]) {

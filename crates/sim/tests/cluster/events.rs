@@ -14,7 +14,7 @@ pub fn plan() -> Plan {
 }
 
 impl Script {
-    fn tracker(&mut self, node: usize, options: &str) -> ConnectionId {
+    pub fn tracker(&mut self, node: usize, options: &str) -> ConnectionId {
         let line = self.connect_raw(node);
         self.call(line, "HELLO 3");
         assert_eq!(self.call(line, format!("CLIENT TRACKING ON {options}").trim()), "OK");
@@ -32,7 +32,7 @@ impl Script {
         self.call(line, command)
     }
 
-    fn move_slot_of(&mut self, key: &str, giver: usize, taker: usize) {
+    pub fn move_slot_of(&mut self, key: &str, giver: usize, taker: usize) {
         let slot = cluster::slot_of(key.as_bytes());
         assert_eq!(self.call_at(1, &format!("WB.MOVE START {giver} {taker} {slot}")), "OK");
         self.wait(3000);

@@ -45,25 +45,30 @@ fn a_shard_without_a_majority_stops_no_subscriber_publisher_or_notification() {
 fn the_messages_of_a_shard_out_of_reach_come_late_and_only_to_those_that_had_subscribed() {
     let mut script = Script::new(plan());
     let channels @ [near, far] = &[0, 1].map(|shard| script.tag(shard));
-    let subscribe = |script: &mut Script| {
+    let subscribe = |script: &mut Script, channels: &[String], prefix: &str| {
         [
             script.subscriber(0, "subscribe", channels),
-            script.subscriber(0, "psubscribe", &["{*".into()]),
+            script.subscriber(0, "psubscribe", &[format!("{prefix}*")]),
         ]
     };
-    let early = subscribe(&mut script);
+    let ahead = subscribe(&mut script, channels, "{");
+    let early = subscribe(&mut script, &channels[1..], far);
     for node in 3..6 {
         script.cut(0, node);
         script.cut(node, 0);
     }
     script.call_at(1, &format!("PUBLISH {far} 1"));
-    let late = subscribe(&mut script);
+    let late = subscribe(&mut script, &channels[1..], far);
     script.call_at(1, &format!("PUBLISH {far} 2"));
     script.call_at(1, &format!("PUBLISH {near} 3"));
-    early.iter().chain(&late).for_each(|&line| assert_eq!(script.payloads(line, 100), ["3"]));
+    ahead.into_iter().for_each(|line| assert_eq!(script.payloads(line, 100), ["3"]));
     script.heal();
     early.into_iter().for_each(|line| assert_eq!(script.payloads(line, 4000), ["1", "2"]));
     late.into_iter().for_each(|line| assert_eq!(script.payloads(line, 1), ["2"]));
+    // These have had a later message, so they can no longer get all in order.
+    for line in ahead {
+        assert!(script.payloads(line, 1).is_empty() && !script.is_open(line));
+    }
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub mod large_write;
 pub mod late_takes;
 pub mod late_write;
 mod leases;
+mod listeners;
 pub mod lives;
 mod long_requests;
 mod lost_jobs;

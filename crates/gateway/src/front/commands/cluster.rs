@@ -21,7 +21,11 @@ pub const DISABLED: &str = "ERR This instance has cluster support disabled";
 
 pub fn cluster(call: &mut Call, args: &[Bytes]) -> Handled {
     let topology = Topology::at(call.profile.entrance, &call.server.config, call.shards);
-    let topology = &topology.ok_or(Reply::error(DISABLED))?;
+    let mut topology = topology.ok_or(Reply::error(DISABLED))?;
+    if is(&args[1], "nodes") && call.profile.may_be_redisson() {
+        topology.show_failovers();
+    }
+    let topology = &topology;
     if matches!(args, [_, verb] if ["slots", "shards", "nodes"].iter().any(|it| is(verb, it))) {
         let may_wait = !call.profile.transaction.is_open() && Rule::ListsAwaitHomes.is_kept();
         if may_wait && call.shards.iter().any(|it| it.has_unheard_home(call.now)) {

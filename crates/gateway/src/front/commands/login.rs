@@ -67,9 +67,11 @@ pub fn log_in(
     args: &[Bytes],
 ) -> Result<Option<Action>, Reply> {
     let profile = &mut *call.profile;
-    // Its subscriptions would outlive a change to the user who was allowed them.
-    if call.pubsub.subscriber(profile.id).is_some() && user != profile.user_name() {
-        return Err(Reply::error("ERR a subscriber cannot log in as another user"));
+    // What it hears would outlive a change to the user who was allowed that.
+    let is_listening = profile.is_monitor || call.pubsub.subscriber(profile.id).is_some();
+    if is_listening && user != profile.user_name() {
+        let what = if profile.is_monitor { "monitor" } else { "subscriber" };
+        return Err(Reply::error(format!("ERR a {what} cannot log in as another user")));
     }
     let requires_login = call.server.config.requires_login;
     let verdict = match std::mem::replace(&mut profile.password_check, PasswordCheck::None) {

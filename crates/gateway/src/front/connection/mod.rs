@@ -10,6 +10,7 @@
 //! ```
 
 mod handed;
+mod hearing;
 mod input;
 mod lateness;
 mod output;
@@ -19,6 +20,7 @@ mod transaction;
 mod vouching;
 
 pub use handed::Handed;
+pub use hearing::Hearing;
 pub use input::Input;
 pub use lateness::Timing;
 pub use output::Output;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, Permissions, Role, ShardId};
+use keyspace::{Guard, Meter};
 use resp::Protocol;
 use smallvec::SmallVec;
 
@@ -16,6 +17,14 @@ use crate::event::{ClientId, Entrance};
 
 /// Each node shows ids from a range of its own. So an id that a balancer takes to another node names nobody there.
 const IDS_PER_NODE: i64 = 1_000_000_000_000;
+/// Each start begins in another part of that range, so an id from before it names nobody either.
+const IDS_PER_START: i64 = 1_000_000_000;
+const STARTS: i64 = 768;
+
+fn first_number(config: &Config) -> i64 {
+    let start = 256 * i64::from(config.generation) + i64::from(config.start.saturating_sub(1));
+    config.node.0 as i64 * IDS_PER_NODE + start % STARTS * IDS_PER_START
+}
 
 /// The result of checking a password.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -103,7 +112,7 @@ impl Profile {
         let stranger = Login::Stranger { since: now };
         Profile {
             id,
-            first_number: config.node.0 as i64 * IDS_PER_NODE,
+            first_number: first_number(config),
             peer,
             entrance,
             opened: now,
@@ -165,6 +174,11 @@ impl Profile {
         self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
     }
 
+    /// Redisson 3 gives no name.
+    pub fn may_be_redisson(&self) -> bool {
+        self.library.is_empty() || self.library.to_ascii_lowercase().starts_with("redisson")
+    }
+
     /// Whether its library may time a write out by default, and send it again. These three never do.
     pub fn may_repeat_writes(&self) -> bool {
         let is_named = |name: &str| {
@@ -173,6 +187,12 @@ impl Profile {
         self.may_be_go_redis()
             || !self.library.is_empty()
                 && !["ioredis", "node-redis", "lettuce"].into_iter().any(is_named)
+    }
+
+    /// Whether its user may learn of this key.
+    pub fn may_access(&self, database: Database, key: &[u8]) -> bool {
+        let allows = |it| Guard::new(it, &Meter::default()).may_access(database, key);
+        self.permissions.as_deref().is_none_or(allows)
     }
 
     pub fn user_name(&self) -> &[u8] {

@@ -39,6 +39,7 @@ pub struct Tracker {
     /// Whether the current one is tracked, and the keys that it reads, qualified by their database.
     is_tracked: bool,
     keys: Vec<Bytes>,
+    key_bytes: usize,
     /// The same for the commands that have been sent, by their numbers in the pipeline.
     unanswered: VecDeque<(u64, Vec<Bytes>)>,
 }
@@ -46,11 +47,20 @@ pub struct Tracker {
 impl Tracker {
     /// Call it for each command that is not within a transaction.
     pub fn begin_request(&mut self, name: &[u8]) {
-        self.keys.clear();
         if !name.eq_ignore_ascii_case(b"client") {
             let is_exception = std::mem::take(&mut self.has_exception);
             self.is_tracked = (self.mode == TrackingMode::OptIn) == is_exception;
         }
+    }
+
+    /// Call it when a request ends without being sent.
+    pub fn drop_request(&mut self) {
+        (self.keys, self.key_bytes) = (Vec::new(), 0);
+    }
+
+    /// The memory that it holds for an open transaction.
+    pub fn bytes(&self) -> usize {
+        self.key_bytes + self.keys.len() * size_of::<Bytes>()
     }
 
     /// Whether `CLIENT CACHING YES` came just before the current command or transaction.
@@ -67,8 +77,10 @@ impl Tracker {
     ) {
         if self.is_tracked && (command.access == Access::Read || command.group == Group::Scripting)
         {
-            let keys = command.keys(args).into_iter();
-            self.keys.extend(keys.map(|key| Bytes::from(database.qualify(key).into_owned())));
+            for key in command.keys(args) {
+                self.keys.push(database.qualify(key).into_owned().into());
+                self.key_bytes += key.len();
+            }
         }
     }
 
@@ -76,6 +88,7 @@ impl Tracker {
     pub fn note_sent(&mut self, number: u64) {
         if !self.keys.is_empty() {
             self.unanswered.push_back((number, std::mem::take(&mut self.keys)));
+            self.key_bytes = 0;
         }
     }
 

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::ShardId;
-use resp::Reply;
 use wire::{Filter, Messages, Poll, Publication, Read, Time};
 
 use crate::config::Rule;
@@ -37,25 +36,8 @@ const WAITING_BYTES: usize = 4 << 20;
 /// can try another node.
 pub const STALL_LIMIT: Duration = Duration::from_secs(10);
 
-/// Why the feed cannot go on without missing messages.
-#[derive(Clone, Copy)]
-pub enum Gap {
-    Stalled,
-    UnknownShard,
-    RemovedShard,
-}
-
-impl Gap {
-    pub fn reply(self) -> Reply {
-        Reply::error(match self {
-            Gap::Stalled => "TRYAGAIN this node cannot get the messages of some shard",
-            Gap::UnknownShard => {
-                "TRYAGAIN this node cannot get all messages, since its cluster file is out of date"
-            }
-            Gap::RemovedShard => "TRYAGAIN this node has missed the messages of a removed shard",
-        })
-    }
-}
+/// The feed cannot go on without missing messages.
+pub struct Gap;
 
 /// The shards that subscribers go on without. If most are out of reach, this node is the one that is cut off.
 pub fn passed_over(now: Duration, shards: &Shards) -> Vec<ShardId> {
@@ -159,7 +141,7 @@ impl Feed {
     /// Starts the feed, or moves it on as far as the answers allow. Call it before any release.
     pub fn review(&mut self, now: Duration, shards: &mut Shards) -> Result<(), Gap> {
         if !shards.owners().knows_every_owner() && Rule::SubscribersNeedEveryShard.is_kept() {
-            return Err(Gap::UnknownShard);
+            return Err(Gap);
         }
         match self.phase {
             Phase::Running { since } => self.follow_shards(since, shards)?,
@@ -172,7 +154,7 @@ impl Feed {
             (self.reached, self.last_progress) = (reached, now);
         }
         let is_lost = self.sources.values().any(|it| it.is_lost);
-        if is_lost || now >= self.last_progress + STALL_LIMIT { Err(Gap::Stalled) } else { Ok(()) }
+        if is_lost || now >= self.last_progress + STALL_LIMIT { Err(Gap) } else { Ok(()) }
     }
 
     /// Takes the next message of the merged order, unless that is after `limit`. The limit must
@@ -337,11 +319,7 @@ impl Feed {
         };
         self.ended.extend(self.sources.extract_if(.., is_spent).map(|(shard, _)| shard));
         let mut open = self.sources.iter().filter(|(_, source)| !source.is_over);
-        if open.all(|(&shard, _)| shards.map().has(shard)) {
-            Ok(())
-        } else {
-            Err(Gap::RemovedShard)
-        }
+        if open.all(|(&shard, _)| shards.map().has(shard)) { Ok(()) } else { Err(Gap) }
     }
 
     fn drop_sources(&mut self, shards: &mut Shards) {

@@ -61,17 +61,23 @@ const TURN_WORK: usize = 1_000_000;
 const ROUTE_WORK: usize = 100;
 const CHANGE_WORK: usize = 1000;
 
+/// A RESP2 connection gets invalidations as if they had been published here. They do not come through the feed.
+pub const INVALIDATIONS: &str = "__redis__:invalidate";
+
 /// Why a subscriber's connection must be closed.
 pub enum Loss {
     /// It has left too much unread.
     TooSlow,
-    /// This node cannot get all messages. If a command was unanswered, this is its `reply`.
-    Gap { reply: Option<Reply> },
+    /// It can no longer get all its messages, once and in order.
+    Gap,
+    /// The same, because this node's cluster file lacks a shard, and a command of its is unanswered.
+    OldFile,
 }
 
 struct Change {
     subscriber: SubscriberId,
     question: Question,
+    asked_at: Duration,
     /// Its question to the witnesses, which is asked at the end of the turn in which it came.
     to_witness: Option<WitnessQuestion>,
     /// The end of a subscription follows the commits of this version of the census. Clocks alone could
@@ -145,6 +151,10 @@ impl PubSub {
     #[inline]
     pub fn subscriber(&self, client: ClientId) -> Option<&Subscriber> {
         self.subscribers.get(client)
+    }
+
+    pub fn clients(&self) -> Vec<ClientId> {
+        self.subscribers.clients()
     }
 
     pub fn subscribers(&self) -> usize {
@@ -283,7 +293,14 @@ impl PubSub {
 
     /// Hands out messages, and sends what is due. Returns the connections that must be closed before
     /// they are served again. They are no longer subscribers.
-    pub fn advance(&mut self, now: Duration, shards: &mut Shards) -> Vec<(ClientId, Loss)> {
+    ///
+    /// `is_patient` says whether a connection's first subscriptions may wait for as long as the feed has gaps.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        shards: &mut Shards,
+        is_patient: impl Fn(ClientId) -> bool,
+    ) -> Vec<(ClientId, Loss)> {
         let (mut losses, mut work) = (Vec::new(), TURN_WORK);
         let is_stirred = std::mem::take(&mut self.is_stirred)
             || !self.changes.is_empty()
@@ -291,7 +308,7 @@ impl PubSub {
         if is_stirred && !self.subscribers.is_empty() {
             match self.feed.review(now, shards).and_then(|()| self.ask_witnesses(now, shards)) {
                 Ok(()) => self.release(now, &mut work, shards),
-                Err(gap) => self.drop_all(gap, &mut losses),
+                Err(Gap) => losses = self.start_over(now, shards, is_patient),
             }
         }
         self.has_work_left = work == 0;
@@ -328,6 +345,7 @@ impl PubSub {
             self.changes.push_back(Change {
                 subscriber,
                 question: self.feed.ask_time(),
+                asked_at: now,
                 to_witness: None,
                 follows,
                 time: None,
@@ -357,8 +375,9 @@ impl PubSub {
                 Some(if is_needed { witnesses.ask() } else { WitnessQuestion::default() });
         }
         let is_stalled = witnesses.awaited_since().is_some_and(|since| now >= since + STALL_LIMIT);
-        let is_waiting = self.changes.back().is_some_and(|it| it.time.is_none());
-        if is_stalled && is_waiting { Err(Gap::Stalled) } else { Ok(()) }
+        let untimed = self.changes.get(self.changes.partition_point(|it| it.time.is_some()));
+        let is_overdue = untimed.is_some_and(|it| now >= it.asked_at + STALL_LIMIT);
+        if is_stalled && is_overdue { Err(Gap) } else { Ok(()) }
     }
 
     /// Hands out the messages and carries out the changes, as far as the feed has come and the
@@ -420,12 +439,38 @@ impl PubSub {
         subscriptions * ROUTE_WORK
     }
 
-    fn drop_all(&mut self, gap: Gap, losses: &mut Vec<(ClientId, Loss)>) {
-        for client in self.subscribers.clients() {
+    /// Begins a new feed after a gap. Only subscribers that have missed nothing can stay.
+    fn start_over(
+        &mut self,
+        now: Duration,
+        shards: &mut Shards,
+        is_patient: impl Fn(ClientId) -> bool,
+    ) -> Vec<(ClientId, Loss)> {
+        let mut lost = self.subscribers.clients();
+        lost.retain(|&client| {
+            let stays = |it: &Subscriber| {
+                it.has_only(INVALIDATIONS) || !it.has_begun() && is_patient(client)
+            };
+            !self.subscriber(client).is_some_and(stays)
+        });
+        let is_file_old = !shards.owners().knows_every_owner();
+        let losses = Vec::from_iter(lost.into_iter().map(|client| {
             let awaits_reply = self.subscriber(client).is_some_and(|it| it.unanswered() > 0);
-            losses.push((client, Loss::Gap { reply: awaits_reply.then(|| gap.reply()) }));
             self.remove(client);
-        }
+            (client, if is_file_old && awaits_reply { Loss::OldFile } else { Loss::Gap })
+        }));
+        self.feed.stop(shards);
+        self.changes.retain_mut(|it| {
+            *it = Change {
+                question: self.feed.ask_time(),
+                asked_at: now,
+                to_witness: None,
+                time: None,
+                ..*it
+            };
+            self.subscribers.get(it.subscriber.client).map(Subscriber::id) == Some(it.subscriber)
+        });
+        losses
     }
 
     fn drop_slow(&mut self, losses: &mut Vec<(ClientId, Loss)>) {

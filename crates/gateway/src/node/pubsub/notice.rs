@@ -40,6 +40,7 @@ pub struct Part {
 
 pub struct Message {
     pub time: Time,
+    pub rank: u64,
     pub is_sharded: bool,
     pub channel: Bytes,
     pub payload: Bytes,
@@ -81,7 +82,7 @@ pub enum Notice {
 
 /// Something for a connection's output.
 pub enum Delivery<'a> {
-    Message { words: &'a [&'a [u8]], payload: &'a Bytes, time: Time },
+    Message { words: &'a [&'a [u8]], payload: &'a Bytes, time: Time, rank: u64 },
     Confirmation(&'a Reply),
     Reply(&'a Reply),
 }
@@ -109,7 +110,12 @@ impl Message {
             None if self.is_sharded => &[b"smessage", &self.channel],
             None => &[b"message", &self.channel],
         };
-        write(Delivery::Message { words, payload: &self.payload, time: self.time });
+        write(Delivery::Message {
+            words,
+            payload: &self.payload,
+            time: self.time,
+            rank: self.rank,
+        });
         self.bytes() + pattern.map_or(0, <[u8]>::len)
     }
 }
@@ -155,10 +161,10 @@ impl Pool {
 
     pub fn bundle(&mut self, publications: &[Publication]) -> Arc<Bundle> {
         let messages = publications.iter().map(|publication| {
-            let &Publication { time, is_sharded, ref channel, ref payload, .. } = publication;
+            let &Publication { time, rank, is_sharded, ref channel, ref payload, .. } = publication;
             // Copied, or a short message would keep a poll's whole answer in memory.
             let [channel, payload] = [channel, payload].map(|it| Bytes::copy_from_slice(it));
-            Message { time, is_sharded, channel, payload }
+            Message { time, rank, is_sharded, channel, payload }
         });
         let bundle = Bundle { serial: self.next_serial(), messages: messages.collect() };
         self.bytes += PLACE_BYTES + bundle.memory();

@@ -35,6 +35,8 @@ pub struct Subscriber {
     /// The answers whose changes wait for their places among the messages.
     pending: VecDeque<Answer>,
     pending_bytes: usize,
+    /// One of its changes has taken effect.
+    has_begun: bool,
     pub(super) inbox: Inbox,
 }
 
@@ -93,6 +95,17 @@ impl Subscriber {
         !self.has_subscriptions() && self.pending.is_empty() && self.inbox.is_empty()
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// Whether this channel is all that it has, with no change under way.
+    pub(super) fn has_only(&self, channel: &str) -> bool {
+        self.pending.is_empty()
+            && self.names.iter().map(BTreeMap::len).sum::<usize>() == 1
+            && self.names(TopicKind::Channel).any(|it| it == channel)
+    }
+
     pub(super) fn has(&self, topic: &Topic) -> bool {
         self.names[topic.kind as usize].contains_key(&topic.name)
     }
@@ -132,6 +145,7 @@ impl Subscriber {
     pub(super) fn release(&mut self, time: Time, apply: impl FnMut(&Effect)) -> bool {
         let answer = self.pending.pop_front().expect("each change has its answer");
         self.pending_bytes -= answer.bytes();
+        self.has_begun = true;
         if self.pending.is_empty() {
             self.pending.shrink_to(4);
         }

@@ -62,6 +62,9 @@ pub struct Tracking {
     broadcast: Broadcast,
     registrations: BTreeMap<ShardId, Registration>,
     last_registration: u64,
+    /// The shards whose keys were read while no replica could follow them. A library may cache such a reply after it has
+    /// handled the invalidation behind it. So they stay in the table, and are invalidated again when a replica is back.
+    unfollowed: BTreeSet<ShardId>,
     /// The shards that have something unsent.
     due: BTreeSet<ShardId>,
     /// The version of the prefixes at the last [`Tracking::flush`].
@@ -82,6 +85,10 @@ impl Tracking {
     /// How many connections track, and how many keys and prefixes they have.
     pub fn counts(&self) -> [usize; 3] {
         [self.clients.len(), self.table.len(), self.broadcast.prefixes().len()]
+    }
+
+    pub fn clients(&self) -> impl Iterator<Item = ClientId> {
+        self.clients.keys().copied()
     }
 
     pub fn prefixes_of(&self, client: ClientId) -> impl Iterator<Item = &Bytes> {
@@ -174,6 +181,9 @@ impl Tracking {
         if self.registrations.get(&shard).is_some_and(|it| Some(it.replica) != writer) {
             self.lose(shard, shards);
         }
+        if writer.is_some() && self.unfollowed.remove(&shard) {
+            self.invalidate_shard(shard, shards);
+        }
         if !self.broadcast.is_empty()
             && !self.registrations.contains_key(&shard)
             && shards.map().shard_list().contains(&shard)
@@ -218,7 +228,8 @@ impl Tracking {
 
     fn track(&mut self, client: ClientId, key: Bytes, as_of: Time, shards: &mut Shards) {
         let id = key_id(&key);
-        if self.table.join(id, &key, as_of, client) {
+        let is_followed = |shard| !self.unfollowed.contains(&shard);
+        if self.table.join(id, &key, as_of, client).is_some_and(is_followed) {
             return;
         }
         let shard = shards.map().owner(cluster::slot_of_qualified(&key));
@@ -233,7 +244,10 @@ impl Tracking {
         self.table.join(id, &key, as_of, client);
         match self.unsent(shard, shards) {
             Some(unsent) => unsent.keys.push(CachedKey { key, as_of }),
-            None => self.invalidate(id),
+            None => {
+                self.unfollowed.insert(shard);
+                self.pushes.push((client, Push::Key(key)));
+            }
         }
         while let Some((id, entry)) = self.table.remove_excess() {
             self.unsent(entry.shard, shards).into_iter().for_each(|it| it.dropped.push(id));

@@ -44,15 +44,21 @@ impl Table {
         self.entries.len()
     }
 
-    /// Adds a reader to the key's entry, unless it has none that covers a copy from that time.
-    pub fn join(&mut self, id: KeyId, key: &[u8], as_of: Time, reader: ClientId) -> bool {
+    /// Adds a reader to the key's entry, unless it has none that covers a copy from that time. Returns the entry's shard.
+    pub fn join(
+        &mut self,
+        id: KeyId,
+        key: &[u8],
+        as_of: Time,
+        reader: ClientId,
+    ) -> Option<ShardId> {
         let entry = self.entries.get_mut(&id).filter(|it| it.key == key && it.as_of <= as_of);
-        let Some(Entry { readers, .. }) = entry else { return false };
+        let Entry { readers, shard, .. } = entry?;
         if let Err(place) = readers.binary_search(&reader) {
             readers.insert(place, reader);
             self.bytes += READER_BYTES;
         }
-        true
+        Some(*shard)
     }
 
     pub fn insert(&mut self, id: KeyId, entry: Entry) {

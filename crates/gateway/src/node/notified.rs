@@ -1,0 +1,52 @@
+//! The slots whose keyspace notifications this node sends on its cluster address.
+//!
+//! A cluster client subscribes at every master, so each notification must come from only one. That is the home of the
+//! key's shard, or a stand-in while the home is absent. A home that only lags keeps its slots, since it still has subscribers.
+
+use cluster::{ShardId, SlotSet};
+
+use super::topology::slots_here;
+use crate::config::Config;
+use crate::shards::{Health, Shards};
+
+#[derive(Default)]
+pub struct Notified {
+    slots: SlotSet,
+    /// What they follow from: the version of the slot map, and each shard's home. Empty until the first review.
+    version: u32,
+    health: Vec<Health>,
+}
+
+impl Notified {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.slots.contains(cluster::slot_of(key))
+    }
+
+    /// Call it while nobody subscribes.
+    #[inline]
+    pub fn forget(&mut self) {
+        self.health.clear();
+    }
+
+    /// Follows moves and failures. Returns whether a home has come back, and has taken slots from this node.
+    pub fn review(&mut self, config: &Config, shards: &Shards) -> bool {
+        let Some(directory) = &config.directory else { return false };
+        let health = || {
+            shards.iter().enumerate().map(|(id, shard)| {
+                let is_here =
+                    directory.homes[ShardId(id)].is_some_and(|it| it.node == directory.me);
+                let is_present = is_here || shard.home().health() > Health::Absent;
+                if is_present { Health::Writable } else { Health::Absent }
+            })
+        };
+        let version = shards.owners().version();
+        if version == self.version && health().eq(self.health.iter().copied()) {
+            return false;
+        }
+        let health = Vec::from_iter(health());
+        let slots = slots_here(directory, &health, shards.map());
+        let has_returned = health.iter().zip(&self.health).any(|(new, old)| new > old);
+        let old = std::mem::replace(self, Notified { slots, version, health });
+        has_returned && !old.slots.is_subset(&self.slots)
+    }
+}

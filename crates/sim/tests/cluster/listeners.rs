@@ -1,0 +1,138 @@
+//! What stock subscribers and client-side caches need in order to get through cuts, moves and restarts.
+
+use gateway::Entrance;
+use waybill_sim::system::Crash;
+use waybill_sim::system::history::ConnectionId;
+
+use super::events::plan;
+use super::script::Script;
+
+const NOTHING: [&str; 0] = [];
+
+impl Script {
+    /// Opens a connection to a cluster address, and waits for each command's reply.
+    fn master(&mut self, node: usize, commands: &[&str]) -> ConnectionId {
+        let line = self.connect_raw_at(node, Entrance::Cluster);
+        commands.iter().for_each(|command| _ = self.call(line, command));
+        line
+    }
+}
+
+#[test]
+fn a_subscribe_in_a_long_cut_gets_no_error_and_a_librarys_waits_for_the_heal() {
+    let mut script = Script::new(plan());
+    script.cut_off(0);
+    let [named, holding, bare] =
+        ["CLIENT SETINFO LIB-NAME ioredis", "WB.HOLD 600000", "PING"].map(|greeting| {
+            let line = script.connect_raw(0);
+            script.call(line, greeting);
+            script.send_raw(line, &["SUBSCRIBE news".into()]);
+            line
+        });
+    script.wait(35_000);
+    for line in [named, holding, bare] {
+        assert_eq!(script.heard_within(line, 1), NOTHING);
+        assert_eq!(script.is_open(line), line != bare);
+    }
+    script.heal();
+    script.wait(8000);
+    assert_eq!(script.call_at(1, "PUBLISH news back"), "2");
+    for line in [named, holding] {
+        assert_eq!(script.heard_within(line, 300), ["subscribe news 1", "message news back"]);
+    }
+}
+
+#[test]
+fn each_notification_comes_from_one_master_also_while_a_home_is_away() {
+    let mut script = Script::new(plan());
+    let keys = [0, 1].map(|shard| script.tag(shard));
+    script.wait(4000);
+    script.call_at(1, "CONFIG SET notify-keyspace-events E$");
+    let subscribe = ["SUBSCRIBE __keyevent@0__:set"];
+    let expect = |script: &mut Script, shares: &[(ConnectionId, &[String])]| {
+        keys.iter().for_each(|key| assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK"));
+        for &(line, share) in shares {
+            let events = share.iter().map(|key| format!("message __keyevent@0__:set {key}"));
+            assert_eq!(script.heard_within(line, 500), Vec::from_iter(events));
+        }
+    };
+    let [first, second] = [0, 3].map(|node| script.master(node, &subscribe));
+    let plain = script.subscriber(0, "subscribe", &["__keyevent@0__:set".into()]);
+    expect(&mut script, &[(first, &keys[..1]), (second, &keys[1..]), (plain, &keys)]);
+
+    script.crash(3, Crash::Kill);
+    script.wait(3000);
+    expect(&mut script, &[(first, &keys), (plain, &keys)]);
+    script.start(3);
+    script.wait(8000);
+    assert!(!script.is_open(first), "it must learn that it no longer gets them all");
+
+    let [first, second] = [0, 3].map(|node| script.master(node, &subscribe));
+    script.move_slot_of(&keys[0], 0, 1);
+    expect(&mut script, &[(first, &[]), (second, &keys), (plain, &keys)]);
+    assert!(script.is_open(first));
+}
+
+#[test]
+fn only_ioredis_loses_a_shard_channel_whose_slot_is_advertised_elsewhere() {
+    let mut script = Script::new(plan());
+    let channel = script.tag(0);
+    script.wait(4000);
+    let [ioredis, other] = ["ioredis-cluster(ssubscriber)", "other"].map(|name| {
+        script.master(0, &[&format!("CLIENT SETNAME {name}"), &format!("SSUBSCRIBE {channel}")])
+    });
+    script.wait(3000);
+    assert!(script.is_open(ioredis));
+    script.move_slot_of(&channel, 0, 1);
+    assert!(!script.is_open(ioredis) && script.is_open(other));
+}
+
+#[test]
+fn a_cut_leaves_no_connection_redirecting_to_one_that_the_node_has_closed() {
+    for channels in ["__redis__:invalidate", "__redis__:invalidate news"] {
+        let mut script = Script::new(plan());
+        let [target, reader] = [0; 2].map(|node| script.connect_raw(node));
+        let id = script.call(target, "CLIENT ID");
+        script.send_raw(target, &[format!("SUBSCRIBE {channels}")]);
+        script.heard_within(target, 1000);
+        assert_eq!(script.call(reader, &format!("CLIENT TRACKING ON REDIRECT {id}")), "OK");
+        script.cut_off(0);
+        let heard = script.heard_within(target, 16_000);
+        if channels.ends_with("news") {
+            assert_eq!(heard, ["message __redis__:invalidate Nil"]);
+            assert!(!script.is_open(target) && !script.is_open(reader));
+            continue;
+        }
+        script.heal();
+        script.wait(8000);
+        assert_eq!(script.call(reader, "GET k"), "Nil");
+        script.call_at(1, "SET k 1");
+        assert_eq!(script.heard_within(target, 300), ["message __redis__:invalidate k"]);
+    }
+}
+
+#[test]
+fn a_stale_read_is_invalidated_at_once_and_again_after_the_heal() {
+    let mut script = Script::new(plan());
+    let lines = [0; 2].map(|node| script.tracker(node, ""));
+    script.cut_off(0);
+    script.wait(5000);
+    for line in lines {
+        script.send_raw(line, &["READONLY".into(), "GET k".into()]);
+        assert_eq!(script.heard_within(line, 2000), ["OK", "Nil", "invalidate k"]);
+    }
+    script.heal();
+    lines.iter().for_each(|&line| assert_eq!(script.heard_within(line, 8000), ["invalidate k"]));
+}
+
+#[test]
+fn a_node_that_has_restarted_gives_other_ids() {
+    let mut script = Script::new(plan());
+    let mut ids = std::collections::BTreeSet::new();
+    for _ in 0..3 {
+        script.crash(0, Crash::Kill);
+        script.start(0);
+        script.wait(3000);
+        assert!(ids.insert(script.call_at(0, "CLIENT ID")));
+    }
+}
