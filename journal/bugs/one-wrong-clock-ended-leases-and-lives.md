@@ -15,6 +15,6 @@ Independent checks of machines' faults and of the manual's warnings found these.
 
 **Cost.** A shard with a pending entry has lives, so it logs a small envelope every 200 ms while idle. A fault can lengthen a lease.
 
-**Left open.** `XADD IDMP` goes by the date. So does a stream from level 2 or from `RESTORE`, until its groups next change.
+**Left open.** `XADD IDMP` goes by the date. So does a stream from level 2, until its groups next change.
 
 **A wrong first try.** Each node took back only its own leap. The fast node never leaps, so its date stayed ahead, and three scenes of the simulator failed. A node that has leapt now says so in its pongs.

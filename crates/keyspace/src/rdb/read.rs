@@ -56,7 +56,11 @@ pub fn decode(mut body: Bytes, label: Label, calendar: Calendar, meter: &Meter) 
         13 => hash(packed(ziplist)?, label, meter)?,
         16 => hash(packed(listpack)?, label, meter)?,
         22 | 24 | 25 => expiring_hash(dated_fields(input, tag)?, label, calendar, meter)?,
-        15 | 19 | 21 | 26 | 27 => Entry::of_stream(label, read_stream::stream(input, tag)?),
+        15 | 19 | 21 | 26 | 27 => {
+            let mut stream = read_stream::stream(input, tag)?;
+            stream.tie_to(meter.level().reaches(level::Level::THIRD).then_some(calendar));
+            Entry::of_stream(label, stream)
+        }
         _ => return None,
     };
     (input.rest.is_empty() && !entry.is_hollow()).then_some(entry)

@@ -52,6 +52,11 @@ impl Stream {
         change(self).inspect(|_| self.tie = tie)
     }
 
+    /// For a stream that was read with dates.
+    pub(crate) fn tie_to(&mut self, tie: Option<Calendar>) {
+        self.tie = tie;
+    }
+
     /// Keeps its clock as it is in a shard whose age is so many milliseconds further.
     pub(crate) fn shift_tie(&mut self, millis: i64) {
         self.tie = self.tie.map(|it| Calendar::from_millis(it.millis().saturating_sub(millis)));
