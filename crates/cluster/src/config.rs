@@ -167,7 +167,18 @@ impl Config {
     }
 
     pub fn read(path: &Path) -> Result<String, Error> {
-        fs::read_to_string(path).map_err(|cause| Error::Unreadable { path: path.to_owned(), cause })
+        let decode = |bytes| {
+            String::from_utf8(bytes).map_err(|error| {
+                let sound = &error.as_bytes()[..error.utf8_error().valid_up_to()];
+                let line = sound.split(|&byte| byte == b'\n').count();
+                std::io::Error::other(format!(
+                    "line {line} is in another encoding; save the file as UTF-8"
+                ))
+            })
+        };
+        fs::read(path)
+            .and_then(decode)
+            .map_err(|cause| Error::Unreadable { path: path.to_owned(), cause })
     }
 
     /// As [`Config::load`] would, if the file at `path` had this text.

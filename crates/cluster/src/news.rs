@@ -116,7 +116,10 @@ impl Config {
     /// Adds the spares that have joined, and gives each seat its holder.
     pub fn take_in(&mut self, news: &News) {
         for (name, Joined { node, .. }) in &news.joined {
-            if self.listed(name).is_none() && self.check_not_banned(name).is_ok() {
+            if self.listed(name).is_none()
+                && self.check_not_banned(name).is_ok()
+                && self.regions().contains(&&*node.region)
+            {
                 // Only its own file says where its data is.
                 self.spares.push(Spare::new(node.clone(), Default::default()));
             }

@@ -130,7 +130,10 @@ fn excuse_regions(config: &Config, credentials: &Credentials, regions: &[String]
             bail!("{}; see `waybill status`", describe(&answers, &Vec::from_iter(waiting)));
         }
         let mut excuses = Vec::new();
-        for (node, shard) in unserving(config, &answers) {
+        // Earlier releases neither wait for a region, nor know the command.
+        let may_wait =
+            |&(node, _): &(NodeId, _)| answers[node].as_ref().is_ok_and(|it| it.level >= Some(3));
+        for (node, shard) in unserving(config, &answers).filter(may_wait) {
             for (lane, &host) in config.hosts(shard).iter().enumerate() {
                 if host != node && regions.contains(&config.nodes[host].region) {
                     excuses.push((node, command("EXCUSE-LANE", shard, &[lane])));

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, Result};
 use node::certificates;
 use node::init::{self, Login, NewShards, Plan};
@@ -30,7 +30,7 @@ pub struct Init {
     #[arg(long)]
     http_login: bool,
     /// A pattern for the keys that may be evicted when memory is full, such as 'cache:*'; may be repeated
-    #[arg(long, value_name = "PATTERN")]
+    #[arg(long, value_name = "PATTERN", value_parser = cache_pattern)]
     cache_keys: Vec<String>,
 }
 
@@ -73,6 +73,16 @@ pub struct Certify {
 fn region(text: &str) -> Result<(String, Vec<String>)> {
     let (name, hosts) = text.split_once('=').context("write it as eu=10.1.0.5,10.1.0.6")?;
     Ok((name.into(), hosts.split(',').map(String::from).collect()))
+}
+
+/// A key may have a comma, so this only warns.
+pub fn cache_pattern(text: &str) -> Result<String> {
+    if text.contains(',') {
+        eprintln!(
+            "warning: '{text}' is one pattern, for keys with a comma. For several, repeat --cache-keys."
+        );
+    }
+    Ok(text.into())
 }
 
 impl ShardArgs {
@@ -148,6 +158,6 @@ pub fn hash_password() -> Result<()> {
         true => rpassword::prompt_password("Password: ")?,
         false => io::stdin().lines().next().transpose()?.unwrap_or_default(),
     };
-    println!("{}", node::hash_password(password.as_bytes())?);
+    println!("{}", node::hash_password(password.trim_start_matches('\u{feff}').as_bytes())?);
     Ok(())
 }

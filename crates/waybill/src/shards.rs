@@ -45,7 +45,7 @@ impl Add {
         for member in shards.regions.iter_mut().flat_map(|(_, members)| members) {
             *member = seat_or_host(&running, member)?;
         }
-        let new = init::add_shards(&self.config, &old, &shards)?;
+        let new = init::add_shards(&self.config, &old, &running, &shards)?;
         let added = Vec::from_iter(new.shard_ids().filter(|&shard| !old.has_shard(shard)));
         println!("Wrote revision {}, which adds {}.", new.revision, words::shards(&added));
         println!("\nSend it to the nodes that run, with `waybill apply`.");
@@ -64,8 +64,8 @@ impl Remove {
         let (old, running) = init::load_to_revise(&self.config)?;
         let is_staying = |shard| !self.shards.contains(&shard);
         ensure!(old.shard_ids().any(is_staying), "a cluster needs at least one shard");
-        rebalance::close(&running, &self.login.credentials(), &self.shards)?;
-        let new = init::remove_shards(&self.config, &old, &self.shards)?;
+        let close = || rebalance::close(&running, &self.login.credentials(), &self.shards);
+        let new = init::remove_shards(&self.config, &old, &self.shards, close)?;
         println!("Wrote revision {}, which removes {}.", new.revision, words::shards(&self.shards));
         println!("\nSend it to the nodes, with `waybill apply`.");
         describe_leavers(&running, new);
@@ -76,7 +76,8 @@ impl Remove {
 /// A machine goes with its own table, unless it holds a seat that stays.
 fn describe_leavers(running: &Config, mut new: Config) {
     let seats = only_in(running, &new);
-    new.spares.clone_from(&running.spares);
+    new.spares =
+        running.spares.iter().filter(|it| new.regions().contains(&&*it.region)).cloned().collect();
     new.seat(&running.holders());
     let staying = machines(&new);
     let stopped = Vec::from_iter(machines(running).into_iter().filter(|it| !staying.contains(it)));

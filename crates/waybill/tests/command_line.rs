@@ -3,6 +3,8 @@
 use std::io;
 use std::process::Command;
 
+use crate::common::WAYBILL;
+
 #[test]
 fn a_closed_pipe_changes_neither_the_work_nor_the_exit_code() {
     let folder = tempfile::tempdir().unwrap();
@@ -27,4 +29,33 @@ fn bash_completes_subcommands_and_options() {
         echo "${COMPREPLY[@]}""#;
     let output = Command::new("bash").args(["-c", script, env!("CARGO_BIN_EXE_waybill")]).output();
     assert_eq!(String::from_utf8(output.unwrap().stdout).unwrap(), "status\n--can-stop\n");
+}
+
+/// Runs the program in a folder whose `file` has these bytes, which are its input too. Returns its two outputs.
+fn run_on(bytes: &[u8], words: &str) -> [String; 2] {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("file");
+    std::fs::write(&path, bytes).unwrap();
+    let mut command = Command::new(WAYBILL);
+    command.args(words.split(' ')).current_dir(&folder).stdin(std::fs::File::open(path).unwrap());
+    let output = command.output().unwrap();
+    [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
+}
+
+#[test]
+fn a_byte_order_mark_is_no_part_of_a_password() {
+    let [hash, error] = run_on("\u{feff}fourteen bytes\r\n".as_bytes(), "hash-password");
+    assert!(hash.is_empty() && error.contains("15"), "{hash}{error}");
+}
+
+#[test]
+fn a_file_in_another_encoding_is_refused_with_its_line() {
+    let [_, error] = run_on(b"cluster = 'c'\n# Z\xfcrich\n", "status --config file");
+    assert!(error.contains("line 2") && error.contains("save the file as UTF-8"), "{error}");
+}
+
+#[test]
+fn a_list_of_cache_patterns_gets_a_warning() {
+    let [_, warning] = run_on(b"", "init --dir site --region eu=127.0.0.1 --cache-keys a:*,b:*");
+    assert!(warning.contains("repeat --cache-keys"), "{warning}");
 }

@@ -112,6 +112,10 @@ impl Lookout {
                 continue;
             };
             let may_yet_answer = now <= self.watches[&seat].asked_since + lapse;
+            let hearing = match hearing {
+                Err(Hindrance::TooFewReplicas) => hearing,
+                _ => self.check_region(vacancy).and(hearing),
+            };
             let standing = match hearing.and_then(|()| self.standing(now, config, vacancy)) {
                 Err(Hindrance::PeersUnheard) if may_yet_answer => Standing::Waiting,
                 standing => standing.unwrap_or_else(Standing::Held),
@@ -145,19 +149,28 @@ impl Lookout {
         orders.max_by_key(|it| it.accepts_risk).copied()
     }
 
-    /// Whether the spare hears enough nodes to know that the trouble is not on its own side.
+    /// Whether the spare can account for most of its region, and so knows that the trouble is not on its own side.
+    /// It must hear a seat, or else that seat's peers must miss it too.
+    fn check_region(&self, vacancy: Vacancy) -> Result<(), Hindrance> {
+        let is_vacant = |seat| {
+            let mut verdicts = self.replies.values().flat_map(|reply| &reply.verdicts);
+            verdicts.any(|it| it.question.seat() == seat && it.outcome().is_ok())
+        };
+        // The spare stands in for the silent seat, so that a region of one node can have a spare.
+        let is_known = |&&seat: &&NodeId| {
+            seat == vacancy.seat() || self.replies.contains_key(&seat) || is_vacant(seat)
+        };
+        let is_enough = 2 * self.watches.keys().filter(is_known).count() > self.watches.len()
+            || vacancy.is_ordered()
+            || !Rule::SparesHearTheirRegion.is_kept();
+        is_enough.then_some(()).ok_or(Hindrance::RegionUnheard)
+    }
+
+    /// Whether the spare hears enough of the seat's peers to start in its place.
     fn check_hearing(&self, config: &Config, vacancy: Vacancy) -> Result<(), Hindrance> {
         let shards = &config.nodes[vacancy.seat()].shards;
         if shards.iter().any(|&shard| config.hosts(shard).len() < 3) {
             return Err(Hindrance::TooFewReplicas);
-        }
-        // The spare stands in for the silent seat, so that a region of one node can have a spare.
-        let near = 1 + self.watches.keys().filter(|seat| self.replies.contains_key(seat)).count();
-        if 2 * near <= self.watches.len()
-            && !vacancy.is_ordered()
-            && Rule::SparesHearTheirRegion.is_kept()
-        {
-            return Err(Hindrance::RegionUnheard);
         }
         let could_start = |&shard: &ShardId| {
             let replicas = config.hosts(shard).len();

@@ -322,9 +322,19 @@ impl Spare {
             let peers = config.nodes[first].shards.iter().flat_map(|&shard| config.hosts(shard));
             calls.extend(peers.map(|&peer| (peer, Call::default())));
         }
-        // A spare that is cut off would otherwise dial the whole cluster.
-        let asked =
-            prospects.iter().filter(|it| it.standing != Standing::Held(Hindrance::RegionUnheard));
+        // A spare that is cut off would dial the whole cluster, so it goes on to further seats only as peers answer.
+        let mut unanswered = 0;
+        let asked = prospects.iter().filter(|it| {
+            let seat = it.vacancy.seat();
+            let has_answer =
+                |&shard: &ShardId| self.lookout.peers(config, shard, seat).next().is_some();
+            it.standing != Standing::Held(Hindrance::RegionUnheard)
+                || config.nodes[seat].shards.iter().any(has_answer)
+                || {
+                    unanswered += 1;
+                    unanswered <= config.fleet.max_missing.max(1)
+                }
+        });
         // The reply to any question names the seat's holder.
         let about_own = own.map(|seat| Vacancy { seat: seat.0 as u32, ..Vacancy::default() });
         for vacancy in asked.map(|it| it.vacancy).chain(about_own) {

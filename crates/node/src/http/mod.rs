@@ -22,12 +22,13 @@ mod reporter;
 mod server;
 mod survey;
 
-use std::sync::{Arc, RwLock};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::{Arc, OnceLock, RwLock};
 use std::thread;
 
 use anyhow::{Context, Result};
 use cluster::Config;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tracing::info;
 
 use crate::clock::Clock;
@@ -45,6 +46,24 @@ pub(crate) fn files_needed(config: &Config) -> usize {
     connections::CONNECTIONS_MAX + 2 * config.nodes.len() + 8
 }
 
+/// Lets any thread have the endpoints served at another address.
+#[derive(Clone)]
+pub(crate) struct Opener {
+    runtime: Handle,
+    server: Arc<OnceLock<Arc<Server>>>,
+}
+
+impl Opener {
+    pub fn open(&self, address: SocketAddr) -> std::io::Result<()> {
+        let (listener, _entered) = (TcpListener::bind(address)?, self.runtime.enter());
+        listener.set_nonblocking(true)?;
+        crate::net::far::limit_segments((&listener).into())?;
+        self.runtime.spawn(self.server.wait().clone().run(listener.try_into()?));
+        info!("metrics, health and the live page are at http://{address}");
+        Ok(())
+    }
+}
+
 /// Starts the thread. It runs even without an HTTP address, since `INFO` needs its reports.
 pub(crate) fn start(
     identity: Arc<RwLock<Arc<Identity>>>,
@@ -53,14 +72,12 @@ pub(crate) fn start(
 ) -> Result<Probe> {
     let at_start = identity.read().expect("no holder panics").clone();
     let runtime = runtime()?;
-    let (reporter, probe) = Reporter::new(&at_start, clock);
+    let opener = Opener { runtime: runtime.handle().clone(), server: Arc::default() };
+    let (reporter, probe) = Reporter::new(&at_start, clock, opener.clone());
     let reporter = Arc::new(reporter);
+    _ = opener.server.set(Server::new(identity, desk, reporter.clone()));
     if let Some(address) = &at_start.contact().http {
-        let listener = runtime.block_on(tokio::net::TcpListener::bind(address.resolve()?));
-        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        crate::net::far::limit_segments((&listener).into())?;
-        runtime.spawn(Server::new(identity, desk, reporter.clone()).run(listener));
-        info!("metrics, health and the live page are at http://{address}");
+        opener.open(address.resolve()?).with_context(|| format!("cannot listen on {address}"))?;
     }
     thread::Builder::new().name("http".into()).spawn(move || {
         never_preempt();

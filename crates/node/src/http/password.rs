@@ -24,6 +24,7 @@ impl HttpPassword {
         let Some(path) = &config.security.http_password_file else { return Ok(None) };
         let text = fs::read_to_string(path)
             .with_context(|| format!("cannot read the HTTP password in {}", path.display()))?;
+        let text = text.trim_start_matches('\u{feff}');
         ensure!(
             text.trim().len() >= LENGTH_MIN,
             "the HTTP password in {} needs at least {LENGTH_MIN} characters",

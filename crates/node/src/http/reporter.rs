@@ -62,7 +62,7 @@ struct Past {
 }
 
 impl Reporter {
-    pub fn new(identity: &Identity, clock: Clock) -> (Reporter, Probe) {
+    pub fn new(identity: &Identity, clock: Clock, opener: super::Opener) -> (Reporter, Probe) {
         let node = identity.contact();
         let blank = Report {
             cluster: identity.config.cluster.clone(),
@@ -80,6 +80,8 @@ impl Reporter {
         let probe = Probe {
             busy: busy.clone(),
             alarms: Default::default(),
+            clients: Arc::default(),
+            opener,
             standing: Arc::new(Mutex::new(Standing { in_force, ..Standing::default() })),
             max_clients: identity.config.limits.max_clients,
             is_wanted: is_wanted.clone(),

@@ -24,11 +24,21 @@ pub fn load_to_revise(path: &Path) -> Result<(Config, Config)> {
 }
 
 /// Adds empty shards, and issues the certificates of any new nodes. Returns the new file.
-pub fn add_shards(path: &Path, old: &Config, shards: &NewShards) -> Result<Config> {
+pub fn add_shards(
+    path: &Path,
+    old: &Config,
+    running: &Config,
+    shards: &NewShards,
+) -> Result<Config> {
     let placed = shards.place(old, &[])?;
     let mut draft = Draft::open(path, old, &placed.new_tables)?;
     for (node, gained) in placed.gains {
         draft.shards_of(node)?.extend(gained.into_iter().map(|shard| shard as i64));
+        // A seat that comes back goes to the machine of its table, and not to the spare that had it last.
+        let last = running.nodes.get(node.0).map_or(0, |it| it.generation);
+        if old.nodes[node].is_removed() && last > old.nodes[node].generation {
+            draft.file["node"][node.0]["generation"] = value(i64::from(last) + 1);
+        }
     }
     for (from, to, ms) in &shards.round_trips {
         draft.file["round_trips"].or_insert(table())[from][to] = value(i64::from(*ms));
@@ -42,8 +52,14 @@ pub fn add_shards(path: &Path, old: &Config, shards: &NewShards) -> Result<Confi
     draft.save()
 }
 
-/// Removes shards, and so the nodes that host no others. Returns the new file.
-pub fn remove_shards(path: &Path, old: &Config, shards: &[ShardId]) -> Result<Config> {
+/// Removes shards, and so the nodes that host no others, and the spares of a region that has no seat left.
+/// It calls `close` once it knows that the file will be valid. Returns the new file.
+pub fn remove_shards(
+    path: &Path,
+    old: &Config,
+    shards: &[ShardId],
+    close: impl FnOnce() -> Result<()>,
+) -> Result<Config> {
     let mut draft = Draft::open(path, old, "")?;
     for shard in old.shard_ids().filter(|shard| shards.contains(shard)) {
         for &node in old.hosts(shard) {
@@ -53,25 +69,42 @@ pub fn remove_shards(path: &Path, old: &Config, shards: &[ShardId]) -> Result<Co
         }
         list(draft.file["removed_shards"].or_insert(value(Array::new())))?.push(shard.0 as i64);
     }
+    let stays = |it: &&cluster::Node| it.shards.iter().any(|shard| !shards.contains(shard));
+    let regions = Vec::from_iter(old.nodes.iter().filter(stays).map(|it| &it.region));
+    let mut kept = old.spares.iter().map(|it| regions.contains(&&it.region));
+    match draft.file.as_table_mut().get_mut("spare") {
+        Some(Item::ArrayOfTables(spares)) => spares.retain(|_| kept.next().unwrap_or(true)),
+        Some(spares) => list(spares)?.retain(|_| kept.next().unwrap_or(true)),
+        None => {}
+    }
+    let dial = draft.file.as_table_mut().get_mut("dial").and_then(Item::as_table_like_mut);
+    for routes in
+        dial.into_iter().flat_map(|it| it.iter_mut()).filter_map(|it| it.1.as_table_like_mut())
+    {
+        let dropped = old.spares.iter().filter(|it| !regions.contains(&&it.region));
+        dropped.for_each(|spare| _ = routes.remove(&spare.name));
+    }
     draft.check()?;
+    close()?;
     draft.save()
 }
 
 struct Draft<'a> {
     path: &'a Path,
     old: &'a Config,
+    as_read: String,
     file: DocumentMut,
 }
 
 impl<'a> Draft<'a> {
     fn open(path: &'a Path, old: &'a Config, new_tables: &str) -> Result<Draft<'a>> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-        let file = (text + new_tables).parse();
+        let file = (text.clone() + new_tables).parse();
         let mut file: DocumentMut = file.context("write each node as a [[node]] table")?;
         file["revision"] = value(i64::from(old.revision) + 1);
         file["edition"].or_insert(value(old.edition_of_copies()));
         file["founding_shards"].or_insert(value(old.founding_shards() as i64));
-        Ok(Draft { path, old, file })
+        Ok(Draft { path, old, as_read: text, file })
     }
 
     fn shards_of(&mut self, node: NodeId) -> Result<&mut Array> {
@@ -87,6 +120,10 @@ impl<'a> Draft<'a> {
     }
 
     fn save(self) -> Result<Config> {
+        ensure!(
+            Config::read(self.path)? == self.as_read,
+            "the file has changed meanwhile; run this again"
+        );
         super::edit::replace_file(self.path, &self.file.to_string())?;
         Ok(Config::load(self.path)?)
     }

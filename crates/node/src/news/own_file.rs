@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cluster::{Config, Edition, Joined, News, Spare};
 use prost::Message;
 use store::{Disk, FolderError, RealDisk};
@@ -48,6 +48,13 @@ pub fn last_applied(path: &Path, text: String) -> Option<Edition> {
     saved.max_by_key(Edition::rank)
 }
 
+/// Zeros would pass for an empty message, checksum and all.
+fn decode<M: Message + Default>(file: std::io::Result<Vec<u8>>) -> Result<M> {
+    let bytes = file?;
+    ensure!(!bytes.starts_with(&[0; 8]), "it begins with zeros");
+    read(&mut &bytes[..])
+}
+
 impl OwnFile {
     /// Refuses a file that every node would refuse.
     pub fn read(path: &Path) -> Result<OwnFile> {
@@ -58,7 +65,7 @@ impl OwnFile {
         let mut config = Config::parse_at(&text, path)?;
         check_hashes(&config.users)?;
         let beside = path.with_extension(JOINED);
-        let joined = beside.exists().then(|| read::<Joined>(&mut fs::File::open(&beside)?));
+        let joined = beside.exists().then(|| decode::<Joined>(fs::read(&beside)));
         let joined =
             joined.transpose().with_context(|| format!("cannot read {}", beside.display()))?;
         if let Some(it) = joined.as_ref().filter(|it| config.listed(&it.node.name).is_none()) {
@@ -127,9 +134,12 @@ impl OwnFile {
             Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Ok(News::default());
             }
-            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+            Err(it) if it.kind() == ErrorKind::PermissionDenied => {
+                return Err(it).context(format!("cannot read {}", path.display()));
+            }
+            bytes => bytes,
         };
-        let saved = read::<Saved>(&mut &bytes[..])
+        let saved = decode::<Saved>(bytes)
             .inspect_err(|why| warn!("{} is damaged, and is ignored: {why}", path.display()));
         let Ok(Saved { cluster: found, news }) = saved else { return Ok(News::default()) };
         if found != self.config.cluster {

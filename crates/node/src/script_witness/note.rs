@@ -97,7 +97,9 @@ impl Note {
     pub fn stops(&self) -> io::Result<Vec<ScriptCall>> {
         let bytes = fs::read(&self.path)?;
         let pairs = bytes[WORDS_BYTES..].as_chunks::<8>().0.as_chunks::<2>().0;
-        let calls = pairs.iter().map(|pair| pair.map(u64::from_le_bytes));
+        // A file system's repair may pad the file with zeros.
+        let calls =
+            pairs.iter().map(|pair| pair.map(u64::from_le_bytes)).filter(|it| *it != [0; 2]);
         Ok(calls.map(|[number, nanos]| ScriptCall { number, nanos }).collect())
     }
 

@@ -282,7 +282,10 @@ impl GatewayPart {
     }
 
     fn reload(&mut self, now: Duration, reload: Reload) {
-        let Reload { identity, client_tls, max_clients, founded } = reload;
+        let Reload { identity, client_tls, max_clients, founded, listeners } = reload;
+        self.listeners.extend(listeners);
+        // A client may have knocked at one before it was in this list.
+        self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready());
         // What the gateway has asked for so far may name shards that the new file lacks.
         self.carry_out(now);
         let config = &identity.config;

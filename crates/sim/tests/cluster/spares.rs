@@ -148,6 +148,20 @@ fn a_spare_that_misses_most_of_its_region_takes_nothing() {
     });
 }
 
+#[test]
+fn both_dead_nodes_of_a_region_of_two_are_replaced() {
+    let mut plan = plan(2, 2);
+    plan.fleet.max_missing = 3;
+    play(plan, |script| {
+        let seats = [SEAT, SEAT + 4];
+        seats.into_iter().for_each(|seat| script.destroy(seat));
+        await_that(script, "a seat stays vacant", |it| {
+            seats.map(|seat| it.generation_of(seat)) == [1; 2]
+        })?;
+        script.run_for(millis(3000))
+    });
+}
+
 /// The paused holder would commit its own replacement, and leave a shard of three with two empty disks.
 #[test]
 fn no_appointment_is_logged_on_the_last_heartbeats_of_a_replica_that_has_lost_its_disk() {

@@ -4,18 +4,19 @@
 //! why two edits of one revision never both succeed.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::thread;
 
-use anstream::{eprintln, print, println};
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, Edition, EditionRank, Role, ShardId};
 use node::http::SURVEY_TIMEOUT;
 use node::init::{Edit, Numbered, REDO};
 use node::news::message::{Ask, Condition, File};
-use node::news::{NotAnAdmin, OVERTAKEN, PIECE_BYTES, Relay, locate};
-use resp::Reply;
+use node::news::{NotAnAdmin, OVERTAKEN, Relay, locate};
 use wire::Claim;
 
+use super::access::check_access;
 use super::quorum::Quorum;
 use super::{Roll, claim, list, machines};
 use crate::login::LoginArgs;
@@ -56,8 +57,11 @@ pub struct Apply {
 impl Show {
     pub fn run(self) -> Result<()> {
         let (config, credentials) = (locate(&self.cluster.path())?, self.login.credentials());
-        print!("{}", file_in_force(&mut Relay::new(&config, &credentials)?)?.text);
-        Ok(())
+        let text = file_in_force(&mut Relay::new(&config, &credentials)?)?.text;
+        match io::stdout().write_all(text.as_bytes()).and_then(|()| io::stdout().flush()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => written.context("cannot print the file"),
+        }
     }
 }
 
@@ -126,32 +130,6 @@ impl Apply {
         );
         Ok((other, false))
     }
-}
-
-/// Refuses a file after which this operator could apply no other.
-fn check_access(new: &Config, present: &Config, bytes: usize, relay: &mut Relay) -> Result<()> {
-    let mut admins = new.users.iter().filter(|user| user.role == Role::Admin);
-    if !present.users.is_empty() {
-        let Reply::Bulk(user) = relay.call(&["ACL", "WHOAMI"])? else { bail!("ACL WHOAMI failed") };
-        ensure!(
-            admins.any(|it| it.name == user),
-            "this file would lock you out, since {} is no admin in it. To remove an admin, log in as \
-             another",
-            user.escape_ascii()
-        );
-    } else {
-        ensure!(
-            new.users.is_empty() || admins.next().is_some(),
-            "this file would lock you out, since none of its users has role = \"admin\""
-        );
-    }
-    let least = (3 * bytes).next_multiple_of(1024);
-    ensure!(
-        new.limits.max_value >= PIECE_BYTES && new.limits.max_request >= least,
-        "this file would lock you out, since no later one could be sent. It needs a limits.max_value \
-         of at least {PIECE_BYTES}, and a limits.max_request of at least {least}"
-    );
-    Ok(())
 }
 
 /// Until a first file has been applied, `running` has the tables of the edit, and not those in force.

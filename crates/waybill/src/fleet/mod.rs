@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! apply    `waybill config` and `waybill apply`
+//! access   which files would lock the operator out
 //! claim    how a shard's log decides between two edits
 //! quorum   how many machines an edit must reach
 //! restart  `waybill restart`
 //! join     `waybill invite` and `waybill join`
 //! ```
 
+mod access;
 pub mod apply;
 mod claim;
 pub mod join;

@@ -10,5 +10,5 @@ mod formats;
 mod foundings;
 mod owners;
 mod regrouping;
-mod rig;
+pub mod rig;
 mod upgrade;

@@ -1,5 +1,7 @@
 //! Shards are added and removed while nodes are down, crash or have changed seats.
 
+use std::fs;
+
 use super::applying::Operator;
 use super::*;
 
@@ -18,4 +20,138 @@ fn a_restored_shard_that_has_not_run_cannot_be_removed() {
     operator.runs("remove-shards 1", 1, "too few replicas of shard 1 serve");
     let (code, printed) = waybill(&cluster, "backup --name eu-0 --to part");
     assert!(code == 1 && cluster.dir().join("part").exists(), "{printed}");
+}
+
+/// Adds a shard on the nodes with this number, in all regions but the last.
+fn on_three_regions(number: usize) -> String {
+    let regions = ["us-east", "us-west", "eu"].map(|it| format!("--region {it}={it}-{number}"));
+    format!("add-shards {}", regions.join(" "))
+}
+
+#[test]
+fn a_lone_node_does_not_wait_for_added_nodes_that_have_never_run() {
+    let cluster = TestCluster::start_with(1, |options| options.regions = Some(1));
+    let operator = Operator::named(&cluster, "own");
+    let port = cluster.addr("us-east-0").unwrap().port();
+    operator.runs(
+        &format!("add-shards --region us-east=127.0.0.2,127.0.0.3 --port {port}"),
+        0,
+        "Wrote",
+    );
+    operator.runs("apply", 0, "Revision 2");
+    assert_eq!(cluster.client("us-east-0").call(&["INCR", "counter"]).unwrap(), Reply::Integer(1));
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    succeeds(&cluster, "excuse --shard 1,2 --accept-risk");
+    assert_eq!(call(&mut cluster.client("us-east-0"), "GET counter"), Reply::bulk("1"));
+}
+
+#[test]
+fn a_shard_opens_although_most_of_its_nodes_were_away_as_it_was_added() {
+    let cluster = start(2, 0, "");
+    let operator = Operator::named(&cluster, "own");
+    cluster.kill("us-east-1,us-west-1,eu-1").unwrap();
+    operator.runs(&on_three_regions(1), 0, "shard 2");
+    operator.runs("apply", 0, "No answer from");
+    cluster.start("us-east-1,us-west-1,eu-1").unwrap();
+    await_health(&cluster);
+    operator.runs("rebalance --drain 1", 0, "");
+}
+
+#[test]
+fn a_shard_opens_although_its_nodes_died_between_checking_the_file_and_taking_it_up() {
+    let cluster = start(1, 0, "");
+    let operator = Operator::named(&cluster, "own");
+    call(&mut cluster.client("eu-0"), "SET key kept");
+    operator.runs(&on_three_regions(0), 0, "shard 1");
+    operator.runs("apply --dry-run", 0, "would take");
+    cluster.kill("all").unwrap();
+    fs::write(cluster.config_path(), operator.text()).unwrap();
+    cluster.start("all").unwrap();
+    await_health(&cluster);
+    assert_eq!(call(&mut cluster.client("eu-0"), "GET key"), Reply::bulk("kept"));
+}
+
+#[test]
+fn a_region_goes_with_its_spare_and_a_node_with_an_empty_disk_follows() {
+    let cluster = start(1, 1, NEVER);
+    let operator = Operator::named(&cluster, "own");
+    call(&mut cluster.client("eu-0"), "SET key kept");
+    operator.runs(&on_three_regions(0), 0, "shard 1");
+    operator.runs("apply", 0, "Revision 2");
+    await_health(&cluster);
+    operator.runs("rebalance --drain 0", 0, "");
+    operator.runs("remove-shards 0", 0, "That stops ap-0, ap-spare-0");
+    operator.runs("apply", 0, "Revision 3");
+    await_line(&cluster, "ap-spare-0", "no longer has this node");
+
+    // It starts on its host's file, which has only the removed shard.
+    cluster.kill("all").unwrap();
+    cluster.wipe("eu-0").unwrap();
+    cluster.start("eu-0").unwrap();
+    eventually("its port", || cluster.connect("eu-0").ok());
+    cluster.start("us-east,us-west,eu-spare-0").unwrap();
+    await_health(&cluster);
+    assert_eq!(call(&mut cluster.client("eu-0"), "GET key"), Reply::bulk("kept"));
+}
+
+#[test]
+fn a_seat_that_comes_back_does_not_go_to_the_spare_that_had_it_last() {
+    let cluster = start(2, 1, NEVER);
+    let operator = Operator::named(&cluster, "own");
+    for words in ["drain eu-1", "rebalance --drain 1", "remove-shards 1", "apply"] {
+        operator.runs(words, 0, "");
+    }
+    await_state(&cluster, "eu-spare-0", "spare");
+    await_line(&cluster, "eu-1", "no longer has this node");
+    operator.runs(&on_three_regions(1), 0, "form and start");
+    operator.is_refused("back to eu-spare-0", |it| it.replace("generation = 2", ""));
+    operator.runs("apply", 0, "Revision 3");
+    find(&cluster, "its own node", |it| it["name"] == "eu-1" && it["seat"] == "eu-1");
+}
+
+/// With every node stopped, nothing tells a machine that has lost its folder which seat it held.
+#[test]
+#[should_panic(expected = "is a spare")]
+fn known_bug_a_restore_passes_over_a_holder_that_was_a_spare_and_has_lost_its_folder() {
+    let cluster = start(1, 1, NEVER);
+    succeeds(&cluster, "drain eu-0");
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    cluster.kill("all").unwrap();
+    cluster.wipe("eu-spare-0").unwrap();
+    let printed = succeeds(&cluster, "restore --name eu-spare-0 --from whole");
+    assert!(cluster.data_dir("eu-spare-0").join("shard-0").exists(), "{printed}");
+}
+
+/// Once they have run, their silence looks like this node's own cut, in which its clock has no check.
+#[test]
+#[should_panic(expected = "TRYAGAIN")]
+fn known_bug_a_lone_node_stops_with_added_nodes_that_have_run_and_have_no_slots() {
+    let cluster = TestCluster::start_with(1, |options| options.regions = Some(1));
+    let (operator, port) =
+        (Operator::named(&cluster, "own"), cluster.addr("us-east-0").unwrap().port());
+    operator.runs(
+        &format!("add-shards --region us-east=127.0.0.2,127.0.0.3 --port {port}"),
+        0,
+        "Wrote",
+    );
+    operator.runs("apply", 0, "Revision 2");
+    let added = ["us-east-1", "us-east-2"].map(|name| {
+        operator.runs(&format!("form --name {name}"), 0, "");
+        let mut command = Command::new(WAYBILL);
+        command.args(["node", "--name", name, "--config"]).arg(&operator.path);
+        crate::disks::rig::Process::spawn(command)
+    });
+    eventually("their shards", || {
+        let mut client = Client::connect(([127, 0, 0, 3], port).into()).ok()?;
+        ["1", "2"]
+            .iter()
+            .try_for_each(|it| client.call_ok(&["WB.MOVE", "STATUS", it]).ok().map(drop))
+    });
+    drop(added);
+    let mut client = cluster.client("us-east-0");
+    for _ in 0..100 {
+        client.call_ok(&["GET", "key"]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
 }

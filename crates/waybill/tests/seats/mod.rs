@@ -3,6 +3,7 @@
 mod applying;
 mod growing;
 mod joining;
+mod lockouts;
 mod queue;
 mod restarting;
 mod rivals;
