@@ -37,7 +37,10 @@ fn traits(command: &Description) -> String {
         ("write", command.access == Some(Access::Write)),
         ("grows", command.grows),
         ("blocks", command.blocking),
-        ("one slot", command.scope == Scope::Keys && command.access.is_some() && has_several_keys),
+        (
+            "several keys",
+            command.scope == Scope::Keys && command.access.is_some() && has_several_keys,
+        ),
         ("any shards", matches!(command.scope, Scope::EachKey(_))),
         ("all shards", matches!(command.scope, Scope::AllShards(_) | Scope::Cursor)),
     ];
