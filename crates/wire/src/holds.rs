@@ -146,7 +146,7 @@ pub enum Form {
 /// What a command can learn of a key that it replaces or removes. Each expiry is a last millisecond.
 #[derive(Clone, PartialEq, Message)]
 pub struct Stub {
-    #[prost(uint32, tag = "1")]
+    #[prost(uint32, required, tag = "1")]
     pub kind: u32,
     #[prost(uint64, optional, tag = "2")]
     pub expiry: Option<u64>,

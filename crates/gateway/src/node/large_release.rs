@@ -46,8 +46,9 @@ impl LargeRelease {
         self.in_flight -= 1;
         match reply.map(Reply::decode) {
             Some(Ok(Some((Reply::Integer(kept), _)))) => self.kept_bytes = kept as usize,
-            Some(_) => self.kept_bytes = end,
-            None => {}
+            // A fragment that is kept has an empty reply.
+            Some(Ok(None)) => self.kept_bytes = end,
+            _ => {}
         }
         self.has_gap |= self.kept_bytes < end;
     }
@@ -71,7 +72,7 @@ mod tests {
         let mut release = LargeRelease::new(1, vec![0; 3 * FRAGMENT_BYTES].into());
         assert_eq!(ends(&mut release), [1, 2, 3]);
         release.take_reply(FRAGMENT_BYTES, Some(b""));
-        release.take_reply(2 * FRAGMENT_BYTES, None);
+        release.take_reply(2 * FRAGMENT_BYTES, Some(b"-ERR refused\r\n"));
         assert_eq!(ends(&mut release), [0; 0]);
         release.take_reply(3 * FRAGMENT_BYTES, Some(format!(":{FRAGMENT_BYTES}\r\n").as_bytes()));
         assert_eq!(ends(&mut release), [2, 3]);

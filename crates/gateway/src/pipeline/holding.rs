@@ -25,6 +25,9 @@ use crate::shards::{Order, Purpose, Shard, ShardResult, Shards, View, Write};
 const AHEAD_COMMANDS: u64 = 2048;
 const AHEAD_BYTES: usize = 256 << 10;
 
+/// The uploads for so many attempts earn time. The first may only give notice, and the second only have lives timed.
+const TIMED_UPLOADS: u16 = 4;
+
 const LIFETIMES: Lifetimes = Level::OF_THIS_BUILD.lifetimes();
 
 const TOO_LARGE: &str = "CROSSSLOT a request across slots may use 8 MiB of existing values; give the \
@@ -136,7 +139,14 @@ impl Pipeline {
             let request = self.update_crossing(number, |it| it.request.clone());
             self.queue.update(number, |command| command.set_op(request, true));
             let name = self.await_whole_upload(now, decider, shards)?;
-            self.update_crossing(number, |it| it.uploaded = Some((decider, name)));
+            let earns_time = self.update_crossing(number, |it| {
+                it.uploaded = Some((decider, name));
+                it.awaits_turn |= it.attempts < TIMED_UPLOADS;
+                it.awaits_turn
+            });
+            if earns_time {
+                self.extension.note_deferral(now, Deferral::Turn);
+            }
             self.send_holds(now, shards);
         }
         Ok(())
@@ -370,6 +380,13 @@ impl Pipeline {
         result: &mut ShardResult,
         shards: &mut View,
     ) {
+        if matches!(result, ShardResult::Answered(it) if it.reply.starts_with(b"-CROSSSLOT"))
+            && self.queue.cursor() == number + 1
+            && self.update_crossing(number, Crossing::withdraw_preference)
+        {
+            self.extension.note_deferral(now, Deferral::Turn);
+            *result = ShardResult::Void { time: Time::ZERO };
+        }
         let verdict = match result {
             ShardResult::Answered(answer) => {
                 Verdict::split_off_trailer(&mut answer.reply).unwrap_or_default()
@@ -377,7 +394,12 @@ impl Pipeline {
             ShardResult::Void { .. } | ShardResult::Deferred { .. } => {
                 self.crossings.rivals.note(now);
                 self.note_anchor(now, number, result, shards);
-                self.update_crossing(number, |it| it.uploaded = None);
+                if self.update_crossing(number, |it| {
+                    it.uploaded = None;
+                    now > it.asked_at + LIFETIMES.hold() && it.note_lapse()
+                }) {
+                    self.extension.note_deferral(now, Deferral::Turn);
+                }
                 self.note_moves(now, number, shards);
                 Verdict::default()
             }

@@ -52,6 +52,21 @@ impl Split {
         }
     }
 
+    /// Keeps the replies of a write's pieces that have run, and leaves only the others to be sent again.
+    pub fn keep_replies<'a>(&mut self, replies: impl Iterator<Item = Option<&'a Bytes>>) {
+        let Some(write) = &mut self.write else { return };
+        let sent =
+            std::mem::take(&mut self.pieces).into_iter().zip(std::mem::take(&mut write.keys));
+        let awaited = write.replies.iter_mut().filter(|it| it.is_none());
+        for ((kept, reply), (piece, keys)) in awaited.zip(replies).zip(sent) {
+            *kept = reply.cloned();
+            if reply.is_none() {
+                self.pieces.push(piece);
+                write.keys.push(keys);
+            }
+        }
+    }
+
     pub fn of_write(pieces: Vec<Piece>, write: SplitWrite) -> Split {
         Split { write: Some(write), ..Split::scattered(pieces, Merge::Ok) }
     }
@@ -139,8 +154,10 @@ pub struct SplitWrite {
     /// For each command, the number of its steps.
     pub(super) commands: Vec<usize>,
     pub(super) piece_of_step: Vec<u32>,
-    /// For each piece, the fingerprints of the keys that it writes.
+    /// For each piece that has yet to run, the fingerprints of the keys that it writes.
     pub(super) keys: Vec<SmallVec<[u32; 2]>>,
+    /// For each piece, its reply if it ran while another was void.
+    pub(super) replies: Vec<Option<Bytes>>,
 }
 
 impl SplitWrite {
@@ -148,18 +165,24 @@ impl SplitWrite {
         &self.keys[piece]
     }
 
-    /// Whether some pieces have run and others never will, given all the replies that they will have.
+    pub fn has_run_in_part(&self) -> bool {
+        self.keys.len() < self.replies.len()
+    }
+
+    /// Whether some pieces have run and others have failed, given the replies to those that were last sent.
     pub fn is_torn<'a>(&self, replies: impl Iterator<Item = &'a [u8]>) -> bool {
-        (1..self.keys.len()).contains(&replies.filter(|reply| !reply.starts_with(b"-")).count())
+        let (errors, others): (Vec<_>, Vec<_>) = replies.partition(|it| it.starts_with(b"-"));
+        !errors.is_empty() && (!others.is_empty() || self.has_run_in_part())
     }
 
     /// Makes one reply of those of all pieces, unless the write is torn. Absent if any is malformed.
     pub fn gather<'a>(
         &self,
-        replies: impl Iterator<Item = &'a [u8]>,
+        mut replies: impl Iterator<Item = &'a [u8]>,
         protocol: Protocol,
     ) -> Option<Vec<u8>> {
-        let mut rests = Vec::from_iter(replies);
+        let all = self.replies.iter().map(|kept| kept.as_deref().or_else(|| replies.next()));
+        let mut rests: Vec<_> = all.collect::<Option<_>>()?;
         let mut whole = Vec::new();
         if rests.first()?.starts_with(b"-") {
             return Some(rests[0].to_vec());

@@ -134,3 +134,53 @@ fn only_a_deletion_of_cache_keys_may_pass_the_limit_on_keys() {
     assert!(script.call_at(0, &format!("MSET{}", words(" 2"))).starts_with("CROSSSLOT"));
     assert_eq!(script.call_at(0, &format!("DEL{}", words(""))), "4");
 }
+
+fn exec(script: &mut Script, commands: &[String]) -> String {
+    let line = script.connect_raw(0);
+    script.send_raw(line, &[&["MULTI".into()], commands, &["EXEC".into()]].concat());
+    script.hear(line, commands.len() + 2).pop().unwrap()
+}
+
+#[test]
+fn a_large_value_in_another_shard_is_no_obstacle_to_a_list() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let [list, text] = [0, 1].map(|it| script.tag(it));
+    script.call_at(0, &format!("RPUSH {list} job"));
+    script.call_at(0, &format!("SETRANGE {text} 199999 x"));
+    let commands = [format!("EXPIRE {list} 1000"), format!("APPEND {text} x")];
+    assert_eq!(exec(&mut script, &commands), "1 200001");
+}
+
+#[test]
+fn a_large_request_runs_on_large_values() {
+    let mut script = Script::new(Plan::new(3, 3));
+    let appends = [0, 1, 2].map(|shard| {
+        let key = script.tag(shard);
+        script.call_at(0, &format!("SETRANGE {key} 1199999 x"));
+        format!("APPEND {key} {}", "x".repeat(50_000))
+    });
+    assert_eq!(exec(&mut script, &appends), "1250000 1250000 1250000");
+}
+
+#[test]
+fn a_value_that_cannot_travel_is_set_by_its_own_shard() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let ([small, large], value) = ([0, 1].map(|it| script.tag(it)), "x".repeat(2_200_000));
+    assert_eq!(script.call_at(0, &format!("MSET {small} 1 {large} {value}")), "OK");
+    assert_eq!(script.call_at(0, &format!("STRLEN {large}")), "2200000");
+}
+
+#[test]
+fn a_deletion_that_is_split_waits_for_a_held_key() {
+    let cache = cluster::Cache { keys: vec!["*page*".into()], databases: None };
+    let mut script = Script::new(Plan { cache, ..Plan::new(2, 3) });
+    let [first, second] = [0, 1].map(|it| script.tag(it) + "page");
+    let refill = format!("MSET {first} 1 {second} 1");
+    script.call_at(0, &refill);
+    let (holder, absent) = (script.connect_raw(4), (0..26_000).map(|it| format!(" page{it}")));
+    script.wait(2000);
+    script.send_raw(holder, &[refill]);
+    script.wait(100);
+    let deletion = format!("DEL {first}{} {second}", String::from_iter(absent));
+    assert_eq!(script.call_at(0, &deletion), "2");
+}

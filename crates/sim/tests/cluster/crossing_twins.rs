@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use waybill_sim::dice::Dice;
-use waybill_sim::system::Plan;
+use waybill_sim::system::{Plan, World};
 
-use super::script::Script;
+use super::script::{Script, millis};
 
 #[derive(Debug, Default, PartialEq)]
 struct Outcome {
@@ -128,8 +128,8 @@ fn a_life_has_its_event_only_if_it_ended_before_the_decision() {
         ];
         let Outcome { replies: [replies, ..], events } = play(&story, 1);
         let expected = match replies.last().unwrap().as_str() {
-            "1 OK" => ["set expire del", "set expire set overwritten"],
-            _ => ["set expire expired", "set expire expired new set"],
+            "1 OK" => ["new set expire del", "new set expire set overwritten"],
+            _ => ["new set expire expired", "new set expire expired new set"],
         };
         let sorted = |text: &str| text.replace("overwritten set", "set overwritten");
         assert_eq!(
@@ -138,6 +138,38 @@ fn a_life_has_its_event_only_if_it_ended_before_the_decision() {
             "{life}: {replies:?}"
         );
     }
+}
+
+#[test]
+fn an_end_is_told_once_and_before_the_next_value() {
+    for life in (200..500).step_by(50) {
+        // The first round has the deciding shard time such lives.
+        let round = [
+            format!("0: SET {{y}}k1 1 PX {life}; SET {{y}}k3 1 PX {life}"),
+            "0: MULTI; SET {y}k3 2; DEL {y}k1 {y}k3 {x}k2; EXEC; MSET {y}k1 2 {x}k2 2".into(),
+            "1500".into(),
+        ];
+        let Outcome { events, .. } = play(&[round.clone(), round].concat(), 1);
+        assert_eq!(["k1", "k3"].map(|it| events[it].last().unwrap()), ["set", "del"], "{life}");
+    }
+}
+
+/// Lettuce would keep a copy for good whose invalidation came straight behind it.
+#[test]
+fn a_copy_of_a_held_key_is_good_until_the_decision() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let ([x, y], [writer, reader]) =
+        ([0, 1].map(|it| script.tag(it)), [0; 2].map(|it| script.connect_raw(it)));
+    script.call(writer, &format!("MSET {x} old {y} old"));
+    ["HELLO 3", "CLIENT TRACKING ON"].iter().for_each(|it| _ = script.call(reader, it));
+    script.wait(2000);
+    script.send_raw(writer, &[format!("MSET {x} new {y} new")]);
+    let is_held = |world: &World| world.freshest(1).is_some_and(|it| it.stats().holds.keys > 0);
+    assert!(script.run_until(millis(1000), is_held).unwrap());
+    assert_eq!(script.call(reader, &format!("GET {y}")), "old");
+    assert_eq!(script.heard_within(reader, 30), [""; 0]);
+    assert_eq!(script.hear(writer, 1), ["OK"]);
+    assert_eq!(script.heard_within(reader, 10), [format!("invalidate {y}")]);
 }
 
 fn some_write(dice: &mut Dice) -> String {

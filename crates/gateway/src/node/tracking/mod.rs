@@ -168,6 +168,14 @@ impl Tracking {
         }
     }
 
+    /// This node's requests across shards have been decided. Their clients are answered a commit before the holders know.
+    pub fn note_decided(&mut self, verdicts: &[wire::holds::Verdict]) {
+        for fate in verdicts.iter().flat_map(|it| &it.keys).filter(|it| it.value.is_some()) {
+            let id = key_id(&Database::ZERO.qualify(&fate.key));
+            self.invalidate(id);
+        }
+    }
+
     /// A link has opened, so its replica knows of no registration.
     pub fn note_link_up(&mut self, replica: ReplicaId, shards: &mut Shards) {
         if self.registrations.get(&replica.shard).is_some_and(|it| it.replica == replica) {

@@ -1,6 +1,7 @@
 //! Keyspace notifications for a life that ends while its key is held.
 //!
 //! The holder sweeps such a key as any other. But a decision may have replaced it in time, so the event waits for the release.
+//! A decision that changes the key announces the end that it finds, ahead of its own events.
 
 use bytes::Bytes;
 use cluster::Database;
@@ -20,16 +21,22 @@ pub enum End {
     Key = 3,
 }
 
+impl End {
+    pub(super) fn of(how: How) -> Option<End> {
+        match how {
+            How::Expired(_) => Some(End::Key),
+            How::FieldsExpired { were_last: true } => Some(End::LastFields),
+            How::FieldsExpired { were_last: false } => Some(End::Fields),
+            _ => None,
+        }
+    }
+}
+
 impl Holds {
     /// Returns whether the change is the end of a held key's life, whose event it has kept for later.
     #[inline]
     pub(in crate::state) fn withhold_end(&mut self, change: &ChangedKey, level: Level) -> bool {
-        let end = match change.how {
-            How::Expired(_) => End::Key,
-            How::FieldsExpired { were_last: true } => End::LastFields,
-            How::FieldsExpired { were_last: false } => End::Fields,
-            _ => return false,
-        };
+        let Some(end) = End::of(change.how) else { return false };
         let (database, key) = Database::of_qualified(&change.key);
         let is_withheld = level.reaches(Level::THIRD) && self.has(database, key);
         if is_withheld {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
 use imbl::OrdMap;
-use level::Lifetimes;
 use level::fixed::size;
+use level::{Level, Lifetimes};
 use prost::Message;
 use timestamp::Time;
 use wire::holds::{Attempt, AttemptId, Seniority};
@@ -217,9 +217,13 @@ impl Turns {
         self.barred_until = Some(until);
     }
 
-    pub fn note_flushed(&mut self) {
+    /// Nobody knows how many flushes share a bar, so from level 3 on a shared one stands until it lapses.
+    pub fn note_flushed(&mut self, level: Level) {
         self.barred_until = None;
-        self.bar = self.bar.and_then(|it| Some(Bar { since: it.next?, next: None, ..it }));
+        self.bar = self.bar.and_then(|it| {
+            let next = it.next.filter(|_| level.reaches(Level::THIRD));
+            Some(Bar { since: it.next?, next, ..it })
+        });
     }
 
     /// Returns whether the turn of a flush has come.

@@ -555,7 +555,10 @@ fn a_field_that_ends_between_hold_and_decision_breaks_a_watch() {
             let watch =
                 Watch { key: "{b}cart".into(), stamp: Some(time), began: time, read_at: time };
             let Op::Transaction { commands, .. } = multi(["incr {a}sold"]) else { unreachable!() };
-            pair.decide(&holding, Op::Transaction { watches: vec![watch], commands })
+            let decided = pair.decide(&holding, Op::Transaction { watches: vec![watch], commands });
+            let keys = vec![Fate { key: "{b}cart".into(), value: None }];
+            pair.release(&Verdict { id: holding.0.id, anchor: ANCHOR, keys, ..Verdict::default() });
+            decided
         });
         assert_eq!(second.unwrap().0, Reply::NilArray);
     }

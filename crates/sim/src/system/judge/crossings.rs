@@ -15,7 +15,7 @@ use wire::holds::Loan;
 use super::model::WriteId;
 use crate::system::history::{Ask, Call};
 use crate::system::workload::crossers;
-use crate::system::{History, Plan};
+use crate::system::{Feature, History, Plan};
 
 /// Whether it may have keys in several slots, of which a watched one can be any.
 pub fn is_crossing(ask: &Ask, plan: &Plan) -> bool {
@@ -57,7 +57,12 @@ pub fn turn_of(history: &History, plan: &Plan, call: &Call, taken_up: Duration) 
             && (own.is_empty() || keys(it).iter().any(|key| own.contains(key)))
     };
     let earlier = history.calls.iter().take_while(|it| it.sent <= taken_up);
-    let last = earlier.filter(is_rival).map(Call::answered).max().unwrap_or(taken_up);
+    // A flush needs every key, and so those of the writes of cache keys too.
+    let of_cache = history.splits.iter().filter(|it| own.is_empty() && it.sent <= taken_up);
+    let of_cache =
+        of_cache.filter_map(|it| Some(it.answer.as_ref()?.0)).filter(|&at| at > taken_up);
+    let last =
+        earlier.filter(is_rival).map(Call::answered).chain(of_cache).max().unwrap_or(taken_up);
     let node = history.node_of(call);
     let told = history.deferrals.range((node, taken_up)..=(node, call.answered().max(taken_up)));
     told.map(|it| it.1).next_back().map_or(taken_up, |it| it.min(last))
@@ -67,7 +72,9 @@ pub fn turn_of(history: &History, plan: &Plan, call: &Call, taken_up: Duration) 
 pub fn may_await_release(ask: &Ask, plan: &Plan) -> bool {
     match ask {
         Ask::Read(command) => command.split(' ').any(crossers::is_mortal),
-        Ask::Flush { .. } => plan.features.contains(crate::system::Feature::Crossings),
+        Ask::Flush { .. } => {
+            [Feature::Crossings, Feature::Eviction].iter().any(|&it| plan.features.contains(it))
+        }
         _ => may_meet_hold(ask),
     }
 }
