@@ -18,3 +18,6 @@ Independent checks of machines' faults and of the manual's warnings found these.
 **Left open.** `XADD IDMP` goes by the date. So does a stream from level 2, until its groups next change.
 
 **A wrong first try.** Each node took back only its own leap. The fast node never leaps, so its date stayed ahead, and three scenes of the simulator failed. A node that has leapt now says so in its pongs.
+
+**Older checks.** Four scripts of an earlier check of clocks stand in for a long stop by stepping only the wall clocks, which is now seen for what it is. They also start with a region missing, which now waits.
+All four pass once they step the monotonic clocks too, and excuse that region.
