@@ -60,6 +60,15 @@ impl Levels {
         self.announced_by(lane) == level && self.announced.len() == lanes
     }
 
+    /// Whether every lane runs a build of this level, or `None` while that depends on lanes that have yet to say.
+    pub fn do_all_run(&self, Level(level): Level) -> Option<bool> {
+        let said = || self.announced.iter().filter(|&&it| it > Level::FIRST.0);
+        if said().any(|&it| it < level) {
+            return Some(false);
+        }
+        (said().count() == self.announced.len().max(1)).then_some(true)
+    }
+
     /// Takes in what an envelope says about levels, before anything else in it runs.
     pub(super) fn follow(&mut self, payload: &Payload) {
         self.in_force = self.in_force.max(payload.level).max(std::mem::take(&mut self.next));

@@ -1,4 +1,4 @@
-//! The level at which a shard was founded, as a file in its folder.
+//! The level at which a new shard is to begin, as a file in its folder until that is settled.
 //!
 //! With it a new cluster has every fix of its release, and no cluster file can raise a shard that exists.
 
@@ -30,11 +30,27 @@ pub(super) fn record(folder: &DataFolder, shard: ShardId) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-pub(crate) fn read(folder: &DataFolder, shard: ShardId) -> Result<Level> {
-    let path = path(folder, shard);
-    let context = || format!("cannot read {}", path.display());
-    match fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Level::LOWEST_SERVED),
-        text => text.with_context(context)?.parse().map(Level).with_context(context),
+pub(crate) struct FirstLevel {
+    pub level: Level,
+    path: PathBuf,
+}
+
+impl FirstLevel {
+    pub fn read(folder: &DataFolder, shard: ShardId) -> Result<Option<FirstLevel>> {
+        let path = path(folder, shard);
+        let context = || format!("cannot read {}", path.display());
+        let level = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(context)?.parse().map(Level).with_context(context)?,
+        };
+        Ok(Some(FirstLevel { level, path }))
+    }
+
+    /// If it stayed, a shard that began beside an earlier release would later finish its upgrade by itself.
+    pub fn remove(self) -> Result<()> {
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            other => other.with_context(|| format!("cannot remove {}", self.path.display())),
+        }
     }
 }

@@ -55,6 +55,23 @@ fn a_shard_that_was_restored_into_fewer_regions_rises_without_the_absent_ones() 
 }
 
 #[test]
+fn a_founder_learns_whether_any_lane_runs_an_earlier_release() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.state.tables.levels.do_all_run(NEXT), None);
+    let verdicts =
+        [(0, NEXT), (1, Level::OF_THIS_BUILD), (1, NEXT), (2, NEXT)].map(|(lane, level)| {
+            let announcement = Some(Announcement::new(lane, 3, level));
+            rig.time = rig.time.next();
+            rig.state.apply(
+                rig.time,
+                Payload { announcement, ..Payload::empty() }.encode_to_vec().into(),
+            );
+            rig.state.tables.levels.do_all_run(NEXT)
+        });
+    assert_eq!(verdicts, [None, Some(false), None, Some(true)]);
+}
+
+#[test]
 #[should_panic = "upgraded past this release"]
 fn an_older_build_applies_nothing_after_the_rise() {
     let mut rig = Rig::new();
