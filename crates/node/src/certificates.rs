@@ -52,13 +52,31 @@ pub fn issue_to(config: &Config, node: &Contact, days: u16) -> Result<()> {
 pub(crate) fn make_for(config: &Config, node: &Contact, days: u16) -> Result<(String, String)> {
     let identity = config.certified_name_of(&node.name);
     anyhow::ensure!(node.name != "ca", "a node named ca would overwrite the authority; rename it");
-    let mut all = vec![identity.clone(), node.client.host().into(), node.peer.host().into()];
-    all.extend(node.cluster_announce.iter().chain(&node.cluster).map(|it| it.host().into()));
-    all.extend(node.marker().map(|it| it.host().into()));
-    all.dedup();
+    let mut all = [vec![identity.clone()], hosts_of(node)].concat();
     all.extend_from_slice(&config.security.client_names);
     let uses = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     sign(folder(config)?, params(&identity, all, days)?, uses)
+}
+
+fn hosts_of(node: &Contact) -> Vec<String> {
+    let mut all = vec![node.client.host().into(), node.peer.host().into()];
+    all.extend(node.cluster_announce.iter().chain(&node.cluster).map(|it| it.host().into()));
+    all.extend(node.marker().map(|it| it.host().into()));
+    all.dedup();
+    all
+}
+
+/// Fails unless the machine shows a certificate for each of its hosts. Those of a spare that has joined are known only
+/// from the HTTP port, which has no TLS.
+pub fn check_hosts(config: &Config, node: &Contact) -> Result<()> {
+    let tls = crate::net::tls::ForeignTls::load(&folder(config)?.join("ca.pem"), None)?;
+    hosts_of(node).iter().try_for_each(|host| {
+        let stream = crate::net::Stream::connect(&node.peer, Some(tls.dial(host)?));
+        // A flush completes the handshake.
+        stream.and_then(|mut it| std::io::Write::flush(&mut it)).with_context(|| {
+            format!("{} shows no valid certificate for {host}. Start it, or give it a new one with `waybill invite`", node.name)
+        })
+    })
 }
 
 /// Writes `USER.user.pem` and `USER.user.key`, with which a client logs in as that user.

@@ -24,6 +24,7 @@ pub struct Credentials {
 
 /// Connects to the client address of `node`, with TLS if the cluster file says so, and logs in.
 pub fn connect(config: &Config, node: NodeId, credentials: &Credentials) -> Result<Client> {
+    config.check_not_banned(config.holder_name(node)).map_err(anyhow::Error::msg)?;
     let tls = tls::dial_as_client(config, node, credentials)?;
     let mut client = Client::over(Stream::connect(&config.nodes[node].client, tls)?);
     if let Some((user, password)) = &credentials.login {

@@ -140,7 +140,11 @@ impl Certify {
             // Only the running cluster knows of a spare that has joined with a token.
             let node = match listed_in(&config) {
                 Some(node) => node,
-                None => listed_in(&node::news::locate(&self.config)?).ok_or_else(unknown)?,
+                None => {
+                    let node = listed_in(&node::news::locate(&self.config)?).ok_or_else(unknown)?;
+                    certificates::check_hosts(&config, &node)?;
+                    node
+                }
             };
             certificates::issue_to(&config, &node, self.days)?;
             println!("Wrote {name}.pem and {name}.key.");

@@ -68,6 +68,9 @@ impl History {
             Question::Find(find) => {
                 let keys = Keys { query, patterns: find.keys.iter().map(Vec::as_slice).collect() };
                 self.scan(span, &keys, &Removals::new(find), &mut found);
+                let visible = Keys { query, patterns: Vec::new() };
+                let targets = found.removals.iter_mut().filter_map(|it| it.moved_to.as_mut());
+                targets.filter(|key| !visible.has(key)).for_each(|key| *key = "?".into());
             }
             Question::Takes(route) => {
                 let keys = Keys::of_route(query, &route.from, &[]);

@@ -16,7 +16,7 @@ use monitor::traffic::Traffic;
 use rustix::param::{clock_ticks_per_second, page_size};
 use tikv_jemalloc_ctl::{epoch, stats};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use super::Probe;
 use super::busyness::Busyness;
@@ -110,8 +110,18 @@ impl Reporter {
     pub async fn run(&self) {
         let (mut last_work, mut next_measure) = (None, Duration::ZERO);
         let mut busyness = Busyness::of(self.busy.clone());
+        let mut samples = self.samples.clone();
         loop {
-            let mut report = self.report().await;
+            // However late the sample is, it is newer than what `INFO` shows.
+            samples.mark_unchanged();
+            self.is_wanted.store(true, Relaxed);
+            let next = tokio::time::Instant::now() + INTERVAL;
+            while timeout(INTERVAL, samples.changed()).await.is_err() {
+                let process = measure_process(busyness.measure(self.clock.mono()));
+                self.past().process = process;
+            }
+            let sample = samples.borrow().clone();
+            let mut report = self.report_of(sample.ok_or(Activity::Recovering));
             let applied: u64 = report.replicas.iter().map(|it| it.data.ops_applied).sum();
             let work = Some(report.total.commands + applied);
             if work != last_work || self.clock.mono() >= next_measure {
@@ -120,25 +130,21 @@ impl Reporter {
                 report.process = measure_process(busyness.measure(self.clock.mono()));
                 self.past().process = report.process;
             }
-            if report.replicas.is_empty() {
-                // The loop is recovering or stalled. Try again as soon as it gives a sample.
-                let mut samples = self.samples.clone();
-                samples.mark_unchanged();
-                self.is_wanted.store(true, Relaxed);
-                if let Ok(Err(_)) = timeout(INTERVAL, samples.changed()).await {
-                    return;
-                }
-                continue;
+            if !report.replicas.is_empty() {
+                self.info.send_replace(info::sections(&report, &self.client_port));
+                self.past().keep(report);
             }
-            self.info.send_replace(info::sections(&report, &self.client_port));
-            self.past().keep(report);
-            sleep(INTERVAL).await;
+            sleep_until(next).await;
         }
     }
 
     /// Makes a report from a sample that is taken after this call began.
     pub async fn report(&self) -> Report {
-        let mut report = match self.sample().await {
+        self.report_of(self.sample().await)
+    }
+
+    fn report_of(&self, sample: Result<Arc<Report>, Activity>) -> Report {
+        let mut report = match sample {
             Ok(sample) => Report::clone(&sample),
             Err(activity) => Report { activity, ..Report::default() },
         };
@@ -233,5 +239,30 @@ fn measure_process(busy: Busy) -> Process {
         user_cpu_s: field(14) as f64 / clock_ticks_per_second() as f64,
         system_cpu_s: field(15) as f64 / clock_ticks_per_second() as f64,
         busy,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn info_shows_a_sample_that_comes_late() {
+        let file = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = '.'\nshards = [0]\n\
+            client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\n";
+        let identity = Identity::new(cluster::Config::parse(file).unwrap(), cluster::NodeId(0));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let opener =
+            crate::http::Opener { runtime: runtime.handle().clone(), server: Arc::default() };
+        let (reporter, mut probe) = Reporter::new(&identity.unwrap(), Clock::start(), opener);
+        let sample =
+            || Some(Arc::new(Report { replicas: vec![Default::default()], ..Report::default() }));
+        probe.samples.send_replace(sample());
+        runtime.spawn(async move { reporter.run().await });
+        runtime.block_on(async {
+            tokio::time::sleep(STALL * 3 / 2).await;
+            probe.samples.send_replace(sample());
+            assert!(timeout(10 * STALL, probe.info.changed()).await.is_ok());
+        });
     }
 }

@@ -40,9 +40,13 @@ impl Edit {
         &self.own.config
     }
 
-    /// Where the running cluster is.
+    /// Where the running cluster is. The machines that this edit bans are listed, and count as banned.
     pub fn locate(&self) -> Result<Config> {
-        locate_from(&self.own)
+        let mut own = self.own.clone();
+        let banned = std::mem::take(&mut own.config.security.banned);
+        let mut config = locate_from(&own)?;
+        config.security.banned.extend(banned);
+        Ok(config)
     }
 
     /// It must be a copy of the `present` file. One that has no `edition` to tell that by may have the next number instead.

@@ -162,11 +162,15 @@ impl Token {
             return Ok(path);
         }
         let mut file: DocumentMut = self.fetch_file(self.write_secrets(folder)?)?.parse()?;
-        let paths = [("certificates", CERTIFICATES), ("http_password_file", HTTP_PASSWORD_FILE)];
-        for (key, own) in paths {
-            if file.get("security").is_some_and(|it| it.get(key).is_some()) {
-                file["security"][key] = value(own);
-            }
+        if self.tls.is_some() {
+            file["security"]["certificates"] = value(CERTIFICATES);
+        }
+        if self.http_password.is_some() {
+            file["security"]["http_password_file"] = value(HTTP_PASSWORD_FILE);
+        } else if let Some(security) =
+            file.as_table_mut().get_mut("security").and_then(|it| it.as_table_like_mut())
+        {
+            security.remove("http_password_file");
         }
         OwnFile::save_joined(&path, &self.spare)?;
         let draft = path.with_added_extension("draft");

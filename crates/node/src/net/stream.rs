@@ -18,7 +18,12 @@ pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Stream {
     socket: TcpStream,
     tls: Option<Connection>,
+    /// The name of the machine at the other end, if that is a node.
+    pub(crate) peer: String,
+    is_banned: BanCheck,
 }
+
+type BanCheck = Box<dyn Fn(&str) -> bool + Send + Sync>;
 
 /// Opens a transfer link to `node`'s replica of `shard`, in the name of `identity`.
 pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::Result<Stream> {
@@ -34,6 +39,7 @@ pub(crate) fn dial(identity: &Identity, channel: Channel) -> io::Result<Stream> 
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
     identity.adjust_socket((&stream.socket).into(), channel);
     stream.greet(&identity.hello(channel))?;
+    stream.peer = name.into();
     Ok(stream)
 }
 
@@ -45,7 +51,7 @@ impl Stream {
     pub(crate) fn new(socket: TcpStream, tls: Option<Connection>) -> io::Result<Stream> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
-        let stream = Stream { socket, tls };
+        let stream = Stream { socket, tls, peer: String::new(), is_banned: Box::new(|_| false) };
         stream.set_timeout(IO_TIMEOUT)?;
         Ok(stream)
     }
@@ -71,6 +77,11 @@ impl Stream {
         }
     }
 
+    /// Makes every read and write fail while its peer is banned.
+    pub(crate) fn heed_bans(&mut self, is_banned: impl Fn(&str) -> bool + Send + Sync + 'static) {
+        self.is_banned = Box::new(is_banned);
+    }
+
     pub(crate) fn tls(&self) -> Option<&Connection> {
         self.tls.as_ref()
     }
@@ -92,7 +103,10 @@ impl Stream {
         self.flush()
     }
 
-    fn with<T>(&mut self, action: impl FnOnce(&mut dyn Duplex) -> T) -> T {
+    fn with<T>(&mut self, action: impl FnOnce(&mut dyn Duplex) -> io::Result<T>) -> io::Result<T> {
+        if (self.is_banned)(&self.peer) {
+            return Err(io::Error::other(format!("{} has been banned", self.peer)));
+        }
         match &mut self.tls {
             None => action(&mut self.socket),
             Some(Connection::Client(tls)) => {

@@ -129,6 +129,17 @@ mod tests {
     }
 
     #[test]
+    fn a_banned_node_gets_no_news_in_another_nodes_name() {
+        let mut config = Config::parse(FILE).unwrap();
+        config.security = cluster::Security { banned: vec!["b".into()], ..Default::default() };
+        let is_admitted = |from, node: Option<&str>| {
+            let hello = Hello { node: node.map(Into::into), ..Hello::for_news(&config, from, "a") };
+            admit(&config, "a", &hello, None).is_ok()
+        };
+        assert!(is_admitted("c", None) && !is_admitted("b", None) && !is_admitted("b", Some("c")));
+    }
+
+    #[test]
     fn a_users_certificate_opens_no_link_under_any_name() {
         assert_eq!(verdicts("a", "a"), [Ok(()), Ok(())]);
         for name in ["worker.user", "Worker.USER", "worker", "a"] {

@@ -16,7 +16,7 @@ use crate::http::ask_any;
 struct Public {
     #[prost(string, tag = "1")]
     cluster: String,
-    /// Its file has no users and no comments.
+    /// Its file has only the public settings.
     #[prost(message, required, tag = "2")]
     news: News,
     /// Of that file's users.
@@ -25,7 +25,7 @@ struct Public {
 }
 
 /// The cluster file at `path`, brought up to date by the machines that answer first: its settings, its nodes, and who
-/// holds each seat. The users and the paths stay this file's. If none answers, so does all the rest.
+/// holds each seat. The users, the paths and the archive stay this file's, and so do its bans. If none answers, so does all the rest.
 pub fn locate(path: &Path) -> Result<Config> {
     locate_from(&OwnFile::read(path)?)
 }
@@ -41,7 +41,10 @@ pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
     let found = gather(own)?;
     let (text, mut config) = own.in_force(None, &found.news)?;
     config.applied_users_digest = found.users_digest.filter(|_| text != own.text);
-    // This port has no TLS, so it has no say in whether a password is sent in the clear.
+    // This port has no TLS, so it has no say in whether a password is sent in the clear or to a banned node, or in
+    // which store is asked with which keys.
+    config.backup = own.config.backup.clone();
+    config.security.banned.extend_from_slice(&own.config.security.banned);
     config.security.client_tls = own.config.security.client_tls;
     let hosts = |it: &Config| {
         BTreeSet::from_iter(it.contacts().iter().map(|it| it.client.host().to_owned()))
@@ -72,12 +75,50 @@ fn gather(own: &OwnFile) -> Result<Public> {
     Ok(all)
 }
 
+/// What it takes to find the nodes, and the numeric settings that their reports show anyway.
+fn public_part(text: &str) -> Option<toml::Table> {
+    const PUBLIC: [&str; 17] = [
+        "cluster",
+        "revision",
+        "edition",
+        "level",
+        "least_level",
+        "founding_shards",
+        "removed_shards",
+        "node",
+        "spare",
+        "round_trips",
+        "dial",
+        "fleet",
+        "limits",
+        "storage",
+        "links",
+        "tuning",
+        "security",
+    ];
+    let mut file = text.parse::<toml::Table>().ok()?;
+    file.retain(|key, _| PUBLIC.contains(&key));
+    for (key, value) in &mut file {
+        match &key[..] {
+            "security" => value.as_table_mut()?.retain(|key, _| key == "banned"),
+            // Each table must name a folder.
+            "node" | "spare" => {
+                for machine in value.as_array_mut()? {
+                    let name = machine.get("name")?.clone();
+                    machine.as_table_mut()?.insert("data".into(), name);
+                }
+            }
+            _ => {}
+        }
+    }
+    Some(file)
+}
+
 pub(super) fn make_public(cluster: &str, news: &News) -> Vec<u8> {
-    let file = news.file.as_ref().and_then(|file| {
-        let mut tables = file.text.parse::<toml::Table>().ok()?;
-        tables.remove("user");
-        Some(Edition { text: tables.to_string(), ..*file })
-    });
+    let file = news
+        .file
+        .as_ref()
+        .and_then(|file| Some(Edition { text: public_part(&file.text)?.to_string(), ..*file }));
     let config = news.file.as_ref().and_then(|file| Config::parse(&file.text).ok());
     let users_digest = config.map(|it| it.users_digest());
     let news = News { file, ..news.of_machines() };

@@ -19,6 +19,7 @@ mod locate;
 pub mod message;
 mod own_file;
 pub(crate) mod relay;
+mod saver;
 
 pub use desk::{Desk, OVERTAKEN};
 pub(crate) use locate::locate_from;

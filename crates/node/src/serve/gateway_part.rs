@@ -14,6 +14,7 @@ use super::pace::Circumstances;
 use super::part::Handler;
 use super::replica_part::Mail;
 use super::{Gathering, Readers, SharedReplicas};
+use crate::access::Access;
 use crate::clients::Reception;
 use crate::clock::Clock;
 use crate::history::Searches;
@@ -33,6 +34,8 @@ use crate::settings;
 pub enum Command {
     Leave,
     Reload(Reload),
+    Access(Access),
+    TakeLogins,
 }
 
 /// `start` assembles this, and from then on only its turns touch it.
@@ -51,6 +54,8 @@ pub struct GatewayPart {
     pub reception: Reception,
     pub clients: Clients<Socket>,
     pub passwords: Passwords,
+    /// That of the latest file in the news, which the node may not have taken up.
+    pub access: Option<Access>,
     pub searches: Searches,
     pub desk: Arc<Desk>,
     pub purger: Purger,
@@ -278,6 +283,14 @@ impl GatewayPart {
                 }
             }
             Command::Reload(reload) => self.reload(now, reload),
+            Command::Access(access) => {
+                let known = self.access.as_ref().map_or(0, |it| it.revision);
+                if access.revision > self.identity.config.revision && access.revision >= known {
+                    self.access = Some(access);
+                    self.take_up(now, self.identity.clone(), Vec::new());
+                }
+            }
+            Command::TakeLogins => self.side.gateway_mut().take_logins(),
         }
     }
 
@@ -286,6 +299,26 @@ impl GatewayPart {
         self.listeners.extend(listeners);
         // A client may have knocked at one before it was in this list.
         self.listeners.iter_mut().for_each(|(_, it)| it.handle_ready());
+        self.take_up(now, identity, founded);
+        self.reception.revise(client_tls, max_clients);
+        self.probe.max_clients = max_clients;
+        info!(
+            revision = self.identity.config.revision,
+            "reloaded addresses, users and certificates"
+        );
+    }
+
+    fn take_up(
+        &mut self,
+        now: Duration,
+        mut identity: Arc<Identity>,
+        founded: Vec<crate::hosted::Hosted>,
+    ) {
+        if let Some(later) =
+            self.access.as_ref().filter(|it| it.revision > identity.config.revision)
+        {
+            identity = identity.revised(later.lay_over(&identity.config)).into();
+        }
         // What the gateway has asked for so far may name shards that the new file lacks.
         self.carry_out(now);
         let config = &identity.config;
@@ -303,8 +336,5 @@ impl GatewayPart {
         *self.shared_identity.write().expect("no holder panics") = identity.clone();
         self.links.set_identity(now, identity.clone());
         self.outbox.push(Mail::Reload(identity.clone(), founded));
-        self.reception.revise(client_tls, max_clients);
-        self.probe.max_clients = max_clients;
-        info!(revision = config.revision, "reloaded addresses, users and certificates");
     }
 }

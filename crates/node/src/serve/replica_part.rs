@@ -133,7 +133,9 @@ impl ReplicaPart {
                 self.desk.serve(*stream);
                 return None;
             }
-            Event::Transfer(channel, stream) => {
+            Event::Transfer(channel, mut stream) => {
+                let desk = self.desk.clone();
+                stream.heed_bans(move |peer| desk.has_banned(peer));
                 self.replicas.lock().shard_mut(channel.shard).storage.acceptor().serve(stream);
                 return None;
             }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cluster::{Config, Database};
+use cluster::Database;
 use migrate::import::{RestoreKeys, Target};
 use node::backup::Saved;
 
@@ -54,9 +54,7 @@ impl Args {
         let bytes = |it: &OsString| Bytes::copy_from_slice(it.as_bytes());
         let pairs = Vec::from_iter(self.keys.iter().map(bytes).zip(names.iter().map(bytes)));
         let database = Database::new(self.db).context("the databases are numbered from 0 to 15")?;
-        let mut config = node::news::locate(&self.cluster.path())?;
-        // That came without TLS, so it has no say in which store is asked, or with which keys.
-        config.backup = Config::load(&self.cluster.path())?.backup;
+        let config = node::news::locate(&self.cluster.path())?;
         let source = self.point.source(&self.from, Some(&config))?;
         let saved = Saved::open(&source)?;
         saved.check_cluster(&source)?;

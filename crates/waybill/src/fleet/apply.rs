@@ -87,7 +87,8 @@ impl Apply {
         if !is_unchanged {
             edit.check_follows(&present)?;
             check_access(edit.config(), &present, unchanged.text.len(), &mut relay)?;
-            check_bans(edit.config(), &config)?;
+            check_bans(edit.config(), &present, &config)?;
+            check_memory(edit.config(), &present)?;
         }
         let (shard, is_lowest) = self.shard(edit.config(), &present)?;
         let names = machines_to_ask(edit.config(), &present, &config);
@@ -139,10 +140,20 @@ fn machines_to_ask(new: &Config, present: &Config, running: &Config) -> Vec<Stri
     all.into_iter().filter(|name| !is_added(name) && new.check_not_banned(name).is_ok()).collect()
 }
 
-fn check_bans(new: &Config, running: &Config) -> Result<()> {
+/// A size with no unit is in bytes. Such a limit would refuse every push, and evict every cache key.
+fn check_memory(new: &Config, present: &Config) -> Result<()> {
+    let bytes = new.limits.max_memory;
+    ensure!(
+        bytes >= 1000 || bytes == present.limits.max_memory,
+        "limits.max_memory is only {bytes} bytes. Give the size with its unit, such as \"8 GiB\""
+    );
+    Ok(())
+}
+
+fn check_bans(new: &Config, present: &Config, running: &Config) -> Result<()> {
     for name in new.security.banned.iter().filter(|name| running.listed(name).is_none()) {
         // A spare that has joined is no longer listed once it is banned.
-        if running.check_not_banned(name).is_ok() {
+        if present.check_not_banned(name).is_ok() {
             eprintln!("warning: no node is named {name}, so its ban only stops an unused token.");
         }
     }

@@ -12,7 +12,7 @@ const PASSWORDS: [&str; 2] = ["the first password", "the second password"];
 /// An operator's copy of the cluster file.
 pub struct Operator {
     pub path: PathBuf,
-    password: Option<&'static str>,
+    pub password: Option<&'static str>,
 }
 
 impl Operator {

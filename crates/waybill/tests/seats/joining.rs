@@ -49,12 +49,14 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
         let name = find(&cluster, "the spare", |it| it["state"] == "spare");
         let line = fs::read_to_string(format!("/proc/{}/cmdline", joined.0.id())).unwrap();
         assert!(!line.contains(&token[..80]));
+        operator.runs(&format!("certify --name {name}"), 0, "Wrote");
         cluster.kill("eu-1").unwrap();
         assert_eq!(successor(&cluster, "eu-1"), name);
         operator.set("limits.max_clients = 99").runs("apply", 0, "Revision 2");
 
         drop(joined);
         await_state(&cluster, &name, "down");
+        operator.runs(&format!("certify --name {name}"), 1, "shows no valid certificate");
         let _joined = Joined::start(&cluster, None);
         find(&cluster, "its return", |it| {
             it["name"] == *name && it["state"] == "holding" && it["revision"] == 2

@@ -1,5 +1,6 @@
 //! Spares take the seats of nodes that die or are drained, under a job queue.
 
+mod access;
 mod applying;
 mod growing;
 mod joining;

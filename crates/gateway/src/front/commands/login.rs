@@ -51,7 +51,7 @@ pub fn auth(call: &mut Call, args: &[Bytes]) -> Handled {
 /// Logs the client in as the user whom its certificate names, if that user may log in so.
 pub fn log_in_by_certificate(profile: &mut Profile, config: &Config, name: &str) -> bool {
     let user = config.users.iter().find(|user| user.name == name && user.certificate_login);
-    let Some(user) = user else { return false };
+    let Some(user) = user.filter(|_| !config.awaits_users) else { return false };
     profile.permissions = user.permissions().map(Box::new);
     profile.login = Login::Known(user.role);
     profile.user = Bytes::copy_from_slice(name.as_bytes());
@@ -72,6 +72,11 @@ pub fn log_in(
     if is_listening && user != profile.user_name() {
         let what = if profile.is_monitor { "monitor" } else { "subscriber" };
         return Err(Reply::error(format!("ERR a {what} cannot log in as another user")));
+    }
+    if call.server.config.awaits_users {
+        return Err(Reply::error(
+            "TRYAGAIN this node has a new data folder, and has yet to hear from the others who the users are",
+        ));
     }
     let requires_login = call.server.config.requires_login;
     let verdict = match std::mem::replace(&mut profile.password_check, PasswordCheck::None) {

@@ -1,0 +1,190 @@
+//! Who keeps access once a file has been applied, and what the HTTP port shows and decides.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+
+use cluster::{Config, ShardId};
+use rustix::process::{Signal, kill_process};
+
+use super::applying::Operator;
+use super::*;
+
+const PASSWORD: &str = "a password that is long enough";
+
+/// A cluster with the users `default` and `former`.
+fn guarded() -> (TestCluster, Operator) {
+    let hash = node::hash_password(PASSWORD.as_bytes()).unwrap();
+    let user = |name| format!("{{ name = '{name}', role = 'admin', password_hash = '{hash}' }}");
+    let cluster = start(1, 0, NEVER);
+    let file = fs::read_to_string(cluster.config_path()).unwrap();
+    cluster.kill("all").unwrap();
+    fs::write(
+        cluster.config_path(),
+        format!("user = [{}, {}]\n{file}", user("default"), user("former")),
+    )
+    .unwrap();
+    cluster.start("all").unwrap();
+    await_health(&cluster);
+    let operator = Operator { password: Some(PASSWORD), ..Operator::named(&cluster, "own") };
+    (cluster, operator)
+}
+
+/// The first word of the reply at eu-0.
+fn log_in(cluster: &TestCluster, user: &str) -> String {
+    let reply = eventually("a reply", || {
+        cluster.connect("eu-0").ok()?.call(&["AUTH", user, PASSWORD]).ok()
+    });
+    let (Reply::Simple(line) | Reply::Error(line)) = reply else { panic!("{reply:?}") };
+    line.split(' ').next().unwrap().into()
+}
+
+fn news_at_eu(cluster: &TestCluster) -> String {
+    let config = Config::load(&cluster.config_path()).unwrap();
+    let mut port =
+        TcpStream::connect(config.listed("eu-0").unwrap().0.http.unwrap().as_str()).unwrap();
+    write!(port, "GET /news HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\r\n").unwrap();
+    let mut page = Vec::new();
+    port.read_to_end(&mut page).unwrap();
+    String::from_utf8_lossy(&page).into()
+}
+
+#[test]
+fn a_node_with_an_empty_disk_takes_no_login_until_it_has_the_file_in_force() {
+    let (cluster, operator) = guarded();
+    operator.replace("'former'", "'later'").runs("apply", 0, "Revision 2");
+    cluster.cut("eu", None).unwrap();
+    cluster.kill("eu-0").unwrap();
+    cluster.wipe("eu-0").unwrap();
+    for _ in 0..2 {
+        cluster.start("eu-0").unwrap();
+        assert_eq!(log_in(&cluster, "former"), "TRYAGAIN");
+        cluster.kill("eu-0").unwrap();
+    }
+    cluster.start("eu-0").unwrap();
+    cluster.heal().unwrap();
+    let reply =
+        eventually("a verdict", || Some(log_in(&cluster, "former")).filter(|it| it != "TRYAGAIN"));
+    assert_eq!([reply, log_in(&cluster, "later")], ["WRONGPASS", "OK"]);
+}
+
+#[test]
+fn a_node_whose_disk_hangs_drops_a_removed_user() {
+    let (cluster, operator) = guarded();
+    // The node's next save cannot open its draft while this process has a lease on that.
+    let hold = "import fcntl, signal, sys; signal.signal(signal.SIGIO, signal.SIG_IGN); draft = open(sys.argv[1]); \
+        fcntl.fcntl(draft, fcntl.F_SETLEASE, fcntl.F_RDLCK); print(flush=True); sys.stdin.read()";
+    let draft = cluster.data_dir("eu-0").join("news.draft");
+    fs::write(&draft, "held").unwrap();
+    let piped = std::process::Stdio::piped;
+    let mut holder = Command::new("python3")
+        .args(["-c", hold])
+        .arg(&draft)
+        .stdin(piped())
+        .stdout(piped())
+        .spawn()
+        .unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    operator.replace("'former'", "'later'").tries("apply");
+    eventually("the removal", || (log_in(&cluster, "former") == "WRONGPASS").then_some(()));
+    assert!(draft.metadata().is_ok_and(|it| it.len() == 4), "it waited for the disk");
+    holder.wait().unwrap();
+}
+
+#[test]
+fn a_ban_ends_a_running_transfer_and_subcommands_shun_the_node() {
+    let cluster = start(1, 1, &format!("{NEVER}storage.transfer_rate = '1 MiB'"));
+    let (mut client, operator) = (cluster.client("us-east"), Operator::named(&cluster, "own"));
+    let mut state = 1u64;
+    let mut letter = |_| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1);
+        char::from(b'0' + (state >> 58) as u8)
+    };
+    for key in 0..60 {
+        client
+            .call(&["SET", &key.to_string(), &String::from_iter((0..1 << 20).map(&mut letter))])
+            .unwrap();
+    }
+    fs::create_dir(cluster.dir().join("copies")).unwrap();
+    std::thread::scope(|scope| {
+        let copying = scope.spawn(|| waybill(&cluster, "backup --name eu-spare-0 --to copies/one"));
+        eventually("the transfer", || {
+            let draft = fs::read_dir(cluster.dir().join("copies")).ok()?.next()?.ok()?;
+            let mut files = fs::read_dir(draft.path()).ok()?.flatten();
+            files.any(|it| it.metadata().is_ok_and(|it| it.len() > 0)).then_some(())
+        });
+        let printed = operator.set("security.banned = ['eu-spare-0', 'ap-0', 'eu-9']").runs(
+            "apply",
+            0,
+            "no node is named eu-9",
+        );
+        assert!(!printed.contains("no node is named eu-spare-0"));
+        assert_ne!(copying.join().unwrap().0, 0);
+        assert!(cluster.log("eu-0").contains("eu-spare-0 has been banned"));
+    });
+    let config = node::news::locate(&operator.path).unwrap();
+    let dial = |name| {
+        node::redis_client::connect(&config, config.node_id(name).unwrap(), &Default::default())
+    };
+    assert!(dial("eu-0").is_ok() && dial("ap-0").is_err());
+}
+
+#[test]
+fn the_http_port_neither_shows_nor_decides_the_archive_which_is_private() {
+    let cluster = start(1, 0, NEVER);
+    let (operator, store) = (Operator::named(&cluster, "own"), cluster.dir().join("vault"));
+    operator.is_refused("only 2 bytes", |it| it.set("limits.max_memory = 2"));
+    let archive = format!("backup.to = 'file://{}'", store.display());
+    fs::write(&store, "").unwrap();
+    operator.is_refused("cannot be written", |it| it.set(&archive));
+    fs::remove_file(&store).unwrap();
+    fs::create_dir(&store).unwrap();
+    fs::set_permissions(&store, fs::Permissions::from_mode(0o755)).unwrap();
+    operator.set(&archive).set("cache.keys = ['payroll:*']").runs("apply", 0, "Revision 2");
+
+    let page = news_at_eu(&cluster);
+    assert!(
+        page.contains("us-west-0") && !page.contains("vault") && !page.contains("payroll"),
+        "{page}"
+    );
+    let found = node::news::locate(&cluster.config_path()).unwrap();
+    assert_eq!((found.revision, &found.backup.to), (2, &None));
+    let folder = eventually("the archive", || store.join(&found.cluster).metadata().ok());
+    assert_eq!(folder.permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn an_http_password_that_follows_an_apply_is_taken_up_and_reaches_a_joining_spare() {
+    let cluster = TestCluster::start_with(1, |it| it.tls = true);
+    Operator::named(&cluster, "own").set("limits.max_clients = 99").runs("apply", 0, "Revision 2");
+    fs::write(cluster.dir().join("http.password"), PASSWORD).unwrap();
+    let hosts = Operator { path: cluster.config_path(), password: None };
+    hosts.set("security.http_password_file = 'http.password'");
+    kill_process(cluster.pid("eu-0"), Signal::HUP).unwrap();
+    eventually("the password", || news_at_eu(&cluster).contains(" 401 ").then_some(()));
+    let port = lab::local::free_ports(1).unwrap();
+    let token = succeeds(&cluster, &format!("invite --region eu --host 127.0.0.1 --port {port}"));
+    let folder = cluster.dir().join("new");
+    let joined = Command::new(WAYBILL)
+        .args(["join", "--no-start", "--token", &token, "--dir"])
+        .arg(&folder)
+        .status();
+    assert!(joined.unwrap().success());
+    let security = Config::load(&folder.join("cluster.toml")).unwrap().security;
+    assert_eq!(security.http_password_file, Some(folder.join("certs/http.password")));
+    assert!(!cluster.log("eu-0").contains("was not reloaded"));
+}
+
+#[test]
+fn excuse_sees_a_shard_whose_seats_spares_hold() {
+    let cluster = start(2, 1, NEVER);
+    let config = Config::load(&cluster.config_path()).unwrap();
+    for &seat in config.hosts(ShardId(1)) {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {}", config.nodes[seat].name));
+    }
+    await_health(&cluster);
+    let (code, printed) = waybill(&cluster, "excuse --shard 1 --accept-risk");
+    assert!(code == 1 && printed.contains("shard 1 is serving"), "{printed}");
+}
