@@ -150,6 +150,7 @@ impl Command {
             Command::Backup { node: Node { config, name }, to } => {
                 let backup::Backup { date: time, bytes, lacking, missed } =
                     backup::take(&locate_for(&config, &name)?, &name, &to)?;
+                backup::save_applied_file(&config, &name, &to)?;
                 if let Some(problem) = missed.values().next() {
                     anyhow::bail!(
                         "the backup in {} lacks {}, and so slots {lacking}. It has the other shards; keep your last whole backup too\n  {problem:#}",
@@ -176,11 +177,19 @@ impl Command {
                 accept_loss,
                 same_cluster,
             } => {
-                let (config, name) = (&locate_for(&config, &name)?, &name[..]);
+                let (path, name) = (&config, &name[..]);
+                let config = &mut locate_for(path, name)?;
                 if is_spare(config, name)? {
                     return Ok(());
                 }
                 let from = &point.source(&from, Some(config))?;
+                if let Some(revision) = backup::restore_applied_file(path, name, from)? {
+                    println!(
+                        "{from} has revision {revision} of the cluster file, which {name} now uses in place of {}.",
+                        path.display()
+                    );
+                    *config = locate_for(path, name)?;
+                }
                 let restore = backup::Restore {
                     config,
                     name,

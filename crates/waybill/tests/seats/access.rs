@@ -188,3 +188,30 @@ fn excuse_sees_a_shard_whose_seats_spares_hold() {
     let (code, printed) = waybill(&cluster, "excuse --shard 1 --accept-risk");
     assert!(code == 1 && printed.contains("shard 1 is serving"), "{printed}");
 }
+
+#[test]
+fn a_cluster_that_has_lost_every_disk_is_restored_with_its_applied_users() {
+    let (cluster, operator) = guarded();
+    let archive =
+        format!("backup = {{ to = 'file://{}/vault', log_every = '1s' }}", cluster.dir().display());
+    operator.replace("'former'", "'later'").set(&archive).runs("apply", 0, "Revision 2");
+    succeeds(&cluster, "backup --name eu-0 --to copy");
+    let date = eventually("the archive", || {
+        let listed: Value = serde_json::from_str(&operator.tries("backups --json").1).ok()?;
+        let folder = cluster.dir().join("vault").join(listed[0]["cluster"].as_str()?);
+        let mut files = fs::read_dir(folder.join("applied")).ok()?.flatten();
+        // One that is being written has a suffix.
+        files.find(|it| !it.file_name().to_string_lossy().contains('#'))?;
+        Some(listed[0]["covers"][0]["to"].as_str()?.to_owned())
+    });
+    for source in ["copy".into(), format!("vault --at {date}")] {
+        cluster.kill("all").unwrap();
+        for node in cluster.nodes().unwrap() {
+            cluster.wipe(&node.name).unwrap();
+            succeeds(&cluster, &format!("restore --name {} --from {source}", node.name));
+        }
+        cluster.start("all").unwrap();
+        eventually("a login", || (log_in(&cluster, "default") == "OK").then_some(()));
+        assert_eq!(["former", "later"].map(|it| log_in(&cluster, it)), ["WRONGPASS", "OK"]);
+    }
+}
