@@ -18,7 +18,7 @@ use crate::delivery::unread::Unread;
 use crate::event::{Event, Priority};
 use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
-use crate::front::commands::{self, Action, Call, STRANGER_LIMITS};
+use crate::front::commands::{self, Action, Call, STRANGER_LIMITS, preview};
 use crate::front::connection::{
     Enrolment, Handed, Hearing, Input, Login, Mark, Output, PasswordCheck, Profile, Timing,
     Vouching,
@@ -35,7 +35,7 @@ use crate::pipeline::{
     are_committing, scan,
 };
 use crate::shards::{Shards, WitnessQuestion, Write};
-use crate::timing::OUTAGE;
+use crate::timing::{ANSWER_WITHIN, OUTAGE};
 
 /// The commands parsed in one turn, so that one client's backlog cannot hold up the node. A reply
 /// that the gateway makes itself counts as one more command for every so many bytes.
@@ -120,6 +120,8 @@ pub struct Client {
     last_sent: Duration,
     /// Its deferred command waits for the homes that it has pinged in this turn.
     awaits_homes: bool,
+    /// Its deferred command [is premature](preview::is_premature), and waits until then at most.
+    premature_until: Option<Duration>,
     pub wait: Wait,
     /// And for how many more commands.
     priority: (Priority, u8),
@@ -156,6 +158,7 @@ impl Client {
             forgetting_ends: 0,
             last_sent: now,
             awaits_homes: false,
+            premature_until: None,
             wait: Wait::default(),
             priority: (Priority::default(), 0),
             vouching: Vouching::default(),
@@ -296,6 +299,9 @@ impl Client {
         timeout = awaited_since.map_or(timeout, |since| timeout.min(since + OUTAGE));
         if std::mem::take(&mut self.awaits_homes) {
             timeout = timeout.min(now + PONG_TAKES);
+        }
+        if let Some(due) = self.premature_until.take().filter(|_| self.pipeline.is_empty()) {
+            (self.wait, timeout) = (Wait::Move, timeout.min(due));
         }
         timeout = timeout.min(self.pending_leave().filter(|&it| it > now).unwrap_or(timeout));
         if self.must_be_dropped(now, &node.server) {
@@ -566,19 +572,34 @@ impl Client {
             let limits = self.profile.role().map_or(STRANGER_LIMITS, |_| node.server.config.limits);
             self.review_fences();
             let (parsed, waiting_since) = self.input.next(limits)?;
+            self.pipeline.note_parsed(self.input.taken_up());
             let was_held_back = self.input.was_held_back(now, waiting_since);
             let found_connection_idle = self.pipeline.is_empty() && self.output.is_empty();
             if found_connection_idle {
                 self.pipeline.note_idle();
             }
             let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
+            // A request that was too large to be parsed may have been a write.
+            let is_strict_write = self.pipeline.is_strict()
+                && parsed.as_ref().map_or(true, |args| preview::is_write(args));
             let action = match parsed {
+                Ok(args) if self.awaits_owners(&args, arrival, &node.shards) => {
+                    self.input.defer(args, waiting_since);
+                    self.input.hold_back();
+                    return None;
+                }
                 Ok(args) => self.interpret(now, args, node),
                 Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
                     self.profile.transaction.spoil(error.reply()).into()
                 }
                 Err(error) => Action::Close(error.reply()),
             };
+            if is_strict_write
+                && !self.profile.transaction.is_open()
+                && matches!(&action, Action::Reply(Reply::Error(it)) if wire::is_refusal(it.as_bytes()))
+            {
+                self.pipeline.end_strict_pipeline();
+            }
             let reply_bytes = match action {
                 Action::Survey(args) => {
                     self.input.stall();
@@ -590,6 +611,19 @@ impl Client {
             self.count_usage(&mut node.server);
         }
         None
+    }
+
+    /// Whether the command is put off until a shard has been heard. That uses up its time, so it fails if none is.
+    #[inline]
+    fn awaits_owners(&mut self, args: &Args, arrival: Arrival, shards: &Shards) -> bool {
+        if !preview::is_premature(args, &self.profile, shards) {
+            return false;
+        }
+        let may_be_held = self.pipeline.holds_reads() || preview::is_write(args);
+        let patience = if may_be_held { self.pipeline.patience() } else { ANSWER_WITHIN };
+        let due = arrival.waiting_since + patience;
+        self.premature_until = (arrival.now < due).then_some(due);
+        self.premature_until.is_some()
     }
 
     /// Whether its only command waits for a near witness, and can then be answered on this node. What came with that

@@ -9,6 +9,7 @@
 //! Nor does a jump of the monotonic clock count towards the wait.
 //!
 //! A refusal raises no fence of its own, so a connection is served again once the error has left, however busy it is.
+//! Only a write that was still arriving then does raise one, since the rest of its pipeline cannot have come in time.
 //! A strict connection says where its pipelines end, and until then all its writes are refused.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -65,6 +66,8 @@ pub struct Fences {
     told: VecDeque<(u64, Fence)>,
     /// Those that stop only commands below this number, some of which are still queued.
     ended: VecDeque<(u64, Fence)>,
+    /// The commands that had only begun to arrive when some error left.
+    stragglers: VecDeque<u64>,
     /// The first failed write of a strict pipeline.
     strict_from: Option<u64>,
     /// Since when some error has been in the pipeline.
@@ -127,6 +130,19 @@ impl Fences {
         }
     }
 
+    /// Refuses every write from this number on.
+    pub fn end_strict_pipeline(&mut self, number: u64) {
+        self.strict_from = Some(self.strict_from.map_or(number, |first| first.min(number)));
+    }
+
+    /// The command that has been parsed since the last review ends at this position of the input.
+    #[inline]
+    pub fn note_parsed(&mut self, number: u64, end: u64) {
+        if self.told.front().is_some_and(|&(arrived, _)| arrived < end) {
+            self.stragglers.push_back(number);
+        }
+    }
+
     /// A write has failed, or has been refused behind one that did.
     pub fn note_failure(
         &mut self,
@@ -137,13 +153,14 @@ impl Fences {
         is_strict: bool,
     ) {
         if is_strict {
-            self.strict_from = Some(self.strict_from.map_or(number, |first| first.min(number)));
+            self.end_strict_pipeline(number);
         }
         let stops = if failure == Failure::Full { Stops::Growth } else { Stops::All };
         // A write to all slots that is refused for one of them must stop the writes to the others too.
         let is_fenced = [None, change.slot].into_iter().any(|it| self.is_behind(stops, it, number));
         let is_refusal = is_fenced && self.stops(number, change) == Some(failure);
-        if is_refusal || failure == Failure::BehindStrictWrite {
+        if is_refusal && !self.stragglers.contains(&number) || failure == Failure::BehindStrictWrite
+        {
             return;
         }
         if self.queued.is_empty() {
@@ -171,6 +188,7 @@ impl Fences {
         for fence in reached(&mut self.ended, head) {
             self.ends.remove(&fence);
         }
+        self.stragglers.retain(|&it| it >= head);
     }
 
     /// Errors leave in order, so the latest fence of a kind ends last.

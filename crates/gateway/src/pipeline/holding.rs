@@ -354,6 +354,7 @@ impl Pipeline {
             Progress::TooLarge => {
                 self.abandon(number, shards);
                 self.queue.update(number, |command| command.reply(Reply::error(TOO_LARGE)));
+                self.note_refusal(number);
             }
             Progress::Ready(op, floor) => {
                 self.crossings.floor = self.crossings.floor.max(floor);

@@ -109,8 +109,51 @@ fn a_write_is_refused_if_only_its_beginning_came_before_the_error() {
     let (mut rig, client) = failed_write();
     rig.send(client, "INCR");
     assert_eq!(rig.wait(client, 3000), ["-OOM"]);
-    rig.send(client, &format!(" {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 1), ["-OOM"]);
+    rig.send(client, &format!(" {FIRST}\r\nINCR {FIRST}\r\n"));
+    assert!(rig.wait(client, 240).is_empty());
+    rig.increment(client, FIRST);
+    assert_eq!(rig.wait(client, 11), ["-OOM"; 3]);
+    assert!(!has_written(&rig));
+    rig.increment(client, FIRST);
+    rig.wait(client, 1);
+    assert!(has_written(&rig));
+}
+
+#[test]
+fn a_strict_pipeline_ends_at_a_write_that_the_gateway_refuses() {
+    let large = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{}", 17 << 20, "x".repeat(17 << 20));
+    let cases = [
+        (large, true),
+        (format!("LMOVE {FIRST} {SECOND} LEFT LEFT"), true),
+        (format!("MULTI\r\nINCR {FIRST}\r\nWB.HOLD 1\r\nEXEC"), true),
+        (format!("MOVE {FIRST} 1"), true),
+        (format!("MULTI\r\nMOVE {FIRST} 1\r\nDISCARD"), false),
+        (format!("SINTER {FIRST} {SECOND}"), false),
+    ];
+    for (number, (refused, ends_it)) in cases.into_iter().enumerate() {
+        let mut rig = Rig::new();
+        let client = rig.strict_client();
+        rig.send(client, &format!("{refused}\r\nINCR {FIRST}\r\n"));
+        let is_refused = rig.wait(client, 5).last().unwrap() == "-TRYAGAIN";
+        assert_eq!((is_refused, has_written(&rig)), (ends_it, !ends_it), "case {number}");
+    }
+}
+
+#[test]
+fn a_strict_pipeline_ends_at_a_shards_refusal_but_not_at_an_error_that_redis_has() {
+    for (code, ends_it) in [("TOOCOSTLY", true), ("CROSSSLOT", true), ("NOSCRIPT", false)] {
+        let mut rig = Rig::new();
+        let client = rig.strict_client();
+        rig.send(client, &format!("INCR {SECOND}\r\nINCR {FIRST}\r\n"));
+        rig.wait(client, 1);
+        let reply = format!("-{code} no\r\n");
+        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(reply.len())]);
+        let outcomes =
+            Outcomes { number: 1, first, codes, replies: reply.into(), ..Outcomes::default() };
+        rig.respond(NEAR[1], Response::Outcomes(outcomes));
+        rig.wait(client, 5);
+        assert_eq!(has_written(&rig), !ends_it, "{code}");
+    }
 }
 
 /// A socket that was full looks empty for a moment, while the rest of the pipeline comes from the client's buffer.

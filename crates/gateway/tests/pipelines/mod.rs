@@ -5,6 +5,7 @@ mod cuts;
 mod fences;
 mod flow;
 mod full_ledger;
+mod grown;
 mod holds;
 mod hot_reads;
 mod late_replies;

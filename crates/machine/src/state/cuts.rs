@@ -20,6 +20,15 @@ pub struct Cut {
     /// The number of the outcomes that say so. Absent until those are posted.
     #[prost(uint64, optional, tag = "3")]
     told_in: Option<u64>,
+    /// An op was [refused](wire::is_refusal), which stops only a strict pipeline.
+    #[prost(bool, tag = "4")]
+    pub is_only_for_strict: bool,
+}
+
+impl Cut {
+    fn of(chain: OpId) -> Cut {
+        Cut { chain, is_total: false, told_in: None, is_only_for_strict: false }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -35,11 +44,16 @@ impl Cuts {
     }
 
     pub fn note_oom(&mut self, chain: OpId) {
-        self.0.insert(chain, Cut { chain, is_total: false, told_in: None });
+        self.0.insert(chain, Cut::of(chain));
     }
 
     pub fn note_void(&mut self, chain: OpId) {
-        self.0.insert(chain, Cut { chain, is_total: true, told_in: None });
+        self.0.insert(chain, Cut { is_total: true, ..Cut::of(chain) });
+    }
+
+    /// The first op of a chain does not say whether it is strict, so this is noted for any.
+    pub fn note_refusal(&mut self, chain: OpId) {
+        self.0.entry(chain).or_insert(Cut { is_only_for_strict: true, ..Cut::of(chain) });
     }
 
     /// All outcomes so far have been posted, the last with this number.

@@ -109,6 +109,10 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
 
 pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
     const VERBS: &[&str] = &["GET pattern [pattern ...]", "SET name value", "RESETSTAT"];
+    if !call.shards.owners().is_informed() && args.iter().any(|it| is(it, notifications::SETTING)) {
+        // Not `TRYAGAIN`, for the same reason as in `time`.
+        return Err(Reply::error("ERR this node has not yet learnt that setting from a replica"));
+    }
     if let Err(refusal) = authorize(call.profile, &args[0], Some(::cluster::Role::Admin)) {
         if !notifications::is_harmless(call, args) {
             return Err(refusal);
@@ -124,12 +128,7 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
     }
     match &args[1..] {
         [verb, patterns @ ..] if is(verb, "get") && !patterns.is_empty() => {
-            let patterns =
-                patterns.iter().take(1024).map(|it| it[..it.len().min(256)].to_ascii_lowercase());
-            let patterns: Vec<_> = patterns.collect();
-            let found = settings(call).into_iter().filter(|(name, _)| {
-                patterns.iter().any(|pattern| glob_matches(pattern, name.as_bytes()))
-            });
+            let found = settings(call).into_iter().filter(|(name, _)| is_named(name, patterns));
             let found = found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value)));
             Ok(Reply::Map(found.collect()).into())
         }
@@ -147,6 +146,13 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
         [verb] if is(verb, "help") => Ok(help("CONFIG", VERBS).into()),
         _ => Err(misused(args, VERBS)),
     }
+}
+
+/// Whether one of the patterns of a `CONFIG` matches the setting.
+pub fn is_named(setting: &str, patterns: &[Bytes]) -> bool {
+    let mut patterns =
+        patterns.iter().take(1024).map(|it| it[..it.len().min(256)].to_ascii_lowercase());
+    patterns.any(|pattern| glob_matches(&pattern, setting.as_bytes()))
 }
 
 /// Redis's settings that only tell it how to lay out values in memory, or how soon to answer `BUSY`
@@ -183,7 +189,7 @@ fn changes_nothing(call: &Call, pairs: &[Bytes]) -> bool {
 
 /// Redis's settings that have a true answer here.
 fn settings(call: &Call) -> Vec<(&'static str, String)> {
-    let config = &call.server.config;
+    let (config, classes) = (&call.server.config, call.shards.owners().event_classes());
     let fields: [(_, &dyn ToString); _] = [
         ("appendfsync", &"always"),
         ("appendonly", &"yes"),
@@ -193,14 +199,15 @@ fn settings(call: &Call) -> Vec<(&'static str, String)> {
         ("maxclients", &config.max_clients),
         ("maxmemory", &config.max_memory),
         ("maxmemory-policy", &"noeviction"),
-        (notifications::SETTING, &call.shards.owners().event_classes()),
+        (notifications::SETTING, &classes.unwrap_or(keyspace::EventClasses(0))),
         ("proto-max-bulk-len", &config.limits.max_bulk_bytes),
         ("save", &""),
         ("slowlog-log-slower-than", &config.slow_after.as_micros()),
         ("slowlog-max-len", &slowlog::MAX_RECORDS),
         ("timeout", &0),
     ];
-    fields.iter().map(|(name, value)| (*name, value.to_string())).collect()
+    let known = fields.iter().filter(|it| classes.is_some() || it.0 != notifications::SETTING);
+    known.map(|(name, value)| (*name, value.to_string())).collect()
 }
 
 /// The date by the cluster's calendar, rather than by this machine's wall clock.

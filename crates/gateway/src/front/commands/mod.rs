@@ -17,6 +17,7 @@ mod login;
 mod moves;
 mod notifications;
 mod permissions;
+pub mod preview;
 mod replication;
 mod scripts;
 mod subscriptions;

@@ -19,7 +19,11 @@ pub fn is_harmless(call: &Call, args: &[Bytes]) -> bool {
         [verb, name, value] => {
             is(verb, "set")
                 && is(name, SETTING)
-                && EventClasses::parse(value) == Ok(call.shards.owners().event_classes())
+                && call
+                    .shards
+                    .owners()
+                    .event_classes()
+                    .is_some_and(|it| EventClasses::parse(value) == Ok(it))
         }
         _ => false,
     }

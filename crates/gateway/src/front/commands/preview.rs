@@ -1,0 +1,68 @@
+//! What a connection must know of a command before it has it interpreted.
+
+use bytes::Bytes;
+use keyspace::{Access, Group};
+use wire::{FunctionCommand, LedgerCommand, ScriptCommand};
+
+use super::{info, notifications};
+use crate::front::connection::Profile;
+use crate::shards::Shards;
+use crate::words::is;
+
+/// Whether it would be a write if it were accepted.
+pub fn is_write(args: &[Bytes]) -> bool {
+    match keyspace::lookup(&args[0]) {
+        Some(spec) => {
+            spec.access == Access::Write
+                || matches!(
+                    script_command(args),
+                    Some(
+                        ScriptCommand::Load(_)
+                            | ScriptCommand::Function(FunctionCommand::Change(_))
+                    )
+                )
+        }
+        None => {
+            ["exec", "wb.once", "move", "swapdb"].iter().any(|name| is(&args[0], name))
+                || matches!(LedgerCommand::parse(args), Some(Ok(it)) if it.is_write())
+        }
+    }
+}
+
+/// Whether its meaning depends on what this node, which has just started, has yet to hear from a shard: which shards
+/// are active, or which keyspace events are published.
+#[inline]
+pub fn is_premature(args: &[Bytes], profile: &Profile, shards: &Shards) -> bool {
+    if shards.owners().is_informed() || profile.role().is_none() {
+        false
+    } else if is(&args[0], "config") {
+        let names = args.get(2..).unwrap_or_default();
+        match profile.role() {
+            Some(cluster::Role::Admin) => info::is_named(notifications::SETTING, names),
+            _ => names.iter().any(|name| is(name, notifications::SETTING)),
+        }
+    } else if shards.map().listed() == shards.map().shard_list() {
+        false
+    } else if profile.transaction.is_open() {
+        is(&args[0], "exec")
+    } else if is(&args[0], "wb.once") {
+        args.len() > 2 && depends_on_shards(&args[2..])
+    } else {
+        depends_on_shards(args)
+    }
+}
+
+fn depends_on_shards(args: &[Bytes]) -> bool {
+    matches!(script_command(args), Some(ScriptCommand::Eval(_) | ScriptCommand::Load(_)))
+        || spec_of(args).is_some_and(|it| it.access == Access::Write && it.keys(args).len() > 1)
+}
+
+fn script_command(args: &[Bytes]) -> Option<ScriptCommand<'_>> {
+    spec_of(args).filter(|it| it.group == Group::Scripting)?;
+    ScriptCommand::parse(args).ok()
+}
+
+fn spec_of(args: &[Bytes]) -> Option<&'static keyspace::Command> {
+    let limits = level::Level::OF_THIS_BUILD.limits();
+    keyspace::lookup(&args[0]).filter(|it| it.check_arity(args, limits).is_ok())
+}

@@ -1,0 +1,73 @@
+//! Plans a write again if the cluster has got its second shard while the write was waiting.
+//!
+//! One shard runs any keys together, so a write for it takes no holds, and its scripts are not confined to a slot.
+//! A shard that has given slots away would answer such a write with `CROSSSLOT`.
+
+use cluster::SlotMap;
+use keyspace::Group;
+use resp::Args;
+use wire::{Grant, Op};
+
+use super::Pipeline;
+use super::crossing::Crossing;
+use super::plan::{Plan, Work};
+
+impl Pipeline {
+    /// A large write stays as it is, since a part of its op may have been uploaded.
+    #[inline]
+    pub(super) fn widen_next(&mut self, map: &SlotMap) {
+        let number = self.queue.cursor();
+        if let Some(command) = self.queue.get(number)
+            && command.plan().change.as_ref().is_some_and(|it| it.assumes_one_shard)
+            && map.shard_count() > 1
+            && command.is_unsent()
+            && !command.is_large()
+        {
+            self.queue.replan(number, |command| command.widen());
+            if self.queue.at(number).plan().crossing.is_some() {
+                self.crossings.note_pushed(number);
+            }
+        }
+    }
+}
+
+impl Plan {
+    /// Makes the plan of a write for one shard fit for several.
+    pub(super) fn widen(&mut self) {
+        self.change.iter_mut().for_each(|change| change.assumes_one_shard = false);
+        let Work::One(piece) = &mut self.work else { return };
+        if Op::database_of(&piece.op).is_undivided() || self.crossing.is_some() {
+            return;
+        }
+        let (mut op, protocol) = Op::decode(piece.op.clone()).expect("it was encoded here");
+        match &mut op {
+            Op::Command(args) | Op::Once(_, args) => confine_script(args),
+            Op::Transaction { commands, .. } => commands.iter_mut().for_each(confine_script),
+            _ => return,
+        }
+        self.crossing = crossing_of(&op);
+        piece.op = op.encode(protocol);
+        self.crossing.iter_mut().for_each(|it| it.request = piece.op.clone());
+    }
+}
+
+fn confine_script(args: &mut Args) {
+    if keyspace::lookup(&args[0]).is_some_and(|spec| spec.group == Group::Scripting)
+        && let Some((grant, sent)) = Grant::split_off(args)
+    {
+        let last = sent.len();
+        args[last] = Grant { is_confined: true, ..grant }.to_argument();
+    }
+}
+
+/// Absent if it has only one slot, or cannot span shards.
+fn crossing_of(op: &Op) -> Option<Box<Crossing>> {
+    let watches = if let Op::Transaction { watches, .. } = op { &watches[..] } else { &[] };
+    let mut crossing = Crossing::of(op.commands().iter().map(|it| &it[..]), watches)?;
+    if let Op::Once(_, args) = op {
+        crossing.pin_to(keyspace::lookup(&args[0])?.keys(args).first()?);
+    }
+    let has_several_slots = crossing.slots().min() != crossing.slots().max();
+    let fits = crossing.key_count() <= level::Level::OF_THIS_BUILD.limits().keys();
+    (has_several_slots && fits).then_some(crossing)
+}

@@ -1,0 +1,82 @@
+//! A gateway that has yet to hear that its cluster has a second shard.
+
+use std::time::Duration;
+
+use cluster::founding_slots;
+use wire::{EventSetting, Grant, Holdings, Op, Response, Time, split_ops};
+
+use super::rig::{FIRST, NEAR, Rig, SECOND};
+
+/// Both shards say that they have half of the slots, and take writes.
+fn hear_both(rig: &mut Rig) {
+    let classes = keyspace::EventClasses::parse(b"Kl").unwrap().0;
+    for replica in NEAR {
+        rig.open(replica, Duration::ZERO);
+        let holdings = Holdings {
+            as_of: Time::from_nanos(2),
+            owned: founding_slots(replica.shard, 2),
+            active: vec![0, 1],
+            events: Some(EventSetting { classes, ..EventSetting::default() }),
+            ..Holdings::default()
+        };
+        rig.respond(replica, Response::Holdings(holdings));
+    }
+}
+
+/// The first op that the added shard gets for a request which came before the gateway knew of it.
+fn op_for_added_shard(request: &str, has_heard_founder: bool) -> Op {
+    let mut rig = Rig::grown();
+    if has_heard_founder {
+        let holdings = Holdings { owned: founding_slots(NEAR[0].shard, 1), ..Holdings::default() };
+        rig.respond(NEAR[0], Response::Holdings(holdings));
+    }
+    let client = rig.client();
+    rig.send(client, &format!("WB.HOLD 20000\r\n{request}\r\n"));
+    assert!(rig.wait(client, 3000).iter().all(|it| it.starts_with('+')));
+    hear_both(&mut rig);
+    rig.wait(client, 200);
+    let (_, submit) = rig.submits.iter().find(|it| it.0 == NEAR[1]).expect("it is left out");
+    let ops = submit.batch.whole_ops();
+    Op::decode(split_ops(&ops).next().unwrap().to_vec().into()).unwrap().0
+}
+
+#[test]
+fn a_write_across_slots_takes_its_holds() {
+    let set = format!("MSET {FIRST} 1 {SECOND} 2");
+    for request in [format!("WB.ONCE id {set}"), format!("MULTI\r\n{set}\r\nEXEC"), set] {
+        for has_heard_founder in [false, true] {
+            assert!(matches!(op_for_added_shard(&request, has_heard_founder), Op::Across(_)));
+        }
+    }
+}
+
+#[test]
+fn a_script_is_confined_to_its_slot() {
+    for has_heard_founder in [false, true] {
+        let op = op_for_added_shard(&format!("FCALL name 1 {SECOND}"), has_heard_founder);
+        assert!(Grant::split_off(&op.commands()[0]).unwrap().0.is_confined);
+    }
+}
+
+#[test]
+fn a_script_is_loaded_in_the_added_shard() {
+    assert!(matches!(op_for_added_shard("SCRIPT LOAD return", false), Op::Script { .. }));
+}
+
+#[test]
+#[should_panic(expected = "it is left out")]
+fn known_bug_a_script_load_that_is_held_while_a_shard_is_added_skips_it() {
+    op_for_added_shard("SCRIPT LOAD return", true);
+}
+
+#[test]
+fn the_setting_of_notifications_is_never_guessed() {
+    let mut rig = Rig::grown();
+    let client = rig.client();
+    rig.send(client, "CONFIG GET notify-keyspace-events\r\n");
+    assert_eq!(rig.wait(client, 1500), ["-ERR"]);
+    rig.send(client, "CONFIG GET notify-*\r\n");
+    assert!(rig.wait(client, 100).is_empty());
+    hear_both(&mut rig);
+    assert_eq!(rig.wait(client, 1).last().unwrap(), "lK");
+}

@@ -1,0 +1,24 @@
+# A pipeline went on behind a refused write
+
+**Fixed.** Independent checks of limits and of recorded requests found the two cases.
+
+## A strict pipeline, behind a limit
+
+- **How it showed.** `WB.WRITES STRICT`, then three pushes, of which the second had 17 MiB or was an endless script. The list had the first and the third.
+- **Cause.** Only `TRYAGAIN`, `UNKNOWN` and `OOM` counted as failures. Any other error was a reply.
+- **Fix.** `wire::is_refusal` names the errors of limits and permissions. The gateway ends a strict pipeline at one, whether it or a shard
+  gave it. From level 3 on, the shard voids the strict writes that were already on their way, as it does behind `OOM`.
+- **Rejected.** Ending at any error: a client's `EVAL` after `NOSCRIPT` would fail for ever under `strict_writes`.
+  Awaiting the outcome of each script needs no level, but costs a commit for each.
+  Fencing overlapped pipelines too: a request that is too large to parse has no slot, so one caller's mistake would fail all writes of a shared connection.
+- **Wrong guess.** The first list had every `EXECABORT`. The simulator showed that the retry after a lost `WATCH` was then refused. That error counts as nil does.
+- **Cost.** A connection under `strict_writes` must reconnect, or send `WB.WRITES`, after such an error too.
+- **Tests.** `pipelines::fences::a_strict_pipeline_ends_at_*` in the gateway, and `a_refusal_cuts_only_a_strict_pipeline` in the machine.
+
+## Any pipeline, behind a write that arrived slowly
+
+- **How it showed.** Three pushes got `UNKNOWN`, `TRYAGAIN` and 1. The end of the second, of 3 MB, came after the first error had left.
+- **Cause.** A refusal behind a fence raises none of its own, so that a busy connection is served again. The third push came too late for the first fence.
+- **Fix.** A write that was still arriving when the error left raises its own fence.
+- **Cost.** Its error waits 250 ms.
+- **Test.** `pipelines::fences::a_write_is_refused_if_only_its_beginning_came_before_the_error`.
