@@ -88,6 +88,8 @@ impl How {
 #[derive(Debug, Default, PartialEq)]
 pub struct Changes {
     list: Vec<ChangedKey>,
+    /// The consumer groups that have changed, each after the qualified key of its stream.
+    groups: Vec<(Bytes, Bytes)>,
     has_every_change: bool,
     /// How many have had their notifications.
     told: usize,
@@ -108,6 +110,17 @@ impl Changes {
     #[inline(never)]
     fn push(&mut self, database: Database, key: &[u8], how: How) {
         self.list.push(ChangedKey { key: database.qualify(key).into_owned().into(), how });
+    }
+
+    /// Says that the change just noted was of this group of its stream.
+    pub(crate) fn note_group(&mut self, name: &[u8]) {
+        let stream = self.list.last().expect("every change of a stream is listed");
+        self.groups.push((stream.key.clone(), Bytes::copy_from_slice(name)));
+    }
+
+    /// An edit of a stream can end a wait only for one of these groups.
+    pub fn groups(&self) -> &[(Bytes, Bytes)] {
+        &self.groups
     }
 
     #[inline]
@@ -132,11 +145,13 @@ impl Changes {
 
     pub fn drain(&mut self) -> impl Iterator<Item = ChangedKey> {
         self.told = 0;
+        self.groups.clear();
         self.list.drain(..)
     }
 
     pub fn clear(&mut self) {
         self.told = 0;
+        self.groups.clear();
         self.list.clear();
     }
 }

@@ -69,9 +69,7 @@ pub struct Carried {
     /// Which notifications are published. If any are, the list of changes must have every key.
     pub events: crate::EventClasses,
     pub counting_debt: CountingDebt,
-    /// The position of the string that was last edited in place, which is known not to be shared.
-    /// The caller must clear this whenever a snapshot may have been taken.
-    pub unshared_string: Option<u64>,
+    pub unshared: crate::UnsharedStrings,
 }
 
 impl Context {

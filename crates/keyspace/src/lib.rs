@@ -50,6 +50,7 @@ mod slot;
 mod taken;
 mod tombstones;
 mod undo;
+mod unshared;
 mod value;
 mod versions;
 
@@ -85,6 +86,7 @@ pub use slot::Slot;
 pub use taken::{Origin, Taken};
 pub use tombstones::Change;
 pub use undo::UndoLog;
+pub use unshared::UnsharedStrings;
 pub use value::end_of;
 pub use value::{
     Consumer, ConsumerGroup, Idempotence, Kind, Name, Pending, Record, Score, Skew, StreamId,

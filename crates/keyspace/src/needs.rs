@@ -53,6 +53,21 @@ impl Need {
         }
     }
 
+    /// The consumer group that it concerns, unless it is a need for an item.
+    pub fn group(&self) -> Option<Bytes> {
+        match self {
+            Need::Item(_) => None,
+            Need::NewEntry(group) | Need::IdleEntry(group, _) => Some(Bytes::clone(group)),
+            Need::DueJob => Some(Bytes::from_static(LEASES)),
+        }
+    }
+
+    /// The first need of each line that concerns this group.
+    pub fn lines_of(group: Bytes) -> impl Iterator<Item = Need> {
+        let (due, group) = ((group == LEASES).then_some(Need::DueJob), Arc::new(group));
+        [Need::NewEntry(group.clone()), Need::IdleEntry(group, 0)].into_iter().chain(due)
+    }
+
     /// Whether time alone can meet it.
     pub fn is_timed(&self) -> bool {
         matches!(self, Need::IdleEntry(..) | Need::DueJob)

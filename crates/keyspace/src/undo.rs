@@ -15,6 +15,8 @@ pub struct UndoLog {
     steps: Vec<Step>,
     /// For the position of each saved key, its index in `steps`.
     saved: FxHashMap<u64, usize>,
+    /// The index of the first flush in `steps`. Rolling that back undoes all that came after it.
+    flush: Option<usize>,
     /// The bytes that the request removed, which only this log may be keeping alive.
     released: usize,
 }
@@ -64,6 +66,7 @@ impl SavedKey {
 impl UndoLog {
     /// Puts the keyspace back as it was when the log was made, stamps included.
     pub fn roll_back(mut self, keyspace: &mut Keyspace) {
+        self.flush.inspect(|index| self.steps.truncate(index + 1));
         while let Some(step) = self.steps.pop() {
             match step {
                 Step::Key(saved) => saved.restore(keyspace),
@@ -79,7 +82,8 @@ impl UndoLog {
             return false;
         }
         let slot = keyspace.slot(place.slot);
-        let entry = slot.entries.get(place.position, place.key).cloned();
+        let entry =
+            slot.entries.get(place.position, place.key).filter(|_| self.flush.is_none()).cloned();
         self.saved.insert(place.position, self.steps.len());
         self.steps.push(Step::Key(SavedKey {
             slot: place.slot,
@@ -95,7 +99,10 @@ impl UndoLog {
     }
 
     pub(crate) fn save_everything(&mut self, keyspace: &Keyspace) {
-        self.steps.push(Step::Everything(Box::new(keyspace.clone())));
+        if self.flush.is_none() {
+            self.flush = Some(self.steps.len());
+            self.steps.push(Step::Everything(Box::new(keyspace.clone())));
+        }
     }
 
     pub(crate) fn note_released(&mut self, bytes: usize) {
@@ -106,5 +113,27 @@ impl UndoLog {
 impl Drop for UndoLog {
     fn drop(&mut self) {
         reaper::discard(std::mem::take(&mut self.steps), self.released);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use resp::Reply;
+    use timestamp::Time;
+
+    use super::*;
+    use crate::Context;
+
+    #[test]
+    fn what_is_written_between_two_flushes_is_not_kept_alive() {
+        let mut keyspace = Keyspace::new(0..16384);
+        let context = &mut Context { undo: Some(UndoLog::default()), ..Context::default() };
+        let lines = ["set a 1", "flushdb", "setrange k 2000 x", "get k", "flushdb"];
+        let replies = lines.map(|line| {
+            let args = Vec::from_iter(line.split(' ').map(Bytes::from));
+            keyspace.execute(crate::lookup(&args[0]).unwrap(), &args, Time::from_nanos(1), context)
+        });
+        assert!(matches!(&replies[3], Reply::Bulk(value) if value.is_unique()));
     }
 }

@@ -45,6 +45,9 @@ impl Server for Ours {
         let command = keyspace::lookup(&args[0]).unwrap();
         let mut context =
             Context { database: self.database, meter: Meter::at(self.level), ..Context::default() };
+        if command.name == "lcs" {
+            context.meter.allow_long(self.level.limits().long_work());
+        }
         let reply = self.keyspace.execute(command, args, Time::from_nanos(self.time), &mut context);
         let mut bytes = Vec::new();
         reply.encode(self.protocol, &mut bytes);
@@ -57,7 +60,7 @@ pub struct Unblocked<S>(pub S);
 
 impl<S: Server> Server for Unblocked<S> {
     fn call(&mut self, args: &[Bytes]) -> Reply {
-        if !keyspace::lookup(&args[0]).unwrap().blocking {
+        if !keyspace::lookup(&args[0]).is_some_and(|it| it.blocking) {
             return self.0.call(args);
         }
         self.0.say(&["MULTI"]);
@@ -110,7 +113,7 @@ struct Unworded<S>(S);
 impl<S: Server> Server for Unworded<S> {
     fn call(&mut self, args: &[Bytes]) -> Reply {
         let mut reply = self.0.call(args);
-        let command = keyspace::lookup(&args[0]).unwrap();
+        let Some(command) = keyspace::lookup(&args[0]) else { return reply };
         // A scan's cursor is no score, and its scores are compared as numbers anyway.
         unword(&mut reply, command.group == Group::SortedSet && command.name != "zscan");
         reply

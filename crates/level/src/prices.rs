@@ -46,6 +46,10 @@ table! {
     held_key: usize = 0, from 2 = 1000;
     /// Each byte of a hash's key, for each field whose life is listed. Putting that life off looks the key up again.
     life_key_byte: usize = 0, from 3 = 1;
+    /// Each byte of a long stored name, when a group or a consumer is looked up by that for a pending entry.
+    stored_name_byte: usize = 0, from 3 = 1;
+    /// Stepping to a group's next pending entry.
+    next_pending: usize = 0, from 3 = 15;
     /// Adding an entry to the ledger, or removing one.
     ledger_entry: usize = 1200;
     /// Parking or removing a blocked pop: a fixed amount, and more for each of its keys.

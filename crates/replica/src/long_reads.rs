@@ -1,7 +1,6 @@
 //! Reads that need more than the usual limit on work. They run on a snapshot, as [side work](crate::side_work).
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::Database;
@@ -12,7 +11,7 @@ use order::Time;
 use resp::{Protocol, Reply};
 use wire::Op;
 
-use crate::state::{CostlyCounts, Ration, State};
+use crate::state::{CostlyCounts, State};
 
 /// A read with all that it needs.
 pub struct LongRead {
@@ -42,36 +41,28 @@ impl LongRead {
     }
 }
 
-/// Lets one long read run at a time. The caller keeps an `R` for the one that runs, and a `W` for each that waits.
+/// Lets one long read run at a time, so they take at most one core. The caller keeps an `R` for the one that runs, and a `W` for each that waits.
 pub(crate) struct LongReads<R, W> {
     unpolled: Option<Box<LongRead>>,
     running: Option<R>,
     waiting: VecDeque<W>,
-    /// Reads are outside the log, so each replica rations its own.
-    ration: Ration,
     counts: CostlyCounts,
 }
 
 impl<R, W> Default for LongReads<R, W> {
     fn default() -> Self {
-        let (waiting, ration, counts) = Default::default();
-        LongReads { unpolled: None, running: None, waiting, ration, counts }
+        let (waiting, counts) = Default::default();
+        LongReads { unpolled: None, running: None, waiting, counts }
     }
 }
 
 impl<R, W> LongReads<R, W> {
-    /// Whether long reads have yet to use up their share of the time. If not, this counts one as put off.
-    pub fn admit(&mut self, now: Duration, most_work: usize, limits: Limits) -> bool {
-        let is_allowed = self.ration.allows(Time::ZERO + now, most_work, limits);
-        self.counts.put_off += u64::from(!is_allowed);
-        is_allowed
-    }
-
     pub fn is_busy(&self) -> bool {
         self.running.is_some()
     }
 
     pub fn enqueue(&mut self, waiting: W) {
+        self.counts.put_off += 1;
         self.waiting.push_back(waiting);
     }
 
@@ -89,9 +80,9 @@ impl<R, W> LongReads<R, W> {
         self.unpolled.take()
     }
 
-    pub fn finish(&mut self, now: Duration, answer: &LongAnswer, limits: Limits) -> R {
+    pub fn finish(&mut self, answer: &LongAnswer, limits: Limits) -> R {
         let reading = &answer.reading;
-        self.counts.long += u64::from(self.ration.spend(Time::ZERO + now, reading.work, limits));
+        self.counts.long += u64::from(reading.work > limits.script_work());
         self.counts.refused += u64::from(is_too_costly(&reading.reply));
         self.running.take().expect("a long read was polled")
     }

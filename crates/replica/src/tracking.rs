@@ -24,6 +24,9 @@ const TIDIED_PER_TURN: usize = 1024;
 /// A key that more ops of one envelope have changed counts as changed by another gateway.
 const OWN_OPS_MAX: usize = 64;
 
+/// How long the news of an expiry may wait for the sweep.
+const SWEEP_LAG_MAX: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// This replica's number for a registration. None is used twice.
 type Number = u64;
 
@@ -49,6 +52,8 @@ pub struct Tracking {
     cursor: (KeyId, Number),
     /// When the shard had last gained or lost a slot, as of the last envelope that was followed.
     owned_since: Time,
+    /// When all caches were last emptied because the sweep was behind.
+    emptied_at: Time,
     /// What the gateways have yet to be sent. Empty between calls.
     news: BTreeMap<Number, Invalidations>,
 }
@@ -119,7 +124,14 @@ impl Tracking {
                 self.news.entry(number).or_default().changed.push(changed);
             }
         }
-        if state.changed_keys.has_flush {
+        // Only the sweep names the keys that have expired. While it is far behind, any cached key may be one.
+        let stamp = state.tables.stamp;
+        let untold_since = state.unswept_since().map(|it| it.max(self.emptied_at));
+        let is_sweep_late = untold_since.is_some_and(|it| stamp.since(it) > SWEEP_LAG_MAX);
+        if is_sweep_late {
+            self.emptied_at = stamp;
+        }
+        if state.changed_keys.has_flush || is_sweep_late {
             self.tell_all(|news| news.is_flush = true);
         }
         let owned_since = state.tables.moves.owned_since();

@@ -53,9 +53,22 @@ impl Receipt {
     ///
     /// A reply's items of one key must all be there or all be missing, since they are told apart by their order.
     pub fn named(
-        (session, number): (u64, u64),
+        outcomes: (u64, u64),
         receipts: impl Iterator<Item = Receipt>,
     ) -> impl Iterator<Item = (u64, Receipt)> {
+        Receipt::counted(outcomes, receipts).map(|(place, it)| (Receipt::name_at(place), it))
+    }
+
+    /// The name of the receipt that has this place.
+    pub fn name_at((series, count): (u64, u64)) -> u64 {
+        hash(&count.to_le_bytes(), series)
+    }
+
+    /// Gives each its place: a number for its reply and key, and its count among the receipts that share those.
+    pub fn counted(
+        (session, number): (u64, u64),
+        receipts: impl Iterator<Item = Receipt>,
+    ) -> impl Iterator<Item = ((u64, u64), Receipt)> {
         let (mut position, mut counts) = (0, BTreeMap::<u64, u64>::new());
         receipts.map(move |receipt| {
             if std::mem::replace(&mut position, receipt.position) != receipt.position {
@@ -71,7 +84,7 @@ impl Receipt {
             let of_key = hash(&receipt.key, reply);
             let count = counts.entry(of_key).or_default();
             *count += 1;
-            (hash(&count.to_le_bytes(), of_key), receipt)
+            ((of_key, *count), receipt)
         })
     }
 

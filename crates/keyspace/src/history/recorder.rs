@@ -61,6 +61,8 @@ struct Recording {
     /// The series and command of the last record, if the next may share its context. Its key is `last_key`.
     last: Option<(Series, &'static str)>,
     last_key: Vec<u8>,
+    /// The address and length at which the running command or range has `last_key`. A long key is not compared for each item.
+    last_key_place: Option<(usize, usize)>,
     /// How many items have left each of a few keys, and which of those is `last_key`.
     tallies: Vec<(Database, Bytes, u64)>,
     last_tally: Option<usize>,
@@ -124,7 +126,7 @@ impl Recorder {
 
     #[inline]
     pub fn begin_command(&mut self, name: &'static str) {
-        self.0.iter_mut().for_each(|it| it.command = name);
+        self.0.iter_mut().for_each(|it| (it.command, it.last_key_place) = (name, None));
     }
 
     /// Says into which key the items go that are removed from now on.
@@ -170,7 +172,9 @@ impl Recorder {
 
     /// See [`Event::Settled`].
     pub fn note_settled(&mut self, key: &[u8], name: u64) {
-        self.0.iter_mut().for_each(|it| it.add(key, Event::Settled(name)));
+        let Some(it) = &mut self.0 else { return };
+        it.last_key_place = None;
+        it.add(key, Event::Settled(name));
     }
 
     #[inline]
@@ -211,13 +215,17 @@ impl Recording {
             return;
         }
         let key = entry.label().key;
+        // Unlike an argument, an entry may be freed while its command runs, and another may get its address.
+        self.last_key_place = None;
         for (rank, (origin, item)) in ranks.clone().zip(entry.value().items_from(ranks.start)) {
             let Some(left) = self.bulk_bytes_left.checked_sub(item.len() + ITEM_COST) else {
-                return self.add(key, Event::Unlisted((ranks.end - rank) as u64));
+                self.add(key, Event::Unlisted((ranks.end - rank) as u64));
+                break;
             };
             self.bulk_bytes_left = left;
             self.add(key, Event::Removed(origin, &item));
         }
+        self.last_key_place = None;
     }
 
     #[inline]
@@ -228,7 +236,9 @@ impl Recording {
             (_, Event::Removed(Origin::SortedSet(_), _)) => Series::Schedules,
             _ => Series::Scripts,
         };
-        if self.last != Some((series, self.command)) || self.last_key != key {
+        let place = (key.as_ptr().addr(), key.len());
+        let is_same_key = self.last_key_place.replace(place) == Some(place) || self.last_key == key;
+        if self.last != Some((series, self.command)) || !is_same_key {
             self.add_context(series, key);
         }
         format::put_event(event, &mut self.open.series[series as usize]);

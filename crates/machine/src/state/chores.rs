@@ -2,6 +2,8 @@
 //!
 //! Each row also says when it next has work, so that a quiet shard writes an empty envelope then.
 
+use std::time::Duration;
+
 use keyspace::Context;
 use timestamp::Time;
 
@@ -26,7 +28,8 @@ const IN_EVERY_ENVELOPE: &[Chore] = &[
         due: |state| state.keyspace.next_expiry(),
         run: |state, context| {
             let (time, limits) = (state.tables.stamp, state.limits());
-            state.keyspace.sweep_into(context, time, limits.swept(), limits);
+            let most = limits.swept().saturating_add(state.tables.sweep_credit as usize);
+            state.keyspace.sweep_into(context, time, most, limits);
             state.keyspace.thin_tombstones(limits.tombstones(), time);
         },
     },
@@ -86,11 +89,29 @@ pub fn next(state: &State) -> Time {
     chores.filter_map(|chore| (chore.due)(state)).min().unwrap_or(Time::MAX)
 }
 
-pub fn run(state: &mut State, context: &mut Context) {
+/// `elapsed` is the time since the last envelope.
+pub fn run(state: &mut State, elapsed: Duration, context: &mut Context) {
+    let limits = state.limits();
+    let earned = elapsed.as_nanos() as usize / limits.nanos_per_swept();
+    state.tables.sweep_credit += earned.min(limits.swept_for_time()) as u64;
     IN_EVERY_ENVELOPE.iter().for_each(|chore| (chore.run)(state, context));
     if state.tables.stamp >= state.tables.next_chores {
         state.tables.next_chores = state.tables.stamp + state.lifetimes().chore_interval();
         AT_INTERVALS.iter().for_each(|chore| (chore.run)(state, context));
+    }
+}
+
+/// Lets the sweep keep up with any rate of writes.
+pub fn end_envelope(state: &mut State) {
+    let earned = state.budget.metered() / state.limits().work_per_swept();
+    state.tables.sweep_credit = state.keyspace.next_expiry().map_or(0, |_| earned as u64);
+}
+
+impl State {
+    /// When the first life ended that the last envelope has had to leave unswept, if there is one.
+    pub fn unswept_since(&self) -> Option<Time> {
+        let stamp = self.tables.stamp;
+        self.keyspace.next_expiry().filter(|_| self.keyspace.has_ended_lives(stamp))
     }
 }
 

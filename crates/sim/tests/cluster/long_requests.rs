@@ -102,3 +102,17 @@ fn a_replica_that_takes_a_peers_state_in_the_middle_of_a_long_script_goes_on_fro
     assert_eq!(scene.take_raw(reader)[0].1, Reply::bulk("1"));
     scene.end();
 }
+
+#[test]
+fn long_reads_in_a_row_are_all_answered() {
+    let mut scene = Scene::new(Plan::finite(1, 4));
+    let client = scene.connect_raw(0);
+    scene.run(1000);
+    for _ in 0..20 {
+        scene.send_raw(client, &["EVAL_RO for\ti=1,3e7\tdo\tend\treturn(7) 0".into()]);
+        scene.run(500);
+    }
+    let replies = Vec::from_iter(scene.take_raw(client).into_iter().map(|it| it.1));
+    assert_eq!(replies, vec![Reply::Integer(7); 20]);
+    scene.end();
+}

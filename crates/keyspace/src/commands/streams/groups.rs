@@ -67,6 +67,7 @@ pub fn edit<R>(
     let (result, has_new_consumer) = super::edit(db, place, |stream| {
         stream.edit_group(name, counting).expect("the caller has found it")
     })?;
+    db.context.effects.changed.note_group(name);
     if has_new_consumer {
         db.context.mention(crate::Kind::Stream, "xgroup-createconsumer", place.key);
     }
@@ -189,8 +190,10 @@ fn destroy(db: &mut Writer, args: &[Bytes]) -> Outcome {
     find(db, place, &args[3])?.ok_or(count(0))?;
     super::edit(db, place, |stream| {
         stream.remove_group(&args[3]);
-        Ok(count(1))
-    })
+        Ok(())
+    })?;
+    db.context.effects.changed.note_group(&args[3]);
+    Ok(count(1))
 }
 
 fn create_consumer(db: &mut Writer, args: &[Bytes]) -> Outcome {

@@ -11,7 +11,7 @@ use resp::Reply;
 use std::time::Duration;
 
 use super::follow::{blocking_time, millis};
-use super::{Page, current, edit, new_tie, time_in};
+use super::{Page, current, edit, edit_plainly, new_tie, time_in};
 use crate::access::{Place, Reader, Writer};
 use crate::collections::End;
 use crate::command::{BLOCK_MILLIS_MAX, Command, Outcome};
@@ -146,7 +146,7 @@ fn edit_or_make(
         })
     };
     if db.get(place).is_some() {
-        return db.edit(place, |entry| entry.stream_mut().and_then(change)).map(drop);
+        return edit_plainly(db, place, change).map(drop);
     }
     let mut stream = Stream::default();
     change(&mut stream)?;

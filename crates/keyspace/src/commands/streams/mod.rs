@@ -62,8 +62,7 @@ fn edit<R>(
     change: impl FnOnce(&mut Stream) -> Result<R, Reply>,
 ) -> Result<R, Reply> {
     let tie = new_tie(db);
-    let edited = db.edit(place, |entry| {
-        let stream = entry.stream_mut()?;
+    let edited = edit_plainly(db, place, |stream| {
         let before = stream.len();
         Ok((stream.change_tied(tie, change)?, stream.len() < before))
     });
@@ -72,6 +71,25 @@ fn edit<R>(
         db.context.mention(crate::Kind::Stream, "xdel", place.key);
     }
     Ok(result)
+}
+
+/// As [`Writer::edit`], and charges for the stored names that `change` looks up.
+fn edit_plainly<R>(
+    db: &mut Writer,
+    place: Place,
+    change: impl FnOnce(&mut Stream) -> Result<R, Reply>,
+) -> Result<Option<R>, Reply> {
+    let mut searched = 0;
+    let edited = db.edit(place, |entry| {
+        let stream = entry.stream_mut()?;
+        let before = stream.searched_bytes();
+        let result = change(stream);
+        searched = stream.searched_bytes() - before;
+        result
+    });
+    // Each pending entry weighs its names, so the limit on memory bounds what one command has done by now.
+    db.charge_request(searched * db.prices().stored_name_byte());
+    edited
 }
 
 fn read<'a>(db: &mut Reader<'a>, key: &[u8]) -> Result<Option<&'a Stream>, Reply> {

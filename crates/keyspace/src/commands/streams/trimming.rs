@@ -5,8 +5,10 @@ use super::{has_groups, ids};
 use crate::access::Writer;
 use crate::commands::args::{integer, is};
 use crate::errors::error;
-use crate::value::{Stream, StreamId};
+use crate::meter::Meter;
+use crate::value::{ConsumerGroup, Stream, StreamId};
 use bytes::Bytes;
+use level::Level;
 use resp::Reply;
 
 /// `~` trims in whole pages of this many entries, as Redis does by default. Pages are counted from
@@ -153,10 +155,18 @@ impl Trimming {
             references == References::Respect
                 && stream.groups().any(|(_, it)| it.cursor.last_id < id)
         };
+        let passes_pending =
+            references == References::Respect && most > 0 && meter.level().reaches(Level::THIRD);
+        let mut pending =
+            (passes_pending && meter.charge(each)).then(|| pending_test(stream, meter));
         for (index, id) in stream.unmetered().map(|it| it.id()).chain(new).enumerate() {
             let is_done = dropped.count() == most
                 || matches!(self.threshold, Some(Threshold::Id(least)) if id >= least);
-            if is_done || meter.work() > pause || !meter.charge(each) || is_unread(id) {
+            if is_done || meter.work() > pause {
+                break;
+            } else if pending.as_mut().is_some_and(|is_pending| is_pending(id)) {
+                continue;
+            } else if !meter.charge(each) || is_unread(id) {
                 break;
             } else if is_kept(id) {
                 continue;
@@ -182,5 +192,21 @@ impl Trimming {
         let count = self.limited(surplus);
         let gone = stream.marks().added.saturating_sub(stream.len() as u64) as usize % PAGE_ENTRIES;
         if count == length { count } else { count.saturating_sub((gone + count) % PAGE_ENTRIES) }
+    }
+}
+
+/// Tells whether some group has an entry pending, for ids in rising order. It walks beside them, and so seldom searches.
+fn pending_test<'a>(stream: &'a Stream, meter: &'a Meter) -> impl FnMut(StreamId) -> bool {
+    let walk =
+        |group: &'a ConsumerGroup, first| group.pending_from(first).map(|it| it.0).peekable();
+    let mut walks = Vec::from_iter(stream.groups().map(|(_, it)| (it, walk(it, StreamId::MIN))));
+    move |id| {
+        walks.iter_mut().any(|(group, ids)| {
+            ids.next_if(|&it| it < id);
+            if ids.peek().is_some_and(|&it| it < id) && meter.charge(meter.prices().lookup()) {
+                *ids = walk(group, id);
+            }
+            meter.charge(meter.prices().next_pending()) && ids.peek() == Some(&id)
+        })
     }
 }

@@ -51,7 +51,12 @@ impl Table {
     ) -> impl Iterator<Item = (u64, Option<(&[u8], Blob<'_>)>)> {
         // The last run that begins below the position may reach beyond it.
         let runs = self.fields.iter_from(self.fields.rank(position).saturating_sub(1));
-        let fields = runs.flat_map(|(_, run)| run.fields()).map(|it| (position_of(it.name), it));
+        // A long name is alone in its run, so it is never hashed here.
+        let fields = runs.flat_map(|(first, run)| {
+            let fields = run.fields().enumerate();
+            fields
+                .map(move |(index, it)| (if index == 0 { first } else { position_of(it.name) }, it))
+        });
         let fields = fields.skip_while(move |&(at, _)| at < position);
         let fields = fields.take_while(|(_, field)| charge_field(field.parts(), meter));
         fields.map(move |(at, field)| (at, field.is_alive(age).then(|| field.parts())))

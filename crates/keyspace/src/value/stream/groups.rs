@@ -3,8 +3,8 @@
 //! Times here are milliseconds by the stream's own [clock](super::clock).
 
 use super::StreamId;
-use super::Title;
 use super::keys::{ById, ByName};
+use super::{Title, long_part};
 use crate::collections::{Named, Tree};
 use level::Prices;
 use level::fixed::size;
@@ -22,6 +22,8 @@ pub struct ConsumerGroup {
     /// Each consumer and pending entry is saved with the group's name, and so weighs that too.
     name_bytes: usize,
     weight: usize,
+    /// The part of [`super::Stream::searched_bytes`] that its stream has yet to take over.
+    pub(super) searched_bytes: usize,
 }
 
 /// How far a group has read.
@@ -105,6 +107,7 @@ impl ConsumerGroup {
             ownerless: 0,
             name_bytes: name.len(),
             weight: size::GROUP + name.len(),
+            searched_bytes: 0,
         }
     }
 
@@ -195,7 +198,10 @@ impl ConsumerGroup {
         if let Some(turn) = pending.turn {
             self.line.remove(pending.since, &InLine::new(turn, id).0);
         }
-        if let Some((_, owner)) = pending.owner.as_ref().and_then(|it| self.consumers.get_mut(it)) {
+        if let Some((name, owner)) =
+            pending.owner.as_ref().and_then(|it| self.consumers.get_mut(it))
+        {
+            self.searched_bytes += long_part(name);
             owner.owned.remove(id);
         }
         self.ownerless -= usize::from(pending.owner.is_none());

@@ -133,6 +133,12 @@ pub struct Stream {
     /// See [`Stream::tie`].
     tie: Option<timestamp::Calendar>,
     pub producers: Producers,
+    searched_bytes: usize,
+}
+
+/// The bytes of a name that the price of a lookup does not cover.
+fn long_part(name: &[u8]) -> usize {
+    name.len().saturating_sub(256)
 }
 
 impl Stream {
@@ -147,7 +153,14 @@ impl Stream {
             pending: self.pending,
             tie: self.tie,
             producers,
+            searched_bytes: 0,
         }
+    }
+
+    /// Counts the bytes of the long names by which changes have looked groups and owners up. It is not saved, so
+    /// replicas agree only on how much a change adds to it.
+    pub fn searched_bytes(&self) -> usize {
+        self.searched_bytes
     }
 
     /// Zero if it is empty.
@@ -322,6 +335,7 @@ impl Stream {
         self.groups_weight -= group.weight();
         self.pending -= group.pending_count();
         let result = change(group);
+        self.searched_bytes += long_part(name) + std::mem::take(&mut group.searched_bytes);
         self.pending += group.pending_count();
         self.groups_weight += group.weight();
         Some(result)

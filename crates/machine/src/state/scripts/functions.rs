@@ -53,7 +53,7 @@ impl Host for Registrar<'_> {
     }
 
     fn charge(&mut self, work: usize) -> Option<usize> {
-        self.meter.charge(work).then_some(())?;
+        self.meter.charge_done(work).then_some(())?;
         // That code runs before every call, so it is never allowed to be long.
         let Some(left) = self.work_left.checked_sub(work) else {
             self.refuse("ERR FUNCTION LOAD timeout");

@@ -108,3 +108,33 @@ fn the_requests_behind_a_long_one_still_run_in_its_envelope() {
     assert_eq!(Vec::from_iter(outcomes), [Outcome::Replied; 2]);
     assert_eq!(rig.state.costly.long, 1);
 }
+
+#[test]
+fn a_flood_of_costly_requests_gets_half_of_the_time_and_puts_no_other_kind_off() {
+    let of_many_texts = |turn| eval(&format!("for i = {turn}, 1e6 do end"));
+    let floods: [&dyn Fn(u32) -> Op; 4] = [
+        &|turn| command(&format!("lrem long 1 absent{turn}")),
+        &|_| eval("for i = 1, 1e6 do end"),
+        &|_| command(&format!("del{}", numbered("k", 10_000))),
+        &of_many_texts,
+    ];
+    for (number, flood) in floods.into_iter().enumerate() {
+        let mut rig = with_long_requests();
+        rig.fill_list("long", 500_000);
+        let mut others = vec![multi(["incr n"; 10]), eval("return redis.call('del', 'n')")];
+        others.extend((number < 3).then(|| eval("for i = 1, 1e5 do end")));
+        let mut work = 0;
+        for turn in 0..2000 {
+            rig.time += SECOND / 1000;
+            rig.send(2, &[flood(turn)]);
+            work += rig.state.last_work();
+            if turn % 100 == 0 {
+                rig.restart();
+                others.iter().for_each(|op| assert!(!rig.run_op(op.clone()).is_error()));
+                assert_eq!(rig.run("lrem short 1 absent"), Reply::Integer(0));
+                assert_eq!(rig.run("del absent"), Reply::Integer(0));
+            }
+        }
+        assert!((1_000_000_000..1_500_000_000).contains(&work), "flood {number}: {work}");
+    }
+}

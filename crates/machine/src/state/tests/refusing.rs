@@ -93,7 +93,7 @@ fn after_removal(args: Args) -> Op {
 fn with_job() -> Rig {
     let mut rig = Rig::new();
     rig.run("rpush jobs job");
-    rig.run("set string x:3000");
+    rig.run("set string x:12000");
     for part in ["a", "b", "c"] {
         rig.run(&format!("sadd set{}", numbered(part, 9000)));
         rig.run(&format!("zadd sorted{}", numbered(&format!("0 {part}"), 9000)));
