@@ -25,6 +25,9 @@ pub struct Grant {
     /// For a change of libraries: the latest that the time can have been when it came. All shards order it by that.
     #[prost(message, optional, tag = "15")]
     pub issued: Option<Time>,
+    /// That change has come from a cluster client, which sends it through every master.
+    #[prost(bool, tag = "16")]
+    pub is_sent_to_all: bool,
 }
 
 impl Grant {

@@ -15,6 +15,7 @@
 //! A replica that restarts while a peer runs on is *cleared* by that peer, and needs no other shard.
 
 mod confirmations;
+mod libraries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +28,7 @@ use crate::state::State;
 use crate::strangers::{Presence, Strangers};
 use crate::{Config, Departure, LinkId, MovePhase, Replica, Rule};
 use confirmations::Confirmations;
+use libraries::LibrarySync;
 
 /// How soon a question is repeated while something waits for its answer, and otherwise.
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -121,6 +123,7 @@ pub struct MapSync {
     last_asked: Time,
     announcement: Option<Announcement>,
     strangers: Strangers,
+    libraries: LibrarySync,
     /// Absent once the replica has listened long enough, or has a peer that has.
     listening: Option<Listening>,
     /// Each other shard in the cluster file.
@@ -162,6 +165,7 @@ impl MapSync {
             last_asked: Time::ZERO,
             announcement: None,
             strangers: Strangers::default(),
+            libraries: LibrarySync::default(),
             listening: (!config.listens_for.is_zero() && Rule::ColdStartListens.is_kept())
                 .then(Listening::default),
             others: BTreeMap::new(),
@@ -204,6 +208,7 @@ impl MapSync {
         if !it.map.is_sound() || !it.without_epoch.is_sound() {
             return Err(Malformed::Content("a damaged map of owners"));
         }
+        self.libraries.hear(&it, state)?;
         if it.is_answer && Rule::RivalFoundersYield.is_kept() {
             // Two shards that were founded for different layouts may both have a slot. Each gives it
             // to the lower one, with an epoch that loses to any true claim.
@@ -522,6 +527,8 @@ impl MapSync {
             if other.logged < Some(news) || is_to_all || seeks_vouchers && !other.vouches {
                 other.unanswered = other.unanswered.saturating_add(1);
                 due.push(shard);
+            } else if self.libraries.may_differ(shard, state) {
+                due.push(shard);
             }
         }
         due
@@ -612,6 +619,9 @@ impl Replica {
 
     /// Puts what this replica has heard in its lane.
     pub(crate) fn propose_owners(&mut self, now: Now) {
+        if let Some(libraries) = self.map_sync.libraries.fetched.take_if(|_| self.term.is_some()) {
+            self.intake.propose_libraries(libraries);
+        }
         if self.map_sync.unlogged.is_none() || now.mono < self.map_sync.next_proposal {
             return;
         }
@@ -727,7 +737,7 @@ impl Replica {
                     is_answer: true,
                     process,
                     vouches,
-                    ..question.exchange
+                    ..libraries::answer(&question.exchange, &self.state)
                 };
                 self.links.send(question.link, Response::MapExchange(answer));
             }
@@ -757,7 +767,9 @@ impl Replica {
         let link = self.links.open_or_any(self.moving.own_link()).filter(|_| may_ask);
         let Some(link) = link else { return };
         let as_of = applied.max(self.state.tables.stamp);
-        for asked in sync.due(now.mono, as_of, &self.state) {
+        let due = sync.due(now.mono, as_of, &self.state);
+        let source = sync.libraries.choose_source(&due, &self.state);
+        for asked in due {
             let question = MapExchange {
                 asker: sync.me.0 as u32,
                 asker_lane: self.config.lane as u32,
@@ -765,6 +777,8 @@ impl Replica {
                 as_of,
                 map: map.clone(),
                 is_overdue: sync.asking.is_some_and(|it| it.last >= it.first + OVERDUE),
+                library_digest: self.state.tables.libraries.digest(),
+                wants_libraries: source == Some(asked),
                 ..MapExchange::default()
             };
             self.links.send(link, Response::MapExchange(question));

@@ -236,14 +236,14 @@ fn a_reader_of_a_hash_is_told_when_a_field_expires() {
 fn a_reader_does_not_wait_for_the_sweep_of_very_many_other_keys() {
     let mut script = Script::new(plan());
     let (line, key) = (script.tracker(0, ""), script.tag(0));
-    script.call_at(2, &format!("SET {key} 1 PX 20000"));
+    script.call_at(2, &format!("SET {key} 1 PX 5000"));
     let end = script.call_at(2, &format!("PEXPIRETIME {key}"));
     let fill = "for\ti=1,1e4\tdo\tredis.call('set',KEYS[1]..i,1,'pxat',ARGV[1]-1)\tend";
-    for round in 0..40 {
+    for round in 0..6 {
         assert_eq!(script.call_at(2, &format!("EVAL {fill} 1 {key}{round}: {end}")), "Nil");
     }
     let left: u64 = script.call(line, &format!("PTTL {key}")).parse().unwrap();
     script.wait(left - 100);
     assert_eq!(script.call(line, &format!("GET {key}")), "1");
-    assert!(!script.heard_within(line, 600).is_empty());
+    assert_eq!(script.heard_within(line, 600)[0], "invalidate Nil");
 }

@@ -23,6 +23,7 @@ mod fleet;
 pub mod follow_ups;
 mod freezes;
 mod full_shards;
+mod functions;
 mod garbage;
 pub mod hand_overs;
 mod healing;

@@ -20,6 +20,7 @@ use wire::{
 use super::call::{Call, Handled};
 use super::login;
 use crate::front::connection::Profile;
+use crate::node::topology::Topology;
 use crate::pipeline::plan::{
     DataCommand, Finish, Growth, LoadsNeed, Plan, Planned, Planner, Work, WriteKind,
 };
@@ -86,7 +87,8 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
     let parsed = ScriptCommand::parse(command.args())?;
     let changes_libraries = matches!(parsed, ScriptCommand::Function(FunctionCommand::Change(_)));
     let (merge, finish) = match parsed {
-        _ if changes_libraries => (Some(Merge::Any), None),
+        // Two changes that left together would have one version.
+        _ if changes_libraries => (Some(Merge::Any), Some(Finish::Configure)),
         ScriptCommand::Exists(_) => (Some(Merge::Least), None),
         ScriptCommand::Flush => (Some(Merge::Ok), Some(Finish::ForgetScripts)),
         _ => (None, None),
@@ -132,6 +134,7 @@ impl Needs {
             is_admin: call.profile.role() == Some(Role::Admin),
             is_full: false,
             issued: None,
+            is_sent_to_all: false,
             permissions: call.profile.permissions.as_deref().cloned(),
         };
         match ScriptCommand::parse(command.args()) {
@@ -152,7 +155,9 @@ impl Needs {
                 }
             }
             Ok(ScriptCommand::Function(FunctionCommand::Change(_))) => {
-                grant.issued = call.shards.latest()
+                grant.issued = call.shards.latest();
+                grant.is_sent_to_all =
+                    Topology::at(call.profile.entrance, &call.server.config, call.shards).is_some();
             }
             Ok(ScriptCommand::Load(source)) => self.add_text(call, source, true),
             _ => {}

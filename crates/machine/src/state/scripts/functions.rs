@@ -7,10 +7,9 @@ use keyspace::errors::{error, quote};
 use keyspace::{Level, Meter, glob_matches};
 use resp::Reply;
 use script::{Host, Script};
-use timestamp::Time;
-use wire::{FunctionCommand, LibraryChange};
+use wire::{FunctionCommand, Grant, LibraryChange};
 
-use super::libraries::{Libraries, Library};
+use super::libraries::{Libraries, Library, SavedLibraries};
 use super::{NOT_BUSY, STOPPED, State, charge, not_compiled};
 
 const FULL: Reply =
@@ -65,20 +64,36 @@ impl Host for Registrar<'_> {
 }
 
 impl State {
-    /// `issued` is as in [`wire::Grant`].
+    /// Takes in the libraries that a replica has fetched from another shard.
+    pub(in crate::state) fn learn_libraries(&mut self, theirs: SavedLibraries) {
+        if self.level().reaches(Level::THIRD) {
+            let most = self.limits().deleted_library_bytes();
+            self.tables.libraries.reconcile(Libraries::load(theirs));
+            self.tables.libraries.forget_deleted_beyond(most);
+        }
+    }
+
     pub(super) fn change_libraries(
         &mut self,
         change: LibraryChange,
-        issued: Option<Time>,
+        grant: &Grant,
         meter: &Meter,
     ) -> Result<Reply, Reply> {
         let mut libraries = self.tables.libraries.clone();
+        let (stamp, echo) = (self.tables.stamp, self.lifetimes().library_echo());
+        let is_echo = |name: &[u8], source: Option<&Bytes>| {
+            grant.is_sent_to_all
+                && libraries.get(name).map(|it| it.script.source()) == source
+                && libraries.version(name).is_some_and(|it| stamp.since(it) < echo)
+        };
         let (sources, replaces, flushes) = match change {
             LibraryChange::Load { source, replaces } => (vec![source.clone()], replaces, false),
             LibraryChange::Restore { dump, replaces, flushes } => {
                 (keyspace::libraries_in(dump, meter)?, replaces, flushes)
             }
-            LibraryChange::Delete(name) if libraries.get(name).is_none() => {
+            LibraryChange::Delete(name)
+                if libraries.get(name).is_none() && !is_echo(name, None) =>
+            {
                 return Err(error("ERR Library not found"));
             }
             LibraryChange::Delete(_) => (Vec::new(), false, false),
@@ -87,7 +102,11 @@ impl State {
         let mut changes = Vec::new();
         for source in sources {
             let name = script::library_name(&source).map_err(|it| not_compiled(it, meter))?;
-            if !replaces && !flushes && libraries.get(&name).is_some() {
+            if !replaces
+                && !flushes
+                && libraries.get(&name).is_some()
+                && !is_echo(&name, Some(&source))
+            {
                 return Err(Reply::error(format!("ERR Library '{}' already exists", quote(&name))));
             }
             changes.push((name, Some(Arc::new(self.make_library(&source, meter)?))));
@@ -96,13 +115,15 @@ impl State {
             changes.push((name.clone(), None));
         }
 
-        let stamp = self.tables.stamp;
-        libraries.change(issued.map_or(stamp, |it| it.min(stamp)), flushes, &changes);
-        let weight = libraries.weight();
-        if weight > meter.limits().library_bytes().max(self.tables.libraries.weight()) {
+        libraries.change(grant.issued.map_or(stamp, |it| it.min(stamp)), flushes, &changes);
+        libraries.forget_deleted_beyond(meter.limits().deleted_library_bytes());
+        let counts_deleted = !meter.level().reaches(Level::THIRD);
+        let room =
+            |it: &Libraries| it.weight() - if counts_deleted { 0 } else { it.deleted_weight() };
+        if room(&libraries) > meter.limits().library_bytes().max(room(&self.tables.libraries)) {
             return Err(meter.refuse(FULL));
         }
-        charge(meter, weight * (2 + changes.len()))?;
+        charge(meter, libraries.weight() * (2 + changes.len()))?;
         for (name, library) in &changes {
             let text = |it: Option<&Library>| it.map(|it| it.script.sha());
             if text(libraries.get(name)) != text(library.as_deref()) {

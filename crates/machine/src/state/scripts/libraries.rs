@@ -1,9 +1,9 @@
 //! The libraries of functions that a shard holds.
 //!
 //! Every shard must come to hold the same ones, though it may apply a change later than the others, or learn of it
-//! only in a move. So a change has one *version* in all shards, and of two changes to a library the higher stands.
+//! only from one of them. So a change has one *version* in all shards, and of two changes to a library the higher stands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use level::fixed::size;
 use prost::Message;
 use script::{Function, Script};
 use timestamp::Time;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub struct Library {
     pub script: Script,
@@ -34,6 +35,7 @@ pub struct Libraries {
     functions: Arc<BTreeMap<Vec<u8>, Placed>>,
     /// The version of the last flush, which stands for every name that has no entry.
     flushed: Time,
+    digest: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -59,6 +61,16 @@ struct SavedEntry {
 impl Libraries {
     pub fn get(&self, name: &[u8]) -> Option<&Library> {
         self.entries.get(name)?.library.as_deref()
+    }
+
+    /// That of the last change to a library, which may have deleted it.
+    pub fn version(&self, name: &[u8]) -> Option<Time> {
+        Some(self.entries.get(name)?.version)
+    }
+
+    /// See [`wire::MapExchange::library_digest`].
+    pub fn digest(&self) -> u64 {
+        self.digest
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Bytes, &Library)> {
@@ -94,6 +106,36 @@ impl Libraries {
             .map(|name| size::FUNCTION + name.len())
             .chain(self.iter().map(of_library))
             .sum()
+    }
+
+    fn deleted(&self) -> impl Iterator<Item = (Time, &Bytes)> {
+        self.entries.iter().filter(|it| it.1.library.is_none()).map(|(name, it)| (it.version, name))
+    }
+
+    /// The part of the weight that deleted libraries have.
+    pub fn deleted_weight(&self) -> usize {
+        self.deleted().map(|(_, name)| size::FUNCTION + name.len()).sum()
+    }
+
+    /// The oldest deletions are forgotten first. A shard that has missed one can then bring its library back.
+    pub fn forget_deleted_beyond(&mut self, most_weight: usize) {
+        let mut surplus = self.deleted_weight().saturating_sub(most_weight);
+        if surplus == 0 {
+            return;
+        }
+        let mut deleted = BTreeSet::from_iter(self.deleted().map(|it| (it.0, it.1.clone())));
+        while let Some((_, name)) = deleted.pop_first().filter(|_| surplus > 0) {
+            surplus = surplus.saturating_sub(size::FUNCTION + name.len());
+            Arc::make_mut(&mut self.entries).remove(&name);
+        }
+    }
+
+    /// As [`Libraries::absorb`], but two shards that do this at once agree even on changes of one version.
+    pub fn reconcile(&mut self, mut other: Libraries) {
+        let rank = |it: &Entry| (it.version, it.library.as_ref().map(|it| it.script.sha()));
+        Arc::make_mut(&mut other.entries)
+            .retain(|name, entry| self.entries.get(name).is_none_or(|own| rank(own) < rank(entry)));
+        self.absorb(&other);
     }
 
     /// Sets or deletes libraries, after a flush if it `flushes`. Whatever has a higher version stays.
@@ -132,6 +174,8 @@ impl Libraries {
             names.enumerate().map(|(at, name)| (name, (library.clone(), at)))
         });
         self.functions = Arc::new(functions.collect());
+        self.digest =
+            self.iter().fold(0, |all, (_, it)| xxh3_64_with_seed(&it.script.sha().0, all));
     }
 
     /// Absent if no library was ever loaded.

@@ -7,11 +7,14 @@ fn eval(source: &str) -> Op {
     Op::Command(words.into_iter().chain([wire::Grant::default().to_argument()]).collect())
 }
 
-fn filled() -> Rig {
+fn filled(scripts: &[&'static str]) -> Rig {
     let mut rig = Rig::new();
     let lines =
         "set string 1;rpush list a;sadd set a;zadd zset 1 a;wb.later due 0 a;wb.later later 9999 a";
     lines.split(';').for_each(|line| _ = rig.run(line));
+    for &source in scripts {
+        rig.run_op(Op::Script { source: source.into(), is_pinned: true });
+    }
     rig
 }
 
@@ -21,7 +24,7 @@ fn an_idle_write_reads_as_it_runs() {
         lmove none list left right;lmpop 2 none nil left;zmpop 1 none max count 2;setnx list 2;set string 2 nx;\
         set list 2 nx px 50;set string 2 EX 5 NX;wb.take none later 5 tries 2 list;wb.take none nil 5 count 3";
     let scripts = ["return redis.call('get',KEYS[1])", "return {redis.call('lpop',KEYS[2]),7}"];
-    let mut rig = filled();
+    let mut rig = filled(&scripts);
     let digest = |rig: &Rig| (0..16384).map(|it| rig.state.keyspace.slot_changed(it)).max();
     let before = digest(&rig);
     for op in lines.split(';').map(command).chain(scripts.map(eval)) {
@@ -43,7 +46,7 @@ fn no_other_write_is_answered() {
         "return redis.call('llen','list')",
         "while true do end",
     ];
-    let rig = filled();
+    let rig = filled(&scripts);
     for op in lines.split(';').map(command).chain(scripts.map(eval)) {
         assert_error(rig.state.read(Database::ZERO, &op, rig.time, 0).reply, "ERR not a read");
     }

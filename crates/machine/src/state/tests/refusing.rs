@@ -4,8 +4,14 @@ use wire::Grant;
 
 use super::*;
 
-pub(super) const ADMIN: Grant =
-    Grant { is_admin: true, is_confined: false, is_full: false, issued: None, permissions: None };
+pub(super) const ADMIN: Grant = Grant {
+    is_admin: true,
+    is_confined: false,
+    is_full: false,
+    issued: None,
+    is_sent_to_all: false,
+    permissions: None,
+};
 
 /// Redis 7.0 runs each of these, which are too costly for a request that may not be a long one.
 const COSTLY: &[&str] = &[
