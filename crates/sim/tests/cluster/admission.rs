@@ -60,27 +60,35 @@ fn many_loaders_at_one_gateway_take_turns() {
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     let plan = Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) };
-    run_at_twice_the_load(plan, 0, |scene| scene.run(6500));
+    run_at_twice_the_load(plan, 0, |scene| Some(scene.run(6500)));
+}
+
+/// The replicas' checkpoints drift apart, so there is no moment at which all have just finished one.
+#[test]
+fn it_keeps_its_pace_too_with_a_checkpoint_every_five_seconds() {
+    run_at_twice_the_load(Plan::finite(2, 4), 1, |_| None);
 }
 
 /// A checkpoint takes half of such a disk, which leaves just enough for the usual load.
 /// Pops are as quick as ever a second after a majority has finished it.
 #[test]
 fn it_does_so_too_if_the_overload_ends_during_a_checkpoint() {
-    run_at_twice_the_load(Plan::finite(2, 4), 2, |scene| {
+    // All replicas begin their first checkpoint together, just after the overload's ten seconds.
+    let plan = Plan { checkpoint_gap: millis(18_500), ..Plan::finite(2, 4) };
+    run_at_twice_the_load(plan, 2, |scene| {
         let ended = scene.now();
         while scene.saving(0) > 1 {
             assert!(scene.run(100).end < ended + millis(6000), "the checkpoints take too long");
         }
         let end = scene.run(2500).end.max(ended + millis(6500));
         scene.run((end - scene.now()).as_millis() as u64 + 1);
-        end - millis(6500)..end
+        Some(end - millis(6500)..end)
     });
 }
 
 /// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
 /// The overload lasts for ten seconds, and then until so many of the shard's replicas are `saving` a checkpoint.
-fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> Span) {
+fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> Option<Span>) {
     let mut scene = Scene::new(plan);
     let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
     (0..4).for_each(|node| scene.set_capacity(node, capacity));
@@ -102,7 +110,7 @@ fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> S
         spans.push(scene.run(time));
     }
     while scene.saving(0) < saving {
-        spans[2].end = scene.run(100).end;
+        spans[2].end = scene.run(2).end;
         assert!(spans[2].end < spans[2].start + millis(30_000), "no checkpoint has begun");
     }
     scene.load.scale_rate(|it| it.shard == 0, 1.0 / 1.9 / 2.2);
@@ -118,7 +126,9 @@ fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> S
     assert!(scene.unclaimed(0) <= pops.done() / 100);
     check_goodput(load, is_hot, &spans).unwrap();
     check_unnoticed(load, |it| it.shard == 1, &spans[0], &spans[2]).unwrap();
-    check_recovery(load, history, is_hot, &spans[0], &after).unwrap();
+    if let Some(after) = after {
+        check_recovery(load, history, is_hot, &spans[0], &after).unwrap();
+    }
     scene.end();
 }
 
