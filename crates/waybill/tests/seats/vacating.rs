@@ -15,7 +15,7 @@ fn a_holder_does_not_pass_for_a_spare_on_the_word_of_a_banned_machine() {
     succeeds(&cluster, "drain eu-0");
     cluster.kill("us-east-0").unwrap();
     for _ in 0..30 {
-        operator.runs("status --can-stop eu-spare-0", 1, "2 replicas would be left");
+        operator.runs("status --can-stop eu-spare-0", 1, "would be left, and it takes 3");
     }
 }
 
