@@ -10,4 +10,4 @@
 
 **Cost.** An operator who deletes that folder must create it again. A share that is away for the very first upload still goes unnoticed.
 
-**Test.** `nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart` in `crates/waybill/tests/disks/archive.rs`.
+**Test.** `nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart_or_a_restore` in `crates/waybill/tests/disks/archive.rs`.

@@ -34,6 +34,8 @@ pub struct Status {
     /// How far the latest time that can be restored is behind the applied one.
     pub lag: Duration,
     pub snapshot_age: Duration,
+    /// The age of the oldest log that this replica has, and has not heard to be archived.
+    pub unarchived: Duration,
     pub is_late: bool,
     /// In memory.
     pub backlog_bytes: usize,
@@ -83,9 +85,9 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    fn new(settings: Settings, disk: Arc<dyn Disk>, replica: &Replica) -> Archiver {
+    fn new(settings: Settings, backlog: Arc<Backlog>, replica: &Replica) -> Archiver {
         Archiver {
-            backlog: Backlog::open(disk, settings.shard, settings.destination()).into(),
+            backlog,
             known: Progress { destination: settings.destination(), ..Progress::default() },
             settings: Arc::new(settings),
             unbroken: None,
@@ -114,7 +116,12 @@ impl Archiver {
             == settings.as_ref().map(Settings::destination);
         match (current.as_mut(), settings) {
             (Some(archiver), Some(settings)) if goes_on => archiver.settings = Arc::new(settings),
-            (_, settings) => *current = settings.map(|it| Archiver::new(it, disk.clone(), replica)),
+            (former, Some(settings)) => {
+                let open = || Backlog::open(disk.clone(), settings.shard).into();
+                let backlog = former.map_or_else(open, |it| it.backlog.clone());
+                *current = Some(Archiver::new(settings, backlog, replica));
+            }
+            (_, None) => *current = None,
         }
         replica.set_tape(current.as_ref().map(|it| it.cadence(false)));
         goes_on
@@ -132,7 +139,7 @@ impl Archiver {
             backlog: self.backlog.clone(),
             work,
             prunes_at: prunes.then(|| replica.order().applied_time()),
-            may_create_folder: self.may_be_first && !self.backlog.has_begun(),
+            may_create_folder: self.may_be_first && !self.backlog.has_begun(self.known.destination),
         })
     }
 
@@ -207,6 +214,7 @@ impl Archiver {
             is_writer: self.is_writer(),
             lag,
             snapshot_age,
+            unarchived: age(self.backlog.beginning().or(replica.taping_after())),
             is_late: is_settled && (lag > grace || snapshot_age > 2 * backup.every + grace),
             backlog_bytes: self.backlog.memory_bytes(),
             problem,

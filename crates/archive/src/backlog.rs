@@ -2,9 +2,10 @@
 //!
 //! They begin in memory. [`Backlog::sync`] moves them to the *spool*, which is files beside the replica's log. That
 //! happens when they take too much memory, and before a checkpoint replaces the log that they could be made from again.
-//! Each file is the object that the store is to get.
+//! Each file is the object that the store is to get. It goes to whichever store the cluster has by then, since another
+//! address may lead to the same objects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use ::store::Disk;
 use bytes::Bytes;
 use cluster::ShardId;
+use order::Time;
 use prost::Message;
 use replica::tape::Segment;
 
@@ -23,19 +25,29 @@ use crate::{Error, Result, Span, log, seal};
 /// Behind this many pieces, a segment joins the last one. So a long outage makes few files.
 const SEPARATE_PIECES: usize = 32;
 
-/// An empty file, which says that the store has been known to hold some of the archive.
-const BEGUN: &str = "begun";
-const UNFINISHED: &str = "new";
+/// Begins the name of each file.
+const PREFIX: &str = "spool-";
+const UNFINISHED: &str = "spool-new";
+
+/// Ends the name of a *mark*: an empty file, which says that some store has been known to hold some of the archive.
+const BEGUN: &str = "-begun";
+
+/// Whether this file of a shard's folder is a mark. Those must outlive a restore.
+pub fn is_store_mark(file: &str) -> bool {
+    file.starts_with(PREFIX) && file.ends_with(BEGUN)
+}
+
+fn mark_of(destination: u64) -> String {
+    format!("{PREFIX}{destination:016x}{BEGUN}")
+}
 
 pub struct Backlog {
     disk: Arc<dyn Disk>,
     shard: ShardId,
-    /// Begins the name of each file. It tells stores apart.
-    prefix: String,
     /// Nobody holds this while they wait for the disk.
     state: Mutex<State>,
-    /// Held during a sync. It says whether [`BEGUN`] is on disk.
-    syncing: Mutex<bool>,
+    /// Held during a sync. It has the marks that are on disk.
+    syncing: Mutex<BTreeSet<String>>,
 }
 
 #[derive(Default)]
@@ -44,7 +56,7 @@ struct State {
     memory_bytes: usize,
     spooled_bytes: u64,
     needless_files: Vec<String>,
-    has_begun: bool,
+    marks: BTreeSet<String>,
     is_beginning_news: bool,
     room: Room,
 }
@@ -75,29 +87,34 @@ pub(crate) enum Batch {
 }
 
 impl Backlog {
-    /// Finds what an earlier run has spooled for this store.
-    pub(crate) fn open(disk: Arc<dyn Disk>, shard: ShardId, destination: u64) -> Backlog {
-        let (prefix, mut state) = (format!("spool-{destination:016x}-"), State::default());
+    /// Finds what an earlier run has spooled.
+    pub(crate) fn open(disk: Arc<dyn Disk>, shard: ShardId) -> Backlog {
+        let mut state = State::default();
         // A disk that cannot list its files stops the replica at its next checkpoint.
         for file in disk.list().unwrap_or_default() {
-            let own = file.strip_prefix(&prefix).unwrap_or_default().replace('+', "/");
+            let Some(own) = file.strip_prefix(PREFIX) else { continue };
             if let Some((_, Name { object: Object::Log { context, after, through }, .. })) =
-                Name::parse(&own)
+                Name::parse(&own.replace('+', "/"))
             {
                 let bytes = disk.open(&file).and_then(|it| it.size()).unwrap_or_default();
                 let piece = Piece { since: None, place: Place::Spool { bytes } };
                 state.insert(Span { from: after, to: through, context }, piece);
-            } else if own == BEGUN {
-                state.has_begun = true;
-            } else if file.starts_with("spool-") {
+            } else if is_store_mark(&file) {
+                state.marks.insert(file);
+            } else {
                 state.needless_files.push(file);
             }
         }
-        Backlog { disk, shard, prefix, syncing: state.has_begun.into(), state: state.into() }
+        Backlog { disk, shard, syncing: state.marks.clone().into(), state: state.into() }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
         self.state().memory_bytes
+    }
+
+    /// Where its oldest segment begins.
+    pub(crate) fn beginning(&self) -> Option<Time> {
+        self.state().pieces.keys().next().map(|it| it.from)
     }
 
     pub(crate) fn set_room(&self, room: Room) {
@@ -105,8 +122,8 @@ impl Backlog {
     }
 
     /// Whether this disk has ever heard of an upload to this store.
-    pub(crate) fn has_begun(&self) -> bool {
-        self.state().has_begun
+    pub(crate) fn has_begun(&self, destination: u64) -> bool {
+        self.state().marks.contains(&mark_of(destination))
     }
 
     /// Whether a sync has more to do than to spool.
@@ -117,6 +134,10 @@ impl Backlog {
 
     pub(crate) fn push(&self, now: Duration, mut segment: Segment) {
         let mut state = self.state();
+        // A replay of the log makes again what the spool has, and cuts it elsewhere.
+        if state.has_spooled(&Span::of(&segment)) {
+            return;
+        }
         let last = state.pieces.last_key_value().filter(|(span, piece)| {
             let has_room = matches!(&piece.place, Place::Memory(it)
                 if Arc::strong_count(it) == 1 && it.entries.len() < OBJECT_BYTES / 8);
@@ -129,7 +150,6 @@ impl Backlog {
             last.entries.append(&mut segment.entries);
             segment = Segment { through: segment.through, level: segment.level, ..last };
         }
-        // A replay of the log makes some again that the spool has.
         let span = Span::of(&segment);
         if !state.pieces.contains_key(&span) {
             segment.entries.shrink_to_fit();
@@ -139,7 +159,7 @@ impl Backlog {
 
     pub(crate) fn drop_archived(&self, known: &Progress) {
         let mut state = self.state();
-        state.is_beginning_news |= !std::mem::replace(&mut state.has_begun, true);
+        state.is_beginning_news |= state.marks.insert(mark_of(known.destination));
         let archived = state.pieces.keys().filter(|it| known.has(it.from, it.to));
         Vec::from_iter(archived.copied()).iter().for_each(|it| self.discard(&mut state, it));
     }
@@ -178,17 +198,17 @@ impl Backlog {
 
     /// Makes all that it has durable, and deletes the files that are no longer needed. This waits for the disk.
     pub fn sync(&self) -> io::Result<()> {
-        let mut is_begun_on_disk = self.syncing.lock().expect("no holder panics");
+        let mut marks_on_disk = self.syncing.lock().expect("no holder panics");
         let mut state = self.state();
-        let (needless, has_begun) = (std::mem::take(&mut state.needless_files), state.has_begun);
+        let (needless, marks) = (std::mem::take(&mut state.needless_files), state.marks.clone());
         let end = state.pieces.keys().map(|it| it.to).max().unwrap_or_default();
         state.is_beginning_news = false;
         drop(state);
         // The next start finds any that stay.
         needless.iter().for_each(|file| drop(self.disk.remove(file)));
-        if has_begun && !*is_begun_on_disk {
-            self.write(&format!("{}{BEGUN}", self.prefix), &[])?;
-            *is_begun_on_disk = true;
+        for mark in &marks - &marks_on_disk {
+            self.write(&mark, &[])?;
+            marks_on_disk.insert(mark);
         }
         while let Some(segments) = self.first_in_memory().filter(|it| it[0].after < end) {
             self.spool(&segments)?;
@@ -224,11 +244,10 @@ impl Backlog {
     }
 
     fn write(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        let unfinished = format!("{}{UNFINISHED}", self.prefix);
-        let mut file = self.disk.create(&unfinished)?;
+        let mut file = self.disk.create(UNFINISHED)?;
         file.write_at(0, contents)?;
         file.sync()?;
-        self.disk.rename(&unfinished, name)?;
+        self.disk.rename(UNFINISHED, name)?;
         self.disk.sync_folder()
     }
 
@@ -239,7 +258,7 @@ impl Backlog {
     }
 
     fn file(&self, span: &Span) -> String {
-        format!("{}{}", self.prefix, span.log(self.shard)).replace('/', "+")
+        format!("{PREFIX}{}", span.log(self.shard)).replace('/', "+")
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -262,6 +281,15 @@ impl State {
             Place::Memory(segment) => self.memory_bytes -= weight(segment),
             Place::Spool { bytes } => self.spooled_bytes -= bytes,
         })
+    }
+
+    /// Whether files of the same context have all of this span between them.
+    fn has_spooled(&self, span: &Span) -> bool {
+        let files = self.pieces.iter().filter(|(it, piece)| {
+            it.context == span.context && matches!(piece.place, Place::Spool { .. })
+        });
+        let reach = |reached: Time, it: &Span| if it.contains(reached) { it.to } else { reached };
+        files.map(|it| it.0).fold(span.from, reach) >= span.to
     }
 
     /// The segments in memory, from this one on, that make one object.

@@ -33,7 +33,7 @@ use cluster::{Config, NodeId, ShardId};
 
 pub use self::store::{MemoryStore, Store};
 pub use archiver::{Archiver, Status};
-pub use backlog::Backlog;
+pub use backlog::{Backlog, is_store_mark};
 pub use catalog::{Catalog, Listed, Span};
 pub use job::{Job, Kind, Outcome, Written};
 pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};

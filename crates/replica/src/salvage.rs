@@ -61,7 +61,7 @@ impl Backup {
     pub fn identified_by_keys(self) -> Backup {
         let digest = crate::transfer::digest(&self.snapshot.keyspace, 0..cluster::ALL_SLOTS as u16);
         // The modulus is prime, so that every bit of the digest counts.
-        Backup { time: self.time + std::time::Duration::from_nanos(digest % 999_983), ..self }
+        Backup { time: self.time + std::time::Duration::from_nanos(1 + digest % 999_983), ..self }
     }
 
     /// The first checkpoint of a disk that is to found the shard anew, and whose empty log ends at

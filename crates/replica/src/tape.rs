@@ -189,7 +189,9 @@ impl Replica {
             (std::mem::replace(&mut tape.seen, applied), tape.last, tape.cadence);
         if let Some(open) = &tape.open {
             let end = last_multiple(applied, cadence.segments);
+            // A tape that is not live can end a segment only at an envelope.
             let must_end = open.entries.len() >= SEGMENT_BYTES
+                || last.since(open.after) > cadence.segments
                 || open.context.calendar != self.state.tables.calendar();
             let is_link = open.context.parent.is_some();
             if end > open.after && is_live && !is_link {

@@ -314,6 +314,12 @@ fn print_restored(restored: &backup::Restored, config: &Config) {
     if let Some(other) = &restored.other_cluster {
         println!("Its keys are those of cluster {other}, the only one that has an archive there.");
     }
+    if restored.excludes_older_release {
+        println!(
+            "Restore all its nodes with this program. Release 0.2 may give them other keys, so they \
+             would not join this one."
+        );
+    }
     if restored.is_running {
         println!(
             "Shard {shard} still runs on other nodes, and this overrules none of them. Stop and \

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use bucket::Access;
 use cluster::{ShardId, SlotSet};
 use order::{Calendar, Time};
-use replica::{Layout, Snapshot, Tables};
+use replica::{Layout, Snapshot, State, Tables};
 
 use super::archived::{Archive, Archived, in_words};
 use super::folder::{Header, read_headers, read_shard};
@@ -82,6 +82,19 @@ impl Saved {
         match &self.shards {
             Shards::InFolder(folder, headers) => read_shard(folder, &headers[&shard], slots),
             Shards::Archived(archived) => archived.read(shard),
+        }
+    }
+
+    /// Whether every node, with this release or with 0.2, reads these same keys for this time and these tables.
+    pub fn is_unambiguous(&self, shard: &Snapshot) -> bool {
+        match &self.shards {
+            // The files of several runs of `recover` can be mixed in many ways.
+            Shards::InFolder(_, headers) => headers.values().all(|it| it.time == self.time),
+            // Release 0.2 settles lives by envelopes from after the date.
+            Shards::Archived(_) => {
+                let Snapshot { keyspace, tables, .. } = shard.clone();
+                !State::new(tables.moves.owned().clone(), keyspace, tables).has_lives()
+            }
         }
     }
 

@@ -121,6 +121,7 @@ impl Uploader {
             is_late: status.is_late,
             lag_s: status.lag.as_secs_f64(),
             snapshot_age_s: status.snapshot_age.as_secs_f64(),
+            unarchived_s: status.unarchived.as_secs_f64(),
             backlog_bytes: status.backlog_bytes as u64,
             uploaded_bytes: status.uploaded_bytes,
             failures: status.failures,

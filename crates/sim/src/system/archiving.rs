@@ -11,7 +11,8 @@ use std::time::Duration;
 use archive::{Archiver, Backlog, Catalog, Job, Kind, MemoryStore, Point, Settings, Store};
 use bytes::Bytes;
 use cluster::{Config, NodeId, ShardId, StoreUrl};
-use order::{Now, Time};
+use keyspace::{Contents, Listed};
+use order::{Calendar, Now, Time};
 use replica::tape::last_multiple;
 use replica::{Layout, Playback, Replica, Snapshot, transfer};
 
@@ -189,6 +190,14 @@ impl World {
         &mut self.net.archive
     }
 
+    /// Gives the one store another address in every running node's cluster file.
+    pub fn move_archive(&mut self, folder: &str) {
+        self.net.plan.backup.to = Some(StoreUrl::Folder(folder.into()));
+        for node in 0..self.nodes.len() {
+            self.reload(node);
+        }
+    }
+
     /// What each running replica says of its shard's archive.
     pub fn archive_statuses(&self) -> impl Iterator<Item = archive::Status> {
         self.hosted().filter_map(|it| Some(it.uploads.archiver.as_ref()?.status(&it.replica)))
@@ -211,8 +220,9 @@ impl World {
             let shard = ShardId(hosted.shard);
             while let Some((time, state)) = hosted.replica.poll_snapshot() {
                 let is_new = !samples.iter().any(|it| (it.shard, it.time) == (shard, time));
-                if let Some(state) = state.filter(|_| is_new && asked.contains(&time)) {
-                    let state = Playback::new(shard, state, time, LATER).finish();
+                if let Some(live) = state.filter(|_| is_new && asked.contains(&time)) {
+                    let state = Playback::new(shard, live.clone(), time, LATER).finish();
+                    judge_expiries(&live, &state, time)?;
                     samples.push(Sample { shard, time, state, was_covered: false });
                 }
             }
@@ -288,6 +298,45 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// Bounds what [`Playback::finish`] makes of a replica's state, since the other comparison has that on both sides.
+///
+/// No life may end sooner. Only an unsettled one may end later, and by no more than has passed since the first of those began.
+fn judge_expiries(live: &Snapshot, finished: &Snapshot, time: Time) -> Verdict {
+    let (after, lives) = (expiries(finished, time), &live.tables.lives);
+    let unsettled = BTreeSet::from_iter(lives.unsettled_keys().map(|it| it.0));
+    let first = lives.unsettled_keys().map(|it| it.1).min().unwrap_or(time);
+    let passed = (time - live.tables.ageing.written_off()).since(first).as_millis() as u64 + 1;
+    for (name, before) in expiries(live, time) {
+        let latest = before.saturating_add(if unsettled.contains(name.1) { passed } else { 0 });
+        let (key, after) = (name.1.escape_ascii(), after.get(&name));
+        promise!(
+            "archive",
+            after.is_some_and(|it| (before..=latest).contains(it)),
+            "as of {time}, a life in {key} ends at {after:?}, and not from {before} to {latest}"
+        );
+    }
+    Ok(())
+}
+
+/// A slot, a key, and perhaps one of its fields.
+type Mortal<'a> = (u16, &'a [u8], Option<&'a [u8]>);
+
+fn expiries(state: &Snapshot, time: Time) -> BTreeMap<Mortal<'_>, u64> {
+    let mut expiries = BTreeMap::new();
+    for slot in state.tables.moves.owned().iter() {
+        for Listed { key, expiry, contents, .. } in
+            state.keyspace.list_slot(slot, time, Calendar::from_millis(0))
+        {
+            expiries.insert((slot, key, None), expiry.unwrap_or(u64::MAX));
+            if let Contents::ExpiringHash((_, fields)) = contents {
+                expiries
+                    .extend(fields.map(|it| ((slot, key, Some(it.0)), it.2.unwrap_or(u64::MAX))));
+            }
+        }
+    }
+    expiries
 }
 
 fn compare(

@@ -287,3 +287,36 @@ fn the_latest_time_gives_the_same_state_once_the_archive_has_grown() {
     script.judge_archive().unwrap();
     assert!(states.into_iter().all(|(end, state)| restore(&mut script, end) == state));
 }
+
+#[test]
+fn a_store_that_returns_at_another_address_gets_the_log_of_its_outage() {
+    let mut script = start(|_| {});
+    work(&mut script, 3);
+    script.archive().unreachable_from = vec![0, 1, 2, 3];
+    let mut times = Vec::new();
+    for _ in 0..4 {
+        fill(&mut script, 0..200);
+        times.push(applied(&script));
+        work(&mut script, 1);
+    }
+    script.move_archive("/elsewhere");
+    script.archive().unreachable_from.clear();
+    work(&mut script, 10);
+    script.judge_archive().unwrap();
+    assert_restores(&mut script, &times);
+}
+
+/// A long segment takes the place of the short ones within it, though an older release may be unable to read it.
+#[test]
+fn a_replayed_log_is_cut_into_segments_too() {
+    let mut script = start(|plan| plan.checkpoint_gap = millis(600_000));
+    work(&mut script, 20);
+    restart_all(&mut script);
+    work(&mut script, 15);
+    script.judge_archive().unwrap();
+    for name in script.archive().store.objects().keys() {
+        let Some((_, log)) = name.split_once("/log/") else { continue };
+        let times = Vec::from_iter(log.split('_').map(|it| it.parse::<i64>().unwrap()));
+        assert!(times[0] - times[1] < 10_000_000_000, "{name}");
+    }
+}

@@ -61,8 +61,10 @@ impl PointArgs {
             });
         }
         // The archive may still grow, so each node would find another latest date.
-        let spans = Archive::open(&access)?.catalog(config.map(|it| &it.cluster[..]))?.spans();
-        match date_ranges(spans).last() {
+        let archive = Archive::open(&access)?;
+        let catalog = archive.catalog(config.map(|it| &it.cluster[..]))?;
+        catalog.check_one_history()?;
+        match date_ranges(catalog.spans()).last() {
             Some([_, last]) => bail!(
                 "say which moment to restore, the same for every node. The latest is --at {}",
                 crate::data::date(last.nanos())

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use cluster::{Config, ShardId};
 use monitor::report::Replica;
@@ -41,6 +42,7 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
             );
         }
     }
+    await_archive(config, &running)?;
     let mut admin = Admin::new(config, credentials, serving_nodes(config, &answers)?);
     for &shard in &running {
         admin.close(shard).with_context(|| format!("cannot close shard {shard}"))?;
@@ -67,6 +69,36 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
             .with_context(|| format!("cannot copy the history of shard {shard} to shard {heir}"))?;
     }
     Ok(())
+}
+
+/// Waits until these empty shards have archived their logs up to now. What they had not would go with their disks.
+fn await_archive(config: &Config, shards: &[ShardId]) -> Result<()> {
+    let (nodes, began) = (Vec::from_iter(config.node_ids()), Instant::now());
+    let mut has_said = false;
+    loop {
+        let waited = began.elapsed();
+        let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
+        let replicas = answers.iter().flatten().flat_map(|report| &report.replicas);
+        let backups = Vec::from_iter(
+            replicas.filter(|it| shards.contains(&it.shard)).flat_map(|it| &it.backup),
+        );
+        if backups.iter().all(|it| it.unarchived_s <= waited.as_secs_f64()) {
+            return Ok(());
+        }
+        let (problem, shards) =
+            (backups.iter().find_map(|it| it.problem.as_deref()), words::shards(shards));
+        let is_failing = problem.is_some() && backups.iter().all(|it| it.is_late);
+        ensure!(
+            !is_failing && waited < config.backup.log_every + PATIENCE,
+            "the archive lacks the last writes of {shards}: {}. Run this again once it has them, or \
+             apply a cluster file without [backup] to give those dates up",
+            problem.unwrap_or("see `waybill status`")
+        );
+        if !std::mem::replace(&mut has_said, true) {
+            println!("Waiting for the archive to get the last writes of {shards}.");
+        }
+        thread::sleep(Duration::from_millis(500));
+    }
 }
 
 /// The active shards, beginning with those that keep the fewest legacies.

@@ -335,7 +335,7 @@ fn another_clusters_archive_replaces_no_data_unless_the_address_names_it() {
 }
 
 #[test]
-fn nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart() {
+fn nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart_or_a_restore() {
     let store = TempDir::new().unwrap();
     let [share, mounted, bare] = ["share", "mounted", "bare"].map(|it| store.path().join(it));
     let mount = |folder: &std::path::Path| {
@@ -358,13 +358,20 @@ fn nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart(
     }
     mount(&bare);
     await_log(&cluster, "us-east-0", "Mount its share");
-    cluster.kill("all").unwrap();
-    cluster.start("all").unwrap();
-    cluster.wait_ready("all").unwrap();
-    eventually("the finding", || {
-        json(&cluster, "status")["findings"].to_string().contains("Mount its share").then_some(())
-    });
-    assert_eq!(bare.read_dir().unwrap().count(), 0);
+    let backup = back_up(&cluster, "backup");
+    for is_restored in [false, true] {
+        cluster.kill("all").unwrap();
+        for node in nodes.iter().filter(|_| is_restored) {
+            succeeds(restore(&cluster, &node.name, &backup, ""));
+        }
+        cluster.start("all").unwrap();
+        cluster.wait_ready("all").unwrap();
+        eventually("the finding", || {
+            let findings = json(&cluster, "status")["findings"].to_string();
+            assert_eq!(bare.read_dir().unwrap().count(), 0);
+            findings.contains("Mount its share").then_some(())
+        });
+    }
     mount(&mounted);
     await_cover(&cluster, &now(&mut patient(&cluster, "eu")));
 }
@@ -433,4 +440,39 @@ fn a_backup_that_lacks_slots_fails() {
     on_shard_1("undo-restore");
     let words = format!("backup --name eu-0 --to {}-2", backup.display());
     is_refused(command(&cluster, &words), "lacks slots 0-99");
+}
+
+#[test]
+fn a_shard_is_removed_only_once_the_archive_has_its_log() {
+    let folder = TempDir::new().unwrap();
+    let [store, away] = ["store", "away"].map(|it| folder.path().join(it));
+    let url = format!("file://{}", store.display());
+    let cluster = start(2, &format!("backup.to = '{url}'\nbackup.log_every = '1s'"));
+    let (mut client, key) = (patient(&cluster, "eu-0"), key_in_shard("jobs", 1, 2));
+    let resize = || {
+        let mut resize = Command::new(WAYBILL);
+        resize.args(["local", "resize", "--shards", "1", "--dir"]).arg(cluster.dir());
+        resize
+    };
+    await_cover(&cluster, &await_cover(&cluster, &now(&mut client)));
+    fs::rename(&store, &away).unwrap();
+    // An upload that is under way may make the folder again.
+    eventually("a file in the store's place", || {
+        let _ = fs::remove_dir_all(&store);
+        fs::write(&store, "").ok()
+    });
+    assert_eq!(number(&mut client, &format!("RPUSH {key} job")), 1);
+    eventually("the finding", || {
+        json(&cluster, "status")["findings"].to_string().contains("backup-late").then_some(())
+    });
+    let date = now(&mut client);
+    is_refused(resize(), "the archive lacks the last writes of shard 1");
+    fs::remove_file(&store).unwrap();
+    fs::rename(&away, &store).unwrap();
+    await_cover(&cluster, &now(&mut client));
+    succeeds(resize());
+    succeeds(command(
+        &cluster,
+        &format!("restore-keys --from {url} --at {date} --key {key} --as copy"),
+    ));
 }

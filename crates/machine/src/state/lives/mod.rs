@@ -61,6 +61,11 @@ impl Lives {
         self.unsettled.list.front()
     }
 
+    /// The keys whose lives may yet be owed time, each with the age at which that life began.
+    pub fn unsettled_keys(&self) -> impl Iterator<Item = (&[u8], Time)> {
+        self.unsettled.keys()
+    }
+
     /// The envelope that is being applied has begun this id's life.
     pub(super) fn note_once_id(&mut self, id: &OnceId) {
         self.unsettled.list.back_mut().into_iter().for_each(|it| it.note_once_id(id));

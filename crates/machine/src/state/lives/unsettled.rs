@@ -172,6 +172,11 @@ impl Unsettled {
         Unsettled { list: list.into(), shifts: shifts.collect() }
     }
 
+    /// Each listed key, with the age at which it or its field got that life.
+    pub fn keys(&self) -> impl Iterator<Item = (&[u8], Time)> {
+        self.list.iter().flat_map(|begun| begun.keys.iter().map(|it| (&it.key[..], begun.age)))
+    }
+
     /// The list for a restored shard, whose ages are so many milliseconds higher and whose lanes are others.
     pub fn restored(&self, later: u64) -> impl Iterator<Item = Begun> {
         self.list.iter().filter(|it| it.has_lives()).map(move |begun| {

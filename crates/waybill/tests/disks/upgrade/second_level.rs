@@ -97,6 +97,22 @@ fn its_backup_and_its_archive_restore() {
     }
 }
 
+/// Amid an upgrade each host restores with the program that it has. A founding is known by its time.
+#[test]
+fn its_backup_is_restored_to_the_founding_that_the_release_makes_of_it() {
+    let site = unpack(Shape { port: lab::local::free_ports(2).unwrap(), ..SHAPE });
+    let restore = |from: &str, rest: &str| {
+        let lone = crate::disks::rig::Lone::new();
+        succeeds(lone.waybill("restore", &format!("--from {} {rest}", site.path(from).display())))
+    };
+    let (said, warning) = (restore("backup", ""), "Restore all its nodes with this program");
+    assert!(said.contains("going on from 2027-01-09T00:45:33.028Z"), "{said}");
+    assert!(!said.contains(warning));
+    assert!(
+        restore("archive", &format!("--at {}", told(&site).archived.unwrap())).contains(warning)
+    );
+}
+
 #[test]
 #[ignore = "needs the released program"]
 fn fresh_folders_lose_nothing() {
