@@ -115,7 +115,7 @@ fn dumps_agree_with_redis_8() {
 
 #[test]
 fn stream_values_at_the_edges_of_a_width_survive_dumps() {
-    for (redis, takes_ours) in [(Some(Redis::start()), false), (Redis::start_8(), true)] {
+    for (redis, takes_ours) in [(Some(Redis::start()), true), (Redis::start_8(), false)] {
         let Some(redis) = redis else { continue };
         let (theirs, ours) = (&mut redis.connect(Protocol::Resp3), &mut Ours::of_this_build());
         for length in [125, 16_378, 2_097_146].into_iter().flat_map(|it| it - 1..=it + 1) {
@@ -152,6 +152,28 @@ fn redis_loads_an_exported_library_whose_own_code_uses_globals() {
             let load = ["function", "load", "replace", str::from_utf8(&exported).unwrap()];
             assert_eq!(theirs.say(&load), Reply::bulk("jobs"));
             assert_eq!(theirs.say(&["fcall", "Ping", "0", "hello"]), Reply::bulk("hello"));
+        }
+    }
+}
+
+#[test]
+fn an_exported_library_has_no_zero_byte_and_registers_by_any_name() {
+    let mut function = script::Function::default();
+    function.name = "f".into();
+    for redis in [Some(Redis::start()), Redis::start_8()].into_iter().flatten() {
+        let theirs = &mut redis.connect(Protocol::Resp3);
+        for api in ["redis", "server", "_G.redis", "_G._G.server"] {
+            for text in ["xy", "x\0y"] {
+                let source = format!(
+                    "#!lua name=jobs\n{api}.register_function('f', function() return [[{text}]] end)"
+                );
+                let library = script::Script::of_library(source.as_bytes());
+                let exported = script::source_for_redis(&library, std::slice::from_ref(&function));
+                assert!(!exported.contains(&0));
+                let load = ["function", "load", "replace", str::from_utf8(&exported).unwrap()];
+                assert_eq!(theirs.say(&load), Reply::bulk("jobs"), "{api}");
+                assert_eq!(theirs.say(&["fcall", "f", "0"]), Reply::bulk(text), "{api}");
+            }
         }
     }
 }

@@ -10,6 +10,9 @@ use resp::Reply;
 use crate::library::registration;
 use crate::{Function, Host, Level, Script, functions, vm};
 
+/// Every name by which a library's own code can reach `register_function`.
+const NAMES: &str = "redis, server, _G";
+
 /// Follows the library's own code, which has become the function `load_library`.
 const LAZY_LOADER: &str = "
 end
@@ -22,7 +25,10 @@ local function lazily(name)
         if type(given) == 'table' then given, callback = given.function_name, given.callback end
         found[given] = callback
       end
-      load_library(setmetatable({register_function = register}, {__index = redis}))
+      local api = setmetatable({register_function = register}, {__index = redis})
+      local globals = setmetatable({redis = api, server = api}, {__index = _G})
+      globals._G = globals
+      load_library(api, api, globals)
       callbacks = found
     end
     return callbacks[name](keys, args)
@@ -33,12 +39,20 @@ end
 /// A text that Redis loads. If it would refuse the library's own, that code is put off until a function is first called.
 pub fn source_for_redis<'a>(library: &'a Script, functions: &[Function]) -> Cow<'a, [u8]> {
     let source = &library.source()[..];
-    if loads_in_redis(library) {
+    // Valkey reads a library only up to its first zero byte.
+    let has_zero = source.contains(&0);
+    if !has_zero && loads_in_redis(library) {
         return source.into();
     }
     let (shebang, code) = source.split_at(memchr::memchr(b'\n', source).map_or(0, |at| at + 1));
-    let opening = b"local function load_library(redis, ...) ";
-    let mut text = [shebang, opening, code, LAZY_LOADER.as_bytes()].concat();
+    let compiler = has_zero.then(|| {
+        let function =
+            [format!("return function({NAMES}, ...) ").as_bytes(), code, b"\nend"].concat();
+        format!("assert(loadstring({}))()({NAMES})", quoted(&function))
+    });
+    let opening = format!("local function load_library({NAMES}, ...) ");
+    let code = compiler.as_ref().map_or(code, String::as_bytes);
+    let mut text = [shebang, opening.as_bytes(), code, LAZY_LOADER.as_bytes()].concat();
     text.extend(functions.iter().flat_map(|it| registration_of(it).into_bytes()));
     text.into()
 }
@@ -46,13 +60,16 @@ pub fn source_for_redis<'a>(library: &'a Script, functions: &[Function]) -> Cow<
 fn registration_of(function: &Function) -> String {
     let name = String::from_utf8_lossy(&function.name);
     let flags = String::from_iter(function.flag_names().map(|flag| format!("'{flag}',")));
-    let description = function.description.as_ref().map_or("nil".into(), |text| {
-        format!("'{}'", String::from_iter(text.iter().map(|byte| format!("\\{byte}"))))
-    });
+    let description = function.description.as_deref().map_or("nil".into(), quoted);
     format!(
         "redis.register_function{{function_name = '{name}', callback = lazily('{name}'), \
          flags = {{{flags}}}, description = {description}}}\n"
     )
+}
+
+/// A Lua string with these bytes.
+fn quoted(bytes: &[u8]) -> String {
+    format!("'{}'", String::from_iter(bytes.iter().map(|byte| format!("\\{byte}"))))
 }
 
 fn loads_in_redis(library: &Script) -> bool {

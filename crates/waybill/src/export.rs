@@ -8,7 +8,7 @@ use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use cluster::ShardId;
-use migrate::export::{Exported, Trailers, export, export_set_aside};
+use migrate::export::{Exported, StreamLimits, Trailers, export, export_set_aside};
 use node::backup::{self, Saved, Source};
 
 #[derive(clap::Args)]
@@ -38,14 +38,15 @@ pub struct Args {
     /// Write only the keys that this shard has kept of the slots that it lost; see `waybill status`
     #[arg(long, value_name = "SHARD")]
     set_aside: Option<ShardId>,
-    /// Encode streams as Redis 7.0 does. It matters only for rare values, and the export then says so
-    #[arg(long = "for-redis-7-0")]
-    is_for_redis_7_0: bool,
+    /// Encode streams as Redis 7.0 to 8.6 and Valkey up to 9.0 do. It matters only for rare values, and the export then says so
+    #[arg(long = "for-redis-up-to-8-6")]
+    is_for_older_servers: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let trailers = if self.is_for_redis_7_0 { Trailers::Padded } else { Trailers::Shortest };
+        let trailers =
+            if self.is_for_older_servers { Trailers::Padded } else { Trailers::Shortest };
         let Some((config, name)) = self.config.zip(self.name) else {
             let from = self.from.expect("it is required without --config");
             return write(&self.point.source(&from, None)?, self.set_aside, &self.to, trailers);
@@ -64,20 +65,36 @@ impl Args {
 
 fn write(source: &Source, set_aside: Option<ShardId>, to: &Path, trailers: Trailers) -> Result<()> {
     let saved = Saved::open(source)?;
-    let Exported { keys, bytes, unclaimed, depends_on_trailers } = match set_aside {
+    let Exported { keys, bytes, unclaimed, depends_on_trailers, stream_limits } = match set_aside {
         Some(shard) => export_set_aside(&saved, shard, to, trailers)?,
         None => export(&saved, to, trailers)?,
     };
     let (date, size) = (crate::data::date(saved.date.nanos()), ByteSize(bytes));
     println!("Wrote {keys} keys as of {date} to {} ({size}).", to.display());
     if depends_on_trailers {
-        let advice = match trailers {
-            Trailers::Shortest => "Redis 8.8 and Valkey 9.1. For Redis 7.0, export with",
-            Trailers::Padded => "Redis 7.0. For Redis 8.8 or Valkey 9.1, export without",
+        let (older, newer) =
+            ("Redis 7.0 to 8.6 and Valkey up to 9.0", "Redis from 8.8 and Valkey from 9.1");
+        let (suited, others, change) = match trailers {
+            Trailers::Shortest => (newer, older, "with"),
+            Trailers::Padded => (older, newer, "without"),
         };
         println!(
-            "A stream has a value of a length that versions of Redis encode differently. This file \
-             suits {advice} --for-redis-7-0."
+            "THIS FILE IS ONLY FOR {suited}. A stream has a value of a length that {others} encode \
+             otherwise, and they crash when they read it. For those, export again {change} \
+             --for-redis-up-to-8-6."
+        );
+    }
+    if !stream_limits.is_empty() {
+        println!(
+            "Left out: the XCFGSET limits of {} streams, for which the file has no place. To set \
+             them in Redis 8.6 or later, give these lines to redis-cli:",
+            stream_limits.len()
+        );
+    }
+    for StreamLimits { database, key, seconds, most } in stream_limits {
+        let key = key.escape_ascii();
+        println!(
+            "SELECT {database}\nXCFGSET \"{key}\" IDMP-DURATION {seconds} IDMP-MAXSIZE {most}"
         );
     }
     if unclaimed > 0 {

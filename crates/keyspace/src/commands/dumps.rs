@@ -30,7 +30,7 @@ pub fn dump(db: &mut Reader, args: &[Bytes]) -> Outcome {
     db.meter.copying(entry.weight());
     db.meter.charge_as(Excess::Reply, walking);
     db.meter.check().map_err(Excess::reply)?;
-    Ok(Reply::Bulk(rdb::dump(contents, db.meter.level()).into()))
+    Ok(Reply::Bulk(rdb::dump(contents).into()))
 }
 
 pub fn restore(db: &mut Writer, args: &[Bytes]) -> Outcome {

@@ -6,7 +6,7 @@ const HEADER_BYTES: usize = 6;
 /// At three sizes of an element, servers differ in the width of its trailer, and each reads only its own.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Trailers {
-    /// Redis 7.0 puts a zero in front.
+    /// Redis up to 8.6 and Valkey up to 9.0 put a zero in front.
     Padded,
     /// Redis 8.8 and Valkey 9.1 do not.
     Shortest,

@@ -13,7 +13,7 @@ pub use listpack::Trailers;
 pub use read::libraries_in;
 pub(crate) use read::{WRONG_SEAL, body_of, decode};
 pub(crate) use write::dump;
-pub use write::{Rdb, dump_libraries};
+pub use write::{Rdb, dump_libraries, dump_without_entries};
 
 use crc::{CRC_64_REDIS, Crc, Table};
 

@@ -4,13 +4,14 @@ use super::input::{Input, take};
 use super::packs::listpack;
 use crate::value::{ConsumerGroup, Cursor, Idempotence, Producers, Stream, StreamId, StreamMarks};
 use bytes::{Buf, Bytes};
+use level::Level;
 use std::collections::BTreeMap;
 
 /// The tags from which on a stream has each part.
-const WITH_COUNTS: u8 = 19;
+pub(super) const WITH_COUNTS: u8 = 19;
 const WITH_ACTIVE_TIMES: u8 = 21;
 const WITH_PRODUCERS: u8 = 26;
-const WITH_HANDED_BACK: u8 = 27;
+pub(super) const WITH_HANDED_BACK: u8 = 27;
 
 const IS_DELETED: i64 = 1;
 pub(super) const SAME_FIELDS: i64 = 2;
@@ -98,7 +99,7 @@ fn group(input: &mut Input, tag: u8, stream: &mut Stream) -> Option<()> {
     let entries_read = Some(read).filter(|it| i64::try_from(*it).is_ok());
     stream.add_group(&name, Cursor { last_id, entries_read });
     let pending = input.each(|it| Some((raw_id(it)?, (date(it)?, counter(it)?))).zip(pay(0)))?;
-    let mut ownerless = BTreeMap::from_iter(pending.into_iter().map(|(entry, ())| entry));
+    let mut ownerless = BTreeMap::from_iter(pending.iter().map(|&(entry, ())| entry));
     stream.edit_group(&name, |group| {
         input.each(|input| {
             let (consumer, seen) = (input.string()?, date(input)?);
@@ -118,7 +119,17 @@ fn group(input: &mut Input, tag: u8, stream: &mut Stream) -> Option<()> {
             let (since, deliveries) = ownerless.remove(&id)?;
             group.assign(id, None, since, deliveries);
         }
-        ownerless.is_empty().then_some(())
+        ownerless.is_empty().then_some(())?;
+        if meter.level().reaches(Level::THIRD) {
+            // Those of one millisecond line up as they are listed, whoever owns them.
+            for &((id, _), ()) in &pending {
+                let entry = group.pending(id)?.clone();
+                let owner = entry.owner.as_deref();
+                pay(owner.map_or(0, <[u8]>::len))?;
+                group.assign(id, owner, entry.since, entry.deliveries);
+            }
+        }
+        Some(())
     })?
 }
 

@@ -8,11 +8,11 @@ use std::io::{Result, Write};
 
 use cluster::Database;
 use crc::{Digest, Table};
-use level::Level;
 
 use super::CHECKSUM;
 use super::listpack::{Listpack, Trailers};
-use super::read_stream::SAME_FIELDS;
+use super::read_stream::{SAME_FIELDS, WITH_COUNTS, WITH_HANDED_BACK};
+use crate::value::Producers;
 use crate::{ConsumerGroup, Contents, Elements, Listed, Record, Skew, StreamId, StreamMarks};
 
 pub(super) const LIBRARY: u8 = 0xF5;
@@ -27,18 +27,29 @@ const NODE_BYTES: usize = 4096;
 const VERSION: u16 = 10;
 
 /// One value, followed by the version and a checksum.
-pub fn dump(contents: Contents, level: Level) -> Vec<u8> {
-    let trailers = if level.reaches(Level::THIRD) { Trailers::Shortest } else { Trailers::Padded };
-    sealed(trailers, |rdb| rdb.value(None, contents))
+pub fn dump(contents: Contents) -> Vec<u8> {
+    sealed(|rdb| rdb.value(None, contents))
+}
+
+/// See [`Listed::dump_without_entries`]. This has the form of Redis 8.8, and is meant only for Waybill's `RESTORE`.
+pub fn dump_without_entries(stream: Contents, producers: &Producers) -> Vec<u8> {
+    let Contents::Stream(_, _, groups, skew) = stream else { panic!("it is no stream") };
+    sealed(|rdb| {
+        let none = StreamMarks { last_id: StreamId::MIN, last_deleted: StreamId::MIN, added: 0 };
+        rdb.bytes(&[WITH_HANDED_BACK])?;
+        rdb.stream(&[], none)?;
+        rdb.each(groups, |rdb, (name, group)| rdb.group(name, group, skew, true))?;
+        rdb.producers(producers)
+    })
 }
 
 /// What `FUNCTION DUMP` gives, for the texts of libraries of functions.
 pub fn dump_libraries<'a>(mut sources: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    sealed(Trailers::Shortest, |rdb| sources.try_for_each(|source| rdb.add_library(source)))
+    sealed(|rdb| sources.try_for_each(|source| rdb.add_library(source)))
 }
 
-fn sealed(trailers: Trailers, write: impl FnOnce(&mut Rdb<Vec<u8>>) -> Result<()>) -> Vec<u8> {
-    let mut rdb = Rdb::new(Vec::new(), trailers);
+fn sealed(write: impl FnOnce(&mut Rdb<Vec<u8>>) -> Result<()>) -> Vec<u8> {
+    let mut rdb = Rdb::new(Vec::new(), Trailers::Padded);
     let written = write(&mut rdb).and_then(|()| rdb.bytes(&VERSION.to_le_bytes()));
     written.expect("a vector grows");
     rdb.output.extend_from_slice(&rdb.checksum.finalize().to_le_bytes());
@@ -94,7 +105,7 @@ impl<W: Write> Rdb<W> {
             Contents::Hash(_) => 4,
             Contents::ExpiringHash(_) => 24,
             Contents::SortedSet(_) => 5,
-            Contents::Stream(..) => 19,
+            Contents::Stream(..) => WITH_COUNTS,
         }])?;
         key.into_iter().try_for_each(|key| self.string(key))?;
         match contents {
@@ -122,7 +133,7 @@ impl<W: Write> Rdb<W> {
             }),
             Contents::Stream((_, records), marks, groups, skew) => {
                 self.stream(&Vec::from_iter(records), marks)?;
-                self.each(groups, |rdb, (name, group)| rdb.group(name, group, skew))
+                self.each(groups, |rdb, (name, group)| rdb.group(name, group, skew, false))
             }
         }
     }
@@ -170,29 +181,73 @@ impl<W: Write> Rdb<W> {
         self.number(marks.added)
     }
 
-    fn group(&mut self, name: &[u8], group: &ConsumerGroup, skew: Skew) -> Result<()> {
+    fn group(
+        &mut self,
+        name: &[u8],
+        group: &ConsumerGroup,
+        skew: Skew,
+        is_for_8_8: bool,
+    ) -> Result<()> {
         self.string(name)?;
         let (last_id, read) = (group.cursor.last_id, group.cursor.entries_read.unwrap_or(u64::MAX));
         for number in [last_id.millis(), last_id.sequence(), read, group.pending_count() as u64] {
             self.number(number)?;
         }
-        // In this format every pending entry has a consumer, so those that were handed back get a nameless one.
-        let mut consumers = BTreeMap::from_iter(
-            group.consumers().map(|(name, it)| (name, (skew.date(it.times.seen), vec![]))),
-        );
-        for (id, pending) in group.pending_from(StreamId::MIN) {
+        let mut consumers = BTreeMap::from_iter(group.consumers().map(|(name, it)| {
+            (name, (skew.date(it.times.seen), it.times.active.map(|it| skew.date(it)), vec![]))
+        }));
+        let mut handed_back = Vec::new();
+        let mut entries = Vec::from_iter(group.pending_from(StreamId::MIN));
+        if is_for_8_8 {
+            // Waybill lines up those of one millisecond as they are listed.
+            let places = BTreeMap::from_iter(group.line().map(|it| it.1).zip(0..));
+            entries.sort_by_key(|it| places.get(&it.0));
+        }
+        for (id, pending) in entries {
             self.bytes(&id.to_bytes())?;
             self.bytes(&skew.date(pending.since).to_le_bytes())?;
             self.number(pending.deliveries)?;
-            consumers.entry(pending.owner.as_deref().unwrap_or_default()).or_default().1.push(id);
+            match pending.owner.as_deref() {
+                None if is_for_8_8 => handed_back.push(id),
+                // In the older form every pending entry has a consumer, so those that were handed back get a nameless one.
+                owner => consumers.entry(owner.unwrap_or_default()).or_default().2.push(id),
+            }
         }
         self.number(consumers.len() as u64)?;
-        consumers.into_iter().try_for_each(|(name, (seen, ids))| {
+        for (name, (seen, active, ids)) in consumers {
             self.string(name)?;
             self.bytes(&seen.to_le_bytes())?;
-            self.number(ids.len() as u64)?;
-            ids.into_iter().try_for_each(|id| self.bytes(&id.to_bytes()))
-        })
+            if is_for_8_8 {
+                self.bytes(&active.unwrap_or(u64::MAX).to_le_bytes())?;
+            }
+            self.ids(&ids)?;
+        }
+        if is_for_8_8 { self.ids(&handed_back) } else { Ok(()) }
+    }
+
+    fn ids(&mut self, ids: &[StreamId]) -> Result<()> {
+        self.number(ids.len() as u64)?;
+        ids.iter().try_for_each(|id| self.bytes(&id.to_bytes()))
+    }
+
+    fn producers(&mut self, producers: &Producers) -> Result<()> {
+        let settings = producers.settings;
+        settings.limits().into_iter().try_for_each(|it| self.number(it))?;
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
+        for (producer, message, id) in producers.messages() {
+            messages.entry(producer).or_default().push((message, id));
+        }
+        self.number(messages.len() as u64)?;
+        for (producer, messages) in messages {
+            self.string(producer)?;
+            self.number(messages.len() as u64)?;
+            for (message, id) in messages {
+                self.string(message)?;
+                self.number(id.millis())?;
+                self.number(id.sequence())?;
+            }
+        }
+        [settings.added, settings.duplicates].into_iter().try_for_each(|it| self.number(it))
     }
 
     fn string(&mut self, string: &[u8]) -> Result<()> {

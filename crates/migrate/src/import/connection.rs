@@ -29,6 +29,8 @@ pub struct Connection {
     client: Client,
     /// What to call the server in an error.
     server: String,
+    /// How many commands have yet to be answered.
+    unanswered: usize,
 }
 
 impl Connection {
@@ -38,11 +40,23 @@ impl Connection {
             None => Failure::Lasting(format!("{server}: {error:#}")),
         })?;
         client.set_timeout(TIMEOUT).map_err(|error| Failure::Lasting(error.to_string()))?;
-        Ok(Connection { client, server })
+        Ok(Connection { client, server, unanswered: 0 })
     }
 
     pub fn send(&mut self, args: &[&[u8]]) {
         self.client.queue(args);
+        self.unanswered += 1;
+    }
+
+    /// Waits for the remaining replies, so that no write of it lands afterwards, unless it breaks.
+    pub fn settle(&mut self) {
+        while self.unanswered > 0 && self.next_reply().is_ok() {}
+    }
+
+    fn next_reply(&mut self) -> Result<Reply> {
+        let reply = self.client.receive().map_err(|error| self.broken(error))?;
+        self.unanswered = self.unanswered.saturating_sub(1);
+        Ok(reply)
     }
 
     pub fn flush(&mut self) -> Result<()> {
@@ -51,7 +65,7 @@ impl Connection {
 
     /// The next reply. It is an error reply only if that concerns its command alone.
     pub fn receive(&mut self) -> Result<Reply> {
-        let reply = self.client.receive().map_err(|error| self.broken(error))?;
+        let reply = self.next_reply()?;
         self.screen(reply)
     }
 
@@ -81,7 +95,7 @@ impl Connection {
 
     /// The next reply, whatever error it may be.
     pub fn answer(&mut self) -> Result<Answer> {
-        Ok(match self.client.receive().map_err(|error| self.broken(error))? {
+        Ok(match self.next_reply()? {
             Reply::Error(refusal) => Err(refusal.into()),
             reply => Ok(reply),
         })

@@ -187,10 +187,10 @@ fn check_has_its_data(server: &mut Connection, address: &Address, info: &Info) -
 }
 
 /// A reply to `INFO`. It is empty if the server refused that.
-struct Info(String);
+pub struct Info(pub String);
 
 impl Info {
-    fn field(&self, name: &str) -> Option<&str> {
+    pub fn field(&self, name: &str) -> Option<&str> {
         self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
     }
 

@@ -31,15 +31,25 @@ pub fn list(server: &mut Connection) -> Result<std::result::Result<Libraries, St
 /// Returns a line for each library that the target does not end up with.
 pub fn copy(libraries: &Libraries, target: &mut Connection, mode: Mode) -> Result<Vec<String>> {
     let (present, mut left_out) = (list(target)?.unwrap_or_default(), Vec::new());
+    let load = |target: &mut _, code| change(target, &[b"FUNCTION", b"LOAD", b"REPLACE", code]);
+    let mut refused = Vec::new();
     for (name, code) in libraries.iter().filter(|(name, code)| present.get(*name) != Some(code)) {
-        let reason = match (mode, present.contains_key(name)) {
-            (Mode::Add | Mode::Verify, true) => Some("Waybill has another text for it".into()),
-            (Mode::Verify, false) => Some("Waybill lacks it".into()),
-            _ => change(target, &[b"FUNCTION", b"LOAD", b"REPLACE", code])?.err(),
-        };
-        left_out.extend(reason.map(|reason| format!("the function library {name}: {reason}")));
+        match (mode, present.contains_key(name)) {
+            (Mode::Add | Mode::Verify, true) => {
+                left_out.push((name, "Waybill has another text for it".into()));
+            }
+            (Mode::Verify, false) => left_out.push((name, "Waybill lacks it".into())),
+            _ => refused.extend(load(target, code)?.is_err().then_some((name, code))),
+        }
     }
-    Ok(left_out)
+    // Their old texts must not go on running, and may have the names of functions that have moved to another library.
+    for (name, _) in refused.iter().filter(|it| present.contains_key(it.0)) {
+        delete(target, name)?;
+    }
+    for (name, code) in refused {
+        left_out.extend(load(target, code)?.err().map(|reason| (name, reason)));
+    }
+    Ok(left_out.iter().map(|(name, why)| format!("the function library {name}: {why}")).collect())
 }
 
 /// Deletes the target's libraries that are not among `libraries`. If the cluster `is_shared`, it returns a line for each instead.
@@ -58,13 +68,17 @@ pub fn sweep(
     for name in present.keys().filter(|name| !libraries.contains_key(*name)) {
         if is_shared {
             kept.push(format!("Kept: the function library {name} is only in Waybill"));
-        } else if let Err(why) = change(target, &[b"FUNCTION", b"DELETE", name.as_bytes()])? {
-            return Err(Failure::Lasting(format!(
-                "cannot delete the function library {name}: {why}"
-            )));
+        } else {
+            delete(target, name)?;
         }
     }
     Ok(kept)
+}
+
+fn delete(target: &mut Connection, name: &str) -> Result<()> {
+    let refused =
+        |why| Failure::Lasting(format!("cannot delete the function library {name}: {why}"));
+    change(target, &[b"FUNCTION", b"DELETE", name.as_bytes()])?.map(drop).map_err(refused)
 }
 
 /// No fence covers a change of a library, so the import must not succeed while one is unanswered.

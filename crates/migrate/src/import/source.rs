@@ -141,7 +141,11 @@ fn parse_range(range: Reply, seed: &Address) -> Result<(usize, usize, Address)> 
         Bulk(host) if !host.is_empty() => String::from_utf8_lossy(host),
         _ => seed.host().into(),
     };
+    Ok((*first as usize, *last as usize, address_of(&host, &port.to_string())?))
+}
+
+pub fn address_of(host: &str, port: &str) -> Result<Address> {
     let address =
         if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
-    Ok((*first as usize, *last as usize, address.try_into().map_err(Failure::Lasting)?))
+    address.try_into().map_err(Failure::Lasting)
 }

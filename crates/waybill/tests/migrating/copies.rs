@@ -12,22 +12,30 @@ use lab::Client;
 use resp::Reply;
 
 use super::contents::{assert_same, contents, push_numbers, run};
-use super::redis::Redis;
+use super::redis::{Redis, intercept};
 use super::{assert_says, exported, import};
 use crate::common::{TestCluster, WAYBILL, call, eventually};
 
 /// Relays each connection to the next of `servers`. One is closed towards its client as soon as
-/// `keeps` takes what the client has sent, with the socket to the server.
+/// `keeps` takes what the client has sent, with the socket to the server. `delays` sees each reply first.
 fn relay(
     servers: Vec<SocketAddr>,
     keeps: impl Fn(&[u8], &TcpStream) -> bool + Clone + Send + 'static,
+    delays: impl Fn(&[u8]) + Clone + Send + 'static,
 ) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let pass_on = move |client: TcpStream, server| {
         let server = TcpStream::connect(server)?;
         let (mut replies, mut caller) = (server.try_clone()?, client.try_clone()?);
-        thread::spawn(move || io::copy(&mut replies, &mut caller));
+        thread::spawn(move || {
+            let mut buffer = vec![0; 1 << 16];
+            while let length @ 1.. = replies.read(&mut buffer)? {
+                delays(&buffer[..length]);
+                caller.write_all(&buffer[..length])?;
+            }
+            io::Result::Ok(())
+        });
         let mut buffer = vec![0; 1 << 16];
         while let length @ 1.. = (&client).read(&mut buffer)? {
             if keeps(&buffer[..length], &server) {
@@ -46,9 +54,16 @@ fn relay(
     address
 }
 
+/// A cluster file whose first node is reached through a relay.
+fn config_through(cluster: &TestCluster, relay: SocketAddr) -> PathBuf {
+    let (node, path) = (cluster.addr("us-east-0").unwrap(), cluster.config_path());
+    let (file, config) = (fs::read_to_string(&path).unwrap(), path.with_file_name("relayed.toml"));
+    fs::write(&config, file.replace(&format!("\"{node}\""), &format!("\"{relay}\""))).unwrap();
+    config
+}
+
 /// Keeps back the first write to the key `it`, as the socket of a paused node would.
 struct LateWrite {
-    /// A cluster file whose first node is reached through the relay.
     config: PathBuf,
     kept: mpsc::Receiver<(Vec<u8>, TcpStream)>,
 }
@@ -57,15 +72,17 @@ impl LateWrite {
     fn new(cluster: &TestCluster) -> LateWrite {
         let (node, (keep, kept)) = (cluster.addr("us-east-0").unwrap(), mpsc::channel());
         let keep = Arc::new(Mutex::new(Some(keep)));
-        let relay = relay(vec![node], move |sent, server| {
-            let writes = ["RENAME", "SET\r\n$2\r\nit\r", "DEL\r\n$2\r\nit\r"];
-            let is_write = writes.iter().any(|it| String::from_utf8_lossy(sent).contains(it));
-            let keep = keep.lock().unwrap().take_if(|_| is_write);
-            keep.is_some_and(|it| it.send((sent.to_vec(), server.try_clone().unwrap())).is_ok())
-        });
-        let config = cluster.config_path().with_file_name("relayed.toml");
-        let file = fs::read_to_string(cluster.config_path()).unwrap();
-        fs::write(&config, file.replace(&format!("\"{node}\""), &format!("\"{relay}\""))).unwrap();
+        let relay = relay(
+            vec![node],
+            move |sent, server| {
+                let writes = ["RENAME", "SET\r\n$2\r\nit\r", "DEL\r\n$2\r\nit\r"];
+                let is_write = writes.iter().any(|it| String::from_utf8_lossy(sent).contains(it));
+                let keep = keep.lock().unwrap().take_if(|_| is_write);
+                keep.is_some_and(|it| it.send((sent.to_vec(), server.try_clone().unwrap())).is_ok())
+            },
+            |_| {},
+        );
+        let config = config_through(cluster, relay);
         LateWrite { config, kept }
     }
 
@@ -82,14 +99,14 @@ impl LateWrite {
     }
 }
 
-fn waybill(config: &Path, words: &str) -> Command {
+pub fn waybill(config: &Path, words: &str) -> Command {
     let mut command = Command::new(WAYBILL);
     command.args(words.split_whitespace()).arg("--config").arg(config).env_remove("REDISCLI_AUTH");
     command
 }
 
 /// Takes a backup, and returns the words that restore keys from it.
-fn back_up(cluster: &TestCluster) -> String {
+pub fn back_up(cluster: &TestCluster) -> String {
     let folder = cluster.dir().join("backup").display().to_string();
     let backup = format!("backup --name eu-0 --to {folder}");
     assert_says(waybill(&cluster.config_path(), &backup), 0, &[]);
@@ -248,7 +265,7 @@ fn an_import_through_a_balancer_misses_no_key() {
         run(&mut server.client(), &format!("MSET{pairs}"));
     }
     let addresses = servers.iter().map(|it| ([127, 0, 0, 1], it.port).into());
-    let balancer = relay(addresses.collect(), |_, _| false);
+    let balancer = relay(addresses.collect(), |_, _| false, |_| {});
     let said = ["Copied 30000 keys", "Verified 30000 keys"];
     assert_says(import(&cluster, balancer.port(), "--mirror"), 0, &said);
 }
@@ -263,4 +280,92 @@ fn a_key_that_expires_while_it_is_verified_is_no_difference() {
         None
     });
     assert_says(import(&cluster, port, "--verify-only --db 0"), 0, &["Only in Waybill: 0"]);
+}
+
+#[test]
+fn a_key_that_does_not_fit_leaves_no_staging_key() {
+    let cluster =
+        TestCluster::start_with(1, |it| it.settings = "limits.max_memory = '16 MiB'".into());
+    let (redis, mut client) = (Redis::start(|_| String::new()), cluster.client("us-east"));
+    let (mut source, items) = (redis.client(), format!(" {}", "x".repeat(10_000)).repeat(100));
+    for _ in 0..15 {
+        run(&mut client, &format!("RPUSH jobs{items}"));
+        run(&mut source, &format!("RPUSH more{items}"));
+    }
+    let restore = format!("{} --key jobs --as old", back_up(&cluster));
+    for copy in [waybill(&cluster.config_path(), &restore), import(&cluster, redis.port, "")] {
+        assert_says(copy, 1, &["OOM"]);
+        assert_eq!(run(&mut client, "KEYS *"), Reply::Array(vec![Reply::bulk("jobs")]));
+    }
+}
+
+#[test]
+fn a_mirror_moves_functions_between_libraries_and_keeps_no_old_text() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    let (mut source, mut client) = (redis.client(), cluster.client("us-east"));
+    let mut load = |libraries: [(&str, &str); 2], reply: &str| {
+        run(&mut source, "FUNCTION FLUSH");
+        for (name, function) in libraries {
+            let text = format!(
+                "#!lua name={name}\nredis.register_function('{function}', function() return '{reply}' end)"
+            );
+            assert!(!source.call(&["FUNCTION", "LOAD", &text]).unwrap().is_error());
+        }
+        import(&cluster, redis.port, "--mirror")
+    };
+    assert_says(load([("a", "f"), ("b", "g")], "old"), 0, &[]);
+    assert_says(load([("a", "g"), ("b", "f")], "new"), 0, &[]);
+    assert_eq!(call(&mut client, "FCALL f 0"), Reply::bulk("new"));
+    assert_says(load([("a", "g"), ("b", "f")], &"x".repeat(600 << 10)), 3, &["library a"]);
+    assert_eq!(call(&mut client, "FUNCTION LIST"), Reply::Array(Vec::new()));
+}
+
+#[test]
+fn a_verification_fails_while_a_write_of_an_earlier_import_may_land() {
+    let (cluster, redis) = (TestCluster::start(1), Redis::start(|_| String::new()));
+    let mut client = cluster.client("us-east");
+    run(&mut client, "SET {1}waybill-import:beef staged");
+    assert_says(import(&cluster, redis.port, "--verify-only --db 0"), 1, &["unfinished import"]);
+    assert_eq!(run(&mut client, "DEL {1}waybill-import:beef"), Reply::Integer(1));
+    assert_says(import(&cluster, redis.port, "--verify-only --db 0"), 0, &[]);
+}
+
+#[test]
+fn a_mirror_takes_a_replica_only_if_that_has_its_masters_last_write() {
+    let cluster = TestCluster::start(1);
+    let master = Redis::start(|_| "--repl-diskless-sync no".into());
+    let gate = Arc::new(Mutex::new(()));
+    let link = relay(vec![([127, 0, 0, 1], master.port).into()], |_, _| false, {
+        let gate = gate.clone();
+        move |reply| drop(String::from_utf8_lossy(reply).contains("LPOP").then(|| gate.lock()))
+    });
+    let replica = Redis::start(|_| format!("--replicaof 127.0.0.1 {}", link.port()));
+    run(&mut master.client(), "RPUSH jobs finished waiting");
+    eventually("the replica to follow", || {
+        (call(&mut replica.client(), "LLEN jobs") == Reply::Integer(2)).then_some(())
+    });
+    let closed = gate.lock().unwrap();
+    run(&mut master.client(), "LPOP jobs");
+    assert_says(import(&cluster, replica.port, "--mirror"), 1, &["stays behind"]);
+    drop(closed);
+    assert_says(import(&cluster, replica.port, "--mirror"), 0, &[]);
+    assert_eq!(call(&mut cluster.client("eu"), "LLEN jobs"), Reply::Integer(1));
+}
+
+#[test]
+fn restore_keys_repeats_the_reads_that_are_refused() {
+    let cluster = TestCluster::start(1);
+    let (mut client, node) = (cluster.client("eu"), cluster.addr("us-east-0").unwrap());
+    run(&mut client, "RPUSH it job");
+    let restore = back_up(&cluster);
+    for read in ["EXISTS", "LLEN"] {
+        let (tell, refusals) = mpsc::channel();
+        let port = intercept(node.port(), read, move || {
+            tell.send(()).ok().and(Some("-TRYAGAIN no replica is up to date\r\n"))
+        });
+        let config = config_through(&cluster, ([127, 0, 0, 1], port).into());
+        assert_says(waybill(&config, &format!("{restore} --key it --as copy")), 0, &[]);
+        assert!(refusals.try_recv().is_ok());
+        assert_eq!(run(&mut client, "LPOP copy"), Reply::bulk("job"));
+    }
 }

@@ -2,6 +2,7 @@
 
 mod contents;
 mod copies;
+mod equality;
 mod redis;
 
 use std::process::{Command, Output, Stdio};
@@ -41,7 +42,7 @@ fn exported_to(program: &str, cluster: &TestCluster) -> Redis {
         command.args(["export", "--name", "eu-0", "--config"]).arg(cluster.config_path());
         command.arg("--to").arg(&file);
         // The system's own server is Redis 7.0.
-        command.args((program == "redis-server").then_some("--for-redis-7-0"));
+        command.args((program == "redis-server").then_some("--for-redis-up-to-8-6"));
         command
     };
     assert_says(export(), 0, &["Wrote "]);

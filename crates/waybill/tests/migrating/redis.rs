@@ -54,44 +54,52 @@ impl Redis {
         self.connect().unwrap()
     }
 
-    /// Returns the port of a relay to this server. The first time that `command` comes, the relay
-    /// runs `act`, and keeps the command back if that has a reply of its own.
+    /// See [`intercept`].
     pub fn intercept(
         &self,
         command: &'static str,
         act: impl FnOnce() -> Option<&'static str> + Send + 'static,
     ) -> u16 {
-        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.port);
-        let (relay_port, act) =
-            (listener.local_addr().unwrap().port(), Arc::new(Mutex::new(Some(act))));
-        let relay = move |client: TcpStream| {
-            let server = TcpStream::connect(("127.0.0.1", port))?;
-            let (mut replies, mut caller) = (server.try_clone()?, client.try_clone()?);
-            thread::spawn(move || io::copy(&mut replies, &mut caller));
-            let mut buffer = [0; 4096];
-            while let length @ 1.. = (&client).read(&mut buffer)? {
-                let is_it =
-                    String::from_utf8_lossy(&buffer[..length]).lines().any(|it| it == command);
-                let act = act.lock().unwrap().take_if(|_| is_it);
-                match act.and_then(|act| act()) {
-                    Some(reply) => (&client).write_all(reply.as_bytes())?,
-                    None => (&server).write_all(&buffer[..length])?,
-                }
-            }
-            server.shutdown(Shutdown::Both)
-        };
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let relay = relay.clone();
-                thread::spawn(move || relay(client));
-            }
-        });
-        relay_port
+        intercept(self.port, command, act)
     }
 
     fn connect(&self) -> Option<Client> {
         Client::connect_as(([127, 0, 0, 1], self.port).into(), &self.login).ok()
     }
+}
+
+/// Returns the port of a relay to the server at `port`. The first time that `command` comes, the relay
+/// runs `act`, and keeps the command back if that has a reply of its own.
+pub fn intercept(
+    port: u16,
+    command: &'static str,
+    act: impl FnOnce() -> Option<&'static str> + Send + 'static,
+) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (relay_port, act) =
+        (listener.local_addr().unwrap().port(), Arc::new(Mutex::new(Some(act))));
+    let relay = move |client: TcpStream| {
+        let server = TcpStream::connect(("127.0.0.1", port))?;
+        let (mut replies, mut caller) = (server.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut replies, &mut caller));
+        let mut buffer = [0; 4096];
+        while let length @ 1.. = (&client).read(&mut buffer)? {
+            let is_it = String::from_utf8_lossy(&buffer[..length]).lines().any(|it| it == command);
+            let act = act.lock().unwrap().take_if(|_| is_it);
+            match act.and_then(|act| act()) {
+                Some(reply) => (&client).write_all(reply.as_bytes())?,
+                None => (&server).write_all(&buffer[..length])?,
+            }
+        }
+        server.shutdown(Shutdown::Both)
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(client));
+        }
+    });
+    relay_port
 }
 
 impl Drop for Redis {

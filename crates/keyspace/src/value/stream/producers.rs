@@ -71,6 +71,12 @@ impl Producers {
         self.sent.len() - self.sent.rank(self.first_kept(now))
     }
 
+    /// Each message's producer, name and entry, oldest first.
+    pub fn messages(&self) -> impl Iterator<Item = (&[u8], &[u8], StreamId)> {
+        let ids = (0..).map_while(|rank| self.sent.nth(rank));
+        ids.filter_map(|id| self.sent.get(id).map(|it| (&it.producer[..], &it.message[..], id)))
+    }
+
     /// The entry that this message has made, if that is remembered at the date `now`.
     pub fn find(&self, producer: &[u8], message: &[u8], now: u64) -> Option<StreamId> {
         let id = *self.by_name.get(producer)?.messages.get(message)?;
