@@ -6,8 +6,8 @@
 
 **Cause.** An envelope freed 512 keys, however many it wrote, and only the sweep told caches of an expiry.
 
-**Fix.** An envelope frees more keys than the last can have written, and one more for each 2 µs since then. A replica whose sweep is behind asks for envelopes at once. While it is over 0.1 s behind, it tells its caches to forget everything.
+**Fix.** An envelope frees more keys than the last can have written, and one more for each 2 µs since then. A replica whose sweep is behind asks for envelopes at once. It keeps its followed keys in the order of their ends, and invalidates them without the sweep.
 
-**Cost.** The sweep can take about half of a shard's time, and a mass expiry empties clients' caches. An index of followed keys by their ends would spare them, but would miss `BCAST` clients.
+**Cost.** The sweep can take about half of a shard's time, and followed keys take up to three times the memory. Nothing but the sweep knows a prefix's keys, so while that is over 0.1 s behind, nodes with `BCAST` clients are told to forget everything. A first fix told all nodes so, again and again.
 
 **Tests.** `expired_keys_are_freed_as_fast_as_they_are_written` in `crates/machine`, and `a_reader_does_not_wait_for_the_sweep_of_very_many_other_keys` in the simulator.

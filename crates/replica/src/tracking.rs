@@ -15,7 +15,7 @@ use crate::links::Links;
 use crate::state::{Author, State};
 use crate::{LinkId, Rule};
 
-/// The most keys that are followed, with each counted once for each gateway. They take about 60 MB.
+/// The most keys that are followed, with each counted once for each gateway. They take about 90 MB, or twice that with TTLs.
 const KEYS_MAX: usize = 2 << 20;
 
 /// How many keys one turn looks through for those of registrations that have ended.
@@ -44,7 +44,9 @@ pub struct Tracking {
     registrations: BTreeMap<Number, Registration>,
     by_link: BTreeMap<LinkId, Number>,
     last_number: Number,
-    keys: BTreeSet<(KeyId, Number)>,
+    /// Each with the age at which it, or a field of it, was to end when it was registered.
+    keys: BTreeMap<(KeyId, Number), Time>,
+    by_end: BTreeSet<(Time, (KeyId, Number))>,
     prefixes: ByPrefix<(Bytes, Number)>,
     /// How many of the keys are left from registrations that have ended.
     orphans: usize,
@@ -52,7 +54,7 @@ pub struct Tracking {
     cursor: (KeyId, Number),
     /// When the shard had last gained or lost a slot, as of the last envelope that was followed.
     owned_since: Time,
-    /// When all caches were last emptied because the sweep was behind.
+    /// When the caches of prefixes were last emptied because the sweep was behind.
     emptied_at: Time,
     /// What the gateways have yet to be sent. Empty between calls.
     news: BTreeMap<Number, Invalidations>,
@@ -68,16 +70,19 @@ impl Tracking {
         let known = self.by_link.get(&link).copied();
         let known = known.filter(|it| self.registrations[it].name == track.registration);
         let Some(number) = known.or_else(|| self.register(link, &track, state)) else { return };
+        track.dropped.into_iter().for_each(|id| _ = self.remove((id, number)));
         let registration = self.registrations.get_mut(&number).expect("it was just found");
-        for id in track.dropped {
-            registration.key_count -= usize::from(self.keys.remove(&(id, number)));
-        }
         for cached in track.keys {
             let id = key_id(&cached.key);
             if state.is_unchanged_since(&cached.key, cached.as_of)
                 || !Rule::CachedKeysAreChecked.is_kept()
             {
-                registration.key_count += usize::from(self.keys.insert((id, number)));
+                let (entry, end) = ((id, number), state.keyspace.first_end_in(&cached.key));
+                match self.keys.insert(entry, end.unwrap_or(Time::MAX)) {
+                    Some(old) => _ = self.by_end.remove(&(old, entry)),
+                    None => registration.key_count += 1,
+                }
+                self.by_end.extend(end.map(|end| (end, entry)));
             } else {
                 self.news.entry(number).or_default().lost.push(id);
             }
@@ -124,14 +129,10 @@ impl Tracking {
                 self.news.entry(number).or_default().changed.push(changed);
             }
         }
-        // Only the sweep names the keys that have expired. While it is far behind, any cached key may be one.
-        let stamp = state.tables.stamp;
-        let untold_since = state.unswept_since().map(|it| it.max(self.emptied_at));
-        let is_sweep_late = untold_since.is_some_and(|it| stamp.since(it) > SWEEP_LAG_MAX);
-        if is_sweep_late {
-            self.emptied_at = stamp;
+        if let Some(since) = state.unswept_since() {
+            self.anticipate_sweep(since, state);
         }
-        if state.changed_keys.has_flush || is_sweep_late {
+        if state.changed_keys.has_flush {
             self.tell_all(|news| news.is_flush = true);
         }
         let owned_since = state.tables.moves.owned_since();
@@ -186,7 +187,7 @@ impl Tracking {
     fn followers_of(&self, qualified: &Bytes) -> Vec<Number> {
         let id = key_id(qualified);
         let mut numbers =
-            Vec::from_iter(self.keys.range((id, 0)..=(id, Number::MAX)).map(|&(_, it)| it));
+            Vec::from_iter(self.keys.range((id, 0)..=(id, Number::MAX)).map(|(&(_, it), _)| it));
         if !self.prefixes.is_empty() {
             let key = qualified.slice_ref(Database::of_qualified(qualified).1);
             self.prefixes.candidates(&key, |visit| {
@@ -201,11 +202,26 @@ impl Tracking {
         numbers
     }
 
+    /// Tells of the keys that have ended, though the sweep has not got to them. It is behind `since` this time.
+    fn anticipate_sweep(&mut self, since: Time, state: &State) {
+        let (age, stamp) = (state.tables.age(), state.tables.stamp);
+        while let Some(&(_, entry)) = self.by_end.first().filter(|it| it.0 <= age) {
+            self.give_up(entry);
+        }
+        // Only the sweep can name the keys of a prefix.
+        if stamp.since(since.max(self.emptied_at)) > SWEEP_LAG_MAX {
+            self.emptied_at = stamp;
+            for (&number, _) in self.registrations.iter().filter(|it| !it.1.prefixes.is_empty()) {
+                self.news.entry(number).or_default().is_flush = true;
+            }
+        }
+    }
+
     fn follow_move(&mut self, state: &State) {
         self.tell_all(|news| news.have_slots_moved = true);
         let gone = SlotSet::all().difference(state.keyspace.owned());
         for ids in gone.ranges().map(key_ids_in).filter(|_| Rule::MovesInvalidate.is_kept()) {
-            while let Some(&entry) = self.keys.range((ids.start, 0)..(ids.end, 0)).next() {
+            while let Some((&entry, _)) = self.keys.range((ids.start, 0)..(ids.end, 0)).next() {
                 self.give_up(entry);
             }
         }
@@ -213,8 +229,8 @@ impl Tracking {
 
     /// Goes round the keys, of which there must be some.
     fn next_key(&mut self) -> (KeyId, Number) {
-        let next = self.keys.range(self.cursor..).next().or(self.keys.first());
-        let entry @ (id, number) = *next.expect("there are keys");
+        let next = self.keys.range(self.cursor..).next().or(self.keys.first_key_value());
+        let entry @ (id, number) = *next.expect("there are keys").0;
         self.cursor = (id, number + 1);
         entry
     }
@@ -227,7 +243,8 @@ impl Tracking {
 
     /// Removes the entry, if there is one. Returns whether its registration goes on.
     fn remove(&mut self, entry @ (_, number): (KeyId, Number)) -> bool {
-        let removed = usize::from(self.keys.remove(&entry));
+        let end = self.keys.remove(&entry).inspect(|&end| _ = self.by_end.remove(&(end, entry)));
+        let removed = usize::from(end.is_some());
         let registration = self.registrations.get_mut(&number);
         let goes_on = registration.is_some();
         *registration.map_or(&mut self.orphans, |it| &mut it.key_count) -= removed;

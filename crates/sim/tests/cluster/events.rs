@@ -245,5 +245,5 @@ fn a_reader_does_not_wait_for_the_sweep_of_very_many_other_keys() {
     let left: u64 = script.call(line, &format!("PTTL {key}")).parse().unwrap();
     script.wait(left - 100);
     assert_eq!(script.call(line, &format!("GET {key}")), "1");
-    assert_eq!(script.heard_within(line, 600)[0], "invalidate Nil");
+    assert_eq!(script.heard_within(line, 350), [format!("invalidate {key}")]);
 }
