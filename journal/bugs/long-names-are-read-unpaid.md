@@ -10,4 +10,4 @@
 
 **Cost.** None for names of up to 256 bytes.
 
-**Test.** `pending_entries_are_charged_for_the_stored_names_that_are_looked_up` in `crates/machine`.
+**Tests.** `costs`, which does not see the hashing of `HSCAN`, and `pending_entries_are_charged_for_the_stored_names_that_are_looked_up` in `crates/machine`.

@@ -13,6 +13,11 @@ pub(crate) struct Built {
 
 impl Built {
     #[inline]
+    pub fn bytes(self) -> usize {
+        self.total
+    }
+
+    #[inline]
     pub fn with(self, bytes: usize, limits: Limits) -> Built {
         let bytes = bytes.saturating_add(limits.built_string());
         Built { total: self.total.saturating_add(bytes), longest: self.longest.max(bytes) }
