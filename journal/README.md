@@ -9,6 +9,8 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [why-lanes.md](why-lanes.md): why each region writes its own lane, and why the protocol is our own
 - [commit-rules.md](commit-rules.md): how many disks a write waits for
 - [former-holders.md](former-holders.md): a replaced machine may only be cut off
+- [old-disks.md](old-disks.md): why replicas that restart together wait for every peer
+- [founding-level.md](founding-level.md): the level at which a new cluster begins
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
 - [last-word.md](last-word.md): a dead process leaves a last word
 - [nearest-commit.md](nearest-commit.md): committing at the nearest region
