@@ -11,4 +11,4 @@
 `waybill init`, `serve` and `local up` write the line for a new cluster. The last two write their file anew at each start, and keep what the folder was founded with, so a folder of 0.2.0 keeps its way back.
 `local up --program` leaves it out, since that program may be 0.2.0.
 
-**The price.** A file that is written by hand, without the line, founds a cluster at level 2. `waybill status` then says that fixes await `waybill upgrade --finish`.
+**That was not enough.** A file that was written by hand founded a cluster at level 2. So the second option [was added](bugs/a-hand-written-file-founded-at-level-2.md), for founding shards only.
