@@ -65,6 +65,19 @@ struct Pass {
     take: Option<Take>,
 }
 
+/// If a patch has more removed keys than fit a shipment, makes a patch of only some of those, to be sent ahead of it.
+fn split_off_removals(ending: &mut SlotChunk) -> Option<SlotChunk> {
+    let mut bytes = 0;
+    let first = ending.removed.iter().rposition(|key| {
+        bytes += size_of::<Bytes>() + key.len();
+        bytes > SHIPMENT_BYTES
+    })?;
+    let chunk = Slot::default().into_chunks(ending.slot as u16, Time::ZERO, None).next();
+    let (chunk, removed) =
+        (chunk.expect("every slot has one").into(), ending.removed.split_off(first));
+    Some(SlotChunk { chunk, removed, ..*ending })
+}
+
 impl Exporter {
     /// `progress` is the taker's. The state that is exported must be no older than that.
     pub fn new(slots: SlotSet, progress: Progress) -> Exporter {
@@ -209,6 +222,11 @@ impl Exporter {
                 pass.begun += 1;
                 continue;
             };
+            if let Some(removals) = split_off_removals(ending) {
+                self.spend(removals.slot as u16, prost::Message::encoded_len(&removals), room);
+                shipment.chunks.push(removals);
+                continue;
+            }
             // A large chunk does not hold up the slots before it.
             if chunks.peek().is_some_and(|it| it.len() > *room) && !shipment.chunks.is_empty() {
                 break;

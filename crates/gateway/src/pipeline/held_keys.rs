@@ -14,6 +14,7 @@ use wire::holds::{Step, family_of};
 
 use super::Pipeline;
 use super::crossing::Crossing;
+use super::deadlines::Deferral;
 use super::dispatch::{LOOK_AHEAD, Wait};
 use super::plan::{Plan, Setup, Work};
 use crate::config::Rule;
@@ -65,7 +66,12 @@ fn may_meet_hold(now: Duration, plan: &Plan, shards: &Shards) -> bool {
     })
 }
 
-/// The same, but a collection counts only if it has a notice of its own. It is hardly ever held, and no pop may wait in vain.
+/// Whether it is a read of all keys that may meet a hold. In the log it would have the shard end all its holds first.
+pub(super) fn would_bar_holds(now: Duration, plan: &Plan, shards: &Shards) -> bool {
+    meets_notice(now, plan, shards, |_, _| false)
+}
+
+/// As [`may_meet_hold`], but a collection counts only if it has a notice of its own. It is hardly ever held, and no pop may wait in vain.
 #[cold]
 fn must_be_awaited(now: Duration, plan: &Plan, shards: &Shards) -> bool {
     let (Some(shard), Some(op)) = (plan.work.only_shard(shards.map()), plan.decode()) else {
@@ -142,6 +148,12 @@ impl Pipeline {
             || !Rule::FlushesBarHoldsFirst.is_kept()
         {
             return Ok(());
+        }
+        // A hand-over has used up its time, and its bars have lapsed meanwhile.
+        let epoch = shards.map().epoch();
+        if std::mem::replace(&mut self.crossings.barred_in, epoch) != epoch && plan.setup.is_some()
+        {
+            self.extension.note_deferral(now, Deferral::Turn);
         }
         let born = plan.work.shards(shards.map()).map(|it| shards.get(it).next_time(now)).max();
         let bar = plan.setup.as_ref().and_then(|it| it.op(0).cloned());

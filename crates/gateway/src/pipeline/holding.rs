@@ -61,6 +61,8 @@ pub struct Crossings {
     pub sharer: Option<(u64, u16)>,
     /// Until then a flush can rely on its bars.
     pub barred_until: Duration,
+    /// The slot map's epoch when it last asked for them.
+    pub barred_in: u32,
 }
 
 /// How long a hold that is asked for now must have had notice. No gateway knows the other regions' commits, so this has room for a slower one.

@@ -9,6 +9,8 @@ mod clocks;
 mod cluster_address;
 mod consumers;
 mod crossing_limits;
+mod crossing_oracle;
+mod crossing_starvation;
 mod crossing_twins;
 mod crossings;
 mod dates;

@@ -82,15 +82,19 @@ impl Sight {
         self.time
     }
 
-    /// Takes the reply to one of its peeks. Returns false if it has a life that would be over, since only the
-    /// release shows whether the shard has timed that.
+    /// Takes the reply to one of its peeks. Returns false if it has a life that would be over, unless
+    /// a release at the sight's stamp would have found that too. The shard has timed no later end.
     pub fn learn(&mut self, verdict: &Verdict) -> bool {
+        let values = verdict.keys.iter().filter_map(|it| Some((&it.key, it.value.as_ref()?)));
+        let lives =
+            Vec::from_iter(values.filter(|(_, it)| !it.packed.is_empty()).map(|(key, it)| {
+                (key, it.keeps_life && self.keyspace.outline(key, self.stamp).is_some())
+            }));
         show(&mut self.keyspace, &self.drifts, verdict);
-        let is_over = |Fate { key, value }: &Fate| {
-            value.as_ref().is_some_and(|it| !it.packed.is_empty())
-                && self.keyspace.outline(key, self.time).is_none()
-        };
-        !verdict.keys.iter().any(is_over)
+        let is_alive = |key, time| self.keyspace.outline(key, time).is_some();
+        lives.into_iter().all(|(key, may_be_put_off)| {
+            is_alive(key, self.time) || !may_be_put_off && !is_alive(key, self.stamp)
+        })
     }
 
     /// As [`State::read`]. `state` is the one from which it was taken, or a later one.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
 use imbl::OrdMap;
+use level::Lifetimes;
 use level::fixed::size;
-use level::{Level, Lifetimes};
 use prost::Message;
 use timestamp::Time;
 use wire::holds::{Attempt, AttemptId, Seniority};
@@ -85,6 +85,12 @@ impl Line {
     pub fn note_refused(&mut self, attempt: Option<&Attempt>, time: Time, lifetimes: Lifetimes) {
         self.sole = None;
         self.keep_place(attempt, false, time, lifetimes);
+    }
+
+    /// An ordinary request has been put off, so it has not had its turn even if it found this key free.
+    pub fn wait_on(&mut self, time: Time, lifetimes: Lifetimes) {
+        self.places.iter_mut().filter(|it| it.anchor.is_none()).for_each(|it| it.is_served = false);
+        self.note_refused(None, time, lifetimes);
     }
 
     /// An attempt that `is_served` keeps its place too, since another shard may turn it away.
@@ -217,13 +223,9 @@ impl Turns {
         self.barred_until = Some(until);
     }
 
-    /// Nobody knows how many flushes share a bar, so from level 3 on a shared one stands until it lapses.
-    pub fn note_flushed(&mut self, level: Level) {
+    pub fn note_flushed(&mut self) {
         self.barred_until = None;
-        self.bar = self.bar.and_then(|it| {
-            let next = it.next.filter(|_| level.reaches(Level::THIRD));
-            Some(Bar { since: it.next?, next, ..it })
-        });
+        self.bar = self.bar.and_then(|it| Some(Bar { since: it.next?, next: None, ..it }));
     }
 
     /// Returns whether the turn of a flush has come.

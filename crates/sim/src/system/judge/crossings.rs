@@ -17,6 +17,9 @@ use crate::system::history::{Ask, Call};
 use crate::system::workload::crossers;
 use crate::system::{Feature, History, Plan};
 
+/// A write is answered within 1.5 s of its turn, and within 10 s in all.
+const LAST_TURN: Duration = Duration::from_millis(8600);
+
 /// Whether it may have keys in several slots, of which a watched one can be any.
 pub fn is_crossing(ask: &Ask, plan: &Plan) -> bool {
     let keys = ask.writes().iter().filter_map(|it| Command::parse(it)).flat_map(|it| it.keys);
@@ -65,7 +68,7 @@ pub fn turn_of(history: &History, plan: &Plan, call: &Call, taken_up: Duration) 
         earlier.filter(is_rival).map(Call::answered).chain(of_cache).max().unwrap_or(taken_up);
     let node = history.node_of(call);
     let told = history.deferrals.range((node, taken_up)..=(node, call.answered().max(taken_up)));
-    told.map(|it| it.1).next_back().map_or(taken_up, |it| it.min(last))
+    told.map(|it| it.1).next_back().map_or(taken_up, |it| it.min(last).min(taken_up + LAST_TURN))
 }
 
 /// Whether it may have to wait for a release. Of the reads, only `WATCH` does, and one that finds a new life over.

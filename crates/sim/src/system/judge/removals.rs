@@ -34,6 +34,14 @@ pub fn check(world: &World, model: &Model) -> Verdict<(u64, u64)> {
     Ok((records.len() as u64, check_lost(world, model, &records, is_whole, is_on_record)?))
 }
 
+impl World {
+    /// The whole history of each shard, as one of its replicas has it.
+    pub fn records_by_shard(&self) -> BTreeMap<usize, Found> {
+        let replicas = BTreeMap::from_iter(self.hosted().map(|it| (it.shard, it)));
+        replicas.into_iter().map(|(shard, it)| (shard, read_all(it))).collect()
+    }
+}
+
 fn read_all(hosted: &Hosted) -> Found {
     let question = Some(Question::Find(Find { limit: u64::MAX, ..Find::default() }));
     let query = Query { question, ..Query::default() };

@@ -1,0 +1,76 @@
+//! A steady stream of requests across shards starves no other request, and no other starves it.
+
+use waybill_sim::system::Plan;
+use waybill_sim::system::history::ConnectionId;
+
+use super::script::Script;
+
+/// Has each connection send its pipeline again whenever it is answered, for ten seconds. `#` stands for a new number.
+/// Returns how often each was answered.
+fn repeat(pipelines: &[&str]) -> Vec<usize> {
+    let mut script = Script::new(Plan::new(2, 4));
+    let [x, y] = [0, 1].map(|it| script.tag(it));
+    let lines: Vec<ConnectionId> =
+        (0..pipelines.len()).map(|it| script.connect_raw(it % 8)).collect();
+    let mut sent = vec![0; lines.len()];
+    for step in 0..1000 {
+        for (index, &line) in lines.iter().enumerate().take(step / 3) {
+            if script.unanswered(line) == 0 {
+                let text = pipelines[index].replace("{x}", &x).replace("{y}", &y);
+                let text = text.replace('#', &format!("{step}.{index}"));
+                script.send_raw(line, &Vec::from_iter(text.split("; ").map(String::from)));
+                sent[index] += 1;
+            }
+            let error = script.take_raw(line).into_iter().find(|(_, reply)| reply.is_error());
+            assert_eq!(error, None, "{}", pipelines[index]);
+        }
+        script.wait(10);
+    }
+    sent.into_iter().map(|it| it - 1).collect()
+}
+
+#[test]
+fn a_read_of_all_keys_passes_short_lives() {
+    let producers = ["MULTI; SET {y}debounce:# 1 PX 20; RPUSH {x}jobs 1; EXEC"; 32];
+    let counts = repeat(&[&producers[..], &["DBSIZE"]].concat());
+    assert!(counts[32] > 100, "{counts:?}");
+}
+
+#[test]
+fn transactions_pass_a_read_of_all_keys_between_writes() {
+    let counts = repeat(
+        &[&["MSET {x}job:# 1 {y}job:# 1"; 8][..], &["INCR {y}n; DBSIZE; INCR {y}n"]].concat(),
+    );
+    assert!(counts.iter().all(|&it| it > 15), "{counts:?}");
+}
+
+#[test]
+fn a_write_of_several_held_keys_gets_its_turn() {
+    let producers =
+        [0, 1, 2, 3].map(|it| format!("MULTI; INCR {{y}}count:{it}; RPUSH {{x}}jobs 1; EXEC"));
+    let reset = "MULTI; DEL {y}count:0; DEL {y}count:1; DEL {y}count:2; DEL {y}count:3; RPUSH {y}log 1; EXEC";
+    let all = producers.iter().map(String::as_str).cycle().take(16).chain([reset]);
+    let counts = repeat(&Vec::from_iter(all));
+    assert!(counts.iter().all(|&it| it > 4), "{counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "a stale read was refused")]
+fn known_bug_a_region_that_is_cut_off_serves_stale_reads_of_held_keys() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let ([x, y], [writer, reader]) =
+        ([0, 1].map(|it| script.tag(it)), [0; 2].map(|it| script.connect_raw(it)));
+    script.send_raw(writer, &[format!("MSET {x} 1 {y} 1")]);
+    while script.replicas().any(|(shard, it)| shard == 1 && it.stats().holds.keys == 0) {
+        script.wait(1);
+    }
+    let region = script.plan().region(0);
+    script.cut_off(region);
+    script.wait(3000);
+    script.call(reader, "READONLY");
+    assert!(!script.call(reader, &format!("GET {y}other")).contains("TRYAGAIN"));
+    assert!(
+        !script.call(reader, &format!("GET {y}")).contains("TRYAGAIN"),
+        "a stale read was refused"
+    );
+}
