@@ -92,7 +92,10 @@ pub fn next(state: &State) -> Time {
 /// `elapsed` is the time since the last envelope.
 pub fn run(state: &mut State, elapsed: Duration, context: &mut Context) {
     let limits = state.limits();
-    let earned = elapsed.as_nanos() as usize / limits.nanos_per_swept();
+    let is_late =
+        state.keyspace.next_expiry().is_some_and(|it| state.tables.stamp.since(it).as_secs() > 0);
+    let pace = if is_late { limits.nanos_per_late_swept() } else { limits.nanos_per_swept() };
+    let earned = elapsed.as_nanos() as usize / pace;
     state.tables.sweep_credit += earned.min(limits.swept_for_time()) as u64;
     IN_EVERY_ENVELOPE.iter().for_each(|chore| (chore.run)(state, context));
     if state.tables.stamp >= state.tables.next_chores {

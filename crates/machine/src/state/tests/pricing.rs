@@ -162,3 +162,29 @@ fn a_long_read_lists_very_many_channels() {
     let reply = rig.state.read_long(at, &op, 0, 1_250_000_000).reply;
     assert!(matches!(reply, Reply::Array(names) if names.len() == 180_000));
 }
+
+/// Writes 100,000 keys that end in a second, and lets so many milliseconds pass.
+fn after_mass_write(millis: u64) -> Rig {
+    let mut rig = with_default_limit();
+    let pairs = String::from_iter((0..100_000).map(|it| format!(" {it} v")));
+    rig.run(&format!("msetex 100000{pairs} px 1000"));
+    rig.wait(1, Duration::ZERO);
+    rig.wait(1, Duration::from_millis(millis));
+    rig
+}
+
+#[test]
+fn a_sweep_that_is_far_behind_leaves_most_of_the_time_to_writes() {
+    let mut rig = after_mass_write(3000);
+    let before = rig.state.stats().keys;
+    (0..10).for_each(|_| drop(rig.wait(1, Duration::from_millis(10))));
+    assert!((12_000..25_000).contains(&(before - rig.state.stats().keys)));
+}
+
+#[test]
+#[should_panic(expected = "some keys have yet to be reported")]
+fn known_bug_expired_events_are_late_when_very_many_keys_end_together() {
+    let mut rig = after_mass_write(1000);
+    (0..10).for_each(|_| drop(rig.wait(1, Duration::from_millis(10))));
+    assert_eq!(rig.state.stats().expired, 100_000, "some keys have yet to be reported");
+}
