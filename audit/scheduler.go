@@ -47,7 +47,7 @@ func (r *Run) lookForLostJobs(nodes ...string) {
 	if _, hasScheduler := r.atEnd.Load("LRANGE " + ready); !hasScheduler {
 		return
 	}
-	cmd := words("lost", "--from", delayed, "--into", ready)
+	cmd := words("lost", "--from", delayed, "--into", ready, "--id-pattern", ".+")
 	read := func(output *json.Decoder) ([]removal, error) {
 		var verdict struct {
 			Lost       []removal

@@ -33,6 +33,9 @@ pub type Ask<'a> =
 pub struct Verdicts {
     /// The time and id of each lost job's record, oldest first.
     pub lost: Vec<(Time, u64)>,
+    /// The same for the takes that only an equal item shows to be delivered, since the route names no id.
+    /// That item may be another job.
+    pub unproven: Vec<(Time, u64)>,
     pub in_flight: usize,
     /// Present if some of those are older than the grace period. A look after this long tells whether their batches still move.
     pub look_again_after: Option<Duration>,
@@ -283,12 +286,14 @@ impl Watch {
         let Watch { taken, has_any_arrived, whole_since, .. } = *self;
         let mut verdicts = Verdicts { taken, has_any_arrived, whole_since, ..Verdicts::default() };
         verdicts.lacks_removed_shard = self.forgotten > Time::ZERO;
+        let has_ids = self.route.id.is_some() || self.route.id_pattern.is_some();
         self.jobs.retain(|_, job| {
             let mut is_kept = false;
             for take in &mut job.takes {
                 let Trail { time, id, lacks_id, .. } = take.trail;
                 let quiet = now.since(self.batches[&time].last_delivery);
                 if !take.is_open() {
+                    verdicts.unproven.extend((!has_ids && !take.is_settled).then_some((time, id)));
                 } else if take.traced_through < whole_after && !take.is_lost {
                     verdicts.beyond_reach += 1;
                     // Any other gap may yet be filled.
@@ -310,6 +315,7 @@ impl Watch {
             is_kept
         });
         verdicts.lost.sort_unstable();
+        verdicts.unproven.sort_unstable();
         verdicts
     }
 }

@@ -1,6 +1,6 @@
 //! `waybill lost`: the jobs that a scheduler has taken from its schedule, and that have reached no queue.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -17,6 +17,9 @@ use super::shards::{Shards, each_of};
 use super::{Scope, outages, print};
 use crate::status::CANNOT_TELL;
 
+/// So many of the jobs whose delivery is unproven are shown.
+const UNPROVEN_SHOWN: usize = 20;
+
 #[derive(clap::Args)]
 #[command(
     after_help = "For Sidekiq: waybill lost --from schedule --from retry --into 'queue:*' --id jid\n\n\
@@ -30,7 +33,8 @@ pub struct Args {
     /// The list, set or sorted set to which it then adds them, or a pattern. May be repeated
     #[arg(long, value_name = "KEY", required = true)]
     into: Vec<String>,
-    /// The field of a job's JSON that identifies it, such as jid or headers.id [default: the whole job]
+    /// The field of a job's JSON that identifies it, such as jid or headers.id [default: whole jobs are
+    /// compared, which can show a loss but cannot prove a delivery]
     #[arg(long, value_name = "FIELD")]
     id: Option<String>,
     /// For jobs that are not JSON: a regular expression whose first match, or its first group, identifies one
@@ -60,6 +64,8 @@ pub struct Args {
 struct Outcome {
     verdicts: Verdicts,
     lost: Vec<Removal>,
+    /// The latest of [`Verdicts::unproven`].
+    unproven: Vec<Removal>,
     /// Why there may be more.
     doubts: Vec<String>,
     /// Why they have not been put back.
@@ -127,11 +133,19 @@ impl Args {
         let mut verdicts = look()?;
         if let Some(wait) = verdicts.look_again_after {
             std::thread::sleep(wait);
-            verdicts = look()?;
+            let earlier = std::mem::replace(&mut verdicts, look()?).unproven;
+            let unproven = BTreeSet::from_iter(earlier.into_iter().chain(verdicts.unproven));
+            verdicts.unproven = unproven.into_iter().collect();
         }
         let (mut lost, mut doubts) = (Vec::new(), self.doubts(&verdicts));
         if let Some((ids, scope)) = search_for_lost(&verdicts) {
             lost = settle::records(shards, &ids, scope)?.0;
+        }
+        let mut unproven = Vec::new();
+        if let Some(latest) = verdicts.unproven.rchunks(UNPROVEN_SHOWN).next() {
+            let scope = Query { after: latest[0].0.previous(), ..Query::default() };
+            let ids = Vec::from_iter(latest.iter().map(|it| it.1));
+            unproven = settle::records(shards, &ids, scope)?.0;
         }
         let mut objections = Vec::new();
         if self.grace.is_none() && !lost.is_empty() {
@@ -154,7 +168,7 @@ impl Args {
                 )
             }));
         }
-        Ok(Outcome { verdicts, lost, doubts, objections, settled: None })
+        Ok(Outcome { verdicts, lost, unproven, doubts, objections, settled: None })
     }
 
     /// The evidence that the jobs only seem lost, because the options are wrong.
@@ -216,6 +230,13 @@ impl Args {
             let jobs = jobs(without_id);
             doubts.push(format!("The history cannot tell what became of {jobs} without \"{id}\"."));
         }
+        if !verdicts.unproven.is_empty() {
+            doubts.push(format!(
+                "The delivery of {} is unproven: an equal item has arrived, but may be another job. \
+                 Give --id, or --id-pattern '.+' if no two jobs are equal.",
+                jobs(verdicts.unproven.len())
+            ));
+        }
         doubts
     }
 }
@@ -236,6 +257,10 @@ impl Outcome {
             ),
         }
         self.doubts.iter().for_each(|doubt| println!("{doubt}"));
+        if self.lost.is_empty() && !self.unproven.is_empty() {
+            println!("The latest of the unproven:");
+            print::table(&Vec::from_iter(&self.unproven), &HashSet::new());
+        }
         self.objections.iter().for_each(|objection| println!("{objection}"));
         if !self.objections.is_empty() {
             return println!("Nothing was put back.");
@@ -256,6 +281,8 @@ impl Outcome {
             self.verdicts;
         let outcome = json!({
             "lost": Vec::from_iter(self.lost.iter().map(|it| print::json(it, &HashSet::new()))),
+            "unproven": self.verdicts.unproven.len(),
+            "latest_unproven": Vec::from_iter(self.unproven.iter().map(|it| print::json(it, &HashSet::new()))),
             "taken": taken,
             "in_flight": in_flight,
             "cannot_tell": beyond_reach + without_id,

@@ -154,6 +154,21 @@ fn limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_
 }
 
 #[test]
+fn a_job_that_only_an_equal_item_vouches_for_is_shown_as_unproven_and_not_put_back() {
+    let cluster = TestCluster::start(1);
+    let mut client = patient_client(&cluster, "eu");
+    take(&mut client, &["twin".into()]);
+    call(&mut client, "lpush queue twin");
+    let command = "lost --from schedule --into queue --grace 0s";
+    assert_eq!(lost_by(&cluster, &format!("{command} --id-pattern .+")), jobs([]));
+    let Printed { code, output, .. } = eventually("a verdict", || {
+        Some(waybill(&cluster, &format!("{command} --put-back"))).filter(|it| it.errors.is_empty())
+    });
+    assert!(code == 3 && output.contains("1 job is unproven") && output.contains("twin"));
+    assert_eq!(call(&mut client, "zcard schedule"), Reply::Integer(0));
+}
+
+#[test]
 fn jobs_are_named_whose_pushes_met_a_node_that_was_dead_cut_off_or_blocked() {
     let cluster = TestCluster::start(1);
     let (mut scheduler, mut pooled) = (patient_client(&cluster, "eu"), cluster.client("ap"));
