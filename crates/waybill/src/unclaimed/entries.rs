@@ -2,11 +2,12 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use client::Client;
 use cluster::{Database, ShardId};
+use level::Level;
 use resp::Reply;
 use serde_json::{Value, json};
 
@@ -76,6 +77,29 @@ impl Ledgers {
         all.sort();
         Ok(all)
     }
+
+    /// Fails if a shard may have more lists than it has named among `named`.
+    pub fn ensure_all_named(&self, client: &mut Client, named: &[(List, i64)]) -> Result<()> {
+        let of_databases = named.chunk_by(|a, b| a.0.database == b.0.database);
+        for database in of_databases.filter(|it| fills_a_listing(it)).map(|it| it[0].0.database) {
+            for shard in &self.up {
+                let own = lists(client, Some(database), &["WB.LEDGER", &shard.to_string()])?;
+                ensure!(
+                    !fills_a_listing(&own),
+                    "shard {shard} names only its first {} lists of database {database}, so jobs may be \
+                     left out. Name a list, or settle some of these to see the next",
+                    own.len()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn fills_a_listing(lists: &[(List, i64)]) -> bool {
+    let limits = Level::OF_THIS_BUILD.limits();
+    lists.len() >= limits.listing_keys()
+        || lists.iter().map(|it| it.0.key.len()).sum::<usize>() >= limits.listing_bytes()
 }
 
 fn lists(

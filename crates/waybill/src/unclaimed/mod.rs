@@ -81,6 +81,7 @@ impl Args {
         let Opening { mut client, mut ledgers, lists } = self.connect()?;
         if self.list.is_none() && !self.has_condition() {
             self.print_lists(&lists, ledgers.down.is_empty());
+            ledgers.ensure_all_named(&mut client, &lists)?;
         } else {
             self.handle_all(&mut client, &mut ledgers, lists)?;
         }
@@ -97,23 +98,26 @@ impl Args {
     ) -> Result<()> {
         let (mut outcomes, mut done) = (Vec::new(), BTreeSet::new());
         let mut lists = Vec::from_iter(lists.into_iter().map(|(list, _)| list));
+        let mut named = Vec::new();
         while !lists.is_empty() {
             for list in lists {
                 outcomes.extend(self.handle(client, &list)?);
                 done.insert(list);
             }
             // A shard names only so many, so others may show now.
-            let more =
-                if self.list.is_none() { ledgers.lists(client, self.db)? } else { Vec::new() };
-            lists =
-                more.into_iter().map(|(list, _)| list).filter(|it| !done.contains(it)).collect();
+            named = if self.list.is_none() { ledgers.lists(client, self.db)? } else { Vec::new() };
+            lists = named
+                .iter()
+                .map(|(list, _)| list.clone())
+                .filter(|it| !done.contains(it))
+                .collect();
         }
         if !self.json {
             self.print_summary(&outcomes);
         }
         let failed = outcomes.iter().filter(|it| matches!(it, Outcome::Failed(_))).count();
         ensure!(failed == 0, "{failed} could not be settled; it is safe to run this again");
-        Ok(())
+        ledgers.ensure_all_named(client, &named)
     }
 
     fn connect(&self) -> Result<Opening> {

@@ -1,5 +1,6 @@
 //! `waybill history` and `waybill lost`, on real clusters.
 
+mod ledger;
 mod lost;
 mod searching;
 
