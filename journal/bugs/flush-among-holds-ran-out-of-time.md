@@ -6,7 +6,7 @@
 
 **Cause.** A hand-over outlasted the bars of the flush, and left it no time for new ones. A flush that had lost its turn earned more time from each younger hold.
 
-**Fix.** New bars after a hand-over earn time. A flush that is put off after its bars were served earns none.
+**Fix.** A flush renews its bars while it waits for a hand-over, and new bars after one earn time. A flush that is put off after its bars were served earns none.
 
 Keeping a shared bar until it lapses was tried too. It delays holds behind the last flush, and was taken back.
 

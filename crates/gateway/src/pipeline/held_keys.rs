@@ -13,6 +13,7 @@ use wire::Op;
 use wire::holds::{Step, family_of};
 
 use super::Pipeline;
+use super::command::Stage;
 use super::crossing::Crossing;
 use super::deadlines::Deferral;
 use super::dispatch::{LOOK_AHEAD, Wait};
@@ -133,6 +134,21 @@ impl Pipeline {
                 shards.order(Order::TellOfPipeline(shard, met));
             }
         }
+    }
+
+    /// When the next command must renew its bars, if it is a flush that has them.
+    #[inline]
+    pub(super) fn bars_due(&self) -> Option<Duration> {
+        let command = self.queue.get(self.queue.cursor())?;
+        let has_bars = matches!(command.stage(), Stage::Queued)
+            && matches!(command.plan(), Plan { work: Work::Everywhere { .. }, setup: Some(_), .. });
+        has_bars.then_some(self.crossings.barred_until)
+    }
+
+    /// Has a flush keep its turn while it waits for a hand-over, or younger requests would hold keys again.
+    #[cold]
+    pub(super) fn keep_bars(&mut self, now: Duration, shards: &Shards) -> Result<(), Wait> {
+        self.bars_due().map_or(Ok(()), |_| self.await_bars(now, shards))
     }
 
     /// Succeeds unless the next command is a flush that a hold may put off in some shards only. Slots could then
