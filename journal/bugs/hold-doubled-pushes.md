@@ -18,3 +18,6 @@ The plan was `UNKNOWN` for every write in doubt. But the hold is there because t
 A write that is no push, or that left at the heal, is still applied twice if its copy goes to another node.
 
 **Test.** The first three tests of `crates/gateway/tests/pipelines/resends.rs`.
+
+**Libraries.** In `scripts/queues faults`, one job of Sidekiq's was pushed again and ran twice before the fix, and none after it. No worker exited. Dramatiq's example keeps redis-py's timeout of 5 s, against its page's advice,
+and left up to three delayed jobs unrun in one run of three before, and in two of three after.

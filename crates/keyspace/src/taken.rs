@@ -79,6 +79,8 @@ impl Origin {
 /// Items with their keys. Small ones are copied end to end: that costs less than sharing each.
 #[derive(Debug, Default, PartialEq)]
 pub struct Taken {
+    /// The age at which the key that was last edited was to end. A lone pop has only one key, which may be gone now.
+    pub key_end: Option<u64>,
     bytes: Vec<u8>,
     lengths: Vec<(usize, usize, Origin)>,
     large_items: Vec<Bytes>,

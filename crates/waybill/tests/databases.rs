@@ -29,9 +29,7 @@ fn unclaimed(cluster: &TestCluster, words: &[&str]) -> String {
 /// Databases 1 and 3 share a shard.
 #[test]
 fn waiters_ids_and_ledgers_are_kept_apart_and_survive_a_restart() {
-    let cluster = TestCluster::start_with(2, |it| {
-        it.settings = "clients.hold = '1m'\nclients.late_after = '1m'".into()
-    });
+    let cluster = TestCluster::start_with(2, |it| it.settings = "clients.hold = '1m'".into());
     let [mut zero, mut one, mut three] = [0, 1, 3].map(|it| connect(&cluster, "eu", it));
     let mut worker = connect(&cluster, "eu", 3);
     worker.queue(&["BLPOP", "other", "jobs", "0"]);

@@ -155,3 +155,23 @@ fn jobs_in_doubt_are_requeued_or_dropped_in_bulk_and_only_when_they_are_named() 
     assert!(unclaimed(&cluster, "--drop --state in-doubt").1.ends_with("Jobs dropped: 3.\n"));
     assert_eq!(json(&cluster, "--state in-doubt"), [Value::Null; 0]);
 }
+
+#[test]
+fn a_node_that_stops_after_all_others_lists_its_jobs_in_doubt_when_it_is_back() {
+    let cluster = TestCluster::start(1);
+    let (mut worker, mut producer) = (cluster.socket("eu"), cluster.client("ap"));
+    call(&mut producer, "wb.hold 60000");
+    call(&mut producer, "rpush jobs job");
+    worker.write_all(b"WB.HOLD 60000\r\nLPOP jobs\r\n").unwrap();
+    eventually("the pop", || (call(&mut producer, "llen jobs") == Reply::Integer(0)).then_some(()));
+    // The reply is confirmed meanwhile, so that only the worker's node has the job.
+    (0..10).for_each(|_| _ = call(&mut producer, "incr barrier"));
+    ["us-east", "us-west", "ap"].into_iter().for_each(|region| cluster.kill(region).unwrap());
+    drop(worker);
+    cluster.stop("eu").unwrap();
+    cluster.start("all").unwrap();
+    eventually("an entry", || {
+        let (code, output) = unclaimed(&cluster, "jobs --state in-doubt --json");
+        (code == 0 && output.lines().count() == 1).then_some(())
+    });
+}

@@ -298,12 +298,16 @@ impl Op {
         rest.is_empty().then_some(words)
     }
 
-    /// The encoded op with a screen. It decodes as it did without.
-    pub fn with_screen(encoded: &[u8], screen: &Screen) -> Bytes {
-        let (header, body) = encoded.split_at(header_bytes(encoded[0]));
+    /// The encoded op with this screen, in place of any other. It decodes as it did without.
+    pub fn with_screen(encoded: &Bytes, screen: &Screen) -> Bytes {
+        let mut body = encoded.clone();
+        let header = body.split_to(header_bytes(encoded[0]));
         let screen = prost::Message::encode_length_delimited_to_vec(screen);
-        let (tag, kind) = (header[0] & FLAGS | SCREENED, header[0] & !FLAGS);
-        [&[tag], &header[1..], &[kind], &screen, body].concat().into()
+        let kind = match header[0] & !FLAGS {
+            SCREENED => skip_screen(&mut body).expect("it was encoded here"),
+            kind => kind,
+        };
+        [&[header[0] & FLAGS | SCREENED], &header[1..], &[kind], &screen, &body].concat().into()
     }
 
     #[inline]

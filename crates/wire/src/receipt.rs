@@ -33,6 +33,9 @@ pub struct Receipt {
     /// When the item left its key, if this receipt is for a repeat of a `WB.ONCE` pop. Absent below level 3.
     #[prost(message, optional, tag = "8")]
     pub removed_at: Option<Time>,
+    /// The order time at which the key was to end, if it had a TTL and the item may return. Absent below level 3.
+    #[prost(message, optional, tag = "9")]
+    pub key_ends_at: Option<Time>,
 }
 
 impl Receipt {

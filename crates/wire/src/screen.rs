@@ -11,6 +11,9 @@ pub struct Screen {
     /// The [hashes](Screen::hash) of the items that pass all the same, since their connection is handing them back. It is sorted.
     #[prost(fixed64, repeated, tag = "2")]
     pub handed_back: Vec<u64>,
+    /// The shard is full, so the op gets `OOM` unless it repeats one that has been applied. Any op may have this, from level 3.
+    #[prost(bool, tag = "3")]
+    pub admits_only_repeat: bool,
 }
 
 impl Screen {

@@ -114,5 +114,6 @@ fn name_of(plan: &Plan) -> Option<u64> {
         // A put-back always has the same id, and goes by the history for older tries.
         return once.settled_record().is_none().then(|| wire::Screen::hash(&once.id));
     }
-    Some(wire::Screen::hash(request))
+    // Tries may differ in their screens.
+    Some(wire::Screen::hash(&Op::with_screen(request, &wire::Screen::default())))
 }

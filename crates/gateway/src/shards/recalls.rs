@@ -47,6 +47,18 @@ struct Kept {
     count: usize,
 }
 
+impl Kept {
+    fn copies(&self, number: u64) -> impl Iterator<Item = Recalled> {
+        let Kept { items, is_kept, .. } = self;
+        let wanted = items.unpack().filter(|it| is_kept.get(it.position as usize) == Some(&true));
+        Receipt::named((items.session, number), wanted).map(|(name, receipt)| Recalled {
+            name,
+            popped_at: items.popped_at,
+            receipt: receipt.detached(),
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct Recalls {
     /// By the number of their outcomes.
@@ -98,6 +110,12 @@ impl Recalls {
         }
     }
 
+    pub fn copies_of(&self, id @ ReceiptId { number, position }: ReceiptId) -> Vec<Recalled> {
+        let packed = self.packed.get(&number).into_iter().flat_map(|it| it.copies(number));
+        let unpacked = self.copies.get(&id).into_iter().flatten().cloned();
+        packed.filter(|it| it.receipt.position == position).chain(unpacked).collect()
+    }
+
     /// Removes and returns the copies of one reply's items, if there are any.
     pub fn release(&mut self, receipt: ReceiptId) -> Vec<Recalled> {
         self.unpack(receipt.number);
@@ -105,12 +123,10 @@ impl Recalls {
     }
 
     fn unpack(&mut self, number: u64) {
-        let Some(Kept { items, is_kept, .. }) = self.packed.remove(&number) else { return };
-        self.bytes -= items.bytes();
-        let wanted = items.unpack().filter(|it| is_kept.get(it.position as usize) == Some(&true));
-        for (name, receipt) in Receipt::named((items.session, number), wanted) {
-            let id = ReceiptId { number, position: receipt.position };
-            let copy = Recalled { name, popped_at: items.popped_at, receipt: receipt.detached() };
+        let Some(kept) = self.packed.remove(&number) else { return };
+        self.bytes -= kept.items.bytes();
+        for copy in kept.copies(number) {
+            let id = ReceiptId { number, position: copy.receipt.position };
             self.bytes += weight(&copy);
             self.copies.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(copy);
         }

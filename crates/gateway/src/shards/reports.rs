@@ -32,7 +32,11 @@ impl Report {
     }
 
     pub fn is_recall(&self) -> bool {
-        matches!(self, Report::Recalled(_))
+        self.recalled().is_some()
+    }
+
+    pub fn recalled(&self) -> Option<&Recalled> {
+        if let Report::Recalled(it) = self { Some(it) } else { None }
     }
 
     fn bytes(&self) -> usize {
@@ -72,6 +76,10 @@ impl Reports {
 
     pub fn is_empty(&self) -> bool {
         self.bytes == 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Report> {
+        self.in_flight.iter().flat_map(|it| &it.reports).chain(&self.waiting)
     }
 
     pub fn has_recalls(&self) -> bool {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use cluster::Holds;
 use waybill_gateway::ClientId;
-use wire::Outcome;
+use wire::{Outcome, Response, Status};
 
-use super::rig::{FAR, NEAR, Rig};
+use super::rig::{FAR, NEAR, Rig, open};
 
 fn rig_with_hold(seconds: u64) -> Rig {
     let mut rig = Rig::new();
@@ -131,4 +131,47 @@ fn the_retry_of_a_function_call_is_the_same_command_though_its_shard_has_filled(
         once.digest
     });
     assert_eq!(digests[0], digests[1]);
+}
+
+#[test]
+fn a_full_shard_is_sent_what_may_be_a_retry_and_what_books_a_job() {
+    let booking = |hash| format!("MULTI\r\nWB.DONE bar 1\r\nHSET {hash} state booked\r\nEXEC\r\n");
+    let retries = REMEMBERED.map(|(write, _)| (write.to_owned(), Some(true)));
+    let others = [
+        (booking("{bar}job"), Some(false)),
+        (booking("b"), Some(false)),
+        ("RPUSH bar job\r\n".into(), None),
+    ];
+    for (write, is_marked) in retries.into_iter().chain(others) {
+        let rig = &mut rig_with_hold(0);
+        let client = rig.client();
+        rig.respond(
+            NEAR[0],
+            Response::Status(Status { full: true, admits_repeats: true, ..open() }),
+        );
+        rig.send(client, &write);
+        rig.wait(client, 5);
+        let sent = rig.submits.first().map(|(_, it)| it.batch.whole_ops());
+        let screen = sent.map(|ops| wire::Op::screen_of(wire::split_ops(&ops).next().unwrap()));
+        assert_eq!(
+            screen.map(|it| it.is_some_and(|it| it.admits_only_repeat)),
+            is_marked,
+            "{write}"
+        );
+    }
+}
+
+#[test]
+fn only_a_removal_exempts_a_transaction_from_unique_pushes() {
+    for (other, is_screened) in
+        [("EXPIREAT bar 4000000000", true), ("PERSIST bar", true), ("ZREM bar job", false)]
+    {
+        let rig = &mut rig_with_hold(0);
+        let client = rig.client();
+        rig.send(client, &format!("MULTI\r\n{other}\r\nRPUSH {{bar}}unique job\r\nEXEC\r\n"));
+        rig.wait(client, 5);
+        let ops = rig.submits[0].1.batch.whole_ops();
+        let screen = wire::Op::screen_of(wire::split_ops(&ops).next().unwrap());
+        assert_eq!(screen.is_some(), is_screened, "{other}");
+    }
 }

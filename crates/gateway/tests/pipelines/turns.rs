@@ -226,3 +226,34 @@ fn a_blank_in_one_turn_keeps_its_connections_writes_out_of_later_turns() {
     assert_eq!(rig.submits.last().unwrap().1.batch.seq, BATCHES + 1);
     assert!(!rig.submits.iter().any(|(_, it)| has_increment(&it.batch)));
 }
+
+#[test]
+fn writes_that_were_held_through_an_outage_find_the_window_narrow_again() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    open_window(&mut rig, client);
+    rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    rig.send(client, "WB.HOLD 60000\r\n");
+    rig.send(client, &format!("SET bar {}\r\n", "x".repeat(1000)).repeat(2000));
+    rig.wait(client, 5000);
+    rig.submits.clear();
+    rig.open(NEAR[0], Duration::ZERO);
+    rig.wait(client, 100);
+    let sent: usize = rig.submits.iter().map(|(_, it)| it.batch.whole_ops().len()).sum();
+    assert!((1..256 << 10).contains(&sent), "{sent}");
+}
+
+#[test]
+fn held_writes_wait_unread_before_they_outgrow_their_node() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.gateway.handle_link_down(rig.now, NEAR[0]);
+    rig.send(client, "WB.HOLD 60000\r\n");
+    let write =
+        format!("*3\r\n$3\r\nSET\r\n$3\r\nbar\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    for _ in 0..320 {
+        rig.send(client, &write);
+        rig.wait(client, 1);
+    }
+    assert!(rig.gateway.stats().usage.held_bytes < 300_000_000);
+}

@@ -8,7 +8,7 @@ use keyspace::Taken;
 use memchr::memmem;
 use timestamp::Time;
 
-use super::receipts::{self, Receipt};
+use super::receipts::{self, Receipt, Source};
 
 /// An item is looked for only so far behind the last one, which bounds the work by the items' size.
 const REACH_BYTES: usize = 256;
@@ -29,7 +29,7 @@ pub fn append_receipts(taken: &Taken, mut removed_at: Option<Time>, reply: &mut 
         receipts::pack(
             is_same.into(),
             [key, copy, &[]],
-            (origin.code(), removed_at.take()),
+            Source { origin: origin.code(), removed_at: removed_at.take(), key_ends_at: None },
             span,
             reply,
         );

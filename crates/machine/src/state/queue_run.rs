@@ -70,6 +70,7 @@ impl State {
         let Some(mut room) = self.budget.room_until_full(self.used_bytes()) else { return };
         let (prices, limits, stamp) = (level.prices(), level.limits(), self.tables.stamp);
         let qualified = first.database.qualify(first.key);
+        out.key_ends_at = self.end_for_receipts(self.keyspace.end_of(first.database, first.key));
         let State { keyspace, budget, trail, ops_applied, .. } = self;
         context.meter = Meter::at(level);
         keyspace.edit_queue(first.key, stamp, context, |mut queue| {

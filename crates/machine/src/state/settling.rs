@@ -1,6 +1,7 @@
 //! How a recalled item comes to the ledger, and how an entry leaves it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, slot_of_qualified};
@@ -108,8 +109,9 @@ impl State {
             && let Some(entry) = self.tables.ledger.last_returning(&listed).cloned()
         {
             bytes += entry.bytes();
-            match self.settle_entry(key, entry.id, Settling::Requeue { left: None }, context) {
-                Reply::Integer(1) => items.push(entry.item),
+            let life = self.life_of_remade_key(&entry);
+            match self.return_item(key, entry.id, life, context) {
+                Reply::Integer(1) => items.push((entry.item, life)),
                 Reply::Integer(_) => {}
                 _ if context.meter.is_put_off() => break,
                 _ => self.tables.ledger.restore(Unclaimed { returns: false, ..entry }),
@@ -122,6 +124,39 @@ impl State {
         self.tables.ledger.returned += count as u64;
         self.trail.record(self.tables.stamp, &[], || StepKind::Returned(key.clone(), items));
         Reply::Integer(count)
+    }
+
+    /// A key that the item makes anew ends when the old one would have.
+    fn life_of_remade_key(&self, entry: &Unclaimed) -> Option<Duration> {
+        let stamp = self.tables.stamp;
+        let end = entry.key_ends_at.filter(|_| self.keyspace.kind_of(&entry.key, stamp).is_none());
+        end.map(|end| Duration::from_millis(end.since(stamp).as_millis() as u64))
+    }
+
+    /// If no life is left, the item stays in the ledger.
+    fn return_item(
+        &mut self,
+        key: &Bytes,
+        id: u64,
+        life: Option<Duration>,
+        context: &mut Context,
+    ) -> Reply {
+        if life == Some(Duration::ZERO) {
+            return keyspace::errors::NO_SUCH_KEY;
+        }
+        let reply = self.settle_entry(key, id, Settling::Requeue { left: None }, context);
+        if let Some(life) = life.filter(|_| reply == Reply::Integer(1)) {
+            let millis = life.as_millis().to_string();
+            self.run_command(&["pexpire".into(), key.clone(), millis.into()], context);
+        }
+        reply
+    }
+
+    /// The order time at which the shard will have this age, from level 3.
+    #[inline]
+    pub(super) fn end_for_receipts(&self, age: Option<Time>) -> Option<Time> {
+        let age = age.filter(|&it| it < Time::MAX && self.level().reaches(Level::THIRD))?;
+        Some(Time::from_nanos(self.tables.ageing.time_of(age.nanos())))
     }
 
     /// Takes an entry off the ledger.

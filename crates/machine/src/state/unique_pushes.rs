@@ -112,6 +112,20 @@ impl State {
         Some(Push { place, passed, in_doubt })
     }
 
+    /// Whether the list of this push has lately had each of its items.
+    pub(super) fn has_had_all(
+        &self,
+        push: &Args,
+        Context { meter, database, .. }: &Context,
+    ) -> bool {
+        let (key, age) = (&push[1], self.tables.measured_age());
+        push[2..].iter().all(|item| {
+            meter.charge_request(item.len());
+            meter.charge(self.prices().once_record() + key.len())
+                && self.tables.once.get(&identify(*database, key, item).id, age).is_some()
+        })
+    }
+
     /// Each copy near that end of the list stands for one of the items.
     fn drop_those_waiting(
         &self,

@@ -118,6 +118,11 @@ pub struct SavedWaiter {
 }
 
 impl Waiter {
+    fn once_key(&self) -> (Bytes, u16, u64) {
+        let slot = self.wait.keys().next().map_or(0, |key| cluster::slot_of_qualified(key));
+        (self.once.clone(), slot, self.ticket)
+    }
+
     pub fn save(&self) -> SavedWaiter {
         let Waiter { ticket, session, id, since, deadline, parked_in, has_timed_out, .. } = *self;
         SavedWaiter {
@@ -211,7 +216,8 @@ struct Destination {
 pub struct Waiters {
     by_op: OrdMap<(u64, OpId), Arc<Waiter>>,
     lines: OrdMap<PlaceInLine, Arc<Waiter>>,
-    by_once: OrdMap<Bytes, Arc<Waiter>>,
+    /// By `WB.ONCE` id, the slot of the first key, and ticket.
+    by_once: OrdMap<(Bytes, u16, u64), Arc<Waiter>>,
     timed_out: OrdSet<(u64, OpId)>,
     pub last_ticket: u64,
     destinations: OrdMap<Bytes, Destination>,
@@ -235,7 +241,7 @@ impl Waiters {
             self.lines.insert(place, waiter.clone());
         }
         if !waiter.once.is_empty() {
-            self.by_once.insert(waiter.once.clone(), waiter.clone());
+            self.by_once.insert(waiter.once_key(), waiter.clone());
         }
         self.bytes += waiter.wait.bytes(waiter.op.len());
         for key in &waiter.wait.destinations {
@@ -263,7 +269,7 @@ impl Waiters {
             self.lines.remove(&place);
         }
         if !waiter.once.is_empty() {
-            self.by_once.remove(&waiter.once);
+            self.by_once.remove(&waiter.once_key());
         }
         if waiter.has_timed_out {
             self.timed_out.remove(&(session, id));
@@ -333,8 +339,13 @@ impl Waiters {
         &self.timed_out
     }
 
-    pub fn with_once(&self, id: &Bytes) -> Option<Arc<Waiter>> {
-        self.by_once.get(id).cloned()
+    pub fn with_once(
+        &self,
+        id: &Bytes,
+        slots: std::ops::RangeInclusive<u16>,
+    ) -> Option<Arc<Waiter>> {
+        let ((found, slot, _), waiter) = self.by_once.get_next(&(id.clone(), *slots.start(), 0))?;
+        (found == id && slots.contains(slot)).then(|| waiter.clone())
     }
 
     pub fn has_any(&self, session: u64) -> bool {

@@ -29,6 +29,7 @@ use crate::poller::{ACCEPTS_MAX, Poller, Source};
 use crate::purger::Purger;
 use crate::reload::Reload;
 use crate::settings;
+use crate::unlisted::Unlisted;
 
 /// What signals and the news ask for.
 pub enum Command {
@@ -59,6 +60,7 @@ pub struct GatewayPart {
     pub searches: Searches,
     pub desk: Arc<Desk>,
     pub purger: Purger,
+    pub unlisted: Unlisted,
     /// The sockets of the gateway's links to other nodes' replicas.
     pub links: Table,
     pub replicas: Arc<SharedReplicas>,
@@ -121,6 +123,7 @@ impl Handler for GatewayPart {
         self.links.tick(polled);
         self.has_forwarded = false;
         self.readers.review(now);
+        self.unlisted.review(self.side.gateway());
         if let Some(sample) = self.probe.tick(now, &self.identity.config, &mut self.side) {
             self.outbox.push(Mail::Sample(Box::new(sample)));
         }
@@ -240,6 +243,7 @@ impl GatewayPart {
                     if !in_time {
                         warn!("leaving takes too long, so going on without waiting for clients");
                     }
+                    self.unlisted.save(self.side.gateway());
                     info!("leaving: closing this node's lanes");
                     self.outbox.push(Mail::Input(ReplicaInput::Leave));
                 }

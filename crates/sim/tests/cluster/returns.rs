@@ -84,7 +84,7 @@ fn reads_in_every_region_keep_their_promises_meanwhile() {
 
 #[test]
 fn the_judge_names_an_item_that_goes_back_twice_out_of_turn_or_although_it_was_delivered() {
-    fn returned(history: &mut History) -> &mut Vec<Bytes> {
+    fn returned(history: &mut History) -> &mut Vec<(Bytes, Option<std::time::Duration>)> {
         let steps = history.trails[0].values_mut().flatten();
         let mut all = steps.filter_map(|it| match &mut it.kind {
             StepKind::Returned(_, items) => Some(items),
@@ -95,10 +95,11 @@ fn the_judge_names_an_item_that_goes_back_twice_out_of_turn_or_although_it_was_d
     let mut script = abandon(Plan::new(1, 3));
     script.wait(3000);
     script.wind_down().unwrap();
-    let flaws: [fn(&mut History); 4] = [
+    let flaws: [fn(&mut History); 5] = [
         |it| returned(it).reverse(),
-        |it| returned(it).push("i1".into()),
-        |it| returned(it).push("i3".into()),
+        |it| returned(it).push(("i1".into(), None)),
+        |it| returned(it).push(("i3".into(), None)),
+        |it| returned(it)[0].1 = Some(millis(1000)),
         |it| {
             let pop = it.calls.iter_mut().find(|it| it.ask.timeout().is_some()).unwrap();
             let job = ["{0}q", "i2"].map(|it| Answer::Text(it.into()));
@@ -127,5 +128,24 @@ fn they_go_back_after_an_outage_in_which_their_key_has_moved() {
         script.wait(after);
         script.heal();
         end_with_all_queued(script);
+    }
+}
+
+#[test]
+fn a_job_that_goes_back_does_not_outlive_its_list() {
+    for (life, returned) in [(4000, 1), (20, 0)] {
+        let mut script = Script::new(Plan::new(1, 3));
+        let (producer, worker) = (script.client(0), script.client(0));
+        script.ask(producer, write("RPUSH {0}q i1"));
+        script.send(
+            worker,
+            vec![write(format!("PEXPIRE {{0}}q {life}")), write("BLPOP {0}q {0}1 5")],
+        );
+        script.wait(20);
+        script.hang_up(worker, true);
+        script.wait(4200);
+        assert_eq!(script.ask(producer, read("LRANGE {0}q 0 -1")), "[]");
+        assert_eq!(script.freshest(0).unwrap().stats().unclaimed as u64, 1 - returned);
+        assert_eq!(script.end().returned, returned);
     }
 }

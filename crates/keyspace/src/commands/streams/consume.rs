@@ -150,6 +150,7 @@ impl Reading<'_> {
         }
         let first = self.group.cursor.last_id.next().expect("an entry has a higher id");
         let mut records = self.stream.ascending(first, StreamId::MAX, self.db.meter());
+        self.page.spare_one(self.db);
         while self.page.has_room(self.db)
             && let Some(record) = records.next()
         {

@@ -167,19 +167,27 @@ struct Due {
 fn find_due(db: &Writer, stream: &Stream, take: &Take, now: u64, page: &mut Page) -> Due {
     let mut due = Due::default();
     let Some(group) = stream.group(LEASES) else { return due };
+    // Once it has buried all that it can afford, it only looks for a job to hand out.
+    let mut is_searching = false;
     for (date, id) in group.line() {
-        if date > now || !page.has_room(db) {
+        is_searching |= page.spare_one(db);
+        if date > now || !page.has_room(db) || is_searching && !page.may_search(db) {
             break;
+        }
+        let tries = group.pending(id).expect("it is in line").deliveries;
+        let has_tries = take.tries.is_none_or(|(most, _)| tries < most);
+        if is_searching && !has_tries {
+            db.charge_request(db.prices().lookup());
+            continue;
         }
         // As with a pop, the first job is never refused for its size.
         let own = Meter::for_part(db.meter().level(), usize::MAX);
         let item =
             stream.find(id, &own).and_then(|it| it.strings().last()).map(Bytes::copy_from_slice);
         db.charge_request(2 * own.work() + stream.deletion_cost(db.prices()) + pending_cost(db));
-        let tries = group.pending(id).expect("it is in line").deliveries;
         due.ids.push(id);
         match item {
-            Some(item) if take.tries.is_none_or(|(most, _)| tries < most) => {
+            Some(item) if has_tries => {
                 page.add(db);
                 due.jobs.push((item, tries));
             }
@@ -207,6 +215,7 @@ pub fn take(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let Due { ids, mut jobs, dead } =
         stream.map_or_else(Due::default, |it| find_due(db, it, &take, now, &mut page));
     let mut fresh = 0;
+    page.spare_one(db);
     for item in list.into_iter().flat_map(|it| it.unmetered()) {
         if !page.has_room(db) {
             break;
@@ -265,7 +274,10 @@ pub fn idle(db: &mut Reader, args: &[Bytes]) -> Outcome {
 
 /// The job that has this token now. If there is none, the whole script or transaction is undone.
 fn find_job(db: &Writer, place: Place, token: &[u8]) -> Result<StreamId, Reply> {
-    let token = resp::parse_integer(token).and_then(|it| u64::try_from(it).ok());
+    // `XRANGE` shows a token as the id of an entry.
+    let bare =
+        token.strip_suffix(b"-0").filter(|_| db.meter().level().reaches(level::Level::THIRD));
+    let token = resp::parse_integer(bare.unwrap_or(token)).and_then(|it| u64::try_from(it).ok());
     let token =
         token.ok_or_else(|| db.meter().refuse(error("ERR a token is a positive integer")))?;
     let id = StreamId::new(token, 0);

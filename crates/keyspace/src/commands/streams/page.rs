@@ -13,18 +13,19 @@ pub struct Page {
     /// How many more entries the present stream may give.
     wanted: usize,
     is_empty: bool,
+    has_given: bool,
 }
 
 impl Page {
     /// `name_bytes` are those of the group's and the consumer's names.
     pub fn new(db: &Writer, name_bytes: usize) -> Page {
         let entry_cost = ConsumerGroup::change_cost(name_bytes, db.prices());
-        Page { start: db.meter().work(), entry_cost, wanted: 0, is_empty: true }
+        Page { start: db.meter().work(), entry_cost, wanted: 0, is_empty: true, has_given: false }
     }
 
     /// Goes on to a stream, and pays for the visit of its consumer.
     pub fn begin(&mut self, count: usize, db: &Writer) {
-        (self.wanted, self.is_empty) = (count, true);
+        (self.wanted, self.is_empty, self.has_given) = (count, true, false);
         db.charge_request(self.entry_cost / 2);
     }
 
@@ -38,7 +39,21 @@ impl Page {
         self.spent(db) > db.limits().work()
     }
 
+    /// Makes room for one entry, if the page has been spent on entries that were only passed over. Returns whether it did.
+    pub fn spare_one(&mut self, db: &Writer) -> bool {
+        let is_wasted = !self.has_given && !self.has_room(db);
+        let spares = is_wasted && db.meter().level().reaches(level::Level::THIRD);
+        self.is_empty |= spares;
+        spares
+    }
+
+    /// Whether a search for that entry may go on.
+    pub fn may_search(&self, db: &Writer) -> bool {
+        self.spent(db) < db.limits().work() / 2
+    }
+
     pub fn add(&mut self, db: &Writer) {
+        self.has_given = true;
         self.wanted -= 1;
         self.pass_over(db);
     }

@@ -188,3 +188,46 @@ fn workers_drain_a_full_shard() {
     }
     assert!(rig.state.used_bytes() < 10_000);
 }
+
+#[test]
+fn a_full_shard_books_its_jobs() {
+    let mut rig = Rig::new();
+    (0..4).for_each(|_| _ = rig.run("RPUSH q x:1000000"));
+    rig.memory_limit = Some(MIB as u64);
+    let done = format!("WB.DONE t {}", rig.token("1000"));
+    let booked = rig.run_op(multi([&done, "HSET job state booked"]));
+    assert_eq!(booked, Reply::Array(vec![Reply::OK, Reply::Integer(1)]));
+}
+
+#[test]
+fn a_take_finds_a_job_behind_more_dead_ones_than_it_can_bury() {
+    for add in ["RPUSH q fresh", "WB.LATER t 2000 fresh"] {
+        let mut rig = Rig::new();
+        rig.run(&format!("RPUSH q{}", numbered("old", 1000)));
+        while !rig.lease("1000 COUNT 1000").is_empty() {}
+        rig.run(add);
+        rig.wait(1, 3 * SECOND);
+        assert_eq!(rig.lease("1000 TRIES 1 dead"), "fresh#1");
+    }
+}
+
+#[test]
+fn a_consumer_finds_a_new_entry_behind_many_deleted_ones() {
+    let mut rig = Rig::new();
+    rig.run("XGROUP CREATE s g $ MKSTREAM");
+    for _ in 0..100 {
+        rig.run_op(multi(["XADD s * job old"; 100]));
+        rig.run("XREADGROUP GROUP g c STREAMS s >");
+    }
+    rig.run("XTRIM s MAXLEN 0");
+    rig.run("XADD s * job fresh");
+    assert_ne!(rig.run("XREADGROUP GROUP g c CLAIM 0 STREAMS s >"), Reply::NilArray);
+}
+
+#[test]
+fn a_job_is_cancelled_by_the_id_that_xrange_shows() {
+    let mut rig = Rig::new();
+    rig.run("WB.LATER t 1000 job");
+    let Reply::Bulk(id) = item(item(&rig.read("XRANGE t - +"), 0), 0).clone() else { panic!() };
+    assert_eq!(rig.run(&format!("WB.DONE t {}", id.escape_ascii())), Reply::OK);
+}

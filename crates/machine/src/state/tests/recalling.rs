@@ -153,15 +153,7 @@ fn a_removal_that_is_older_than_every_mark_is_listed_all_the_same() {
     rig.run("rpush q old");
     let old = rig.pop_unread(1, command("lpop q"));
     rig.recall(&[]);
-    let (marks, part) = (rig.state.limits().settled_removals(), 4096);
-    for _ in 0..=marks / part {
-        rig.run(&format!("rpush q{}", " job".repeat(part)));
-        rig.run(&format!("lpop q {part}"));
-        rig.doubt(1, 1);
-        let drops = rig.state.ledger().iter().map(|it| command(&format!("wb.drop q {}", it.id)));
-        Vec::from_iter(drops).chunks(1024).for_each(|drops| _ = rig.send(9, drops));
-    }
-    assert_eq!((rig.labels("q"), rig.state.ledger().marks.save().len()), (Vec::new(), marks));
+    settle_more_than_are_remembered(&mut rig);
     rig.run("rpush q new");
     let new = rig.pop_unread(1, command("lpop q"));
     rig.recall(&[old, new].concat());
@@ -269,4 +261,29 @@ fn a_put_back_that_has_failed_can_be_tried_again() {
     assert_error(rig.run_op(put_back.clone()), "WRONGTYPE");
     rig.run("del q");
     (0..2).for_each(|_| assert_eq!(rig.run_op(put_back.clone()), Reply::Integer(1)));
+}
+
+fn settle_more_than_are_remembered(rig: &mut Rig) {
+    let (marks, part) = (rig.state.limits().settled_removals(), 4096);
+    for _ in 0..=marks / part {
+        rig.run(&format!("rpush q{}", " job".repeat(part)));
+        rig.run(&format!("lpop q {part}"));
+        rig.doubt(1, 1);
+        let drops = rig.state.ledger().iter().map(|it| command(&format!("wb.drop q {}", it.id)));
+        Vec::from_iter(drops).chunks(1024).for_each(|drops| _ = rig.send(9, drops));
+    }
+    assert_eq!((rig.labels("q"), rig.state.ledger().marks.save().len()), (Vec::new(), marks));
+}
+
+#[test]
+#[should_panic(expected = "it is listed again")]
+fn known_bug_a_settled_job_is_listed_again_after_many_later_settlements() {
+    let mut rig = Rig::new();
+    rig.run("rpush q old");
+    let old = rig.pop_unread(1, command("lpop q"));
+    rig.doubt(1, 1);
+    rig.settle_all("wb.drop", "q");
+    settle_more_than_are_remembered(&mut rig);
+    rig.recall(&old);
+    assert!(rig.labels("q").is_empty(), "it is listed again");
 }

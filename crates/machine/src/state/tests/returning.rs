@@ -168,3 +168,18 @@ fn an_item_returns_after_a_restore_unless_someone_has_settled_it() {
     rig.run_returns();
     assert_eq!(rig.read("lrange q 0 -1"), items("b c"));
 }
+
+#[test]
+fn a_key_that_returning_items_make_anew_ends_as_the_old_one_would_have() {
+    for (add, pop) in [("rpush q a b c", "lpop q"), ("sadd q a b c", "spop q")] {
+        for (wait, ttl, listed) in [(1, 3, 0), (5, -2, 3)] {
+            let mut rig = Rig::new();
+            rig.run(add);
+            rig.run("expire q 4");
+            rig.pop_in_vain(&[pop; 3].map(command));
+            rig.wait(1, wait * SECOND);
+            rig.run_returns();
+            assert_eq!((rig.run("ttl q"), rig.labels("q").len()), (Reply::Integer(ttl), listed));
+        }
+    }
+}

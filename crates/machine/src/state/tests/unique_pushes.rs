@@ -7,7 +7,12 @@ use super::*;
 impl Rig {
     fn screened(&mut self, op: Op, handed_back: &[&str]) -> Reply {
         let handed_back = handed_back.iter().map(|it| Screen::hash(it.as_bytes())).collect();
-        let screen = Screen { keys: vec!["q".into(), "r".into()], handed_back };
+        let screen =
+            Screen { keys: vec!["q".into(), "r".into()], handed_back, ..Screen::default() };
+        self.behind(screen, op)
+    }
+
+    fn behind(&mut self, screen: Screen, op: Op) -> Reply {
         let mut ops = Vec::new();
         push_op(&mut ops, &Op::with_screen(&op.encode(Protocol::Resp2), &screen));
         let batch = Batch { ops: ops.into(), ..self.batch(1, &[op]) };
@@ -69,4 +74,27 @@ fn a_push_that_has_failed_or_was_undone_is_not_remembered() {
     assert_error(rig.screened(multi(["rpush q job", "wb.done t 1"]), &[]), "EXECABORT");
     rig.push("rpush q job");
     assert_eq!(rig.read("lrange q 0 -1"), list("job"));
+}
+
+#[test]
+fn a_full_shard_answers_a_repeat_and_refuses_a_new_write() {
+    let writes = |job: &str| {
+        [
+            (vec![], once(job, &format!("rpush q {job}"))),
+            (vec!["q".into()], command(&format!("rpush q {job}"))),
+            (vec![], command(&format!("xadd s idmp shop {job} * to Rotterdam"))),
+        ]
+    };
+    for ((keys, first), (_, second)) in writes("a").into_iter().zip(writes("b")) {
+        let (mut rig, screen) = (Rig::new(), Screen { keys, ..Screen::default() });
+        let reply = match screen.keys.is_empty() {
+            true => rig.run_op(first.clone()),
+            false => rig.behind(screen.clone(), first.clone()),
+        };
+        rig.run("set filler x:2000000");
+        rig.memory_limit = Some(MIB as u64);
+        let screen = Screen { admits_only_repeat: true, ..screen };
+        assert_eq!(rig.behind(screen.clone(), first), reply);
+        assert_error(rig.behind(screen, second), "OOM");
+    }
 }
