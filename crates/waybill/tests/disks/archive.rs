@@ -476,3 +476,21 @@ fn a_shard_is_removed_only_once_the_archive_has_its_log() {
         &format!("restore-keys --from {url} --at {date} --key {key} --as copy"),
     ));
 }
+
+/// An empty disk cannot tell a bare mount point from a new store.
+#[test]
+#[should_panic(expected = "the bare mount point has taken the archive")]
+fn known_bug_a_restore_on_empty_disks_archives_to_an_unmounted_share() {
+    let (lone, share) = (Lone::new(), TempDir::new().unwrap());
+    let file = fs::read_to_string(&lone.config).unwrap();
+    let archive = format!("backup.to = 'file://{}/jobs'", share.path().display());
+    fs::write(&lone.config, format!("{archive}\n{file}")).unwrap();
+    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks/format-1/backup");
+    succeeds(lone.waybill("restore", &format!("--from {backup}")));
+    let log = lone.config.with_file_name("log");
+    let _node = Process::logging_to(lone.waybill("node", ""), fs::File::create(&log).unwrap());
+    eventually("the warning", || {
+        assert!(!share.path().join("jobs").exists(), "the bare mount point has taken the archive");
+        fs::read_to_string(&log).unwrap().contains("Mount its share").then_some(())
+    });
+}

@@ -369,3 +369,15 @@ fn restore_keys_repeats_the_reads_that_are_refused() {
         assert_eq!(run(&mut client, "LPOP copy"), Reply::bulk("job"));
     }
 }
+
+/// No file suits both kinds of server, and the default suits the newer.
+#[test]
+#[should_panic(expected = "redis-server has exited")]
+fn known_bug_a_default_export_with_a_stream_value_of_16378_bytes_does_not_suit_redis_7() {
+    let cluster = TestCluster::start(1);
+    run(&mut cluster.client("eu"), &format!("XADD events 1 body {}", "x".repeat(16_378)));
+    let folder = cluster.dir().display();
+    let export = format!("export --name eu-0 --to {folder}/dump.rdb");
+    assert_says(waybill(&cluster.config_path(), &export), 0, &["with --for-redis-up-to-8-6"]);
+    Redis::start(|_| format!("--dir {folder} --sanitize-dump-payload yes"));
+}
