@@ -299,6 +299,10 @@ fn a_store_that_returns_at_another_address_gets_the_log_of_its_outage() {
         times.push(applied(&script));
         work(&mut script, 1);
     }
+    // Those are in the spool by now, and this one is only in memory.
+    fill(&mut script, 0..1);
+    times.push(applied(&script));
+    script.wait(700);
     script.move_archive("/elsewhere");
     script.archive().unreachable_from.clear();
     work(&mut script, 10);
