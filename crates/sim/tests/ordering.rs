@@ -158,3 +158,8 @@ fn an_owner_that_still_beats_may_hold_its_promises_for_twice_the_patience() {
     };
     assert_eq!([300, 500].map(is_sealed_after), [false, true]);
 }
+
+#[test]
+fn promises_hold_if_a_replica_is_excused() {
+    attack(2000, Options { replicas: Some(4), excuses: true, ..Options::default() });
+}

@@ -40,7 +40,11 @@ pub(super) fn read(
                 // A booking that was still on its way can fall between the reads of the leases and of the bookings.
                 // A job that is really booked and leased can only become one that is booked twice, so asking again hides none.
                 let is_whole = account.map(|it| it.judge(&remains)).is_none_or(|verdict| {
-                    verdict.lost == 0 && (verdict.duplicated == 0 || remains.booked.is_none())
+                    let racing = remains
+                        .booked
+                        .as_ref()
+                        .map_or(0, |it| it.0.intersection_len(&remains.in_progress.0));
+                    verdict.lost == 0 && (racing == 0 || verdict.duplicated > racing)
                 });
                 if is_whole || is_late || remains.unclaimed.is_none() {
                     return Ok(remains);

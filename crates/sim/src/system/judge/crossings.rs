@@ -76,7 +76,8 @@ pub fn may_await_release(ask: &Ask, plan: &Plan) -> bool {
     match ask {
         Ask::Read(command) => command.split(' ').any(crossers::is_mortal),
         Ask::Flush { .. } => {
-            [Feature::Crossings, Feature::Eviction].iter().any(|&it| plan.features.contains(it))
+            plan.features.contains(Feature::Crossings)
+                || plan.features.contains(Feature::Eviction) && plan.all_shards() > 1
         }
         _ => may_meet_hold(ask),
     }
