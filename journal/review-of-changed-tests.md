@@ -243,3 +243,34 @@ It also read the rule for silent shards, `apply`, tokens, the news, and the arch
 | A host whose share is not mounted archives to its own disk | A known issue |
 
 Not read: the frozen binary files, the costs and digests in the frozen replies, and most new tests and judges.
+
+## After release 0.2.0
+
+An independent check, by reading, covered the changes to existing tests, judges, workloads and scripts from `1ab4c37c` to `814b478f`. It ran nothing.
+The frozen files of levels 1 and 2 are unchanged, and so is `crates/check`. It found no change that hides a known lost job or wrong answer.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `databases::waiters_ids_and_ledgers…` sets `late_after = '1m'` | Weaker, and wrong | Its pop, held for some 3 s, is no longer late, so the ledger entry that it awaits cannot come |
+| `splitters`: `part#` became `piece#` | Weaker | The workload was changed after a failure. `part` shares a family with `lock`, so pipelines of locks met its notices, and now they do not. The wait is by design, but the user's manual names only keys with the same first word |
+| `bench/remains.rs` reads again after a duplicate | Weaker | Its argument covers a job that is booked and leased. The code also reads again for one that is listed twice, or listed and leased, which a take can erase |
+| `messages::check_drops` | Weaker | The new cause of a drop is decided. But a message excuses it even if it was sent after the drop, or outside the subscription |
+| `crossings::may_await_release` | Weaker | A flush has no limit of calm time in any plan with eviction, even with one shard, where nothing is held |
+| `main_job` | Weaker | A stall may rightly fill the ledger. But a link silent for 1 s excuses any number of entries, and so does a job that only waited 2 s in its list |
+| `mutations`: `fence-durability` is sought with `excuses` | Weaker | The control is as strict. But it shows that the usual seeds no longer reach that case, and the intact system runs only a few chosen seeds with `excuses` |
+| `admission::it_does_so_too…` | Weaker, by a known issue | Its limits are the same, but recovery is no longer judged beside staggered checkpoints. Slow pops during a checkpoint are a known issue, which no test shows |
+| Starts with a region missing, in `pairs`, `replacing`, `former_holders`, `nearest`, `disks`, `lives`, `timekeeping`, the scripts, the adversary and the operator | Follows a decided change | [A start now waits](old-disks.md), so they excuse, take over or keep the missing node. The adversary may now spoil two disks. `has_lost_writes` is off by default |
+| `dead_shards`, and the controls of succession | Follows a decided change | An owner outbids an abandoned claim, fewer shards can be excused, and empty disks bid. "One owner" is still judged |
+| `feeds`, `shares`, `fences`, `contract::check_errors`, a flush's turn behind writes of cache keys | Follows a decided change | Each demands the new behaviour |
+| `long_gaps`, `suspensions`, `in_doubt`, the machine's waits, `compatibility` | Follows a decided change | Ids last a sixth minute, a retry is as old as its first try, and a held push is answered within `late_after` |
+| `LCS` in `differential` and `refusing`, `idling`, `recalling`, the widths in `dumps` and in exports | Follows a decided change | Level 3's limits and formats. No stream of 16,378 bytes suits both kinds of server |
+| `splits`, `audit/spreads.go`, the order of messages, the cap of 10 s on turns | As strict | Each lost an excuse |
+| The archive's judge and tests | As strict | The excuse for unsettled lives is gone. Both sides now share `Playback::finish`, which a new check bounds |
+| `lives::check_starts` | As strict | It skips only an envelope in a gap that has no write and began no life |
+| `spares::the_log_appoints…` | As strict | The old scene still runs with the rule. Only the control has a new pause |
+| `examples-resending.py` | As strict | It forces the lost replies that it used to hope for, and asserts the same |
+
+Not read: level 3's frozen files, and most new tests.
+
+Six of the eight weaker changes were then mended as that check proposed. Two remain. `splitters` keeps its new names.
+`admission` has no check of recovery beside staggered checkpoints: a test that was meant to show the known issue there passed.

@@ -89,3 +89,149 @@ Most open bugs have a test named `known_bug_NN_…`. It asserts what should hold
 | New | [An import trusted `INFO`](new-import-trusted-info.md) | Fixed |
 | New | [A script's `HSET` stayed when its `HPEXPIRE` was unknown](new-newer-commands-half-apply.md) | Fixed |
 | New | [A short jump of a whole region's clocks showed writes early, and a long one let an error leave early](new-region-jumps.md) | Fixed |
+
+## Since release 0.2.0
+
+Each file says what is fixed, and what is not.
+
+- [A backup that lacked slots exited with 0](partial-backup-exited-with-0.md)
+- [A ban missed running transfers and subcommands](bans-missed-transfers-and-subcommands.md)
+- [A bulk write froze a node with thousands of `BCAST` caches](broadcast-froze-a-node.md)
+- [A cluster client got each notification from every master](each-master-sent-every-notification.md)
+- [A copy that was revised twice undid another admin's edit](revised-copy-undid-an-edit.md)
+- [A discarded transaction's tracked keys stayed in memory](discarded-tracked-keys-stayed.md)
+- [A disk from an abandoned move took a slot from its owner](abandoned-move-takes-a-slot.md)
+- [A failed `restore-keys` or `import` kept a shard full](failed-copy-kept-a-shard-full.md)
+- [A finished job was in doubt after a quick reset](finished-job-in-doubt-after-a-reset.md)
+- [A flood of reads delayed a node's pops](new-readers-delay-pops.md)
+- [A flush among holds had too little time, or too much](flush-among-holds-ran-out-of-time.md)
+- [A full shard buried every leased job](full-shard-buried-leased-jobs.md)
+- [A full shard called an applied push not applied](full-shard-denied-an-applied-push.md)
+- [A full store was never pruned](full-store-was-never-pruned.md)
+- [A graceful stop lost the jobs of workers that had just died](stop-lost-jobs-of-dead-workers.md)
+- [A half-closed client lost the commands behind a pop that need not block](half-close-dropped-a-ready-pop.md)
+- [A hand-written cluster file founded a cluster without the fixes of level 3](a-hand-written-file-founded-at-level-2.md)
+- [A joined spare had no HTTP password](joined-spare-had-no-http-password.md)
+- [A mirror from a lagging Redis replica exited with 0](mirror-from-a-lagging-replica.md)
+- [A mirror gave the wrong verdict](a-mirror-gave-the-wrong-verdict.md)
+- [A mirror kept the old code of a library](mirror-kept-old-code-of-a-library.md)
+- [A move during a cut stranded undelivered jobs](move-stranded-undelivered-jobs.md)
+- [A move of expiring keys never ended](move-of-expiring-keys-never-ended.md)
+- [A new `endpoint` discarded the spool](new-endpoint-discarded-the-spool.md)
+- [A node that had just started planned for the shards of the founding](a-restarted-node-planned-for-the-founding-shards.md)
+- [A node whose disk hung kept a removed user](hung-disk-kept-a-removed-user.md)
+- [A node with an empty disk refused the applied file for ever](empty-disk-refused-the-file.md)
+- [A paused node replayed an import after the switch-over](a-paused-node-replayed-an-import.md)
+- [A pipeline went on behind a refused write](a-pipeline-went-on-behind-a-refused-write.md)
+- [A pipelined `DBSIZE` starved transactions across shards](pipelined-dbsize-starved-transactions.md)
+- [A put-back that had failed once failed for ever](put-back-repeated-an-error.md)
+- [A rehearsed restore took over the cluster's archive](rehearsal-took-over-the-archive.md)
+- [A removed seat came back with its last holder](removed-seat-came-back-with-its-holder.md)
+- [A removed shard took its spool along](removed-shard-took-its-spool-along.md)
+- [A removed user logged in at a node with an empty disk](removed-user-returned-with-an-empty-disk.md)
+- [A restart archived its log again as one long segment](replay-archived-one-long-segment.md)
+- [A restore after the loss of all disks undid every `apply`](backups-lacked-the-applied-file.md)
+- [A restore amid an upgrade never formed](restore-amid-an-upgrade-never-formed.md)
+- [A restore or an export took another cluster's archive](restore-took-another-clusters-archive.md)
+- [A restored shard could be removed with its keys](restored-shard-could-be-removed.md)
+- [A restored shard lacked a write across shards](restored-shard-lost-a-write-across-shards.md)
+- [A retry ran after its shard had forgotten the first try](retry-outlived-its-first-try.md)
+- [A returned job outlived its key](returned-job-outlived-its-key.md)
+- [A second failure in a replacement stopped the shard](second-failure-in-a-replacement.md)
+- [A second of ordinary commands stopped a shard for ten](flood-of-costly-writes-stops-a-shard.md)
+- [A settled job is listed again](settled-job-is-listed-again.md)
+- [A shard that was restored into fewer regions could never be upgraded](restored-shard-never-rises.md)
+- [A small request built gigabytes on every replica](small-request-builds-gigabytes.md)
+- [A spare kept its region from being dropped](spare-kept-a-region-from-going.md)
+- [A stop of all nodes never ended](stop-of-all-nodes-never-ended.md)
+- [A stream value of 16,378 bytes was restored wrongly, and its export crashed Redis](stream-value-of-16378-bytes.md)
+- [A stub forgot what its key was](stubs-forgot-their-keys.md)
+- [A suspended `apply` reported a lost edit as in force](suspended-apply-reported-success.md)
+- [A take answered nil while jobs waited](take-answered-nil-while-jobs-waited.md)
+- [A test demanded an empty ledger of a node that had stood still](test-demanded-an-empty-ledger.md)
+- [A test of overload during a checkpoint passed by luck](overload-test-passed-by-luck.md)
+- [A twin with an empty disk split the majority](twin-with-an-empty-disk.md)
+- [A user's certificate worked as a node's key](user-certificate-joins-as-a-node.md)
+- [A watch missed a key that came and went across shards](watch-missed-a-key-that-came-and-went.md)
+- [A write of several held keys starved](write-of-several-held-keys-starved.md)
+- [A write that was answered as a read put finished jobs in doubt](write-as-read-counted-as-failed.md)
+- [Added nodes were witnesses before they had run](unstarted-nodes-were-witnesses.md)
+- [After a restore, an unmounted share took the archive again](unmounted-share-after-a-restore.md)
+- [An added shard never opened](added-shard-never-opened.md)
+- [An applied hold or size limit held only in part](applied-settings-missed-connections.md)
+- [An equal job hid a lost one](equal-job-hid-a-lost-one.md)
+- [An excuse beside a shard that had missed a move gave a slot two owners](excuse-beside-a-shard-that-missed-a-move.md)
+- [An id that was used in another slot ended a blocked pop](id-of-another-slot-ended-a-pop.md)
+- [An operator had no way past a request that kills every replica](no-way-past-a-request-that-kills.md)
+- [An operator's word came back with a copy of the folder](waiver-comes-back-with-a-copy.md)
+- [Client caches missed writes across shards](caches-missed-writes-across-shards.md)
+- [Collections passed through shared holds](collections-passed-through-shared-holds.md)
+- [Copies of keys lost their attributes](copies-of-keys-lost-their-attributes.md)
+- [Files and options as people really make them](files-and-options-as-typed.md)
+- [Files of zeros kept a node from starting](zeroed-files-stopped-a-node.md)
+- [Five fixes of release 0.2.0 had no test](five-fixes-had-no-test.md)
+- [Flushes in one request took gigabytes](flushes-in-one-request-take-gigabytes.md)
+- [Held writes outgrew their node, and froze others at the heal](held-writes-outgrew-their-node.md)
+- [Jobs that a script returned as JSON missed the ledger](encoded-jobs-missed-the-ledger.md)
+- [Large requests across shards were refused](large-requests-across-shards-were-refused.md)
+- [Lettuce's cache kept what it read in a cut](stale-reads-stayed-cached.md)
+- [Long reads were refused on an idle node](long-reads-are-refused.md)
+- [Long stored names were read again and again, unpaid](long-names-are-read-unpaid.md)
+- [Monitors, caches and subscribers heard what their users may not](listeners-outlived-their-users.md)
+- [New ports were announced before they opened](new-ports-were-announced-before-they-opened.md)
+- [On an overloaded machine the demo reported jobs as booked twice](the-demo-reported-double-bookings.md)
+- [One date gave different states as the archive grew](one-date-gave-two-states.md)
+- [One library of functions made a whole export unloadable](library-makes-an-export-unloadable.md)
+- [One machine's wrong clock ended leases, locks and lives early](one-wrong-clock-ended-leases-and-lives.md)
+- [One publisher's messages came out of order](messages-swapped-around-a-paused-shard.md)
+- [One unread pop of a million items stopped its shard](unread-large-pop-stops-a-shard.md)
+- [Ordinary requests were charged for work that they did not do](ordinary-requests-are-overcharged.md)
+- [Random reads between writes repeated](random-reads-repeated.md)
+- [Redisson lost shard channels at a node's restart](redisson-lost-shard-channels.md)
+- [Redisson's cache was never invalidated after a cut](redirected-cache-was-never-invalidated.md)
+- [Refused writes froze a node with thousands of script workers](refused-writes-froze-a-node.md)
+- [Renames across shards stopped a shard](renames-across-shards-stopped-a-shard.md)
+- [Replicas that were restored with different keys joined](replicas-restored-with-different-keys-joined.md)
+- [Rivals depended on shard 0](rivals-depended-on-shard-0.md)
+- [Shards ran different functions, or old ones](shards-run-different-functions.md)
+- [Short lives across shards stopped `SCAN`](short-lives-across-shards-stopped-scan.md)
+- [The HTTP port showed and decided too much](http-port-showed-and-decided-too-much.md)
+- [The archive had gaps after restarts, outages and added shards](archive-had-gaps.md)
+- [The archive went to the mount point of a share](unmounted-share-took-the-archive.md)
+- [The archive's latest date was an old state](latest-date-was-an-old-state.md)
+- [The cluster file's hold doubled pushes](hold-doubled-pushes.md)
+- [The dead nodes of a small region were not replaced](small-region-stayed-unreplaced.md)
+- [The job of a retried pop went back twice](retried-pop-went-back-twice.md)
+- [The listed lives of hash fields filled every replica's memory](field-lives-fill-memory.md)
+- [The retry of a `WB.ONCE FCALL` was called another command](fcall-retry-was-another-command.md)
+- [The sweep fell behind, filling a shard and delaying invalidations](sweep-falls-behind.md)
+- [The waiters of streams took quadratic work](waiters-of-streams-take-quadratic-work.md)
+- [The zone `+2` was read as `+20:00`](short-zone-offset-was-misread.md)
+- [Two edits that never met both succeeded](applies-that-never-met.md)
+- [Two kinds of exported library failed in Redis or Valkey](exported-libraries-that-failed.md)
+- [Two old disks undid confirmed writes](two-old-disks-undo-writes.md)
+- [Two shards announced the end of one life](two-shards-announced-one-end.md)
+- [Undoing a whole restore shard by shard left slots with no owner](undo-by-shard-lost-slots.md)
+- [Writes across shards overfilled a shard](writes-across-shards-overfilled-a-shard.md)
+- [Writes of cache keys were half applied](writes-of-cache-keys-were-torn.md)
+- [`--verify-only` passed while an earlier import's write could land](verification-passed-beside-a-pending-write.md)
+- [`CLIENT ID` gave the same ids after a restart](client-ids-repeated.md)
+- [`EXPIREAT` let a re-sent push through `unique_pushes`](expireat-let-a-resend-through.md)
+- [`INFO` stood still on a starved node](info-lagged-on-a-starved-node.md)
+- [`apply` overlooked edits on the hosts](apply-overlooked-edits-on-hosts.md)
+- [`apply` took a limit of 2 bytes, and an archive that could not be written](apply-took-useless-settings.md)
+- [`apply` took files that locked the admin out](apply-locked-the-admin-out.md)
+- [`backups` listed a date that `restore` refused](new-shard-stood-in-for-a-missing-one.md)
+- [`drain` and `replace` hung, or reported a false success](drain-misjudged-its-end.md)
+- [`excuse --region` failed amid an upgrade, though it had worked](excuse-failed-amid-an-upgrade.md)
+- [`restart` waited for a node that had been drained](restart-awaited-a-drained-node.md)
+- [`restore-keys` forgot parts of a stream](restore-keys-forgot-parts-of-a-stream.md)
+- [`restore-keys` gave up at one refused read](restore-keys-gave-up-at-a-refused-read.md)
+- [`status --can-stop` took a holder for a spare](can-stop-took-a-holder-for-a-spare.md)
+- [`waybill lost` misjudged where a push could be waiting](lost-asked-the-wrong-nodes.md)
+- [`waybill lost` named jobs that had run](lost-named-jobs-that-had-run.md)
+- [`waybill lost` read only the latest 250,000 takes](lost-read-one-page-of-takes.md)
+- [`waybill restart` halted at a node that was still starting](restart-halts-at-a-starting-node.md)
+- [`waybill unclaimed` skipped keys past a shard's first 1,000](unclaimed-skipped-keys.md)
+- [ioredis got shard messages twice after a move or a restart](ioredis-got-shard-messages-twice.md)
+- [ioredis's subscriber stayed deaf after a cut](subscriber-stayed-deaf-after-a-cut.md)
