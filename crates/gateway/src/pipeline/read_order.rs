@@ -87,6 +87,11 @@ impl ReadOrder {
         head >= self.end
     }
 
+    /// Whether a read has been given a time since none was last in flight.
+    pub fn have_times(&self) -> bool {
+        self.last_time > Time::ZERO
+    }
+
     /// `waited` is how long the oldest read has been out.
     pub fn has_room(&self, Positions { head, cursor, .. }: Positions, waited: Duration) -> bool {
         let window = if waited < SLOW_AFTER { self.window } else { self.window.min(SLOW_WINDOW) };

@@ -53,14 +53,15 @@ impl Pipeline {
     }
 
     /// A read of another node's replica needs no question if it gets no read time, since that replica then adds its
-    /// own `latest` to this node's. Reads that overlap do better with times, unless the witnesses are slow. Returns
+    /// own `latest` to this node's. Reads that overlap do better with times, unless the witnesses are slow. Even then
+    /// it does not go among reads with times: its later answer would have those behind it read again. Returns
     /// the floor of the next command, if it is to go without a question.
     #[inline]
     pub(super) fn floor_without_question(&mut self, shards: &Shards) -> Option<Time> {
         let plan = self.queue.at(self.queue.cursor()).plan();
-        let may_go = (self.queue.len() == 1 || shards.witnesses().are_slow())
-            && !plan.is_write()
-            && self.writes.is_idle();
+        let is_hurried = || shards.witnesses().are_slow() && !self.reads.have_times();
+        let may_go =
+            (self.queue.len() == 1 || is_hurried()) && !plan.is_write() && self.writes.is_idle();
         if !may_go || self.vouched.covers(plan.question, shards.witnesses()) {
             return None;
         }

@@ -153,7 +153,7 @@ fn a_large_value_in_another_shard_is_no_obstacle_to_a_list() {
 
 #[test]
 fn a_large_request_runs_on_large_values() {
-    let mut script = Script::new(Plan::new(3, 3));
+    let mut script = Script::new(Plan { upload_sizes: Default::default(), ..Plan::new(3, 3) });
     let appends = [0, 1, 2].map(|shard| {
         let key = script.tag(shard);
         script.call_at(0, &format!("SETRANGE {key} 1199999 x"));
