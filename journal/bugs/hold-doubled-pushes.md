@@ -16,8 +16,9 @@ The plan was `UNKNOWN` for every write in doubt. But the hold is there because t
 
 **Cost.** Producers see errors as a cut begins. A node cannot tell Celery, which never times out, from any other user of redis-py. So Celery now gets `UNKNOWN`, after which it publishes again by default, unless `library_late_after` is raised.
 A write that is no push, or that left at the heal, is still applied twice if its copy goes to another node.
+So is a push that was answered while a later command of its pipeline was held, since the library sends the whole pipeline again.
 
-**Test.** The first three tests of `crates/gateway/tests/pipelines/resends.rs`.
+**Test.** The first three tests of `crates/gateway/tests/pipelines/resends.rs`. Its `known_bug_` tests show what is open.
 
 **Libraries.** In `scripts/queues faults`, one job of Sidekiq's was pushed again and ran twice before the fix, and none after it. No worker exited. Dramatiq's example keeps redis-py's timeout of 5 s, against its page's advice,
 and left up to three delayed jobs unrun in one run of three before, and in two of three after.

@@ -60,12 +60,13 @@ impl Retries {
             Stage::Failed { .. } | Stage::Withdrawn | Stage::Cancelled => false,
             _ => true,
         };
+        // A pop that has parked had no earlier reply to repeat.
+        if (is_final || command.has_waited()) && !self.failed.is_empty() {
+            name_of(plan).and_then(|name| self.failed.remove(&name));
+        }
         if !is_final {
-            // A pop that has parked had no earlier reply to repeat.
             let since = if command.has_waited() { now } else { command.waiting_since() };
             self.note_failure(now, since, plan);
-        } else if !self.failed.is_empty() {
-            name_of(plan).and_then(|name| self.failed.remove(&name));
         }
     }
 
@@ -77,7 +78,7 @@ impl Retries {
     /// A client of this host has hung up while the write was in doubt.
     pub fn note_abandoned(&mut self, now: Duration, host: IpAddr, plan: &Plan) {
         // The job of a pop goes back, so a second pop does no harm.
-        let is_harmless = plan.memory().is_some() || plan.takes();
+        let is_harmless = plan.is_safe_to_repeat() || plan.takes();
         if !is_harmless
             && self.abandoned.len() < NOTED_MAX
             && let Some(name) = name_of(plan)

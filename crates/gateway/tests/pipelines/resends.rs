@@ -48,6 +48,10 @@ fn a_held_push_in_doubt_is_answered_before_its_client_would_send_it_again() {
         ("go-redis", "XADD bar * job 1\r\n", 1),
         ("redis-py", "MULTI\r\nSADD {bar}all bar\r\nLPUSH bar job\r\nEXEC\r\n", 1),
         ("redis-py", "INCR {bar}a\r\nRPUSH bar job\r\nINCR {bar}b\r\n", 3),
+        ("redis-py", "MULTI\r\nXADD {bar}log IDMP p 1 * a 1\r\nRPUSH bar job\r\nEXEC\r\n", 1),
+        ("redis-py", "MULTI\r\nXADD bar IDMP p 1 * a 1\r\nXLEN bar\r\nEXEC\r\n", 0),
+        ("redis-py", "MULTI\r\nXADD bar IDMP p 1 * a 1\r\nRPUSH {bar}unique job\r\nEXEC\r\n", 0),
+        ("redis-py", "MULTI\r\nRPUSH {bar}unique job\r\nRPUSH bar job\r\nEXEC\r\n", 1),
         ("redis-py", "WB.HOLD 60000\r\nRPUSH bar job\r\n", 0),
         ("redis-py", "WB.ONCE id RPUSH bar job\r\n", 0),
         ("redis-py", "RPUSH {bar}unique job\r\n", 0),
@@ -88,6 +92,112 @@ fn the_copy_of_a_write_that_its_client_gave_up_in_doubt_is_not_run() {
             assert_eq!(errors(rig, next, 1), vec!["-UNKNOWN"; is_copy.into()]);
         }
     }
+}
+
+/// A client sends this, and hangs up after five seconds with no error.
+fn give_up(rig: &mut Rig, request: &str) {
+    let client = rig.client();
+    rig.send(client, request);
+    assert!(errors(rig, client, 5).is_empty() && has_written(rig));
+    rig.gateway.handle_closed(rig.now, client);
+}
+
+#[test]
+fn one_idempotent_entry_does_not_make_a_transaction_safe_to_repeat() {
+    let request = "MULTI\r\nXADD {bar}log IDMP p 1 * a 1\r\nINCR bar\r\nEXEC\r\n";
+    let rig = &mut rig_with_hold(600);
+    give_up(rig, request);
+    let next = rig.client();
+    rig.send(next, request);
+    assert_eq!(errors(rig, next, 1), ["-UNKNOWN"]);
+}
+
+#[test]
+#[should_panic(expected = "both copies are sent, with no error")]
+fn known_bug_a_held_write_that_is_no_push_runs_again_at_another_node() {
+    let is_sent_in_silence = [0, 1].map(|node| {
+        let rig = &mut Rig::on_machine(node, 0, 0);
+        rig.gateway.set_holds(Holds::for_everyone(Duration::from_secs(600)));
+        let client = connect(rig, "redis-py");
+        rig.send(client, "INCR bar\r\n");
+        errors(rig, client, 5).is_empty() && has_written(rig)
+    });
+    assert!(is_sent_in_silence != [true; 2], "both copies are sent, with no error");
+}
+
+#[test]
+#[should_panic(expected = "the push is sent a second time")]
+fn known_bug_a_push_that_is_answered_ahead_of_a_held_write_runs_again_with_its_pipeline() {
+    let pipeline = "RPUSH foo job\r\nINCR bar\r\n";
+    let rig = &mut rig_with_hold(600);
+    cut(rig);
+    let first = connect(rig, "redis-py");
+    rig.send(first, pipeline);
+    rig.wait(first, 5);
+    rig.count(NEAR[1], 1);
+    assert_eq!(rig.wait(first, 5000), [":1"]);
+    rig.gateway.handle_closed(rig.now, first);
+    rig.submits.clear();
+    let next = connect(rig, "redis-py");
+    rig.send(next, pipeline);
+    rig.wait(next, 5);
+    let has_push = |ops: &[u8]| ops.windows(3).any(|it| it == b"job");
+    let is_sent = rig.submits.iter().any(|(_, it)| has_push(&it.batch.whole_ops()));
+    assert!(!is_sent, "the push is sent a second time");
+}
+
+#[test]
+fn a_pop_whose_tries_all_park_may_keep_its_id_for_ever() {
+    let rig = &mut rig_with_hold(0);
+    for attempt in 0..20 {
+        let client = rig.client();
+        rig.submits.clear();
+        rig.send(client, "WB.ONCE id BLPOP bar 0\r\n");
+        assert!(rig.wait(client, 5).is_empty() && has_written(rig), "try {attempt} is not sent");
+        let seq = rig.submits.iter().map(|(_, it)| it.batch.seq).max().unwrap();
+        rig.tell(NEAR[0], 2 * attempt + 1, seq, Outcome::Parked);
+        rig.wait(client, 1000);
+        rig.gateway.handle_eof(rig.now, client);
+        rig.wait(client, 5);
+        rig.tell(NEAR[0], 2 * attempt + 2, seq, Outcome::Void);
+        let idle = rig.client();
+        errors(rig, idle, 20);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is refused within its hold")]
+fn known_bug_a_held_idempotent_entry_is_refused_though_its_stream_remembers_for_longer() {
+    let rig = &mut rig_with_hold(600);
+    let client = rig.client();
+    rig.send(client, "XCFGSET bar IDMP-DURATION 3600\r\n");
+    rig.wait(client, 5);
+    rig.count(NEAR[0], 1);
+    assert_eq!(rig.wait(client, 5).len(), 1);
+    cut(rig);
+    rig.send(client, "XADD bar IDMP p 1 * a 1\r\n");
+    assert!(errors(rig, client, 70).is_empty());
+    let mut heard = errors(rig, client, 20);
+    rig.open(NEAR[0], Duration::ZERO);
+    heard.extend(errors(rig, client, 1));
+    assert!(heard.is_empty(), "it is refused within its hold");
+}
+
+#[test]
+#[should_panic(expected = "the large retry is told that it was not applied")]
+fn known_bug_a_retry_that_is_uploaded_in_parts_gets_oom_from_a_full_shard() {
+    let [small, large] = [3, 3 << 20].map(|bytes| {
+        let rig = &mut rig_with_hold(0);
+        let client = rig.client();
+        let full = Status { full: true, admits_repeats: true, ..open() };
+        rig.respond(NEAR[0], Response::Status(full));
+        let words = ["WB.ONCE", "id", "RPUSH", "bar", &"x".repeat(bytes)];
+        let words = words.map(|it| format!("${}\r\n{it}\r\n", it.len()));
+        rig.send(client, &format!("*5\r\n{}", words.concat()));
+        (rig.wait(client, 2000), has_written(rig))
+    });
+    assert!(small.1);
+    assert!(large.0 != ["-OOM"], "the large retry is told that it was not applied");
 }
 
 const REMEMBERED: [(&str, u64); 3] = [

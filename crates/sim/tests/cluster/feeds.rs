@@ -72,6 +72,23 @@ fn the_messages_of_a_shard_out_of_reach_come_late_and_only_to_those_that_had_sub
 }
 
 #[test]
+#[should_panic(expected = "the reply has passed a message")]
+fn known_bug_an_unsubscribe_is_answered_without_the_last_messages_of_a_shard_out_of_reach() {
+    let mut script = Script::new(plan());
+    let far = script.tag(1);
+    let line = script.subscriber(0, "subscribe", std::slice::from_ref(&far));
+    for node in 3..6 {
+        script.cut(0, node);
+        script.cut(node, 0);
+    }
+    assert_eq!(script.call_at(1, &format!("PUBLISH {far} last")), "1");
+    script.send_raw(line, &["UNSUBSCRIBE".into()]);
+    let heard = script.heard_within(line, 5000);
+    let has_passed = heard.first().is_some_and(|it| it.starts_with("unsubscribe"));
+    assert!(!has_passed, "the reply has passed a message");
+}
+
+#[test]
 fn a_shard_that_returns_without_its_last_messages_disconnects_those_that_went_on() {
     let mut script = Script::new(plan());
     let line = script.subscriber(0, "subscribe", &["news".into()]);

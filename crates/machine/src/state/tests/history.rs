@@ -1,6 +1,6 @@
 //! What the history records.
 
-use keyspace::history::{Event, Record, Series, records};
+use keyspace::history::{Event, Record, Series, records, settlement_names};
 
 use super::scripts::eval;
 use super::*;
@@ -106,4 +106,26 @@ fn no_batch_covers_the_time_between_a_backup_and_its_restore() {
     rig.state.tables.end_sessions();
     rig.wait(2, SECOND);
     assert_eq!(rig.state.history.take()[0].after, rig.time.previous());
+}
+
+/// `waybill history --put-back` leaves alone each record that a note names.
+#[test]
+#[should_panic(expected = "one put-back has settled both")]
+fn known_bug_only_one_of_two_equal_items_of_a_commit_can_be_put_back() {
+    let [unequal, equal] = ["free other", "free free"].map(|items| {
+        let mut rig = Rig::new();
+        rig.run(&format!("rpush docks {items}"));
+        rig.state.history.take();
+        let taken = rig.pop_unread(1, command("lpop docks 2"));
+        assert!(rig.recall(&taken[..1]));
+        rig.settle_all("wb.requeue", "docks");
+        let batches = rig.state.history.take();
+        let all =
+            Vec::from_iter(batches.iter().flat_map(|it| &it.series).flat_map(|it| records(it)));
+        let is_noted = |name| all.iter().any(|it| it.event == Event::Settled(name));
+        let removals = all.iter().filter(|it| matches!(it.event, Event::Removed(..)));
+        removals.filter(|it| settlement_names(it.id(), it.index).into_iter().any(is_noted)).count()
+    });
+    assert_eq!(unequal, 1);
+    assert!(equal < 2, "one put-back has settled both");
 }

@@ -287,3 +287,23 @@ fn known_bug_a_settled_job_is_listed_again_after_many_later_settlements() {
     rig.recall(&old);
     assert!(rig.labels("q").is_empty(), "it is listed again");
 }
+
+/// `waybill unclaimed --requeue` goes by the time and the id, which are all that `WB.UNCLAIMED` tells of the order.
+#[test]
+#[should_panic(expected = "they are in the order of their reports")]
+fn known_bug_jobs_of_one_commit_are_requeued_in_the_order_of_their_reports() {
+    let [in_order, reversed] = [[0, 1], [1, 0]].map(|reports| {
+        let mut rig = Rig::new();
+        rig.run("rpush q first second");
+        let items = rig.pop_unread(1, command("lpop q 2"));
+        reports.into_iter().for_each(|it| assert!(rig.recall(&items[it..=it])));
+        let mut entries = Vec::from_iter(rig.state.ledger().iter().map(|it| (it.popped_at, it.id)));
+        entries.sort();
+        for (_, id) in entries.into_iter().rev() {
+            rig.send(9, &[command(&format!("wb.requeue q {id} back"))]);
+        }
+        rig.send(9, &[command("lpop q 2")]).remove(0).1
+    });
+    assert_eq!(in_order, Reply::Array(vec![Reply::bulk("first"), Reply::bulk("second")]));
+    assert_eq!(reversed, in_order, "they are in the order of their reports");
+}
