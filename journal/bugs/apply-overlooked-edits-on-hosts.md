@@ -10,3 +10,6 @@
 We rejected comparing checksums, since paths differ by host, and a checksum cannot tell whether the new file has the host's edit too. Before a cluster's first `apply` there is no shared edition, so that one replaces the hosts' files unasked.
 
 **Test.** `an_edit_on_a_host_is_neither_overlooked_nor_undone_unasked` in `crates/waybill/tests/seats/rivals.rs`.
+
+**A wrong first fix.** At first the unchanged file was applied again without the checks of an edit. An independent check of the fixes saw it remove the admin who ran it, whom an edit on the hosts had added.
+It now has the same checks. `the_unchanged_file_does_not_lock_out_an_admin_that_was_added_on_the_hosts` in `crates/waybill/tests/seats/access.rs` shows it.

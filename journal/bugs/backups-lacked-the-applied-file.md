@@ -11,3 +11,6 @@
 **Cost.** Backups now hold the hashes of passwords. If a peer address has changed since the host's file, or the backup was taken away from any data folder, the operator must still copy the file. Which spares held seats is not restored.
 
 **Test.** `a_cluster_that_has_lost_every_disk_is_restored_with_its_applied_users` in `crates/waybill/tests/seats/access.rs`.
+
+**A wrong first fix.** At first the highest revision won. But a restore can take revisions back, and an independent check of the fixes saw a second restore bring back an abandoned file, with a removed user.
+Now the order times of the editions decide, within an archive and against the file that a node has saved. `a_restore_takes_up_no_file_that_an_earlier_restore_has_left_behind` shows it.

@@ -11,3 +11,6 @@
 **Cost.** Such a start takes up to 3 s longer. A node whose host's file has no users at all cannot know that any were applied, and serves everyone until it hears so.
 
 **Test.** `a_node_with_an_empty_disk_takes_no_login_until_it_has_the_file_in_force` in `crates/waybill/tests/seats/access.rs`.
+
+**A wrong first fix.** At first a restored node passed for one with an empty disk. An independent check of the fixes left one of two nodes down after a restore, and the admin could not log in to excuse it.
+After a restore of the whole cluster, a node now counts itself as heard. `the_admin_can_excuse_a_node_that_stays_away_after_a_restore` shows it.

@@ -44,16 +44,18 @@ pub fn follow_news(desk: &Arc<Desk>, send: impl Fn(Command) + Send + 'static) {
 }
 
 /// For a node whose disk is empty. Its host's file may name users that `waybill apply` has since removed, so it
-/// takes logins only once it has had enough nodes' news.
+/// takes logins only once it has had enough nodes' news. Its own counts if it `is_restored` with the whole cluster.
 pub fn await_file(
     desk: Arc<Desk>,
+    is_restored: bool,
     send: impl Fn(Command) + Send + 'static,
 ) -> io::Result<thread::JoinHandle<()>> {
     thread::Builder::new().name("access".into()).spawn(move || {
         info!(
             "the data folder is new, so logins wait until other nodes have told who the users are"
         );
-        while let Some(names) = to_ask(&desk.config(), desk.name(), |name| desk.has_heard(name)) {
+        let has_heard = |name: &str| desk.has_heard(name) || (is_restored && name == desk.name());
+        while let Some(names) = to_ask(&desk.config(), desk.name(), has_heard) {
             names.into_iter().for_each(|name| desk.begin_call(name, None));
             thread::sleep(ASKING_INTERVAL);
         }

@@ -1,6 +1,7 @@
 //! Keeps the applied cluster file with backups. It is otherwise only in the data folders, so a cluster that had lost
 //! those would go back to its hosts' files, with their old users and shards.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -77,7 +78,12 @@ pub fn restore_applied_file(path: &Path, name: &str, source: &Source) -> Result<
         found.with_context(|| format!("cannot read the cluster file `{NAME}` in {source}"))?;
     let mut news = own.read_news(name)?;
     let present = own.in_force(Some(name), &news)?.1;
-    let Some(file) = found.filter(|it| it.revision > present.revision) else { return Ok(None) };
+    let stamp = |it: &Edition| (it.revision, it.time);
+    let is_later = |it: &Edition| {
+        it.revision > present.revision
+            && last_applied(news.file.iter().chain([it]).map(stamp)) == Some(stamp(it))
+    };
+    let Some(file) = found.filter(is_later) else { return Ok(None) };
     let later = own.adapt(None, &file.text)?;
     if !continues(&later, &present) {
         return Ok(None);
@@ -104,11 +110,41 @@ fn latest(source: &Source, cluster: &str) -> Result<Option<Edition>> {
             let bucket = access.open()?;
             let objects = bucket.list(&format!("{cluster}/{NAME}"))?;
             // The address may end with the cluster's name.
-            let Some((name, _)) = objects.into_iter().chain(bucket.list(NAME)?).max() else {
-                return Ok(None);
-            };
-            bucket.get(&name)?
+            let objects = objects.into_iter().chain(bucket.list(NAME)?);
+            let names =
+                BTreeMap::from_iter(objects.filter_map(|(name, _)| Some((stamp_in(&name)?, name))));
+            let Some(last) = last_applied(names.keys().copied()) else { return Ok(None) };
+            bucket.get(&names[&last])?
         }
     };
     read(&mut &bytes[..]).map(Some)
+}
+
+/// An edition's revision and time.
+type Stamp = (u32, u64);
+
+fn stamp_in(name: &str) -> Option<Stamp> {
+    let (revision, time) = name.rsplit('/').next()?.split_once('-')?;
+    Some((revision.parse().ok()?, time.parse().ok()?))
+}
+
+/// Times decide, since a restore can take revisions back. A provisional edition has no time, and follows the revision
+/// before its own.
+fn last_applied(mut all: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
+    let last = all.clone().max_by_key(|&(revision, time)| (time, revision))?;
+    all.find(|&it| it == (last.0.saturating_add(1), 0)).or(Some(last))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_provisional_edition_is_the_last_only_if_it_follows_the_latest_in_time() {
+        let last = |all: &[Stamp]| last_applied(all.iter().copied());
+        assert_eq!(last(&[(2, 0)]), Some((2, 0)));
+        assert_eq!(last(&[(2, 10), (3, 0)]), Some((3, 0)));
+        assert_eq!(last(&[(2, 10), (3, 0), (3, 20)]), Some((3, 20)));
+        assert_eq!(last(&[(2, 10), (3, 20), (4, 0), (2, 30)]), Some((2, 30)));
+    }
 }

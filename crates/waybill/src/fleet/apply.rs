@@ -84,11 +84,14 @@ impl Apply {
         let present = Config::parse(&text).context("this program cannot read the file in force")?;
         let unchanged = edit.numbered(present.revision, &present)?;
         let is_unchanged = unchanged.was_applied_as(&present);
+        let check_edit = |present: &Config, relay: &mut Relay| {
+            edit.check_follows(present)?;
+            check_access(edit.config(), present, unchanged.text.len(), relay)?;
+            check_bans(edit.config(), present, &config)?;
+            check_memory(edit.config(), present)
+        };
         if !is_unchanged {
-            edit.check_follows(&present)?;
-            check_access(edit.config(), &present, unchanged.text.len(), &mut relay)?;
-            check_bans(edit.config(), &present, &config)?;
-            check_memory(edit.config(), &present)?;
+            check_edit(&present, &mut relay)?;
         }
         let (shard, is_lowest) = self.shard(edit.config(), &present)?;
         let names = machines_to_ask(edit.config(), &present, &config);
@@ -106,7 +109,10 @@ impl Apply {
             }
             return Ok(());
         }
-        edit.check_follows(&change.present)?;
+        if is_unchanged {
+            // It would undo edits on the hosts, and so is a change after all.
+            check_edit(&change.present, &mut change.relay)?;
+        }
         if self.dry_run {
             let roll = change.check(&change.numbered(change.present.revision + 1)?)?;
             println!("{} nodes would take this file up.", roll.conditions.len());

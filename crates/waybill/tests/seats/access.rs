@@ -15,9 +15,14 @@ const PASSWORD: &str = "a password that is long enough";
 
 /// A cluster with the users `default` and `former`.
 fn guarded() -> (TestCluster, Operator) {
+    let (cluster, operator) = guard(start(1, 0, NEVER));
+    await_health(&cluster);
+    (cluster, operator)
+}
+
+fn guard(cluster: TestCluster) -> (TestCluster, Operator) {
     let hash = node::hash_password(PASSWORD.as_bytes()).unwrap();
     let user = |name| format!("{{ name = '{name}', role = 'admin', password_hash = '{hash}' }}");
-    let cluster = start(1, 0, NEVER);
     let file = fs::read_to_string(cluster.config_path()).unwrap();
     cluster.kill("all").unwrap();
     fs::write(
@@ -26,7 +31,6 @@ fn guarded() -> (TestCluster, Operator) {
     )
     .unwrap();
     cluster.start("all").unwrap();
-    await_health(&cluster);
     let operator = Operator { password: Some(PASSWORD), ..Operator::named(&cluster, "own") };
     (cluster, operator)
 }
@@ -214,4 +218,83 @@ fn a_cluster_that_has_lost_every_disk_is_restored_with_its_applied_users() {
         eventually("a login", || (log_in(&cluster, "default") == "OK").then_some(()));
         assert_eq!(["former", "later"].map(|it| log_in(&cluster, it)), ["WRONGPASS", "OK"]);
     }
+}
+
+#[test]
+fn a_restore_takes_up_no_file_that_an_earlier_restore_has_left_behind() {
+    let (cluster, operator) = guarded();
+    let restore = |source: &str, lost: &[&str]| {
+        cluster.kill("all").unwrap();
+        for name in lost {
+            cluster.wipe(name).unwrap();
+        }
+        for node in cluster.nodes().unwrap() {
+            succeeds(&cluster, &format!("restore --name {} --from {source} --replace", node.name));
+        }
+        cluster.start("all").unwrap();
+        await_health(&cluster);
+        eventually("a login", || (log_in(&cluster, "default") == "OK").then_some(()));
+    };
+    let vault = cluster.dir().join("vault");
+    let applied = vault.join(Config::load(&cluster.config_path()).unwrap().cluster).join("applied");
+    let last_archived = || {
+        let editions = fs::read_dir(&applied).ok()?.flatten().filter_map(|it| {
+            let name = it.file_name().into_string().ok()?;
+            let (revision, time) = name.split_once('-')?;
+            Some((time.parse::<u64>().ok()?, revision.parse::<u32>().ok()?))
+        });
+        editions.max().map(|(_, revision)| revision)
+    };
+    operator.set(&format!("backup = {{ to = 'file://{}', log_every = '1s' }}", vault.display()));
+    operator.runs("apply", 0, "Revision 2");
+    let second = operator.text();
+    succeeds(&cluster, "backup --name eu-0 --to early");
+    operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 3");
+    operator.replace("clients = 77", "clients = 88").runs("apply", 0, "Revision 4");
+    succeeds(&cluster, "backup --name eu-0 --to late");
+    let date = eventually("the archive", || {
+        last_archived().filter(|&it| it == 4)?;
+        let listed: Value = serde_json::from_str(&operator.tries("backups --json").1).ok()?;
+        Some(listed[0]["covers"][0]["to"].as_str()?.to_owned())
+    });
+
+    restore("early", &["us-east-0", "us-west-0", "eu-0", "ap-0"]);
+    fs::write(&operator.path, second).unwrap();
+    operator.replace("'former'", "'later'").runs("apply", 0, "Revision 3");
+    eventually("its copy in the archive", || (last_archived()? == 3).then_some(()));
+    for (source, lost) in [("late".into(), &[][..]), (format!("vault --at {date}"), &["eu-0"])] {
+        restore(&source, lost);
+        assert_eq!(["former", "later"].map(|it| log_in(&cluster, it)), ["WRONGPASS", "OK"]);
+    }
+}
+
+#[test]
+fn the_admin_can_excuse_a_node_that_stays_away_after_a_restore() {
+    let cluster = TestCluster::start_with(2, |options| options.regions = Some(1));
+    succeeds(&cluster, "backup --name us-east-0 --to copy");
+    let (cluster, operator) = guard(cluster);
+    cluster.kill("all").unwrap();
+    for node in cluster.nodes().unwrap() {
+        succeeds(&cluster, &format!("restore --name {} --from copy --replace", node.name));
+    }
+    cluster.start("us-east-0").unwrap();
+    eventually("a login", || {
+        let reply = cluster.connect("us-east-0").ok()?.call(&["AUTH", PASSWORD]).ok()?;
+        matches!(reply, Reply::Simple(_)).then_some(())
+    });
+    eventually("the excuse", || {
+        (operator.tries("excuse --shard 1 --accept-risk").0 == 0).then_some(())
+    });
+}
+
+#[test]
+fn the_unchanged_file_does_not_lock_out_an_admin_that_was_added_on_the_hosts() {
+    let (cluster, operator) = guarded();
+    operator.set("limits.max_clients = 99").runs("apply", 0, "Revision 2");
+    cluster.kill("all").unwrap();
+    fs::write(cluster.config_path(), operator.text().replace("'former'", "'rescue'")).unwrap();
+    cluster.start("all").unwrap();
+    await_health(&cluster);
+    operator.runs("apply --user rescue", 1, "lock you out");
+    assert_eq!(["former", "rescue"].map(|it| log_in(&cluster, it)), ["WRONGPASS", "OK"]);
 }
