@@ -95,6 +95,56 @@ fn a_region_goes_with_its_spare_and_a_node_with_an_empty_disk_follows() {
     assert_eq!(call(&mut cluster.client("eu-0"), "GET key"), Reply::bulk("kept"));
 }
 
+/// A restore brings back a removed shard, which takes a job. Then a spare brings the file that removed it.
+fn hear_of_a_removal_that_a_restore_has_undone() -> TestCluster {
+    let cluster = start(1, 1, NEVER);
+    let operator = Operator::named(&cluster, "own");
+    succeeds(&cluster, "backup --name eu-0 --to whole");
+    operator.runs(&format!("{} --region ap=ap-0", on_three_regions(0)), 0, "shard 1");
+    operator.runs("apply", 0, "Revision 2");
+    await_health(&cluster);
+    for words in ["rebalance --drain 0", "remove-shards 0", "apply"] {
+        operator.runs(words, 0, "");
+    }
+    cluster.kill("all").unwrap();
+    let holders = ["us-east-0", "us-west-0", "eu-0", "ap-0"];
+    for name in holders {
+        cluster.wipe(name).unwrap();
+        succeeds(&cluster, &format!("restore --name {name} --from whole"));
+    }
+    cluster.start(&holders.join(",")).unwrap();
+    for name in holders {
+        eventually("a read", || cluster.connect(name).ok()?.call_ok(&["LLEN", "jobs"]).ok());
+    }
+    assert_eq!(call(&mut cluster.client("eu-0"), "RPUSH jobs kept"), Reply::Integer(1));
+    cluster.start("eu-spare-0").unwrap();
+    for name in holders {
+        await_line(&cluster, name, "was not taken up: it removes shard 0");
+    }
+    cluster
+}
+
+#[test]
+fn a_late_spare_does_not_remove_the_only_shard_that_serves() {
+    let cluster = hear_of_a_removal_that_a_restore_has_undone();
+    assert_eq!(call(&mut cluster.client("eu-0"), "LPOP jobs"), Reply::bulk("kept"));
+}
+
+/// A node saves a file before it judges it, and a start goes by the saved file.
+#[test]
+#[should_panic(expected = "the job is out of reach")]
+fn known_bug_a_restart_takes_up_a_refused_file_that_removes_a_restored_shard() {
+    let cluster = hear_of_a_removal_that_a_restore_has_undone();
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    let mut client = eventually("its port", || cluster.connect("eu-0").ok());
+    let until = std::time::Instant::now() + std::time::Duration::from_secs(10);
+    while client.call(&["LINDEX", "jobs", "0"]).ok() != Some(Reply::bulk("kept")) {
+        assert!(std::time::Instant::now() < until, "the job is out of reach");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
 #[test]
 fn a_seat_that_comes_back_does_not_go_to_the_spare_that_had_it_last() {
     let cluster = start(2, 1, NEVER);
