@@ -25,6 +25,8 @@ type Port = (Service, SocketAddr);
 
 pub struct Ports {
     open: Vec<Port>,
+    /// That of this node in its seat. The addresses of another are its successor's.
+    generation: u32,
     registry: Registry,
     http: http::Opener,
 }
@@ -37,7 +39,12 @@ impl Ports {
         registry: Registry,
         http: http::Opener,
     ) -> Result<Ports> {
-        Ok(Ports { open: listed(config, me)?, registry, http })
+        Ok(Ports {
+            open: listed(config, me)?,
+            generation: config.nodes[me].generation,
+            registry,
+            http,
+        })
     }
 
     pub fn check(&self, config: &Config, me: NodeId) -> Result<()> {
@@ -69,6 +76,9 @@ impl Ports {
     }
 
     fn lacking(&self, config: &Config, me: NodeId) -> Result<Vec<Port>> {
+        if config.nodes[me].generation != self.generation {
+            return Ok(Vec::new());
+        }
         let mut ports = listed(config, me)?;
         ports.retain(|new| !self.open.iter().any(|open| open.0 == new.0 && overlap(open.1, new.1)));
         Ok(ports)

@@ -183,6 +183,7 @@ fn three_former_holders_and_an_empty_disk_do_not_bring_the_old_shard_back() {
             assert_eq!(successor(&cluster, seat), seat.replace("-0", "-spare-0"));
             await_state(&cluster, seat, "spare");
             await_erasure(&cluster, seat, 0);
+            assert!(!cluster.log(seat).contains("cannot listen"), "it tried its successor's ports");
         }
         queue.goes_on();
 
