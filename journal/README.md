@@ -11,6 +11,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [former-holders.md](former-holders.md): a replaced machine may only be cut off
 - [old-disks.md](old-disks.md): why replicas that restart together wait for every peer
 - [founding-level.md](founding-level.md): the level at which a new cluster begins
+- [cost-of-level-3.md](cost-of-level-3.md): three loads before and after the fixes of level 3
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
 - [last-word.md](last-word.md): a dead process leaves a last word
 - [nearest-commit.md](nearest-commit.md): committing at the nearest region

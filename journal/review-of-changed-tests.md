@@ -274,3 +274,6 @@ Not read: level 3's frozen files, and most new tests.
 
 Six of the eight weaker changes were then mended as that check proposed. Two remain. `splitters` keeps its new names.
 `admission` has no check of recovery beside staggered checkpoints: a test that was meant to show the known issue there passed.
+
+A second check by reading took `ce91e144`, `023e1568` and `c5b99332`. The last two are as strict or stricter. The first is weaker in two places, which are not yet mended.
+`judge/jobs.rs` lets an item stay listed if its key had a short TTL, whether or not that has ended. `judge/model.rs` takes `OOM` for a possible retry without asking whether the shard was full.

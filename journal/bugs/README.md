@@ -105,6 +105,7 @@ Each file says what is fixed, and what is not.
 - [A finished job was in doubt after a quick reset](finished-job-in-doubt-after-a-reset.md)
 - [A flood of reads delayed a node's pops](new-readers-delay-pops.md)
 - [A flush among holds had too little time, or too much](flush-among-holds-ran-out-of-time.md)
+- [A former holder took its successor's ports](former-holder-took-its-successors-ports.md)
 - [A full shard buried every leased job](full-shard-buried-leased-jobs.md)
 - [A full shard called an applied push not applied](full-shard-denied-an-applied-push.md)
 - [A full store was never pruned](full-store-was-never-pruned.md)
@@ -112,6 +113,7 @@ Each file says what is fixed, and what is not.
 - [A half-closed client lost the commands behind a pop that need not block](half-close-dropped-a-ready-pop.md)
 - [A hand-written cluster file founded a cluster without the fixes of level 3](a-hand-written-file-founded-at-level-2.md)
 - [A joined spare had no HTTP password](joined-spare-had-no-http-password.md)
+- [A late spare's file removed the only shard that served](late-spare-removed-a-serving-shard.md)
 - [A mirror from a lagging Redis replica exited with 0](mirror-from-a-lagging-replica.md)
 - [A mirror gave the wrong verdict](a-mirror-gave-the-wrong-verdict.md)
 - [A mirror kept the old code of a library](mirror-kept-old-code-of-a-library.md)
@@ -153,6 +155,7 @@ Each file says what is fixed, and what is not.
 - [A twin with an empty disk split the majority](twin-with-an-empty-disk.md)
 - [A user's certificate worked as a node's key](user-certificate-joins-as-a-node.md)
 - [A watch missed a key that came and went across shards](watch-missed-a-key-that-came-and-went.md)
+- [A worker on an idle queue got the error of an old retry](idle-pop-outlived-its-id.md)
 - [A write of several held keys starved](write-of-several-held-keys-starved.md)
 - [A write that was answered as a read put finished jobs in doubt](write-as-read-counted-as-failed.md)
 - [Added nodes were witnesses before they had run](unstarted-nodes-were-witnesses.md)
@@ -180,6 +183,7 @@ Each file says what is fixed, and what is not.
 - [Monitors, caches and subscribers heard what their users may not](listeners-outlived-their-users.md)
 - [New ports were announced before they opened](new-ports-were-announced-before-they-opened.md)
 - [On an overloaded machine the demo reported jobs as booked twice](the-demo-reported-double-bookings.md)
+- [One `XADD IDMP` let a held transaction push twice](idmp-hid-a-transactions-push.md)
 - [One date gave different states as the archive grew](one-date-gave-two-states.md)
 - [One library of functions made a whole export unloadable](library-makes-an-export-unloadable.md)
 - [One machine's wrong clock ended leases, locks and lives early](one-wrong-clock-ended-leases-and-lives.md)
@@ -195,6 +199,7 @@ Each file says what is fixed, and what is not.
 - [Rivals depended on shard 0](rivals-depended-on-shard-0.md)
 - [Shards ran different functions, or old ones](shards-run-different-functions.md)
 - [Short lives across shards stopped `SCAN`](short-lives-across-shards-stopped-scan.md)
+- [Streamed reads fell behind beside a slow witness](streamed-reads-fell-behind-a-slow-witness.md)
 - [The HTTP port showed and decided too much](http-port-showed-and-decided-too-much.md)
 - [The archive had gaps after restarts, outages and added shards](archive-had-gaps.md)
 - [The archive went to the mount point of a share](unmounted-share-took-the-archive.md)
