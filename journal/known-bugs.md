@@ -3,9 +3,19 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## Tests that have failed on an overloaded machine
+
+Each failed once, at a load of 100 or more on 32 cores. None is mended.
+
+| Test | Cause |
+|---|---|
+| `applying::shards_come_and_go…` | By the logs, `apply` chose the node that had just been cut off, since the first one was stalled. `claim::make` retries only through that node. It should choose another before it checks the file |
+| `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. The judge is right |
+| `packets::a_node_that_is_short_of_cores…` | No packet was repaired in 2 s of loss. Not traced |
+
 ## Disks from an abandoned future
 
-**This is open.** Seed 53000742, on a later build than the sweep below, breaks `accounted` in the scene `restorer/outages.rs`. The judge is right.
+**[The rules for old disks](old-disks.md) have since addressed this.** Seed 53000742, on a later build than the sweep below, breaks `accounted` in the scene `restorer/outages.rs`. The judge is right.
 
 Slots moved from shard 3 to shard 1. Every shard was then put back to before that, and shard 3 acknowledged pushes in those slots. Then shard 0 got disks from after the move.
 Old disks keep their old epochs, so the abandoned move [had the higher one](../docs/internals/owners.md#the-rules). Shard 3 gave the slots up as soon as it heard shard 0, and the scene's operator adopted them empty.
