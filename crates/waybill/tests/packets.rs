@@ -78,9 +78,12 @@ fn a_node_that_is_short_of_cores_does_the_same_without_a_thread_for_it() {
     let settings = "tuning.turn_interval = '2ms'";
     let cluster = TestCluster::start_with(1, |options| options.settings = settings.into());
     await_quic(&cluster);
+    cluster.slow("all", None, Impairment { loss_percent: 3.0, ..Impairment::default() }).unwrap();
+    eventually("a repair", || {
+        (of_link(&cluster, "peer_repaired_packets_total", "eu", "ap") > 0.0).then_some(())
+    });
     pop_through(&cluster, &["0:slow all --loss 3", "2:slow all --block-udp"]);
     pass_values_around(&cluster);
-    assert!(of_link(&cluster, "peer_repaired_packets_total", "eu", "ap") > 0.0);
 }
 
 #[test]
