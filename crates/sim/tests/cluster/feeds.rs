@@ -7,6 +7,14 @@ use super::events::plan;
 use super::script::Script;
 
 impl Script {
+    /// Only the first node loses it.
+    fn cut_off_second_shard(&mut self) {
+        for node in 3..6 {
+            self.cut(0, node);
+            self.cut(node, 0);
+        }
+    }
+
     /// The payloads of the messages that come within so many milliseconds.
     fn payloads(&mut self, line: ConnectionId, time: u64) -> Vec<String> {
         let heard = self.heard_within(line, time);
@@ -53,10 +61,7 @@ fn the_messages_of_a_shard_out_of_reach_come_late_and_only_to_those_that_had_sub
     };
     let ahead = subscribe(&mut script, channels, "{");
     let early = subscribe(&mut script, &channels[1..], far);
-    for node in 3..6 {
-        script.cut(0, node);
-        script.cut(node, 0);
-    }
+    script.cut_off_second_shard();
     script.call_at(1, &format!("PUBLISH {far} 1"));
     let late = subscribe(&mut script, &channels[1..], far);
     script.call_at(1, &format!("PUBLISH {far} 2"));
@@ -72,16 +77,30 @@ fn the_messages_of_a_shard_out_of_reach_come_late_and_only_to_those_that_had_sub
 }
 
 #[test]
-#[should_panic(expected = "the reply has passed a message")]
-fn known_bug_an_unsubscribe_is_answered_without_the_last_messages_of_a_shard_out_of_reach() {
+fn an_unsubscribe_is_not_answered_without_the_last_messages_of_a_shard_that_was_lost() {
     let mut script = Script::new(plan());
     let far = script.tag(1);
+    let [line, staying] =
+        [(); 2].map(|()| script.subscriber(0, "subscribe", std::slice::from_ref(&far)));
+    script.cut_off_second_shard();
+    assert_eq!(script.call_at(1, &format!("PUBLISH {far} last")), "2");
+    script.send_raw(line, &["UNSUBSCRIBE".into()]);
+    assert!(script.heard_within(line, 5000).is_empty(), "the reply has passed a message");
+    assert!(!script.is_open(line));
+    script.heal();
+    assert_eq!(script.payloads(staying, 4000), ["last"]);
+    assert_eq!(script.call(staying, "UNSUBSCRIBE"), format!("unsubscribe {far} 0"));
+}
+
+/// The node cannot tell this shard from one that is down, beside which subscribers must come and go.
+#[test]
+#[should_panic(expected = "the reply has passed a message")]
+fn known_bug_a_subscription_that_begins_and_ends_out_of_a_shards_reach_misses_its_messages() {
+    let mut script = Script::new(plan());
+    let far = script.tag(1);
+    script.cut_off_second_shard();
     let line = script.subscriber(0, "subscribe", std::slice::from_ref(&far));
-    for node in 3..6 {
-        script.cut(0, node);
-        script.cut(node, 0);
-    }
-    assert_eq!(script.call_at(1, &format!("PUBLISH {far} last")), "1");
+    script.call_at(1, &format!("PUBLISH {far} last"));
     script.send_raw(line, &["UNSUBSCRIBE".into()]);
     let heard = script.heard_within(line, 5000);
     let has_passed = heard.first().is_some_and(|it| it.starts_with("unsubscribe"));

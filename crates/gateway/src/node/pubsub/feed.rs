@@ -10,6 +10,7 @@
 //! *give* to it. So a feed that is reviewed before each release has a source for that shard in time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::ShardId;
@@ -128,6 +129,11 @@ impl Feed {
     /// Every message up to this time has been received.
     pub fn reached(&self) -> Time {
         self.reached
+    }
+
+    /// Whether some shard was last heard in this span, so that messages of it may be missing.
+    pub fn has_lost_shard_in(&self, span: Range<Time>) -> bool {
+        self.sources.values().any(|it| !it.is_over && span.contains(&it.reached))
     }
 
     pub fn next_poll(&self) -> Duration {

@@ -307,7 +307,7 @@ impl PubSub {
             || now >= self.feed.next_poll();
         if is_stirred && !self.subscribers.is_empty() {
             match self.feed.review(now, shards).and_then(|()| self.ask_witnesses(now, shards)) {
-                Ok(()) => self.release(now, &mut work, shards),
+                Ok(()) => self.release(now, &mut work, shards, &mut losses),
                 Err(Gap) => losses = self.start_over(now, shards, is_patient),
             }
         }
@@ -381,8 +381,14 @@ impl PubSub {
     }
 
     /// Hands out the messages and carries out the changes, as far as the feed has come and the
-    /// `work` allows.
-    fn release(&mut self, now: Duration, work: &mut usize, shards: &mut Shards) {
+    /// `work` allows. The end of a subscription during which a shard was lost cannot be confirmed.
+    fn release(
+        &mut self,
+        now: Duration,
+        work: &mut usize,
+        shards: &mut Shards,
+        losses: &mut Vec<(ClientId, Loss)>,
+    ) {
         let Some((question, time)) = self.feed.time() else { return };
         let timed = self.changes.partition_point(|change| change.time.is_some());
         for change in self.changes.range_mut(timed..).take_while(|it| it.question <= question) {
@@ -415,10 +421,18 @@ impl PubSub {
                 // A read through this node then misses only what the subscription gets, with any clocks.
                 shards.raise_floor(time);
                 let id = self.changes.pop_front().expect("it gave the time").subscriber;
+                let mut since = None;
                 self.subscribers.release(id, time, |effect| match effect {
                     Effect::Join(topic) => self.routes.add(topic, id, time),
-                    Effect::Leave(topic) => self.routes.remove(topic, id),
+                    Effect::Leave(topic) => {
+                        since = self.routes.since(topic, id);
+                        self.routes.remove(topic, id);
+                    }
                 });
+                if since.is_some_and(|since| self.feed.has_lost_shard_in(since..time)) {
+                    self.remove(id.client);
+                    losses.push((id.client, Loss::Gap));
+                }
                 dealing + CHANGE_WORK
             } else {
                 break;

@@ -68,6 +68,11 @@ impl Routes {
             .count += 1;
     }
 
+    /// When the subscription began, or an earlier one of its group.
+    pub fn since(&self, topic: &Topic, id: SubscriberId) -> Option<Time> {
+        Some(self.groups.get(&group_of(topic))?.get(&id)?.since)
+    }
+
     /// For a subscriber that has gone, it does no harm to name a subscription that never began.
     pub fn remove(&mut self, topic: &Topic, id: SubscriberId) {
         let group = group_of(topic);
