@@ -10,6 +10,6 @@
 
 Two other rules were considered. With homes alone, a dead node's events would reach nobody until it was replaced. With the advertised slots, a home that lags for a moment would drop the events of its own subscribers.
 
-**Cost.** A client that subscribes at only one master now gets only that master's events, as from Redis. Masters see a failure or a move at slightly different times, so an event can then be missed or repeated.
+**Cost.** A client that subscribes at only one master now gets only that master's events, as from Redis. Masters see a failure at slightly different times, so an event can then be missed or repeated.
 
 **Test.** `each_notification_comes_from_one_master_also_while_a_home_is_away` in `crates/sim/tests/cluster/listeners.rs`.

@@ -3,23 +3,33 @@
 //! A cluster client subscribes at every master, so each notification must come from only one. That is the home of the
 //! key's shard, or a stand-in while the home is absent. A home that only lags keeps its slots, since it still has subscribers.
 
+use std::collections::BTreeMap;
+
 use cluster::{ShardId, SlotSet};
 
+use super::pubsub::Origin;
 use super::topology::slots_here;
 use crate::config::Config;
-use crate::shards::{Health, Shards};
+use crate::shards::{Health, Owners, Shards};
 
 #[derive(Default)]
 pub struct Notified {
     slots: SlotSet,
+    /// For each shard whose home is present, whether that is this node.
+    homes: BTreeMap<ShardId, bool>,
     /// What they follow from: the version of the slot map, and each shard's home. Empty until the first review.
     version: u32,
     health: Vec<Health>,
 }
 
 impl Notified {
-    pub fn contains(&self, key: &[u8]) -> bool {
-        self.slots.contains(cluster::slot_of(key))
+    /// A notification stays with the home of the shard that had its key, however late it is sent.
+    pub fn contains(&self, key: &[u8], origin: Origin, owners: &Owners) -> bool {
+        let slot = cluster::slot_of(key);
+        match self.homes.get(&origin.shard) {
+            Some(&is_here) if owners.may_have_owned(origin.shard, slot, origin.time) => is_here,
+            _ => self.slots.contains(slot),
+        }
     }
 
     /// Call it while nobody subscribes.
@@ -46,7 +56,11 @@ impl Notified {
         let health = Vec::from_iter(health());
         let slots = slots_here(directory, &health, shards.map());
         let has_returned = health.iter().zip(&self.health).any(|(new, old)| new > old);
-        let old = std::mem::replace(self, Notified { slots, version, health });
+        let present = ShardId::all(health.len()).filter(|&it| health[it] > Health::Absent);
+        let homes = present
+            .filter_map(|it| Some((it, directory.homes[it]?.node == directory.me)))
+            .collect();
+        let old = std::mem::replace(self, Notified { slots, homes, version, health });
         has_returned && !old.slots.is_subset(&self.slots)
     }
 }

@@ -5,7 +5,7 @@ use waybill_sim::system::Crash;
 use waybill_sim::system::history::ConnectionId;
 
 use super::events::plan;
-use super::script::Script;
+use super::script::{Script, millis};
 
 const NOTHING: [&str; 0] = [];
 
@@ -71,6 +71,31 @@ fn each_notification_comes_from_one_master_also_while_a_home_is_away() {
     script.move_slot_of(&keys[0], 0, 1);
     expect(&mut script, &[(first, &[]), (second, &keys), (plain, &keys)]);
     assert!(script.is_open(first));
+}
+
+#[test]
+fn a_subscriber_that_lags_behind_a_move_neither_misses_nor_repeats_a_notification() {
+    for laggard in 0..2 {
+        let mut script = Script::new(plan());
+        let key = script.tag(0);
+        script.wait(4000);
+        script.call_at(1, "CONFIG SET notify-keyspace-events K$");
+        let subscribe = ["SUBSCRIBE bulk", "PSUBSCRIBE __keyspace@0__:*"];
+        let lines = [0, 3].map(|node| script.master(node, &subscribe));
+        script.stop_reading(lines[laggard], millis(7000));
+        for _ in 0..4 {
+            script.call_at(1, "PUBLISH bulk unread");
+        }
+        script.call_at(1, &format!("SET {key} 1"));
+        script.move_slot_of(&key, 0, 1);
+        script.call_at(1, &format!("APPEND {key} 1"));
+        script.wait(7000);
+        for (line, event) in lines.into_iter().zip(["set", "append"]) {
+            let mut heard = script.heard_within(line, 1);
+            heard.retain(|it| it.starts_with("pmessage"));
+            assert_eq!(heard, [format!("pmessage __keyspace@0__:* __keyspace@0__:{key} {event}")]);
+        }
+    }
 }
 
 #[test]

@@ -58,10 +58,17 @@ impl Client {
                 _ if self.hearing == Hearing::OutOfOrder => {}
                 Delivery::Reply(reply) => self.output.push_reply(reply, protocol),
                 Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
-                Delivery::Message { words, payload, time, rank } => {
+                Delivery::Message { words, payload, origin } => {
                     let message = (*words.last().expect("that is its channel"), &payload[..]);
-                    if self.hearing.admits(message, (time, rank), &self.profile, &node.notified) {
-                        node.shards.show(|view| self.pipeline.raise_floor(time, view));
+                    let is_own =
+                        |key: &[u8]| node.notified.contains(key, origin, node.shards.owners());
+                    if self.hearing.admits(
+                        message,
+                        (origin.time, origin.rank),
+                        &self.profile,
+                        is_own,
+                    ) {
+                        node.shards.show(|view| self.pipeline.raise_floor(origin.time, view));
                         self.output.push_message(words, payload, protocol);
                     }
                 }

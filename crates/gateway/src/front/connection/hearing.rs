@@ -4,7 +4,6 @@ use wire::Time;
 
 use super::Profile;
 use crate::event::Entrance;
-use crate::node::notified::Notified;
 
 /// How far a subscriber has come in the order of all messages.
 #[derive(Clone, Copy, PartialEq)]
@@ -18,19 +17,20 @@ pub enum Hearing {
 impl Hearing {
     pub const START: Hearing = Hearing::After(Time::ZERO, 0);
 
+    /// `is_own` says whether this master sends the notification of a key.
     pub fn admits(
         &mut self,
         (channel, payload): (&[u8], &[u8]),
         (time, rank): (Time, u64),
         profile: &Profile,
-        notified: &Notified,
+        is_own: impl Fn(&[u8]) -> bool,
     ) -> bool {
         let Hearing::After(last_time, last_rank) = *self else { return false };
         // A key's notifications keep their order however late they come.
         if let Some((database, key)) = keyspace::notified_key(channel, payload) {
             let is_sent_here = match profile.entrance {
                 Entrance::Plain => true,
-                Entrance::Cluster => notified.contains(key),
+                Entrance::Cluster => is_own(key),
                 Entrance::Marker => false,
             };
             return is_sent_here && profile.may_access(database, key);
@@ -71,7 +71,7 @@ mod tests {
             ("news", "other", true),
         ] {
             let message = (channel.as_bytes(), payload.as_bytes());
-            let admits = hearing.admits(message, (Time::ZERO, 0), &profile, &Notified::default());
+            let admits = hearing.admits(message, (Time::ZERO, 0), &profile, |_| false);
             assert_eq!(admits, is_heard, "{channel} {payload}");
         }
     }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use cluster::ShardId;
 use wire::{Filter, Messages, Poll, Publication, Read, Time};
 
+use super::notice::Message;
 use crate::config::Rule;
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
@@ -165,16 +166,16 @@ impl Feed {
 
     /// Takes the next message of the merged order, unless that is after `limit`. The limit must
     /// not be above [`Feed::reached`].
-    pub fn pop(&mut self, now: Duration, limit: Time) -> Option<Publication> {
+    pub fn pop(&mut self, now: Duration, limit: Time) -> Option<Message> {
         let place = |source: &Source| source.waiting.front().map(|it| (it.time, it.rank));
-        let sources = self.sources.values_mut().filter(|source| !source.waiting.is_empty());
-        let source = sources.min_by_key(|source| place(source))?;
+        let sources = self.sources.iter_mut().filter(|(_, source)| !source.waiting.is_empty());
+        let (&shard, source) = sources.min_by_key(|(_, source)| place(source))?;
         let message = source.waiting.pop_front_if(|message| message.time <= limit)?;
         if source.waiting.is_empty() {
             source.waiting_bytes = 0;
         }
         self.last_progress = now;
-        Some(message)
+        Some(Message::new(shard, message))
     }
 
     /// The time of the first message that waits.

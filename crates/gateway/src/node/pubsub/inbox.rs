@@ -172,7 +172,7 @@ impl Patterns {
                 self.resume_at = Some((pattern.clone(), matching));
                 return Some(if *room == 0 { Pause::BatchIsFull } else { Pause::OutOfWork });
             };
-            if fits && since < message.time {
+            if fits && since < message.origin.time {
                 *room = room.saturating_sub(message.deliver(Some(pattern), write));
             }
             matching = Matching::default();

@@ -39,8 +39,8 @@ use crate::shards::{ShardResult, Shards, Vouched, WitnessQuestion};
 use census::{Census, Version};
 use feed::{Feed, Gap, Question, STALL_LIMIT};
 pub use inbox::SHARED_BYTES_MIN;
-pub use notice::Delivery;
 use notice::{Content, Counted, Effect};
+pub use notice::{Delivery, Origin};
 use routes::{Routed, Routes};
 pub use subscriber::Subscriber;
 use subscriber::{Listing, Remnant, SubscriberId};
@@ -411,7 +411,7 @@ impl PubSub {
         while *work > 0 {
             let next = self.changes.front().and_then(|it| it.time).filter(|&it| it <= reached);
             let spent = if let Some(message) = self.feed.pop(now, next.unwrap_or(reached)) {
-                shards.raise_floor(message.time);
+                shards.raise_floor(message.origin.time);
                 let dealing =
                     if routed.has_room_for(&message) { 0 } else { self.deal(&mut routed) };
                 let copying = Level::OF_THIS_BUILD.prices().copy(message.payload.len());

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cluster::ShardId;
 use keyspace::Topic;
 use resp::Reply;
 use wire::{Publication, Time};
@@ -38,9 +39,16 @@ pub struct Part {
     pub by_pattern: Mask,
 }
 
-pub struct Message {
+/// Where a message was published, and its place in the order.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub shard: ShardId,
     pub time: Time,
     pub rank: u64,
+}
+
+pub struct Message {
+    pub origin: Origin,
     pub is_sharded: bool,
     pub channel: Bytes,
     pub payload: Bytes,
@@ -82,7 +90,7 @@ pub enum Notice {
 
 /// Something for a connection's output.
 pub enum Delivery<'a> {
-    Message { words: &'a [&'a [u8]], payload: &'a Bytes, time: Time, rank: u64 },
+    Message { words: &'a [&'a [u8]], payload: &'a Bytes, origin: Origin },
     Confirmation(&'a Reply),
     Reply(&'a Reply),
 }
@@ -99,6 +107,11 @@ impl Bundle {
 }
 
 impl Message {
+    pub fn new(shard: ShardId, publication: Publication) -> Message {
+        let Publication { time, rank, is_sharded, channel, payload } = publication;
+        Message { origin: Origin { shard, time, rank }, is_sharded, channel, payload }
+    }
+
     pub fn bytes(&self) -> usize {
         FRAMING_BYTES + self.channel.len() + self.payload.len()
     }
@@ -110,12 +123,7 @@ impl Message {
             None if self.is_sharded => &[b"smessage", &self.channel],
             None => &[b"message", &self.channel],
         };
-        write(Delivery::Message {
-            words,
-            payload: &self.payload,
-            time: self.time,
-            rank: self.rank,
-        });
+        write(Delivery::Message { words, payload: &self.payload, origin: self.origin });
         self.bytes() + pattern.map_or(0, <[u8]>::len)
     }
 }
@@ -159,12 +167,11 @@ impl Pool {
         self.bytes
     }
 
-    pub fn bundle(&mut self, publications: &[Publication]) -> Arc<Bundle> {
-        let messages = publications.iter().map(|publication| {
-            let &Publication { time, rank, is_sharded, ref channel, ref payload, .. } = publication;
+    pub fn bundle(&mut self, messages: &[Message]) -> Arc<Bundle> {
+        let messages = messages.iter().map(|message @ Message { channel, payload, .. }| {
             // Copied, or a short message would keep a poll's whole answer in memory.
             let [channel, payload] = [channel, payload].map(|it| Bytes::copy_from_slice(it));
-            Message { time, rank, is_sharded, channel, payload }
+            Message { channel, payload, ..*message }
         });
         let bundle = Bundle { serial: self.next_serial(), messages: messages.collect() };
         self.bytes += PLACE_BYTES + bundle.memory();

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use keyspace::{ByPrefix, Topic, TopicKind, Visit, prefix_of};
-use wire::{Publication, Time};
+use wire::Time;
 
-use super::notice::{Mask, Part};
+use super::notice::{Mask, Message, Part};
 use super::subscriber::SubscriberId;
 
 /// The subscriptions that are in effect. Those of a subscriber that has gone may linger a little.
@@ -30,7 +30,7 @@ struct Member {
 /// The messages of a bundle that is being gathered, and those of them that each group gets.
 #[derive(Default)]
 pub struct Routed {
-    messages: Vec<Publication>,
+    messages: Vec<Message>,
     bytes: usize,
     masks: BTreeMap<Topic, Mask>,
 }
@@ -38,18 +38,18 @@ pub struct Routed {
 impl Routed {
     /// Whether the message can be added. One that is large is alone, since a bundle stays in memory
     /// for as long as anyone waits for any of it.
-    pub fn has_room_for(&self, message: &Publication) -> bool {
+    pub fn has_room_for(&self, message: &Message) -> bool {
         const BUNDLE_BYTES: usize = 16 << 10;
         let fits = self.bytes + message.channel.len() + message.payload.len() <= BUNDLE_BYTES;
         self.messages.is_empty() || fits && self.messages.len() < Mask::BITS as usize
     }
 
-    pub fn messages(&self) -> &[Publication] {
+    pub fn messages(&self) -> &[Message] {
         &self.messages
     }
 
     fn after(&self, time: Time) -> Mask {
-        let later = self.messages.iter().enumerate().filter(|(_, it)| it.time > time);
+        let later = self.messages.iter().enumerate().filter(|(_, it)| it.origin.time > time);
         later.map(|(index, _)| 1 << index).sum()
     }
 }
@@ -90,7 +90,7 @@ impl Routes {
     }
 
     /// Adds the message to `routed`, unless it is for nobody. Returns how many searches that took.
-    pub fn route(&self, message: Publication, routed: &mut Routed) -> usize {
+    pub fn route(&self, message: Message, routed: &mut Routed) -> usize {
         let (bit, mut searches, mut is_wanted) = (1 << routed.messages.len(), 1, false);
         let mut mark = |group| {
             is_wanted = true;
@@ -121,7 +121,7 @@ impl Routes {
     /// have changed since its first message.
     pub fn parts(&self, routed: &Routed) -> (Vec<(SubscriberId, Part)>, usize) {
         let mut parts = Vec::new();
-        let oldest = routed.messages.iter().map(|it| it.time).min();
+        let oldest = routed.messages.iter().map(|it| it.origin.time).min();
         for (group, &mask) in &routed.masks {
             let part = |mask| match group.kind {
                 TopicKind::Pattern => Part { by_name: 0, by_pattern: mask },

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::census::Version;
 use super::inbox::{Allowance, Pause};
-use super::notice::{Content, Counted, Delivery, Effect, Notice, Part, Pool};
+use super::notice::{Content, Counted, Delivery, Effect, Message, Notice, Part, Pool};
 use super::subscriber::{Remnant, Subscriber, SubscriberId};
 use crate::event::ClientId;
 
@@ -138,7 +138,7 @@ impl Subscribers {
     }
 
     /// Makes a bundle of the messages, and puts each subscriber's part of it in its inbox.
-    pub fn deal(&mut self, messages: &[wire::Publication], parts: Vec<(SubscriberId, Part)>) {
+    pub fn deal(&mut self, messages: &[Message], parts: Vec<(SubscriberId, Part)>) {
         let bundle = self.pool.bundle(messages);
         for (id, part) in parts {
             let Some(subscriber) = find(&mut self.entries, id) else { continue };
