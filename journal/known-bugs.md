@@ -9,7 +9,6 @@ Each failed once, at a load of 100 or more on 32 cores. Only the last is mended.
 
 | Test | Cause |
 |---|---|
-| `applying::shards_come_and_go…` | By the logs, `apply` chose the node that had just been cut off, since the first one was stalled. `claim::make` retries only through that node. It should choose another before it checks the file |
 | `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. The judge is right |
 | `packets::a_node_that_is_short_of_cores…` | No packet was repaired in 2 s of loss. Not traced |
 | `redis-benchmark` in `scripts/examples` | A pipelined `INCR` got `TRYAGAIN`. Not traced. It did not recur in 228 runs under load, nor in 240 of 0.2.0 |

@@ -1,7 +1,7 @@
 //! `WB.ASK`, by which an admin's subcommand puts a request to any machines through one node. It needs only that node's
 //! client port, and one login.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -65,6 +65,9 @@ pub(crate) fn carry_out(desk: &Arc<Desk>, order: Bytes) -> Result<Vec<u8>> {
 #[error("this takes an admin's login: give --user and WAYBILL_PASSWORD")]
 pub struct NotAnAdmin;
 
+/// Each name with its answer, or with why none came.
+type Answers = Vec<(String, Result<Answer, String>)>;
+
 /// The subcommand's side. If its node fails it goes on through another, so whatever it sends must be safe to repeat.
 pub struct Relay<'a> {
     config: &'a Config,
@@ -109,12 +112,34 @@ impl<'a> Relay<'a> {
         answer.map_err(|why| anyhow!("no answer from {name}: {why}"))?.unless_refusal()
     }
 
-    /// Returns each name with its answer, or with why none came.
-    pub fn ask_all(
-        &mut self,
-        names: &[String],
-        ask: Ask,
-    ) -> Result<Vec<(String, Result<Answer, String>)>> {
+    /// Goes on through the next node, which is of another region if there is one.
+    pub fn move_on(&mut self) {
+        self.client = None;
+        self.seats.rotate_left(1);
+    }
+
+    /// If it asks most of the holders and hears under half, its node may be cut off. It then asks the silent through
+    /// each other region in turn.
+    pub fn ask_all(&mut self, names: &[String], ask: Ask) -> Result<Answers> {
+        let holders = BTreeSet::from_iter(self.seats.iter().map(|&it| self.config.holder_name(it)));
+        let are_most = |names: &[String]| {
+            2 * names.iter().filter(|it| holders.contains(it.as_str())).count() > holders.len()
+        };
+        let mut answers = self.ask_through_one(names, ask.clone())?;
+        for _ in 1..self.config.regions().len().max(2).min(self.seats.len()) {
+            let silent = Vec::from_iter(answers.iter_mut().filter(|it| it.1.is_err()));
+            let names = Vec::from_iter(silent.iter().map(|it| it.0.clone()));
+            if !are_most(&names) {
+                break;
+            }
+            self.move_on();
+            let Ok(more) = self.ask_through_one(&names, ask.clone()) else { break };
+            silent.into_iter().zip(more).for_each(|(place, answer)| *place = answer);
+        }
+        Ok(answers)
+    }
+
+    fn ask_through_one(&mut self, names: &[String], ask: Ask) -> Result<Answers> {
         let order = Order { names: names.into(), request: Request { ask: Some(ask) } };
         let order = order.encode_to_vec();
         let command = Vec::from_iter([&b"WB.ASK"[..]].into_iter().chain(order.chunks(PIECE_BYTES)));
@@ -142,8 +167,7 @@ impl<'a> Relay<'a> {
                 Err(problem) => problem,
             };
             let node = self.config.holder_name(self.seats[0]);
-            self.client = None;
-            self.seats.rotate_left(1);
+            self.move_on();
             tries_left -= 1;
             if is_about_login(&problem.to_string()) {
                 return Err(problem.context(NotAnAdmin));

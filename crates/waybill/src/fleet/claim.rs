@@ -1,5 +1,6 @@
 //! Claims a revision in a shard's log. Of two claims to one revision, the first stands.
 
+use std::cell::LazyCell;
 use std::thread;
 use std::time::Instant;
 
@@ -15,7 +16,8 @@ pub fn make(relay: &mut Relay, shard: ShardId, claim: Claim) -> Result<Claim> {
     let numbers =
         [shard.0 as u32, claim.revision, claim.base, claim.edition].map(|it| it.to_string());
     let command = Vec::from_iter(["WB.REVISE".to_owned()].into_iter().chain(numbers));
-    let deadline = Instant::now() + 3 * SURVEY_TIMEOUT;
+    // It counts from the first failure, so that a slow one leaves time for another node.
+    let deadline = LazyCell::new(|| Instant::now() + 3 * SURVEY_TIMEOUT);
     loop {
         match relay.call(&command)? {
             Reply::Array(fields) => {
@@ -32,10 +34,14 @@ pub fn make(relay: &mut Relay, shard: ShardId, claim: Claim) -> Result<Claim> {
                     logged: Time::from_nanos(time as u64),
                 });
             }
-            Reply::Error(why) if why.starts_with("ERR") || Instant::now() > deadline => {
+            Reply::Error(why) if why.starts_with("ERR") || Instant::now() > *deadline => {
                 bail!("{why}")
             }
-            Reply::Error(_) => thread::sleep(SURVEY_TIMEOUT / 20),
+            // Its node may have been cut off.
+            Reply::Error(_) => {
+                relay.move_on();
+                thread::sleep(SURVEY_TIMEOUT / 20);
+            }
             other => bail!("WB.REVISE gave {other:?}"),
         }
     }

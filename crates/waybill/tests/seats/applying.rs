@@ -256,3 +256,22 @@ fn shards_come_and_go_and_a_file_that_is_out_of_date_adds_none() {
         await_line(&cluster, "ap-0", "INFO left");
     });
 }
+
+#[test]
+fn an_apply_that_begins_at_a_node_which_is_cut_off_goes_on_through_another() {
+    let cluster = start(1, 0, "");
+    let operator = Operator::named(&cluster, "own");
+    operator.set("limits.max_memory = '9 GiB'");
+    let mut first = cluster.client("us-east-0");
+    cluster.cut("us-east", None).unwrap();
+    // So no other node says that it is ready.
+    cluster.pause("us-west-0,eu-0,ap-0").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| operator.runs("apply", 0, "Revision 2"));
+        eventually("its first request", || {
+            text(&call(&mut first, "CLIENT LIST")).contains("wb.ask").then_some(())
+        });
+        cluster.resume("us-west-0,eu-0,ap-0").unwrap();
+    });
+    await_max_memory(&cluster, "us-east-0", 9);
+}
