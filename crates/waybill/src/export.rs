@@ -5,10 +5,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
 use anstream::println;
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use cluster::ShardId;
-use migrate::export::{Exported, StreamLimits, Trailers, export, export_set_aside};
+use migrate::export::{Exported, StreamLimits, TargetNeeded, Trailers, export, export_set_aside};
 use node::backup::{self, Saved, Source};
 
 #[derive(clap::Args)]
@@ -38,15 +38,21 @@ pub struct Args {
     /// Write only the keys that this shard has kept of the slots that it lost; see `waybill status`
     #[arg(long, value_name = "SHARD")]
     set_aside: Option<ShardId>,
-    /// Encode streams as Redis 7.0 to 8.6 and Valkey up to 9.0 do. It matters only for rare values, and the export then says so
+    /// The file is for Redis 7.0 to 8.6, or Valkey up to 9.0. Only rare stream values need this, and the export then asks for it
     #[arg(long = "for-redis-up-to-8-6")]
     is_for_older_servers: bool,
+    /// The same for Redis from 8.8, or Valkey from 9.1
+    #[arg(long = "for-redis-from-8-8", conflicts_with = "is_for_older_servers")]
+    is_for_newer_servers: bool,
 }
+
+const OLDER: &str = "Redis 7.0 to 8.6 and Valkey up to 9.0";
+const NEWER: &str = "Redis from 8.8 and Valkey from 9.1";
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let trailers =
-            if self.is_for_older_servers { Trailers::Padded } else { Trailers::Shortest };
+        let trailers = (self.is_for_older_servers.then_some(Trailers::Padded))
+            .or(self.is_for_newer_servers.then_some(Trailers::Shortest));
         let Some((config, name)) = self.config.zip(self.name) else {
             let from = self.from.expect("it is required without --config");
             return write(&self.point.source(&from, None)?, self.set_aside, &self.to, trailers);
@@ -63,26 +69,30 @@ impl Args {
     }
 }
 
-fn write(source: &Source, set_aside: Option<ShardId>, to: &Path, trailers: Trailers) -> Result<()> {
+fn write(
+    source: &Source,
+    set_aside: Option<ShardId>,
+    to: &Path,
+    trailers: Option<Trailers>,
+) -> Result<()> {
     let saved = Saved::open(source)?;
-    let Exported { keys, bytes, unclaimed, depends_on_trailers, stream_limits } = match set_aside {
-        Some(shard) => export_set_aside(&saved, shard, to, trailers)?,
-        None => export(&saved, to, trailers)?,
+    let exported = match set_aside {
+        Some(shard) => export_set_aside(&saved, shard, to, trailers),
+        None => export(&saved, to, trailers),
     };
+    let Exported { keys, bytes, unclaimed, depends_on_trailers, stream_limits } = exported
+        .map_err(|why| match why.is::<TargetNeeded>() {
+            true => anyhow!(
+                "{why}. No file was written. Add --for-redis-up-to-8-6 for {OLDER}, or \
+                 --for-redis-from-8-8 for {NEWER}"
+            ),
+            false => why,
+        })?;
     let (date, size) = (crate::data::date(saved.date.nanos()), ByteSize(bytes));
     println!("Wrote {keys} keys as of {date} to {} ({size}).", to.display());
     if depends_on_trailers {
-        let (older, newer) =
-            ("Redis 7.0 to 8.6 and Valkey up to 9.0", "Redis from 8.8 and Valkey from 9.1");
-        let (suited, others, change) = match trailers {
-            Trailers::Shortest => (newer, older, "with"),
-            Trailers::Padded => (older, newer, "without"),
-        };
-        println!(
-            "THIS FILE IS ONLY FOR {suited}. A stream has a value of a length that {others} encode \
-             otherwise, and they crash when they read it. For those, export again {change} \
-             --for-redis-up-to-8-6."
-        );
+        let suited = if trailers == Some(Trailers::Padded) { OLDER } else { NEWER };
+        println!("This file is only for {suited}. Other servers crash on one of its streams.");
     }
     if !stream_limits.is_empty() {
         println!(

@@ -370,14 +370,19 @@ fn restore_keys_repeats_the_reads_that_are_refused() {
     }
 }
 
-/// No file suits both kinds of server, and the default suits the newer.
 #[test]
-#[should_panic(expected = "redis-server has exited")]
-fn known_bug_a_default_export_with_a_stream_value_of_16378_bytes_does_not_suit_redis_7() {
+fn an_export_that_would_crash_some_servers_must_be_told_its_target() {
     let cluster = TestCluster::start(1);
     run(&mut cluster.client("eu"), &format!("XADD events 1 body {}", "x".repeat(16_378)));
-    let folder = cluster.dir().display();
-    let export = format!("export --name eu-0 --to {folder}/dump.rdb");
-    assert_says(waybill(&cluster.config_path(), &export), 0, &["with --for-redis-up-to-8-6"]);
-    Redis::start(|_| format!("--dir {folder} --sanitize-dump-payload yes"));
+    let site = tempfile::tempdir().unwrap();
+    let folder = site.path().display();
+    let export = |flag| {
+        waybill(&cluster.config_path(), &format!("export --name eu-0 --to {folder}/dump.rdb{flag}"))
+    };
+    assert_says(export(""), 1, &["--for-redis-up-to-8-6", "--for-redis-from-8-8"]);
+    assert_eq!(site.path().read_dir().unwrap().count(), 0);
+    assert_says(export(" --for-redis-up-to-8-6"), 0, &["only for Redis 7.0 to 8.6"]);
+    let redis = Redis::start(|_| format!("--dir {folder} --sanitize-dump-payload yes"));
+    let read = "XRANGE events - +";
+    assert_eq!(run(&mut redis.client(), read), run(&mut cluster.client("eu"), read));
 }

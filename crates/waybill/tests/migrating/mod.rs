@@ -42,7 +42,8 @@ fn exported_to(program: &str, cluster: &TestCluster) -> Redis {
         command.args(["export", "--name", "eu-0", "--config"]).arg(cluster.config_path());
         command.arg("--to").arg(&file);
         // The system's own server is Redis 7.0.
-        command.args((program == "redis-server").then_some("--for-redis-up-to-8-6"));
+        let is_older = program == "redis-server";
+        command.arg(if is_older { "--for-redis-up-to-8-6" } else { "--for-redis-from-8-8" });
         command
     };
     assert_says(export(), 0, &["Wrote "]);
