@@ -60,13 +60,34 @@ fn many_loaders_at_one_gateway_take_turns() {
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     let plan = Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) };
-    run_at_twice_the_load(plan, 0, |scene| Some(scene.run(6500)));
+    run_at_twice_the_load(plan, 0, |scene| scene.run(6500));
 }
 
-/// The replicas' checkpoints drift apart, so there is no moment at which all have just finished one.
+/// The replicas' checkpoints drift apart. Recovery is judged as soon as a majority has written none for 1.5 s.
 #[test]
 fn it_keeps_its_pace_too_with_a_checkpoint_every_five_seconds() {
-    run_at_twice_the_load(Plan::finite(2, 4), 1, |_| None);
+    run_at_twice_the_load(Plan::finite(2, 4), 1, |scene| {
+        let ended = scene.run(5000).start;
+        let mut free_since = scene.now();
+        while scene.run(2).end < free_since + millis(1500) {
+            free_since = if scene.saving(0) > 1 { scene.now() } else { free_since };
+            assert!(free_since < ended + millis(10_000), "the checkpoints take too long");
+        }
+        free_since - millis(5000)..scene.now()
+    });
+}
+
+#[test]
+#[should_panic(expected = "and in the end")]
+fn known_bug_checkpoints_on_disks_that_barely_keep_up_slow_the_pops() {
+    run_at_twice_the_load(Plan::finite(2, 4), 1, |scene| {
+        scene.run(5000);
+        let spans = [(); 20].map(|()| scene.run(1500));
+        scene.run(500);
+        let slowest = |it: &Span| scene.load.measure(it, is_hot).percentile(99);
+        let worst = spans.into_iter().max_by_key(slowest).unwrap();
+        worst.start - millis(5000)..worst.end
+    });
 }
 
 /// A checkpoint takes half of such a disk, which leaves just enough for the usual load.
@@ -82,13 +103,17 @@ fn it_does_so_too_if_the_overload_ends_during_a_checkpoint() {
         }
         let end = scene.run(2500).end.max(ended + millis(6500));
         scene.run((end - scene.now()).as_millis() as u64 + 1);
-        Some(end - millis(6500)..end)
+        end - millis(6500)..end
     });
+}
+
+fn is_hot(traffic: &Traffic) -> bool {
+    traffic.shard == 0 && traffic.command == Command::Pop
 }
 
 /// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
 /// The overload lasts for ten seconds, and then until so many of the shard's replicas are `saving` a checkpoint.
-fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> Option<Span>) {
+fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> Span) {
     let mut scene = Scene::new(plan);
     let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
     (0..4).for_each(|node| scene.set_capacity(node, capacity));
@@ -102,7 +127,6 @@ fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> O
         }
     }
     scene.add_queue(1, 20.0);
-    let is_hot = |it: &Traffic| it.shard == 0 && it.command == Command::Pop;
     scene.run(500);
     let mut spans = vec![scene.run(2000)];
     for (factor, time) in [(1.9, 2000), (2.2, 10_000)] {
@@ -126,9 +150,7 @@ fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> O
     assert!(scene.unclaimed(0) <= pops.done() / 100);
     check_goodput(load, is_hot, &spans).unwrap();
     check_unnoticed(load, |it| it.shard == 1, &spans[0], &spans[2]).unwrap();
-    if let Some(after) = after {
-        check_recovery(load, history, is_hot, &spans[0], &after).unwrap();
-    }
+    check_recovery(load, history, is_hot, &spans[0], &after).unwrap();
     scene.end();
 }
 

@@ -2,6 +2,7 @@
 
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::Ask;
+use waybill_sim::system::judge::{judge, judge_history};
 
 use super::script::{Script, write};
 
@@ -22,5 +23,10 @@ fn a_script_under_once_that_met_a_full_shard_runs_when_there_is_room() {
     script.ask(client, write("LMPOP 2 {0}q {0}5 LEFT COUNT 1"));
     script.wait(1000);
     assert_eq!(onces.map(|once| script.ask(client, once)), ["2", "4", "6", "8"]);
-    script.end();
+    script.wind_down().unwrap();
+    let mut history = script.history.clone();
+    judge(&script).unwrap();
+    history.full.clear();
+    let broken = judge_history(&history, script.plan()).unwrap_err();
+    assert!(broken.detail.contains("its shard had room"), "{broken}");
 }

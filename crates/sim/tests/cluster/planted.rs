@@ -113,9 +113,8 @@ const FLAWS: &[(&str, Flaw)] = &[
         it.clocks = Clocks::Faulty;
         miss_an_old_write(it);
     }),
-    // The clocks went wrong only afterwards.
     ("serial order", |it| {
-        it.note_clocks_mostly_wrong(it.calls[find(it, "MGET {0}b")].answered() + millis(1));
+        it.clocks = Clocks::MostlyWrong;
         miss_an_old_write(it);
     }),
     // It allows stale reads, but its shard was in touch.
@@ -287,10 +286,9 @@ fn every_flaw_is_named() {
 }
 
 #[test]
-fn a_stale_read_is_excused_only_by_readonly_in_a_fault_or_by_mostly_wrong_clocks() {
+fn a_stale_read_is_excused_only_by_readonly_in_a_fault() {
     let (mut stale, plan) = sound_history();
     miss_an_old_write(&mut stale);
-    judge_history(&History { clocks: Clocks::MostlyWrong, ..stale.clone() }, &plan).unwrap();
     excuse_errors(&mut stale);
     judge_history(&stale, &plan).unwrap_err();
     allow_stale_reads(&mut stale, "MGET {0}b");
@@ -344,6 +342,7 @@ fn judge_failures(hold: u64, failures: &[(&str, u64, &str)]) -> Result<(), &'sta
     script.wind_down().unwrap();
     let mut history = script.history.clone();
     history.connections[client].hold = millis(hold);
+    history.note_memory(0, 0, Duration::ZERO, true);
     excuse_errors(&mut history);
     for (id, &(key, _, error)) in failed.into_iter().zip(failures) {
         let call = &mut history.calls[id];
@@ -445,4 +444,58 @@ fn a_stale_read_is_named_if_the_only_fault_has_struck_another_shard() {
     assert!(!is_excused_by(Trouble::Slow(0)) && !is_excused_by(Trouble::Path(0, 1)));
     assert!(!is_excused_by(Trouble::Outbox(4)));
     assert!(is_excused_by(Trouble::Slow(3)) && is_excused_by(Trouble::Path(3, 4)));
+}
+
+/// Judges this error for a write of node 1 to shard 1, which is on the nodes from 3 on. `cause` is told when it was sent.
+fn judge_error(
+    ask: Ask,
+    error: &str,
+    cause: impl Fn(&mut History, Duration),
+) -> Result<(), &'static str> {
+    let (mut history, plan) = sound_history();
+    let failed = find(&history, "MGET {0}a {0}a");
+    let call = &mut history.calls[failed];
+    call.ask = ask;
+    call.answer.as_mut().unwrap().1 = Answer::Error(error.into());
+    let sent = call.sent;
+    cause(&mut history, sent);
+    let plan = Plan { max_memory: 1 << 30, ..plan };
+    judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
+}
+
+#[test]
+fn oom_needs_a_shard_of_the_write_that_has_just_been_full() {
+    let full = |shard, ago| {
+        judge_error(write("APPEND {0}a never,"), "OOM", |history, sent| {
+            history.note_memory(shard, 3 * shard, Duration::ZERO, true);
+            history.note_memory(shard, 3 * shard, sent - millis(ago), false);
+        })
+    };
+    assert_eq!(full(1, 100), Ok(()));
+    assert_eq!([full(1, 1100), full(0, 0)], [Err("no errors"); 2]);
+}
+
+#[test]
+fn only_a_fault_at_its_own_shard_lets_later_commands_overtake_a_write() {
+    let slow = |node| {
+        let error = "TRYAGAIN later commands of this pipeline have already taken effect";
+        judge_error(write("APPEND {0}a never,"), error, |history, _| {
+            history.has_faults = true;
+            history.troubles.note(Trouble::Slow(node), Duration::ZERO..Duration::MAX);
+        })
+    };
+    assert_eq!([slow(3), slow(0)], [Ok(()), Err("no errors")]);
+}
+
+#[test]
+fn a_held_once_may_not_be_left_unknown_before_its_hold_is_over() {
+    let held = |hold| {
+        judge_error(Ask::Once("id".into(), "APPEND {0}a never,".into()), "UNKNOWN", |history, _| {
+            excuse_errors(history);
+            let strict = find(history, "MGET {0}a {2}a");
+            history.calls[strict].ask = Ask::begin_strict_pipeline();
+            history.connections[history.calls[strict].connection].hold = millis(hold);
+        })
+    };
+    assert_eq!([held(0), held(60_000)], [Ok(()), Err("holding")]);
 }

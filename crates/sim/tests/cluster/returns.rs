@@ -82,16 +82,17 @@ fn reads_in_every_region_keep_their_promises_meanwhile() {
     end_with_all_queued(script);
 }
 
+fn returned(history: &mut History) -> &mut Vec<(Bytes, Option<std::time::Duration>)> {
+    let steps = history.trails[0].values_mut().flatten();
+    let mut all = steps.filter_map(|it| match &mut it.kind {
+        StepKind::Returned(_, items) => Some(items),
+        _ => None,
+    });
+    all.find(|it| !it.is_empty()).unwrap()
+}
+
 #[test]
 fn the_judge_names_an_item_that_goes_back_twice_out_of_turn_or_although_it_was_delivered() {
-    fn returned(history: &mut History) -> &mut Vec<(Bytes, Option<std::time::Duration>)> {
-        let steps = history.trails[0].values_mut().flatten();
-        let mut all = steps.filter_map(|it| match &mut it.kind {
-            StepKind::Returned(_, items) => Some(items),
-            _ => None,
-        });
-        all.find(|it| !it.is_empty()).unwrap()
-    }
     let mut script = abandon(Plan::new(1, 3));
     script.wait(3000);
     script.wind_down().unwrap();
@@ -148,4 +149,30 @@ fn a_job_that_goes_back_does_not_outlive_its_list() {
         assert_eq!(script.freshest(0).unwrap().stats().unclaimed as u64, 1 - returned);
         assert_eq!(script.end().returned, returned);
     }
+}
+
+#[test]
+fn the_judge_names_a_job_that_stays_listed_before_its_list_has_ended_or_prolongs_that() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let (producer, worker) = (script.client(0), script.client(0));
+    script.ask(producer, write("RPUSH {0}q i1"));
+    script.send(worker, vec![write("PEXPIRE {0}q 4000"), write("BLPOP {0}q {0}1 5")]);
+    script.wait(20);
+    script.hang_up(worker, true);
+    script.wait(4200);
+    script.wind_down().unwrap();
+    let verdict = |flaw: fn(&mut History)| {
+        let mut history = script.history.clone();
+        flaw(&mut history);
+        judge_history(&history, script.plan()).unwrap_err().detail
+    };
+    assert!(verdict(|it| returned(it)[0].1 = Some(millis(4000))).contains("gave its key"));
+    let stays = verdict(|history| {
+        returned(history).clear();
+        let entry = ["1", "i1", "0", "n0", "undelivered"].map(|it| Answer::Text(it.into()));
+        let listing = history.calls.iter_mut().rfind(|it| it.ask == Ask::Unclaimed("{0}q".into()));
+        listing.unwrap().answer.as_mut().unwrap().1 =
+            Answer::List(vec![Answer::List(entry.into())]);
+    });
+    assert!(stays.contains("has not gone back"), "{stays}");
 }

@@ -50,8 +50,12 @@ impl Scene {
 
     /// Waits for the load's last replies, and holds the run against every other promise.
     pub fn end(mut self) {
+        self.load.stop(&mut self.script).unwrap();
+        // These are timed as if the nodes had no work, which is so until they must close the load's connections.
+        let first = self.history.calls.len();
+        self.write_everywhere("after-load");
+        (first..self.history.calls.len()).for_each(|call| _ = self.script.finish(call..call + 1));
         self.finish_load();
-        // Closing the load's connections is work too, and what follows is timed as if the nodes had none.
         self.run(500);
         self.script.end();
     }

@@ -153,13 +153,19 @@ impl Load {
 
     /// Ends all traffic, waits for the last replies, and hangs up.
     pub fn finish(&mut self, world: &mut World) -> Verdict {
+        self.stop(world)?;
+        self.hang_up(world);
+        Ok(())
+    }
+
+    /// Ends all traffic, and waits for the last replies.
+    pub fn stop(&mut self, world: &mut World) -> Verdict {
         self.scale_rate(|_| true, 0.0);
         let deadline = world.now() + Duration::from_secs(60);
         while self.sources.iter().flat_map(|it| &it.lines).any(|line| !line.sent.is_empty()) {
             promise!("progress", world.now() < deadline, "the load never gets its answers");
             self.run_for(world, STEP * 10)?;
         }
-        self.hang_up(world);
         Ok(())
     }
 
