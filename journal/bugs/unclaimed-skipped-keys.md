@@ -1,13 +1,14 @@
 # `waybill unclaimed` skipped keys past a shard's first 1,000
 
-**Partly fixed.** Found by an independent check of job queues.
+**Fixed.** Found by an independent check of job queues.
 
 **How it showed.** Beside 1,000 other keys with entries, `--requeue --through eu-0` found no job and exited with 0.
 
 **Cause.** A shard's listing of keys has a cap and no cursor.
 
-**Fix.** The command exits with 1, and says why, if a shard's listing is still full at the end.
+**Fix.** The command also asks each shard for its keys by a search, which reads a snapshot in pages, away from the replica's loop. The search knows the user's keys, so its cursor reveals no other.
+A first fix only made the command fail at the cap, which a user with a filtered listing never reached. That check stays for a shard that cannot be searched, as one of release 0.2.
 
-**Still open.** Later keys are reached only by name. A user who is confined to some keys gets a filtered listing, and so no such error. Both need a cursor that reveals no key.
+**Cost.** One or two more questions to each shard.
 
-**Test.** `a_listing_that_a_shard_has_cut_short_is_a_failure`.
+**Test.** `the_keys_past_a_shards_first_thousand_are_listed_too`.

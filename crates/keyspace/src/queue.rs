@@ -62,7 +62,7 @@ impl Queue<'_> {
     pub fn pop<R>(&mut self, end: End, take: impl FnOnce(&[u8]) -> R) -> Option<R> {
         self.history.begin_command(if end == End::Left { "lpop" } else { "rpop" });
         self.list.pop_with(end, |item| {
-            self.history.note(self.key, Origin::List, item);
+            self.history.note(self.key, Origin::of_end(end), item);
             take(item)
         })
     }

@@ -1,5 +1,8 @@
 //! What pops have handed to a client, kept so that it can be put back if it never arrives.
 
+use std::ops::Range;
+
+use crate::collections::End;
 use crate::value::Score;
 use bytes::Bytes;
 
@@ -7,7 +10,7 @@ use bytes::Bytes;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Origin {
     List,
-    /// The right end of a list, for a pop above level 1. The history calls that a `List` too.
+    /// The right end of a list. A receipt has this for a pop from level 2, and for any removal from level 3.
     ListTail,
     Set,
     SortedSet(Score),
@@ -21,6 +24,16 @@ pub enum Origin {
 const LIST_TAIL: u64 = 1 << 33;
 
 impl Origin {
+    #[inline]
+    pub fn of_end(end: End) -> Origin {
+        if end == End::Right { Origin::ListTail } else { Origin::List }
+    }
+
+    /// That of the items with these ranks in a list of this length. Those of the tail count as popped, the last first.
+    pub(crate) fn of_ranks(ranks: &Range<usize>, length: usize) -> Origin {
+        if ranks.start > 0 && ranks.end == length { Origin::ListTail } else { Origin::List }
+    }
+
     /// A number for receipts and checkpoints. A list's is zero, which they need not store. No score has
     /// a position as low as any of the others.
     #[inline]

@@ -2,14 +2,15 @@
 //! replica to run them.
 
 use bytes::Bytes;
+use level::Level;
 use resp::{Reply, parse_integer};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LedgerCommand<'a> {
     /// `WB.UNCLAIMED`: one shard's keys that have entries. A gateway joins all shards' replies.
     Keys,
-    /// `WB.UNCLAIMED key [count [after-id]]`
-    List { key: &'a Bytes, count: usize, after: u64 },
+    /// `WB.UNCLAIMED key [count [after-id [WITHORDER]]]`
+    List { key: &'a Bytes, count: usize, after: u64, with_order: bool },
     /// `WB.REQUEUE key id [LEFT|RIGHT|BACK]`. `left` is absent for the end from which the item was popped.
     Requeue { key: &'a Bytes, id: u64, left: Option<bool> },
     /// `WB.DROP key id`
@@ -21,20 +22,34 @@ impl<'a> LedgerCommand<'a> {
 
     /// `None` if the name is not one of ours.
     pub fn parse(args: &'a [Bytes]) -> Option<Result<Self, Reply>> {
-        let name =
-            Self::NAMES.into_iter().find(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))?;
-        Some(Self::parse_arguments(name, &args[1..]))
+        Self::parse_at(Level::OF_THIS_BUILD, args)
     }
 
-    fn parse_arguments(name: &str, args: &'a [Bytes]) -> Result<Self, Reply> {
+    /// The same, as a shard of this level does it.
+    pub fn parse_at(level: Level, args: &'a [Bytes]) -> Option<Result<Self, Reply>> {
+        let name =
+            Self::NAMES.into_iter().find(|name| args[0].eq_ignore_ascii_case(name.as_bytes()))?;
+        Some(Self::parse_arguments(level, name, &args[1..]))
+    }
+
+    fn parse_arguments(level: Level, name: &str, args: &'a [Bytes]) -> Result<Self, Reply> {
         Ok(match (name, args) {
             ("wb.unclaimed", []) => Self::Keys,
-            ("wb.unclaimed", [key]) => Self::List { key, count: usize::MAX, after: 0 },
-            ("wb.unclaimed", [key, count]) => {
-                Self::List { key, count: number(count)? as usize, after: 0 }
-            }
-            ("wb.unclaimed", [key, count, after]) => {
-                Self::List { key, count: number(count)? as usize, after: number(after)? }
+            ("wb.unclaimed", [key, rest @ ..]) if rest.len() <= 2 => Self::List {
+                key,
+                count: rest.first().map_or(Ok(u64::MAX), |it| number(it))? as usize,
+                after: rest.get(1).map_or(Ok(0), |it| number(it))?,
+                with_order: false,
+            },
+            ("wb.unclaimed", [key, count, after, option])
+                if option.eq_ignore_ascii_case(b"withorder") && level >= Level::THIRD =>
+            {
+                Self::List {
+                    key,
+                    count: number(count)? as usize,
+                    after: number(after)?,
+                    with_order: true,
+                }
             }
             ("wb.requeue", [key, id]) => Self::Requeue { key, id: number(id)?, left: Some(true) },
             ("wb.requeue", [key, id, end]) => {

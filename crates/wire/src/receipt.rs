@@ -36,6 +36,12 @@ pub struct Receipt {
     /// The order time at which the key was to end, if it had a TTL and the item may return. Absent below level 3.
     #[prost(message, optional, tag = "9")]
     pub key_ends_at: Option<Time>,
+    /// The [`rank`](crate::Outcomes::rank) of its outcomes, and its count among its reply's items of this key. With
+    /// `position` they order the pops of an envelope. Neither is packed: see [`Receipt::ranked`].
+    #[prost(uint32, tag = "10")]
+    pub rank: u32,
+    #[prost(uint64, tag = "11")]
+    pub count: u64,
 }
 
 impl Receipt {
@@ -57,9 +63,16 @@ impl Receipt {
     /// A reply's items of one key must all be there or all be missing, since they are told apart by their order.
     pub fn named(
         outcomes: (u64, u64),
+        rank: u32,
         receipts: impl Iterator<Item = Receipt>,
     ) -> impl Iterator<Item = (u64, Receipt)> {
-        Receipt::counted(outcomes, receipts).map(|(place, it)| (Receipt::name_at(place), it))
+        Receipt::counted(outcomes, receipts)
+            .map(move |(place, it)| (Receipt::name_at(place), it.ranked(rank, place)))
+    }
+
+    /// Adds the rank of its outcomes and the count of its [place](Receipt::counted), if they have a rank.
+    pub fn ranked(self, rank: u32, (_, count): (u64, u64)) -> Receipt {
+        if rank == 0 { self } else { Receipt { rank, count, ..self } }
     }
 
     /// The name of the receipt that has this place.

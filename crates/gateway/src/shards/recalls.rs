@@ -25,6 +25,7 @@ const PACKED_FOR: Duration = Duration::from_millis(500);
 pub struct Packed {
     pub session: u64,
     pub popped_at: Time,
+    pub rank: u32,
     pub receipts: Bytes,
     pub replies: Bytes,
 }
@@ -51,10 +52,8 @@ impl Kept {
     fn copies(&self, number: u64) -> impl Iterator<Item = Recalled> {
         let Kept { items, is_kept, .. } = self;
         let wanted = items.unpack().filter(|it| is_kept.get(it.position as usize) == Some(&true));
-        Receipt::named((items.session, number), wanted).map(|(name, receipt)| Recalled {
-            name,
-            popped_at: items.popped_at,
-            receipt: receipt.detached(),
+        Receipt::named((items.session, number), items.rank, wanted).map(|(name, receipt)| {
+            Recalled { name, popped_at: items.popped_at, receipt: receipt.detached() }
         })
     }
 }
@@ -149,7 +148,7 @@ impl Recalls {
         for (number, (items, replies)) in std::mem::take(&mut self.unsent) {
             let is_unsent = |it: &Receipt| it.once.is_empty() && replies.contains_key(&it.position);
             let wanted = items.unpack().filter(is_unsent);
-            for (name, receipt) in Receipt::named((items.session, number), wanted) {
+            for (name, receipt) in Receipt::named((items.session, number), items.rank, wanted) {
                 let (key, popped_at) = (Bytes::copy_from_slice(&receipt.key), items.popped_at);
                 let returns = replies[&receipt.position];
                 reports.push(Report::Unsent(Unsent { name, popped_at, key, returns }));

@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use cluster::{Config, Database, JobRoute, ShardId, SlotSet};
-use keyspace::history::settlement_names;
 use order::Time;
 
 use super::query::{Found, Place, Query, Question, Trace, Trail};
+use super::settlements::Settlements;
 
 pub const DEFAULT_GRACE: Duration = Duration::from_secs(5);
 
@@ -65,6 +65,7 @@ pub struct Watch {
     read_through: BTreeMap<ShardId, Time>,
     jobs: BTreeMap<u64, Job>,
     batches: BTreeMap<Time, Batch>,
+    settlements: Settlements,
     taken: usize,
     has_any_arrived: bool,
     whole_since: Option<Time>,
@@ -237,14 +238,17 @@ impl Watch {
         for Trail { job, time, .. } in traces.iter().flat_map(|it| &it.waiting) {
             self.jobs.entry(*job).or_default().waiting.push(*time);
         }
-        let settled = HashSet::<u64>::from_iter(traces.iter().flat_map(|it| it.settled.clone()));
+        traces.iter().for_each(|it| self.settlements.add(it));
+        let takes = self.jobs.values().flat_map(|job| &job.takes);
+        let records = takes.map(|take| (take.trail.id, take.trail.index));
+        self.settlements.keep_for(records.clone());
+        let settled = self.settlements.settled(records);
         let mut batches = BTreeMap::new();
         for job in self.jobs.values_mut() {
+            job.takes.iter_mut().for_each(|it| it.is_settled |= settled.contains(&it.trail.id));
             job.match_takes();
-            for take in &mut job.takes {
-                let Trail { id, index, time, .. } = take.trail;
-                take.is_settled |=
-                    settlement_names(id, index).iter().any(|it| settled.contains(it));
+            for take in &job.takes {
+                let time = take.trail.time;
                 let batch =
                     batches.entry(time).or_insert(Batch { undelivered: 0, last_delivery: time });
                 batch.undelivered += usize::from(take.is_open());

@@ -20,6 +20,7 @@ mod identity;
 mod lost;
 mod query;
 mod search;
+mod settlements;
 mod sightings;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use self::files::{Files, Source};
 pub use self::lost::{Ask, DEFAULT_GRACE, Losses, Verdicts, Watch};
 pub use self::query::{Find, Found, Legacy, Query, Question, Removal, Want};
 pub use self::search::View;
+pub use self::settlements::Settlements;
 pub use self::sightings::{Sighted, sightings};
 use crate::storage::Restarted;
 

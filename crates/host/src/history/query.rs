@@ -5,7 +5,6 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use cluster::{Config, Database, JobRoute, Permissions, ShardId, SlotSet};
-use keyspace::history::settlement_names;
 use keyspace::{Guard, Meter, Origin};
 use order::{Calendar, Time};
 use prost::{Message, Oneof};
@@ -36,7 +35,7 @@ pub struct Legacy {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Query {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 9, 10")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 9, 10, 11")]
     pub question: Option<Question>,
     /// The numbers of the databases to search. Empty for all.
     #[prost(bytes = "vec", tag = "4")]
@@ -68,6 +67,10 @@ pub enum Question {
     /// Has each replica copy the history of the closed shard with this number, and that one's legacies.
     #[prost(uint32, tag = "10")]
     Inherit(u32),
+    /// Which keys have entries in the ledger? The answer is a page that begins no earlier than this qualified key.
+    /// Unlike `WB.UNCLAIMED`, it passes over those that its user may not see.
+    #[prost(bytes, tag = "11")]
+    LedgerKeys(Vec<u8>),
 }
 
 /// Asks for the removals that meet every condition that is not empty.
@@ -83,6 +86,9 @@ pub struct Find {
     /// The search may end once it has this many.
     #[prost(uint64, tag = "4")]
     pub limit: u64,
+    /// Beside those with `ids`, it asks for the equal items that left in the same commits.
+    #[prost(bool, tag = "5")]
+    pub with_equals: bool,
 }
 
 /// Asks when these jobs have left any key of the route, and how often they are in one now.
@@ -124,7 +130,7 @@ pub struct Found {
     pub(super) waiting: Vec<Trail>,
     /// See [`keyspace::history::Event::Settled`].
     #[prost(fixed64, repeated, tag = "11")]
-    pub settled: Vec<u64>,
+    pub(super) settled: Vec<u64>,
     /// `settled` lacks nothing that is later than this.
     #[prost(message, required, tag = "12")]
     pub settled_after: Time,
@@ -145,6 +151,29 @@ pub struct Found {
     /// The streams that have changed and have dropped entries, of which there is no record.
     #[prost(bytes = "bytes", repeated, tag = "18")]
     pub(super) trimmed_streams: Vec<Bytes>,
+    /// `settled` again, in the form that release 0.2 lacks.
+    #[prost(message, repeated, tag = "19")]
+    pub(super) notes: Vec<Note>,
+    #[prost(message, repeated, tag = "20")]
+    pub ledger_keys: Vec<LedgerKey>,
+}
+
+/// A [`keyspace::history::Event::Settled`], and the id of its own record.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(super) struct Note {
+    #[prost(fixed64, tag = "1")]
+    pub name: u64,
+    #[prost(fixed64, tag = "2")]
+    pub id: u64,
+}
+
+/// A [qualified](Database::qualify) key, and how many entries the ledger has for it.
+#[derive(Clone, PartialEq, Message)]
+pub struct LedgerKey {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(uint64, tag = "2")]
+    pub entries: u64,
 }
 
 impl Query {
@@ -219,6 +248,7 @@ impl Found {
         self.removals.extend(page.removals);
         self.departures.extend(page.departures);
         self.settled.extend(page.settled);
+        self.notes.extend(page.notes);
         self.gaps.extend(page.gaps);
         self.settled_after = self.settled_after.max(page.settled_after);
         self.is_behind |= page.is_behind;
@@ -314,17 +344,13 @@ impl Removal {
         Some(origin.put_back(self.key.clone(), item, self.is_from_left()))
     }
 
+    /// In a record of release 0.2, only the command tells.
     pub fn is_from_left(&self) -> bool {
-        !self.command.contains("rpop")
+        Origin::from_code(self.origin) != Origin::ListTail && !self.command.contains("rpop")
     }
 
     /// The item, without the name of its field if it was in a hash.
     pub fn value(&self) -> Option<&[u8]> {
         self.item.as_deref().map(|item| Origin::from_code(self.origin).value(item))
-    }
-
-    /// `settled` has all shards' [`Found::settled`].
-    pub fn is_among(&self, settled: &HashSet<u64>) -> bool {
-        settlement_names(self.id, self.index).iter().any(|name| settled.contains(name))
     }
 }

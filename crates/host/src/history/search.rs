@@ -1,11 +1,12 @@
 //! Answers a query from one replica's files and a snapshot of its keys. It holds no lock while it reads.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Database, JobRoute, SlotSet};
-use keyspace::history::{Event, Record, Request, Series, records};
+use keyspace::history::{Event, Record, Request, Series, records, settlement_names};
 use keyspace::{Keyspace, Kind, Origin, glob_matches, is_literal};
 use memchr::memmem::Finder;
 use order::Time;
@@ -15,7 +16,9 @@ use wire::ShardState;
 
 use super::files::Source;
 use super::identity::Identity;
-use super::query::{Find, Found, Query, Question, Removal, Sighting, Trace, Trail};
+use super::query::{
+    Find, Found, LedgerKey, Note, Query, Question, Removal, Sighting, Trace, Trail,
+};
 use super::sightings::{job_in_any_database, likenesses};
 use super::{History, Span};
 
@@ -90,6 +93,10 @@ impl History {
                 self.scan(span, &keys, &sightings, &mut found);
                 view.inspect(|it| sightings.add_waiting(&it.snapshot.keyspace, &keys, &mut found));
             }
+            Question::LedgerKeys(first) => {
+                let keys = Keys { query, patterns: Vec::new() };
+                view.inspect(|it| found.ledger_keys = ledger_keys(&it.snapshot, first, &keys));
+            }
             Question::Inherit(_) => {}
         }
         found.awaits_peers = !found.gaps.is_empty() && !self.wants().is_empty();
@@ -152,6 +159,21 @@ impl History {
     }
 }
 
+fn ledger_keys(Snapshot { tables, .. }: &Snapshot, first: &[u8], keys: &Keys) -> Vec<LedgerKey> {
+    let owned = tables.ledger_keys(Bytes::copy_from_slice(first));
+    let visible = owned.filter(|(key, _)| {
+        let (database, plain) = Database::of_qualified(key);
+        keys.query.has_database(database) && keys.has(plain)
+    });
+    let mut bytes = 0;
+    let fitting = visible.take_while(|(key, _)| {
+        let fits = bytes < REMOVAL_BYTES_MAX;
+        bytes += size_of::<LedgerKey>() + key.len();
+        fits
+    });
+    fitting.map(|(key, entries)| LedgerKey { key: key.clone(), entries: entries as u64 }).collect()
+}
+
 fn scan_block(
     block: &[u8],
     span: Span,
@@ -166,7 +188,10 @@ fn scan_block(
             is_wanted = keys.query.has_database(record.database) && keys.has(record.key);
         }
         match record.event {
-            Event::Settled(name) if is_wanted => found.settled.push(name),
+            Event::Settled(name) if is_wanted => {
+                found.settled.push(name);
+                found.notes.push(Note { name, id: record.id() });
+            }
             Event::Flushed if keys.query.has_database(record.database) => {
                 used += collector.add(&record, found);
             }
@@ -209,14 +234,28 @@ impl<'a> Keys<'a> {
 
 struct Removals<'a> {
     text: Finder<'a>,
-    ids: FxHashSet<u64>,
+    ids: BTreeSet<u64>,
+    with_equals: bool,
     limit: u64,
 }
 
 impl Removals<'_> {
     fn new(find: &Find) -> Removals<'_> {
         let ids = find.ids.iter().copied().collect();
-        Removals { text: Finder::new(&find.text), ids, limit: find.limit.max(1) }
+        Removals {
+            text: Finder::new(&find.text),
+            ids,
+            with_equals: find.with_equals,
+            limit: find.limit.max(1),
+        }
+    }
+
+    fn has_id(&self, record: &Record) -> bool {
+        let [id, shared] = settlement_names(record.id(), record.index);
+        // The ids of equal items lie just above the hash that they share.
+        let is_equal = |other: &u64| other - shared <= u64::from(u32::MAX);
+        self.ids.contains(&id)
+            || self.with_equals && self.ids.range(shared..).next().is_some_and(is_equal)
     }
 }
 
@@ -231,7 +270,7 @@ impl Collector for Removals<'_> {
             _ => (0, None),
         };
         let has_text = self.text.find(item.unwrap_or_default()).is_some();
-        if !has_text || !self.ids.is_empty() && !self.ids.contains(&record.id()) {
+        if !has_text || !self.ids.is_empty() && !self.has_id(record) {
             return 0.0;
         }
         let removal = Removal {
@@ -264,7 +303,8 @@ fn trail_of(identity: &Identity, record: &Record, found: &mut Found) -> Option<T
     };
     let trail = identity.trail(record.database, origin.value(item));
     // Only a list holds equal items, and only a script can push what it has popped before the commit ends.
-    let may_be_back_at_once = origin != Origin::List || record.request == Request::Script;
+    let is_list = matches!(origin, Origin::List | Origin::ListTail);
+    let may_be_back_at_once = !is_list || record.request == Request::Script;
     Some(Trail { time: record.time, index: record.index, may_be_back_at_once, ..trail })
 }
 

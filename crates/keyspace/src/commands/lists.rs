@@ -10,6 +10,7 @@ use crate::meter::Excess;
 use crate::taken::Origin;
 use crate::value::{Entry, ListView};
 use bytes::Bytes;
+use level::Level;
 use resp::{Reply, Shape};
 use std::ops::Range;
 
@@ -160,26 +161,34 @@ pub fn lrem(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let place = db.place(&args[1])?;
     let list = current(db, place)?.ok_or(count(0))?;
     // The copies are counted first, while the command can still be refused.
-    let (mut copies, mut passed, mut bytes) = (0, 0, 0);
+    // Each has the number of items that stay between it and the end at which the search began.
+    let (mut depths, mut passed, mut bytes) = (Vec::new(), 0, 0);
     for item in list.scan(end, db.meter()) {
+        if *item == args[3] {
+            depths.push(passed - depths.len());
+        }
         passed += 1;
         bytes += item.len();
-        copies += usize::from(*item == args[3]);
-        if Some(copies) == limit {
+        if Some(depths.len()) == limit {
             break;
         }
     }
+    let (copies, staying) = (depths.len(), list.len() - depths.len());
     if copies == 0 {
         return Ok(count(0));
     }
     let rewriting =
         (copies * list.rewrite_cost(prices)).min(list.rewrite_cost(prices) + bytes + 2 * passed);
     db.meter().charge(scan_cost(passed, bytes, prices) + rewriting + copies * prices.copy(0));
+    // A copy belongs at the end to which it was nearer.
+    let is_right = |depth: usize| (2 * depth <= staying) == (end == End::Right);
+    let origins =
+        depths.iter().map(|&it| if is_right(it) { Origin::ListTail } else { Origin::List });
     db.before_removing(place, |removals, _, meter| {
-        removals.note_copies(place.key, &args[3], copies, meter)
+        removals.note_copies(place.key, &args[3], origins.clone(), meter)
     });
     db.edit(place, |entry| entry.list_mut().map(|mut list| list.remove(&args[3], end, copies)))?;
-    (0..copies).for_each(|_| db.context.carried.history.note(place.key, Origin::List, &args[3]));
+    origins.for_each(|origin| db.context.carried.history.note(place.key, origin, &args[3]));
     Ok(count(copies))
 }
 
@@ -188,7 +197,9 @@ pub fn ltrim(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let place = db.place(&args[1])?;
     let len = db.get(place).and_then(|entry| entry.list().ok()).map_or(0, ListView::len);
     let kept = resolve_range(start, stop, len);
-    let gone = [0..kept.start, kept.end..len];
+    // A list that goes whole has no tail to tell from its head.
+    let is_emptied = kept.is_empty() && db.meter().level().reaches(Level::THIRD);
+    let gone = if is_emptied { [0..0, 0..len] } else { [0..kept.start, kept.end..len] };
     db.before_removing(place, |removals, entry, meter| {
         gone.iter().for_each(|ranks| removals.note_range(entry, ranks.clone(), meter));
     });

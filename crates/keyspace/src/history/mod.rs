@@ -85,7 +85,7 @@ pub enum Event<'a> {
     #[default]
     Flushed,
     /// An earlier record's item has been put back or dismissed. The number is its [`Record::id`], or, if the
-    /// ledger has put it back, its [`removal_hash`].
+    /// ledger has put it back, its [`removal_hash`]. It then stands for one of the records that share that.
     Settled(u64),
 }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cluster::Database;
+use level::Level;
 use timestamp::Time;
 
 use super::{EXPIRED, Event, Record, Request, Series, format};
@@ -51,6 +52,8 @@ struct Recording {
     /// Which series have the frame of the present envelope.
     is_dated: [bool; 3],
     next_index: u32,
+    /// The last record is an [`Event::Settled`].
+    ends_with_note: bool,
     bulk_bytes_left: usize,
     session: Option<u64>,
     node: Bytes,
@@ -142,15 +145,19 @@ impl Recorder {
     }
 
     /// Call this before the items of these ranks are removed.
-    pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>) {
-        self.0.iter_mut().for_each(|it| it.add_range(entry, ranks.clone()));
+    pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>, level: Level) {
+        // The order of records gives them their ids, which must be the same on a replica of release 0.2.
+        let is_tail =
+            entry.list().is_ok_and(|it| Origin::of_ranks(&ranks, it.len()) == Origin::ListTail)
+                && level >= Level::THIRD;
+        self.0.iter_mut().for_each(|it| it.add_range(entry, ranks.clone(), is_tail));
     }
 
     /// Call this when a command removes or overwrites a whole key, of any type.
     #[inline]
     pub(crate) fn note_key(&mut self, entry: &Entry) {
         if let count @ 1.. = entry.value().item_count() {
-            self.note_range(entry, 0..count);
+            self.0.iter_mut().for_each(|it| it.add_range(entry, 0..count, false));
         }
     }
 
@@ -161,7 +168,7 @@ impl Recorder {
         // No client has done this, though a write to the key may be what frees it.
         let op = (std::mem::take(&mut it.node), it.request, it.command);
         (it.request, it.command) = (Request::Command, EXPIRED);
-        it.in_database(database, |it| it.add_range(entry, 0..count));
+        it.in_database(database, |it| it.add_range(entry, 0..count, false));
         (it.node, it.request, it.command) = op;
     }
 
@@ -175,6 +182,17 @@ impl Recorder {
         let Some(it) = &mut self.0 else { return };
         it.last_key_place = None;
         it.add(key, Event::Settled(name));
+    }
+
+    /// Notes that the record with this id has been settled, in place of any note that the ledger has made since `mark`.
+    pub fn note_settled_record(&mut self, mark: Mark, key: &[u8], id: u64) {
+        let Some(it) = &self.0 else { return };
+        if it.next_index == mark.index + 1 && it.ends_with_note {
+            self.roll_back(mark);
+            // Release 0.2 keeps both notes, and all replicas must give the later records the same ids.
+            self.0.iter_mut().for_each(|it| it.next_index += 1);
+        }
+        self.note_settled(key, id);
     }
 
     #[inline]
@@ -210,21 +228,30 @@ impl Recording {
         self.last = None;
     }
 
-    fn add_range(&mut self, entry: &Entry, ranks: Range<usize>) {
+    fn add_range(&mut self, entry: &Entry, ranks: Range<usize>, is_tail: bool) {
         if ranks.is_empty() {
             return;
         }
         let key = entry.label().key;
         // Unlike an argument, an entry may be freed while its command runs, and another may get its address.
         self.last_key_place = None;
-        for (rank, (origin, item)) in ranks.clone().zip(entry.value().items_from(ranks.start)) {
-            let Some(left) = self.bulk_bytes_left.checked_sub(item.len() + ITEM_COST) else {
-                self.add(key, Event::Unlisted((ranks.end - rank) as u64));
-                break;
-            };
-            self.bulk_bytes_left = left;
-            self.add(key, Event::Removed(origin, &item));
+        let (mut room, mut unlisted) = (self.bulk_bytes_left, ranks.len());
+        let items = entry.value().items_from(ranks.start).take(ranks.len()).map_while(|it| {
+            room = room.checked_sub(it.1.len() + ITEM_COST)?;
+            unlisted -= 1;
+            Some(it)
+        });
+        if is_tail {
+            for (_, item) in Vec::from_iter(items).iter().rev() {
+                self.add(key, Event::Removed(Origin::ListTail, item));
+            }
+        } else {
+            items.for_each(|(origin, item)| self.add(key, Event::Removed(origin, &item)));
         }
+        if unlisted > 0 {
+            self.add(key, Event::Unlisted(unlisted as u64));
+        }
+        self.bulk_bytes_left = room;
         self.last_key_place = None;
     }
 
@@ -243,6 +270,7 @@ impl Recording {
         }
         format::put_event(event, &mut self.open.series[series as usize]);
         self.next_index += 1;
+        self.ends_with_note = matches!(event, Event::Settled(_));
         match (self.last_tally, event) {
             (Some(at), Event::Removed(..)) => self.tallies[at].2 += 1,
             (Some(at), Event::Unlisted(count)) => self.tallies[at].2 += count,

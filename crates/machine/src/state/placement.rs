@@ -78,7 +78,10 @@ impl Reach {
 
     fn add_command(&mut self, level: Level, database: Database, args: &[Bytes]) {
         let Some(command) = keyspace::lookup_at(level, &args[0]) else {
-            return match LedgerCommand::parse(args).and_then(Result::ok).map(|it| it.key()) {
+            return match LedgerCommand::parse_at(level, args)
+                .and_then(Result::ok)
+                .map(|it| it.key())
+            {
                 Some(Some(key)) => self.add_key(database, key),
                 Some(None) => self.add_keyless(database),
                 None => {}

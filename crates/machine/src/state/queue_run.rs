@@ -88,8 +88,7 @@ impl State {
                         prices.push() + prices.copy(item.len())
                     }
                     None if queue.length() > 1 => {
-                        let origin =
-                            if op.end == End::Right { Origin::ListTail } else { Origin::List };
+                        let origin = Origin::of_end(op.end);
                         let bytes = queue.pop(op.end, |item| {
                             resp::encode_bulk(item, &mut out.replies);
                             out.add_receipt_for_reply(&qualified, item.len(), origin.code(), &[]);

@@ -103,7 +103,7 @@ impl State {
             }
         }
         self.drop_those_waiting(&mut ignored, (*database, key), end, meter);
-        let origin = if end == End::Right { Origin::ListTail } else { Origin::List }.code();
+        let origin = Origin::of_end(end).code();
         let listed = if ignored.is_empty() { Bytes::new() } else { qualified(*database, key) };
         let receipt = |item| Receipt { key: listed.clone(), item, origin, ..Receipt::default() };
         let in_doubt = ignored.into_iter().map(receipt).collect();

@@ -4,9 +4,8 @@ pub mod lost;
 mod outages;
 mod print;
 mod settle;
-mod shards;
+pub mod shards;
 
-use std::collections::HashSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -17,7 +16,7 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use cluster::{Config, Database};
-use host::history::{Find, Found, History, Query, Question};
+use host::history::{Find, Found, History, Query, Question, Settlements};
 
 use self::settle::Settlement;
 use self::shards::Shards;
@@ -91,8 +90,8 @@ impl Args {
         let find = Find {
             keys: keys.map(|key| key.as_bytes().into()).collect(),
             text: self.find.as_deref().unwrap_or_default().as_bytes().into(),
-            ids: Vec::new(),
             limit: self.limit.unwrap_or(if is_json { JSON_ROWS } else { TABLE_ROWS }),
+            ..Find::default()
         };
         let query = Query {
             question: Some(Question::Find(find.clone())),
@@ -128,7 +127,7 @@ fn read_folder(folder: &Path, query: &Query) -> Result<(String, Result<Found>)> 
 /// Each answer comes with the name of its shard or folder.
 fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) {
     let all = || answers.iter().filter_map(|(_, found)| found.as_ref().ok());
-    let settled = HashSet::from_iter(all().flat_map(|it| &it.settled).copied());
+    let settled = Settlements::among(all());
     let mut removals = Vec::from_iter(all().flat_map(|it| &it.removals));
     removals.sort_by_key(|it| (it.time, it.index, it.id));
     removals.dedup_by_key(|it| it.id);

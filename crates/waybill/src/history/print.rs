@@ -48,7 +48,7 @@ fn row(removal: &Removal, settled: &HashSet<u64>) -> [String; 7] {
     if let Some(target) = &removal.moved_to {
         item += &format!("  (moved to {})", printable(target));
     }
-    if removal.is_among(settled) {
+    if settled.contains(&removal.id) {
         item += "  (put back or dismissed)";
     }
     let (date, key) = (date_of_millis(removal.unix_ms), printable(&removal.key));
@@ -90,7 +90,7 @@ pub fn json(removal: &Removal, settled: &HashSet<u64>) -> Value {
         "key": text(&removal.key),
         "item": removal.value().map(text),
         "moved_to": removal.moved_to.as_deref().map(text),
-        "settled": removal.is_among(settled),
+        "settled": settled.contains(&removal.id),
     });
     if let Some(binary) = removal.value().filter(|item| str::from_utf8(item).is_err()) {
         object["item_base64"] = BASE64_STANDARD.encode(binary).into();

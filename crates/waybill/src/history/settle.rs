@@ -11,7 +11,7 @@ use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::Client;
-use host::history::{Find, Query, Question, Removal};
+use host::history::{Find, Query, Question, Removal, Settlements};
 use resp::Reply;
 use wire::{ONCE_WINDOW, Once, RecordName};
 
@@ -49,17 +49,19 @@ impl Settled {
     }
 }
 
-/// The records with these ids, oldest first, and the names of the settled ones. `scope` may narrow the search.
+/// The records with these ids, oldest first, and the ids of the settled ones. `scope` may narrow the search.
 pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Removal>, HashSet<u64>)> {
-    let find = Find { ids: ids.into(), limit: u64::MAX, ..Find::default() };
-    let (mut removals, mut settled, mut unknown) = (Vec::new(), HashSet::new(), Default::default());
+    let find = Find { ids: ids.into(), limit: u64::MAX, with_equals: true, ..Find::default() };
+    let mut answers = Vec::new();
     for (name, found) in shards.find(&Query { question: Some(Question::Find(find)), ..scope }) {
         let found = found.with_context(|| format!("{name} did not answer"))?;
         ensure!(!found.is_behind, "no replica of {name} is up to date");
-        removals.extend(found.removals);
-        settled.extend(found.settled);
-        unknown = found.settled_after.max(unknown);
+        answers.push(found);
     }
+    let (settled, wanted) = (Settlements::among(answers.iter()), HashSet::<&u64>::from_iter(ids));
+    let unknown = answers.iter().map(|it| it.settled_after).max().unwrap_or_default();
+    let mut removals = Vec::from_iter(answers.into_iter().flat_map(|it| it.removals));
+    removals.retain(|it| wanted.contains(&it.id));
     removals.sort_by_key(|it| (it.time, it.index, it.id));
     removals.dedup_by_key(|it| it.id);
     if let Some(Removal { id, .. }) = removals.first().filter(|it| it.time <= unknown) {
@@ -89,7 +91,7 @@ pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Re
     let mut now = 0;
     for (of_key, mut ledger) in keys {
         client.call_ok(&["SELECT", &of_key[0].database.to_string()])?;
-        let open = Vec::from_iter(of_key.iter().filter(|it| !it.is_among(&settled)));
+        let open = Vec::from_iter(of_key.iter().filter(|it| !settled.contains(&it.id)));
         for some in open.chunks(PIPELINE) {
             let is_fresh = began.elapsed().is_ok_and(|age| age < ONCE_WINDOW / 2);
             ensure!(is_fresh, "this takes too long to be safe; run it again for the rest");

@@ -27,14 +27,16 @@ pub struct Shards {
 }
 
 impl Shards {
+    pub fn through(node: NodeId, config: &Config, credentials: Credentials) -> Shards {
+        Shards { config: config.clone(), node, credentials, idle: Mutex::default() }
+    }
+
     /// Picks the first node that gets a current answer from every shard, or else the one that gets most.
-    pub fn connect(scope: &Scope) -> Result<Shards> {
+    pub(super) fn connect(scope: &Scope) -> Result<Shards> {
         let config = node::news::locate(&scope.cluster.path())?;
         let (mut candidates, mut problems) = (Vec::new(), Vec::new());
         for node in nodes_to_try(&config, scope.node.as_deref())? {
-            let credentials = scope.login.credentials();
-            let shards =
-                Shards { config: config.clone(), node, credentials, idle: Mutex::default() };
+            let shards = Shards::through(node, &config, scope.login.credentials());
             if let Err(problem) = shards.client().and_then(|mut it| it.call_ok(&["PING"])) {
                 problems.push(format!("{}: {problem:#}", config.holder_name(node)));
                 continue;

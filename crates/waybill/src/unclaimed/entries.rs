@@ -1,5 +1,6 @@
 //! Reads the ledgers, and shows their entries.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -7,9 +8,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use client::Client;
 use cluster::{Database, ShardId};
+use host::history::{LedgerKey, Query, Question};
 use level::Level;
 use resp::Reply;
 use serde_json::{Value, json};
+
+use crate::history::shards::{Shards, each_of};
 
 /// How many jobs to ask for at once. The node may send fewer.
 const PAGE: &str = "1000";
@@ -43,11 +47,13 @@ pub fn select(client: &mut Client, database: Database) -> Result<()> {
 pub struct Ledgers {
     up: Vec<ShardId>,
     pub down: Vec<ShardId>,
+    /// Those that are up, and could not be asked for more lists than `WB.UNCLAIMED` names.
+    unsearched: Vec<ShardId>,
 }
 
 impl Ledgers {
     pub fn new(shards: impl Iterator<Item = ShardId>) -> Ledgers {
-        Ledgers { up: shards.collect(), down: Vec::new() }
+        Ledgers { up: shards.collect(), down: Vec::new(), unsearched: Vec::new() }
     }
 
     /// The lists that have entries, with how many, in the one database or in all that the user may see.
@@ -78,11 +84,29 @@ impl Ledgers {
         Ok(all)
     }
 
+    /// Adds the lists past each shard's first, which `WB.UNCLAIMED` leaves out.
+    pub fn complete(
+        &mut self,
+        shards: &Shards,
+        only: Option<Database>,
+        named: Vec<(List, i64)>,
+    ) -> Vec<(List, i64)> {
+        let mut all = BTreeMap::from_iter(named);
+        for (&shard, found) in self.up.iter().zip(each_of(&self.up, |it| search(shards, it, only)))
+        {
+            match found {
+                Ok(lists) => all.extend(lists),
+                Err(_) => self.unsearched.push(shard),
+            }
+        }
+        all.into_iter().collect()
+    }
+
     /// Fails if a shard may have more lists than it has named among `named`.
     pub fn ensure_all_named(&self, client: &mut Client, named: &[(List, i64)]) -> Result<()> {
         let of_databases = named.chunk_by(|a, b| a.0.database == b.0.database);
         for database in of_databases.filter(|it| fills_a_listing(it)).map(|it| it[0].0.database) {
-            for shard in &self.up {
+            for shard in &self.unsearched {
                 let own = lists(client, Some(database), &["WB.LEDGER", &shard.to_string()])?;
                 ensure!(
                     !fills_a_listing(&own),
@@ -93,6 +117,23 @@ impl Ledgers {
             }
         }
         Ok(())
+    }
+}
+
+/// A node of release 0.2 does not know this question.
+fn search(shards: &Shards, shard: ShardId, only: Option<Database>) -> Result<Vec<(List, i64)>> {
+    let (mut lists, mut first) = (Vec::new(), Vec::new());
+    loop {
+        let databases = Vec::from_iter(only.map(Database::number));
+        let question = Some(Question::LedgerKeys(first));
+        let found = shards.ask(shard, &Query { question, databases, ..Query::default() })?;
+        ensure!(!found.is_behind, "no replica is up to date");
+        let Some(last) = found.ledger_keys.last() else { return Ok(lists) };
+        first = [&last.key[..], b"\0"].concat();
+        for LedgerKey { key, entries } in found.ledger_keys {
+            let (database, plain) = Database::of_qualified(&key);
+            lists.push((List { database, key: key.slice_ref(plain) }, entries as i64));
+        }
     }
 }
 
@@ -128,6 +169,8 @@ pub struct Entry {
     pub id: i64,
     pub job: Bytes,
     pub popped_ms: u64,
+    /// Sorts a key's entries as they were popped. Empty until the cluster's upgrade is finished.
+    pub order: Bytes,
     pub node: Bytes,
     pub state: Bytes,
     origin: Vec<Reply>,
@@ -135,23 +178,38 @@ pub struct Entry {
 
 /// All that the ledger has for one key of the client's database.
 pub fn entries(client: &mut Client, list: &[u8]) -> Result<Vec<Entry>> {
+    match read_entries(client, list, true) {
+        Err(error) if error.to_string().starts_with("ERR wrong number") => {
+            read_entries(client, list, false)
+        }
+        entries => entries,
+    }
+}
+
+fn read_entries(client: &mut Client, list: &[u8], with_order: bool) -> Result<Vec<Entry>> {
     use Reply::{Bulk, Integer};
     let mut entries = Vec::<Entry>::new();
     loop {
         let last_id = entries.last().map_or(0, |it| it.id).to_string();
-        let page = client.call_ok(&[b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()])?;
+        let mut command = vec![b"WB.UNCLAIMED", list, PAGE.as_bytes(), last_id.as_bytes()];
+        command.extend(with_order.then_some(&b"WITHORDER"[..]));
+        let page = client.call_ok(&command)?;
         if elements(&page)?.is_empty() {
             return Ok(entries);
         }
         for entry in elements(&page)? {
+            let (order, fields) = match elements(entry)? {
+                [Bulk(order), fields @ ..] => (order.clone(), fields),
+                fields => (Bytes::new(), fields),
+            };
             let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state), origin @ ..] =
-                elements(entry)?
+                fields
             else {
                 bail!("unexpected entry {entry:?}");
             };
             let [job, node, state] = [job, node, state].map(Bytes::clone);
             let (id, popped_ms, origin) = (*id, popped_ms.unsigned_abs(), origin.to_vec());
-            entries.push(Entry { id, job, popped_ms, node, state, origin });
+            entries.push(Entry { id, job, popped_ms, order, node, state, origin });
         }
     }
 }

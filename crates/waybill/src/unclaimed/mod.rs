@@ -3,7 +3,6 @@
 mod entries;
 mod settle;
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
@@ -19,6 +18,7 @@ use node::redis_client;
 pub use self::entries::{Entry, entries};
 use self::entries::{Ledgers, List, select};
 use self::settle::{Outcome, Verb};
+use crate::history::shards::Shards;
 use crate::login::{LoginArgs, nodes_to_try};
 use crate::status::ClusterFile;
 
@@ -33,7 +33,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// Only the jobs of this list. With no list and no other condition, the lists that have any but unseen ones
-    /// are named, up to 1,000 for each shard and database
+    /// are named
     list: Option<OsString>,
     /// Only this database [default: 0 for a list, and otherwise all]
     #[arg(long, value_name = "N", value_parser = crate::history::database)]
@@ -78,46 +78,29 @@ struct Opening {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Opening { mut client, mut ledgers, lists } = self.connect()?;
+        let Opening { mut client, ledgers, lists } = self.connect()?;
         if self.list.is_none() && !self.has_condition() {
             self.print_lists(&lists, ledgers.down.is_empty());
-            ledgers.ensure_all_named(&mut client, &lists)?;
         } else {
-            self.handle_all(&mut client, &mut ledgers, lists)?;
+            self.handle_all(&mut client, &lists)?;
         }
+        ledgers.ensure_all_named(&mut client, &lists)?;
         let down = monitor::words::shards(&ledgers.down);
         ensure!(ledgers.down.is_empty(), "no answer came from {down}, whose jobs are left out");
         Ok(())
     }
 
-    fn handle_all(
-        &self,
-        client: &mut Client,
-        ledgers: &mut Ledgers,
-        lists: Vec<(List, i64)>,
-    ) -> Result<()> {
-        let (mut outcomes, mut done) = (Vec::new(), BTreeSet::new());
-        let mut lists = Vec::from_iter(lists.into_iter().map(|(list, _)| list));
-        let mut named = Vec::new();
-        while !lists.is_empty() {
-            for list in lists {
-                outcomes.extend(self.handle(client, &list)?);
-                done.insert(list);
-            }
-            // A shard names only so many, so others may show now.
-            named = if self.list.is_none() { ledgers.lists(client, self.db)? } else { Vec::new() };
-            lists = named
-                .iter()
-                .map(|(list, _)| list.clone())
-                .filter(|it| !done.contains(it))
-                .collect();
+    fn handle_all(&self, client: &mut Client, lists: &[(List, i64)]) -> Result<()> {
+        let mut outcomes = Vec::new();
+        for (list, _) in lists {
+            outcomes.extend(self.handle(client, list)?);
         }
         if !self.json {
             self.print_summary(&outcomes);
         }
         let failed = outcomes.iter().filter(|it| matches!(it, Outcome::Failed(_))).count();
         ensure!(failed == 0, "{failed} could not be settled; it is safe to run this again");
-        ledgers.ensure_all_named(client, &named)
+        Ok(())
     }
 
     fn connect(&self) -> Result<Opening> {
@@ -127,7 +110,11 @@ impl Args {
             let asked =
                 redis_client::connect(&config, node, &credentials).and_then(|mut client| {
                     let mut ledgers = Ledgers::new(config.shard_ids());
-                    let lists = self.find_lists(&mut client, &mut ledgers)?;
+                    let mut lists = self.find_lists(&mut client, &mut ledgers)?;
+                    if self.list.is_none() {
+                        let shards = Shards::through(node, &config, self.login.credentials());
+                        lists = ledgers.complete(&shards, self.db, lists);
+                    }
                     Ok(Opening { client, ledgers, lists })
                 });
             match asked {

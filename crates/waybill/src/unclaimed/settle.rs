@@ -61,7 +61,9 @@ pub fn settle(
     verb: Verb,
 ) -> Result<Vec<Outcome>> {
     let mut order = Vec::from_iter(0..entries.len());
-    order.sort_by_key(|&it| std::cmp::Reverse((entries[it].popped_ms, entries[it].id)));
+    order.sort_by_key(|&it| {
+        std::cmp::Reverse((&entries[it].order, entries[it].popped_ms, entries[it].id))
+    });
     let mut outcomes = vec![Outcome::Listed; entries.len()];
     let (mut rest, mut end) = (&order[..], "BACK");
     while !rest.is_empty() {

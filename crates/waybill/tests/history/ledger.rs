@@ -3,7 +3,7 @@
 use lab::Client;
 use resp::Reply;
 
-use super::{history, patient_client, waybill};
+use super::{history, json_lines, patient_client, waybill};
 use crate::common::{TestCluster, call, eventually};
 
 /// Has a worker send these pops, and die once the last key is gone.
@@ -23,7 +23,7 @@ fn strand(cluster: &TestCluster, client: &mut Client, keys: &[String]) {
 }
 
 #[test]
-fn a_listing_that_a_shard_has_cut_short_is_a_failure() {
+fn the_keys_past_a_shards_first_thousand_are_listed_too() {
     let cluster = TestCluster::start(1);
     let mut client = patient_client(&cluster, "eu");
     let keys = Vec::from_iter((0..1001).map(|it| format!("driver:{it}")));
@@ -31,6 +31,33 @@ fn a_listing_that_a_shard_has_cut_short_is_a_failure() {
     client.flush().unwrap();
     keys.iter().for_each(|_| assert_eq!(client.receive().unwrap(), Reply::Integer(1)));
     strand(&cluster, &mut client, &keys);
-    let printed = waybill(&cluster, "unclaimed --requeue --state in-doubt --through ap-0");
-    assert!(printed.code == 1 && printed.errors.contains("only its first 1000 lists"));
+    let printed = waybill(&cluster, "unclaimed --json");
+    assert_eq!((printed.code, json_lines(&printed.output).len()), (0, keys.len()));
+}
+
+#[test]
+fn each_of_a_commits_equal_items_goes_back_once_by_the_ledger_or_the_history() {
+    let cluster = TestCluster::start(1);
+    let (mut client, mut worker) = (patient_client(&cluster, "eu"), patient_client(&cluster, "eu"));
+    call(&mut client, "rpush docks busy free free free");
+    // Only the two that it has read come to the ledger.
+    for command in ["multi", "lrange docks -2 -1", "ltrim docks 0 0", "exec"] {
+        worker.queue(&Vec::from_iter(command.split(' ')));
+    }
+    worker.flush().unwrap();
+    let records = eventually("the removal", || {
+        Some(history(&cluster, "--key docks")).filter(|it| it.len() == 3)
+    });
+    drop(worker);
+    let entries = eventually("the entries", || {
+        let entries = json_lines(&waybill(&cluster, "unclaimed docks --json").output);
+        (entries.len() == 2).then_some(entries)
+    });
+    call(&mut client, &format!("wb.requeue docks {} back", entries[0]["id"]));
+    for record in records.iter().rev().chain(&records) {
+        let put_back = format!("history --put-back {}", record["id"].as_str().unwrap());
+        eventually("a put-back", || (waybill(&cluster, &put_back).code == 0).then_some(()));
+    }
+    let all = Reply::Array(["busy", "free", "free", "free"].map(Reply::bulk).into());
+    assert_eq!(call(&mut client, "lrange docks 0 -1"), all);
 }

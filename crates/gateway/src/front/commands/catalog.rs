@@ -63,8 +63,9 @@ const fn ledger(name: &'static str, arity: i32, access: Access) -> Description {
 #[rustfmt::skip]
 const LEDGER: [Description; 3] = [
     ledger("wb.unclaimed", -1, Access::Read)
-        .doc("[key [count [after-id]]]", "Lists pops that may not have arrived: id, item, Unix ms, node, state, \
+        .doc("[key [count [after-id [WITHORDER]]]]", "Lists pops that may not have arrived: id, item, Unix ms, node, state, \
              and for a member its type and any score. \
+             `WITHORDER` puts a string first by which they sort as they were popped. \
              With no key, lists the keys that have any but `unseen` ones, with their counts."),
     ledger("wb.requeue", -3, Access::Write)
         .doc("key id [LEFT | RIGHT | BACK]", "Puts an unclaimed item back in its list, set or sorted set. \

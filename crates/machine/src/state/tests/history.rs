@@ -1,6 +1,7 @@
 //! What the history records.
 
-use keyspace::history::{Event, Record, Series, records, settlement_names};
+use keyspace::Origin;
+use keyspace::history::{Event, Record, Series, records};
 
 use super::scripts::eval;
 use super::*;
@@ -44,7 +45,7 @@ fn every_way_out_of_a_collection_is_recorded() {
         ("lmove l k left left", ""),
         ("lrem l 0 a", "l:a l:a"),
         ("lrem l 0 x", ""),
-        ("ltrim l 1 1", "l:a l:c l:a"),
+        ("ltrim l 1 1", "l:a l:a l:c"),
         ("ltrim z 1 1", ""),
         ("lset l 1 x", "l:b"),
         ("spop s", "s:m"),
@@ -108,24 +109,47 @@ fn no_batch_covers_the_time_between_a_backup_and_its_restore() {
     assert_eq!(rig.state.history.take()[0].after, rig.time.previous());
 }
 
-/// `waybill history --put-back` leaves alone each record that a note names.
+const FROM_THE_ENDS: [&str; 8] = [
+    "lmpop 1 q right count 2",
+    "ltrim q 0 1",
+    "ltrim q 2 2",
+    "ltrim q 3 1",
+    "lrem q -1 e",
+    "lrem q 0 e",
+    "lrem q -1 a",
+    "lmove q other right left",
+];
+
+fn assert_in_order(rig: &mut Rig, line: &str) {
+    let items = Reply::Array(["a", "b", "c", "d", "e"].map(Reply::bulk).into());
+    assert_eq!(rig.send(9, &[command("lrange q 0 -1")])[0].1, items, "{line}");
+}
+
 #[test]
-#[should_panic(expected = "one put-back has settled both")]
-fn known_bug_only_one_of_two_equal_items_of_a_commit_can_be_put_back() {
-    let [unequal, equal] = ["free other", "free free"].map(|items| {
+fn records_that_are_put_back_from_the_last_to_the_first_restore_their_list() {
+    for line in FROM_THE_ENDS {
         let mut rig = Rig::new();
-        rig.run(&format!("rpush docks {items}"));
+        rig.run("rpush q a b c d e");
         rig.state.history.take();
-        let taken = rig.pop_unread(1, command("lpop docks 2"));
-        assert!(rig.recall(&taken[..1]));
-        rig.settle_all("wb.requeue", "docks");
-        let batches = rig.state.history.take();
-        let all =
-            Vec::from_iter(batches.iter().flat_map(|it| &it.series).flat_map(|it| records(it)));
-        let is_noted = |name| all.iter().any(|it| it.event == Event::Settled(name));
-        let removals = all.iter().filter(|it| matches!(it.event, Event::Removed(..)));
-        removals.filter(|it| settlement_names(it.id(), it.index).into_iter().any(is_noted)).count()
-    });
-    assert_eq!(unequal, 1);
-    assert!(equal < 2, "one put-back has settled both");
+        rig.run(line);
+        let batch = rig.state.history.take().remove(0);
+        for record in Vec::from_iter(records(&batch.series[0])).into_iter().rev() {
+            let Event::Removed(origin, item) = record.event else { panic!("{record:?}") };
+            let push = if origin == Origin::ListTail { "rpush" } else { "lpush" };
+            rig.run(&format!("{push} q {}", item.escape_ascii()));
+        }
+        assert_in_order(&mut rig, line);
+    }
+}
+
+#[test]
+fn a_transactions_items_are_requeued_at_the_ends_that_they_left() {
+    for line in &FROM_THE_ENDS[..7] {
+        let mut rig = Rig::new();
+        rig.run("rpush q a b c d e");
+        let taken = rig.pop_unread(1, multi(["lrange q 0 -1", line]));
+        assert!(rig.recall(&taken));
+        rig.requeue_in_order("q");
+        assert_in_order(&mut rig, line);
+    }
 }

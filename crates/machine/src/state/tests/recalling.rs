@@ -15,7 +15,7 @@ impl Rig {
         let outcomes = self.state.tables.outcomes_after(session, 0).last().unwrap().clone();
         let items = Receipt::unpack(outcomes.receipts, outcomes.replies);
         let recall = |(name, receipt)| Recalled { name, popped_at: outcomes.time, receipt };
-        Receipt::named((session, outcomes.number), items).map(recall).collect()
+        Receipt::named((session, outcomes.number), outcomes.rank, items).map(recall).collect()
     }
 
     /// Session 1 confirms all its replies, and recalls these items. Returns whether the shard has answered.
@@ -37,6 +37,23 @@ impl Rig {
         self.state.check_invariants();
         self.restart();
         matches!(responses[..], [(1, Response::Settled(_))])
+    }
+
+    /// Requeues the key's entries as `waybill unclaimed` does.
+    pub(super) fn requeue_in_order(&mut self, key: &str) {
+        let listing = self.send(9, &[command(&format!("wb.unclaimed {key} 99 0 withorder"))]);
+        let Reply::Array(entries) = &listing[0].1 else { panic!("{listing:?}") };
+        let mut order = Vec::from_iter(entries.iter().map(|entry| {
+            let Reply::Array(fields) = entry else { panic!("{entry:?}") };
+            let [Reply::Bulk(order), Reply::Integer(id), ..] = &fields[..] else {
+                panic!("{entry:?}")
+            };
+            (order, id)
+        }));
+        order.sort();
+        for (_, id) in order.into_iter().rev() {
+            self.send(9, &[command(&format!("wb.requeue {key} {id} back"))]);
+        }
     }
 
     /// Gives every entry of the key to this command.
@@ -288,22 +305,19 @@ fn known_bug_a_settled_job_is_listed_again_after_many_later_settlements() {
     assert!(rig.labels("q").is_empty(), "it is listed again");
 }
 
-/// `waybill unclaimed --requeue` goes by the time and the id, which are all that `WB.UNCLAIMED` tells of the order.
 #[test]
-#[should_panic(expected = "they are in the order of their reports")]
-fn known_bug_jobs_of_one_commit_are_requeued_in_the_order_of_their_reports() {
-    let [in_order, reversed] = [[0, 1], [1, 0]].map(|reports| {
+fn jobs_of_one_commit_are_requeued_in_their_old_order_whichever_is_reported_first() {
+    for is_rest_recalled in [true, false] {
         let mut rig = Rig::new();
-        rig.run("rpush q first second");
-        let items = rig.pop_unread(1, command("lpop q 2"));
-        reports.into_iter().for_each(|it| assert!(rig.recall(&items[it..=it])));
-        let mut entries = Vec::from_iter(rig.state.ledger().iter().map(|it| (it.popped_at, it.id)));
-        entries.sort();
-        for (_, id) in entries.into_iter().rev() {
-            rig.send(9, &[command(&format!("wb.requeue q {id} back"))]);
+        rig.run("rpush q a b c");
+        rig.send(1, &[command("lpop q 2"), command("lpop q")]);
+        let items = rig.last_items(1);
+        for at in (usize::from(!is_rest_recalled)..3).rev() {
+            assert!(rig.recall_only(&items[at..=at]));
         }
-        rig.send(9, &[command("lpop q 2")]).remove(0).1
-    });
-    assert_eq!(in_order, Reply::Array(vec![Reply::bulk("first"), Reply::bulk("second")]));
-    assert_eq!(reversed, in_order, "they are in the order of their reports");
+        rig.state.tables.end_sessions();
+        rig.requeue_in_order("q");
+        let popped = rig.send(9, &[command("lpop q 9")]).remove(0).1;
+        assert_eq!(popped, Reply::Array(["a", "b", "c"].map(Reply::bulk).into()));
+    }
 }
