@@ -30,7 +30,7 @@ A mark's slot was at first part of its identity. Outside database 0 a `WB.ONCE` 
 Marks are bounded by count. At first a shard refused any recall that was older than the marks which it had forgotten. So 65,536 settlements hid the job of every worker that had hung before them. It now lists such a recall.
 That can put a job in doubt a second time, but only one that was also listed, repeated or put back before. An entry in doubt never returns by itself.
 
-To be exact, a shard would keep each mark until the pop's gateway said that it has no copy. We did not build that: a node that is cut off or a worker that hangs would pin marks without bound, so it needs a bound too.
+From level 3 an entry's mark stays [until the pop's gateway has said that it has no copy](bugs/settled-job-was-listed-again.md), and only then comes under that bound.
 
 An item that the gateway cannot copy now keeps its receipt open until the connection's next command. That errs towards doubt: the death of its node, or a move that outlasts a minute, lists a job that is still running.
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use bytes::Bytes;
+use cluster::SlotSet;
 use prost::Message;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -131,6 +132,19 @@ pub struct Recalled {
     pub popped_at: Time,
     #[prost(message, required, tag = "3")]
     pub receipt: Receipt,
+}
+
+/// Of which old pops a gateway may still send a report. A shard must remember that those have been settled.
+#[derive(Clone, PartialEq, Message)]
+pub struct Recallable {
+    /// It speaks only of the pops in these slots, up to the time `through`.
+    #[prost(message, required, tag = "1")]
+    pub slots: SlotSet,
+    #[prost(message, required, tag = "2")]
+    pub through: Time,
+    /// Their times, in rising order.
+    #[prost(message, repeated, tag = "3")]
+    pub times: Vec<Time>,
 }
 
 /// An item whose reply was never sent. Unlike a [`crate::Doubt`], this finds its entry in any shard. It never makes one.

@@ -40,6 +40,10 @@ impl Packed {
     }
 }
 
+pub fn pop_of(item: &Recalled) -> (Time, Option<u16>) {
+    (item.popped_at, Some(cluster::slot_of_qualified(&item.receipt.key)))
+}
+
 /// Those of its replies that are kept, by position.
 struct Kept {
     items: Packed,
@@ -107,6 +111,12 @@ impl Recalls {
         {
             self.unpack(number);
         }
+    }
+
+    /// When its items were popped, with their slots if they are unpacked.
+    pub fn pops(&self) -> impl Iterator<Item = (Time, Option<u16>)> {
+        let copies = self.copies.values().flatten().map(pop_of);
+        copies.chain(self.packed.values().map(|it| (it.items.popped_at, None)))
     }
 
     pub fn copies_of(&self, id @ ReceiptId { number, position }: ReceiptId) -> Vec<Recalled> {

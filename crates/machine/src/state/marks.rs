@@ -3,16 +3,32 @@
 //! One removal can be reported several times: its receipt lapses, its gateway doubts or recalls it, and a giver passes
 //! it on. Each report has the removal's [name](wire::Receipt::named). The ledger lists none whose name it has, either
 //! in an entry or in a *mark*, which is left when the entry is settled. Both go with their slot, in moves and backups.
+//!
+//! An entry's mark stays until the node of its pop has [said](Recallable) that no report can follow. It then joins a
+//! *pool* of which only the latest are kept. Marks that know no node have such pools of their own.
 
 use cluster::{Database, SlotSet, slot_of_qualified};
-use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
+use imbl::{OrdMap, OrdSet};
 use keyspace::history::{removal_hash, settlement_names};
+use level::Level;
 use prost::Message;
 use timestamp::Time;
-use wire::{Receipt, RecordName};
+use wire::{Recallable, Receipt, RecordName};
 
 use super::ledger::Unclaimed;
+
+/// The pools that are bounded by count. Below level 3, all marks are in the first.
+const RELEASED: u64 = 0;
+const PUT_BACK: u64 = 1;
+const REPEATED: u64 = 2;
+
+/// One word of a node releases no more marks than this, so that it takes little time.
+const RELEASED_TOGETHER: usize = 8192;
+
+fn pool_of_node(name: &[u8]) -> u64 {
+    1 << 32 | u64::from(wire::fingerprint(name))
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
 struct Removal {
@@ -40,23 +56,41 @@ pub struct Mark {
     /// It moves with this slot. That need not be its key's, so nothing is looked up by it.
     #[prost(uint32, tag = "4")]
     slot: u32,
+    #[prost(uint64, tag = "6")]
+    pool: u64,
 }
 
 impl Mark {
     pub fn of_entry(entry: &Unclaimed) -> Mark {
         let slot = slot_of_qualified(&entry.key).into();
-        Mark { removal: Removal::named(entry.popped_at, entry.name), slot }
+        Mark {
+            removal: Removal::named(entry.popped_at, entry.name),
+            slot,
+            pool: pool_of_node(&entry.node),
+        }
     }
 
     /// For all items of the `WB.ONCE` pop that was answered at this time, once a repeat has been given them.
     pub fn of_repeated_pop(once: &[u8], time: Time, slot: u16) -> Mark {
-        Mark { removal: Removal::named(time, Receipt::name_of_pop(once)), slot: slot.into() }
+        Mark {
+            removal: Removal::named(time, Receipt::name_of_pop(once)),
+            slot: slot.into(),
+            pool: REPEATED,
+        }
     }
 
     /// Such an item may yet come to the ledger, as when its hung worker is killed afterwards.
     pub fn of_put_back(RecordName { id, time, index }: RecordName, slot: u16) -> Mark {
         let [_, name] = settlement_names(id, index);
-        Mark { removal: Removal { time, name, index: Some(index) }, slot: slot.into() }
+        Mark {
+            removal: Removal { time, name, index: Some(index) },
+            slot: slot.into(),
+            pool: PUT_BACK,
+        }
+    }
+
+    pub(super) fn at(self, level: Level) -> Mark {
+        if level.reaches(Level::THIRD) { self } else { Mark { pool: RELEASED, ..self } }
     }
 
     pub fn slot(&self) -> u16 {
@@ -66,24 +100,46 @@ impl Mark {
 
 #[derive(Clone, Default)]
 pub struct Marks {
-    slots: OrdMap<Removal, u32>,
+    all: OrdMap<Removal, Mark>,
+    pools: OrdMap<u64, OrdSet<Removal>>,
 }
 
 impl Marks {
     pub fn insert(&mut self, mark: Mark) {
-        self.slots.insert(mark.removal, mark.slot);
+        self.remove(mark.removal);
+        self.all.insert(mark.removal, mark);
+        self.pools.entry(mark.pool).or_default().insert(mark.removal);
     }
 
-    /// Forgets the earliest removals beyond this many. Two at a time outrun those that are inserted.
+    fn remove(&mut self, removal: Removal) -> Option<Mark> {
+        let mark = self.all.remove(&removal)?;
+        self.pools.entry(mark.pool).or_default().remove(&removal);
+        Some(mark)
+    }
+
+    /// Forgets each bounded pool's earliest removals beyond this many. Two at a time outrun those that are inserted.
     pub fn forget_beyond(&mut self, count: usize) {
-        for _ in count..self.slots.len().min(count + 2) {
-            let &(earliest, _) = self.slots.get_min().expect("there are too many");
-            self.slots.remove(&earliest);
+        for pool in [[RELEASED, PUT_BACK, REPEATED]; 2].as_flattened() {
+            let full = self.pools.get(pool).filter(|it| it.len() > count);
+            if let Some(&earliest) = full.and_then(OrdSet::get_min) {
+                self.remove(earliest);
+            }
         }
     }
 
+    /// Marks that this node no longer needs, in the form in which to insert them again.
+    /// Those of slots that have gone are among them, since the new owner has its own.
+    pub fn released_by(&self, node: &[u8], word: &Recallable, owned: &SlotSet) -> Vec<Mark> {
+        let of_node = self.pools.get(&pool_of_node(node)).into_iter().flatten();
+        let past = of_node.take_while(|it| it.time <= word.through);
+        let unnamed = past.filter(|it| word.times.binary_search(&it.time).is_err());
+        let marks =
+            unnamed.take(RELEASED_TOGETHER).map(|it| Mark { pool: RELEASED, ..self.all[it] });
+        marks.filter(|it| word.slots.contains(it.slot()) || !owned.contains(it.slot())).collect()
+    }
+
     pub fn has(&self, entry: &Unclaimed) -> bool {
-        let has = |name| self.slots.contains_key(&Removal::named(entry.popped_at, name));
+        let has = |name| self.all.contains_key(&Removal::named(entry.popped_at, name));
         has(entry.name) || !entry.once.is_empty() && has(Receipt::name_of_pop(&entry.once))
     }
 
@@ -91,9 +147,10 @@ impl Marks {
     /// then has its name.
     pub fn take_put_back(&mut self, entry: &Unclaimed) -> bool {
         let Some(found) = self.put_back_of(entry) else { return false };
-        self.slots.remove(&found);
+        let (put_back, mark) = (self.remove(found), Mark::of_entry(entry));
         if entry.name != 0 {
-            self.insert(Mark::of_entry(entry));
+            let has_pools = put_back.is_some_and(|it| it.pool == PUT_BACK);
+            self.insert(if has_pools { mark } else { Mark { pool: RELEASED, ..mark } });
         }
         true
     }
@@ -104,13 +161,13 @@ impl Marks {
     }
 
     fn put_back_of(&self, entry: &Unclaimed) -> Option<Removal> {
-        if self.slots.is_empty() {
+        if self.all.is_empty() {
             return None;
         }
         let (time, (database, key)) = (entry.removal_time(), Database::of_qualified(&entry.key));
         let name = removal_hash(database, key, &entry.item, time);
         let [first, last] = [0, u32::MAX].map(|index| Removal { time, name, index: Some(index) });
-        self.slots.range(first..=last).next().map(|(&found, _)| found)
+        self.all.range(first..=last).next().map(|(&found, _)| found)
     }
 
     /// Those of these slots that an earlier clone lacks.
@@ -119,10 +176,8 @@ impl Marks {
         earlier: &'a Marks,
         slots: &'a SlotSet,
     ) -> impl Iterator<Item = Mark> {
-        earlier.slots.diff(&self.slots).filter_map(|change| match change {
-            DiffItem::Add(&removal, &slot) if slots.contains(slot as u16) => {
-                Some(Mark { removal, slot })
-            }
+        earlier.all.diff(&self.all).filter_map(|change| match change {
+            DiffItem::Add(_, &mark) if slots.contains(mark.slot()) => Some(mark),
             _ => None,
         })
     }
@@ -133,10 +188,12 @@ impl Marks {
     }
 
     pub fn save(&self) -> Vec<Mark> {
-        self.slots.iter().map(|(&removal, &slot)| Mark { removal, slot }).collect()
+        self.all.values().copied().collect()
     }
 
     pub fn load(saved: Vec<Mark>) -> Marks {
-        Marks { slots: saved.into_iter().map(|it| (it.removal, it.slot)).collect() }
+        let mut marks = Marks::default();
+        saved.into_iter().for_each(|it| marks.insert(it));
+        marks
     }
 }

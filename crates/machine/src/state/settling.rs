@@ -10,7 +10,7 @@ use keyspace::{Context, Origin};
 use level::Level;
 use resp::Reply;
 use timestamp::Time;
-use wire::{Doubt, Recalled, Unsent};
+use wire::{Doubt, Recallable, Recalled, Unsent};
 
 use super::ledger::{self, Unclaimed};
 use super::{Mark, State, StepKind, qualified};
@@ -79,10 +79,18 @@ impl State {
     /// A receipt is closed by the time that its items are recalled, unless a giver has it. So while no giver is
     /// draining, only a recall can follow a mark, and that never makes an entry which returns by itself.
     pub(super) fn mark(&mut self, mark: Mark) {
+        let mark = mark.at(self.level());
         let (count, tables) = (self.limits().settled_removals(), &mut self.tables);
         tables.ledger.marks.insert(mark);
         if !tables.moves.awaits_late_entries() {
             tables.ledger.marks.forget_beyond(count);
+        }
+    }
+
+    pub(super) fn release_marks(&mut self, node: &[u8], word: &Recallable) {
+        for mark in self.tables.ledger.marks.released_by(node, word, self.tables.moves.owned()) {
+            self.budget.charge(self.prices().ledger_entry());
+            self.mark(mark);
         }
     }
 

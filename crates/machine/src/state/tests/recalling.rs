@@ -1,6 +1,6 @@
 //! One removal has one entry, however many reports of it come, and in whatever order.
 
-use wire::{Recalled, Receipt};
+use wire::{Recallable, Recalled, Receipt};
 
 use super::*;
 
@@ -29,8 +29,11 @@ impl Rig {
 
     fn confirm_and_recall(&mut self, through: u64, items: &[Recalled]) -> bool {
         let recalled = items.to_vec();
-        let settlement = Some(Settlement { through, recalled, ..Settlement::default() });
-        let batches = vec![Batch { settlement, ..self.batch(1, &[]) }];
+        self.tell_ledger(Settlement { through, recalled, ..Settlement::default() })
+    }
+
+    fn tell_ledger(&mut self, settlement: Settlement) -> bool {
+        let batches = vec![Batch { settlement: Some(settlement), ..self.batch(1, &[]) }];
         self.time += Duration::from_micros(1);
         let payload = Payload { batches, ..Payload::empty() }.encode_to_vec();
         let responses = self.state.apply(self.time, payload.into());
@@ -170,7 +173,7 @@ fn a_removal_that_is_older_than_every_mark_is_listed_all_the_same() {
     rig.run("rpush q old");
     let old = rig.pop_unread(1, command("lpop q"));
     rig.recall(&[]);
-    settle_more_than_are_remembered(&mut rig);
+    settle_more_than_are_remembered(&mut rig, &[]);
     rig.run("rpush q new");
     let new = rig.pop_unread(1, command("lpop q"));
     rig.recall(&[old, new].concat());
@@ -280,7 +283,8 @@ fn a_put_back_that_has_failed_can_be_tried_again() {
     (0..2).for_each(|_| assert_eq!(rig.run_op(put_back.clone()), Reply::Integer(1)));
 }
 
-fn settle_more_than_are_remembered(rig: &mut Rig) {
+/// Their node says meanwhile that it has copies only of the `kept` items.
+fn settle_more_than_are_remembered(rig: &mut Rig, kept: &[Recalled]) {
     let (marks, part) = (rig.state.limits().settled_removals(), 4096);
     for _ in 0..=marks / part {
         rig.run(&format!("rpush q{}", " job".repeat(part)));
@@ -288,19 +292,38 @@ fn settle_more_than_are_remembered(rig: &mut Rig) {
         rig.doubt(1, 1);
         let drops = rig.state.ledger().iter().map(|it| command(&format!("wb.drop q {}", it.id)));
         Vec::from_iter(drops).chunks(1024).for_each(|drops| _ = rig.send(9, drops));
+        let times = kept.iter().map(|it| it.popped_at).collect();
+        let word = Recallable { slots: cluster::SlotSet::all(), through: rig.time, times };
+        rig.tell_ledger(Settlement { recallable: Some(word.into()), ..Settlement::default() });
     }
-    assert_eq!((rig.labels("q"), rig.state.ledger().marks.save().len()), (Vec::new(), marks));
+    assert_eq!(
+        (rig.labels("q"), rig.state.ledger().marks.save().len()),
+        (Vec::new(), marks + kept.len())
+    );
 }
 
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_bug_a_settled_job_is_listed_again_after_many_later_settlements() {
+fn a_settled_job_is_not_listed_again_after_many_later_settlements() {
     let mut rig = Rig::new();
     rig.run("rpush q old");
     let old = rig.pop_unread(1, command("lpop q"));
     rig.doubt(1, 1);
     rig.settle_all("wb.drop", "q");
-    settle_more_than_are_remembered(&mut rig);
+    settle_more_than_are_remembered(&mut rig, &old);
+    rig.recall(&old);
+    assert!(rig.labels("q").is_empty(), "it is listed again");
+}
+
+#[test]
+#[should_panic(expected = "it is listed again")]
+fn known_bug_a_job_that_was_put_back_from_the_history_is_listed_after_many_later_put_backs() {
+    let mut rig = Rig::new();
+    let (put_back, old) = pop_once(&mut rig);
+    rig.run_op(put_back);
+    for id in 0..rig.state.limits().settled_removals() as u64 {
+        let record = wire::RecordName { id, time: rig.time, index: 0 };
+        rig.state.mark(crate::state::Mark::of_put_back(record, 0));
+    }
     rig.recall(&old);
     assert!(rig.labels("q").is_empty(), "it is listed again");
 }
