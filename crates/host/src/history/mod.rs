@@ -73,6 +73,10 @@ struct Inbox {
     batches: Vec<Batch>,
     bytes: usize,
     applied: Time,
+    /// The replica has applied every envelope since this time itself. Before, it began with a checkpoint, or took a peer's.
+    unbroken_since: Time,
+    /// The peers have been asked for all gaps up to this time.
+    copied_through: Time,
     data_bytes: u64,
     status: Status,
 }
@@ -94,7 +98,9 @@ impl History {
 
     fn open_at(disk: Arc<dyn Disk>, config: Config, through: Time) -> io::Result<History> {
         let files = Mutex::new(Files::open(&disk, through)?);
-        let history = History { disk, config: Some(config.into()), inbox: Mutex::default(), files };
+        let inbox =
+            Mutex::new(Inbox { applied: through, unbroken_since: through, ..Inbox::default() });
+        let history = History { disk, config: Some(config.into()), inbox, files };
         history.write()?;
         Ok(history)
     }
@@ -119,6 +125,10 @@ impl History {
     fn accept(&self, batches: Vec<Batch>, applied: Time, data_bytes: u64) -> bool {
         let inbox = &mut *self.inbox();
         let was_idle = inbox.bytes == 0;
+        let ends = [inbox.applied].into_iter().chain(batches.iter().map(|it| it.through));
+        let starts = batches.iter().map(|it| it.after).chain([applied]);
+        let leaps = ends.zip(starts).filter(|(end, start)| end < start);
+        inbox.unbroken_since = leaps.map(|it| it.1).fold(inbox.unbroken_since, Time::max);
         (inbox.applied, inbox.data_bytes) = (applied, data_bytes);
         for batch in batches {
             match inbox.batches.last_mut() {
@@ -197,6 +207,17 @@ impl History {
             }
         }
         wants
+    }
+
+    /// Present if the replica has skipped the log up to this time, and [`History::note_copied`] has yet to be told so.
+    /// Until then its peers may have records that it lacks.
+    pub fn uncopied(&self) -> Option<Time> {
+        let inbox = self.inbox();
+        Some(inbox.unbroken_since).filter(|&it| it > inbox.copied_through)
+    }
+
+    pub fn note_copied(&self, through: Time) {
+        self.inbox().copied_through = through;
     }
 
     /// Copies all that one peer has of the gaps. `ask` calls that peer's [`History::lend`].

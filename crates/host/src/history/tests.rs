@@ -68,3 +68,15 @@ fn a_legacy_is_copied_as_a_gap_is_and_outlasts_a_restart() {
     assert_eq!((heir.wants(), heir.status().legacies), (Vec::new(), 1));
     assert_eq!(heir.lend(whole).unwrap(), closed.lend(Want { legacy: None, ..whole }).unwrap());
 }
+
+#[test]
+fn an_empty_history_awaits_a_copy_from_when_its_replica_takes_a_peers_state() {
+    let history = history_on(&SimulatedDisk::default());
+    assert_eq!((history.uncopied(), history.wants()), (None, Vec::new()));
+    history.accept(Vec::new(), Time::from_nanos(70), 0);
+    apply(&history, 71, vec![7], 0);
+    assert_eq!(history.uncopied(), Some(Time::from_nanos(70)));
+    history.note_copied(Time::from_nanos(70));
+    apply(&history, 72, vec![7], 0);
+    assert_eq!(history.uncopied(), None);
+}

@@ -149,7 +149,7 @@ impl Desk {
             call_sent: sent,
             seat: self.me.seat().0 as u32,
             generation: self.me.generation,
-            is_settled: hosted.iter().all(|it| has_settled(it.replica())),
+            is_settled: hosted.iter().all(has_settled),
             holders,
             spares: self.spares(now).filter(|it| it.node.region == region).collect(),
             orders: self.orders.values().map(|it| it.0).collect(),
@@ -217,7 +217,7 @@ impl Desk {
     }
 
     fn settle(&mut self, hosted: &mut [impl HostedReplica]) {
-        if !hosted.iter().all(|it| it.replica().order().is_caught_up()) {
+        if !hosted.iter().all(may_settle) {
             return;
         }
         for replica in hosted.iter_mut().map(|it| it.replica_mut()) {
@@ -230,7 +230,7 @@ impl Desk {
         }
         // The log may never have had the appointment, or have lost it in a restore.
         if let Some(own) = self.known.get(self.me.seat()).filter(|it| !it.is_settled)
-            && hosted.iter().all(|it| has_settled(it.replica()))
+            && hosted.iter().all(has_settled)
         {
             self.learn(&own.clone().settled());
         }
@@ -300,8 +300,18 @@ impl Desk {
     }
 }
 
-fn has_settled(replica: &Replica) -> bool {
-    replica.order().is_caught_up() && !replica.seats().is_unsettled(replica.lane())
+/// Once a successor has settled, the next seat may change hands, and its history is erased. So that must be copied first.
+fn may_settle(hosted: &impl HostedReplica) -> bool {
+    let replica = hosted.replica();
+    replica.order().is_caught_up()
+        && !(replica.seats().is_unsettled(replica.lane()) && hosted.awaits_history())
+}
+
+fn has_settled(hosted: &impl HostedReplica) -> bool {
+    let replica = hosted.replica();
+    replica.order().is_caught_up()
+        && !replica.seats().is_unsettled(replica.lane())
+        && !hosted.awaits_history()
 }
 
 fn check_vacancy(replica: &Replica, lane: usize, vacancy: Vacancy) -> Result<(), Hindrance> {

@@ -19,6 +19,8 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(50);
 /// How soon a new gap is noticed, and how soon the peers are asked again for one that none of them could fill.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const GAP_RETRY_MAX: Duration = Duration::from_secs(60);
+/// A new holder stops waiting for a peer that fails, once so many tries in a row have brought nothing.
+const FRUITLESS_TRIES_MAX: usize = 3;
 
 /// The loop's handle on the threads. They end when it is dropped.
 pub(crate) struct Keeper {
@@ -34,6 +36,10 @@ impl Keeper {
         host.spawn_background("history", move || write(&history, wakes))?;
         host.spawn_background("gaps", move || fill_gaps(&filler, stop))?;
         Ok(Keeper { history: host.history.clone(), wake_writer, _stop_filler })
+    }
+
+    pub fn awaits_copy(&self) -> bool {
+        self.history.uncopied().is_some()
     }
 
     pub fn collect(&self, replica: &mut Replica) {
@@ -72,18 +78,27 @@ fn write(history: &History, wakes: mpsc::Receiver<()>) {
 
 fn fill_gaps(host: &Host, stop: mpsc::Receiver<()>) {
     let (mut unfilled, mut last_try, mut pause) = (Vec::new(), Instant::now(), Duration::ZERO);
+    let mut fruitless_tries = 0;
     while stop.recv_timeout(GAP_CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        // Only a write shows the gap. The writer tells of any failure.
+        let uncopied = host.history.uncopied().inspect(|_| _ = host.history.write());
         let wants = host.history.wants();
-        let is_whole = wants.is_empty() && !host.legacies.may_lack_any();
-        if is_whole || wants == unfilled && last_try.elapsed() < pause {
-            continue;
+        let mut has_all = wants.is_empty() && !host.legacies.may_lack_any();
+        if !has_all && (uncopied.is_some() || wants != unfilled || last_try.elapsed() >= pause) {
+            has_all = copy_from_peers(host);
+            pause = if wants == unfilled {
+                (2 * pause).clamp(GAP_CHECK_INTERVAL, GAP_RETRY_MAX)
+            } else {
+                GAP_CHECK_INTERVAL
+            };
+            (unfilled, last_try) = (host.history.wants(), Instant::now());
         }
-        copy_from_peers(host);
-        pause = if wants == unfilled {
-            (2 * pause).clamp(GAP_CHECK_INTERVAL, GAP_RETRY_MAX)
-        } else {
-            GAP_CHECK_INTERVAL
-        };
-        (unfilled, last_try) = (host.history.wants(), Instant::now());
+        fruitless_tries =
+            if uncopied.is_some() && wants == unfilled { fruitless_tries + 1 } else { 0 };
+        if let Some(through) =
+            uncopied.filter(|_| has_all || fruitless_tries >= FRUITLESS_TRIES_MAX)
+        {
+            host.history.note_copied(through);
+        }
     }
 }

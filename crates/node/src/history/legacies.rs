@@ -44,8 +44,8 @@ impl Legacies {
     }
 }
 
-/// Copies what the peers have and this replica lacks.
-pub(super) fn copy_from_peers(host: &Host) {
+/// Copies what the peers have and this replica lacks. Returns false if any of them has failed.
+pub(super) fn copy_from_peers(host: &Host) -> bool {
     let removed = host.legacies.identity().config.removed_shard_count();
     let mut has_heard_all = true;
     for peer in Lane::all(host.names.len()).filter(|&peer| peer != host.lane) {
@@ -62,6 +62,7 @@ pub(super) fn copy_from_peers(host: &Host) {
     if has_heard_all {
         host.legacies.compared_at.store(removed, Relaxed);
     }
+    has_heard_all
 }
 
 /// Copies the history of a closed shard, and the legacies that it keeps.

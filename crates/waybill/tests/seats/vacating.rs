@@ -61,3 +61,21 @@ fn a_replacement_that_lacks_peers_ends_and_says_so() {
         assert!(has_settled || code == 1 && printed.contains("more of its peers"), "{printed}");
     });
 }
+
+#[test]
+fn a_drain_ends_only_when_the_spare_has_the_history() {
+    let cluster = start(1, 1, &format!("{NEVER}storage.transfer_rate = '1 MiB'"));
+    let mut client = cluster.client("eu");
+    call(&mut client, "wb.hold 60000");
+    let noise =
+        || String::from_iter((0..16_384).map(|_| format!("{:032x}", rand::random::<u128>())));
+    // The oldest records are copied last.
+    for job in ["first-job".into()].into_iter().chain((0..32).map(|_| noise())) {
+        call(&mut client, &format!("rpush jobs {job}"));
+        call(&mut client, "del jobs");
+    }
+    succeeds(&cluster, "drain eu-0");
+    let folder = cluster.data_dir("eu-spare-0").join("history-0");
+    let found = Command::new(WAYBILL).args(["history", "--find", "first-job"]).arg(folder).output();
+    assert!(!found.unwrap().stdout.is_empty());
+}
