@@ -1,13 +1,22 @@
 # An equal job hid a lost one
 
-**Fixed in the command.** Found by an independent check of schedulers.
+**Fixed where the cluster has any sign of it.** Found by an independent check of schedulers.
 
-**How it showed.** A scheduler's push failed, and another producer pushed an equal job. `waybill lost` said "0 lost" and exited with 0.
+**How it showed.** A scheduler's push failed at a dead node, and another producer pushed an equal job. `waybill lost` said "0 lost" and exited with 0, and an alarm stayed silent.
 
-**Cause.** Without an id, any equal item counted as the delivery. A scheduler with a pool of connections sends the same commands, so no verdict is possible.
+**Cause.** Without an id, any equal item counted as the delivery. A scheduler with a pool of connections sends the same commands.
 
-**Fix.** Such takes are unproven. The command counts them, shows the latest, exits with 3, and puts none of them back. An alarm without an id still rings only for jobs of which there is no trace.
+**Fix.** What differs is that a node was away. Each replica remembers when it has missed a peer for 2 s or more, and a take at such a time is unproven unless its job has an id.
+The command shows it, exits with 3, and does not put it back. An alarm warns for an hour.
 
-**Cost.** A script that gives no id and expects 0 must add `--id-pattern '.+'`, which says that no two jobs are equal.
+| Other rule | Why not |
+|---|---|
+| Every take without `--id` is unproven | Our first fix. A healthy cluster gave 3, which broke the scripts that followed 0.2's manual. |
+| A job with a long number has an id | An account's number passes for one. We go by the name of the field. |
+| A job is unproven if it has arrived more often than it was taken | Here it arrived once. And a healthy job that passes through two queues arrives twice. |
 
-**Test.** `a_job_that_only_an_equal_item_vouches_for_is_shown_as_unproven_and_not_put_back`.
+**Cost.** Jobs without an id that were taken during a restart give 3, until `--since` leaves them out.
+
+**What is left.** If the scheduler itself dies while all nodes run, the cluster gets exactly what a healthy one sends, so no verdict can differ. A replica also forgets the outages when it restarts, and one of release 0.2 tells of none.
+
+**Test.** `an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id`.

@@ -50,10 +50,14 @@ impl Reach {
 pub(crate) fn check_alarms(config: &Config, answers: &[Answer]) -> Vec<(Kind, NodeId, String)> {
     let best = |table: usize| {
         let of_node = |node: NodeId| Some((node, answers[node].as_ref().ok()?.lost.get(table)?));
-        config.node_ids().filter_map(of_node).max_by_key(|(_, it)| (it.failed_looks == 0, it.lost))
+        config
+            .node_ids()
+            .filter_map(of_node)
+            .max_by_key(|(_, it)| (it.failed_looks == 0, it.lost, it.unproven))
     };
     let mut cases = Vec::new();
-    for (node, LostAlarm { from, lost, without_id, failed_looks, problem }) in (0..).map_while(best)
+    for (node, LostAlarm { from, lost, without_id, unproven, failed_looks, problem }) in
+        (0..).map_while(best)
     {
         let jobs = |count: &u64| words::counted(*count as usize, "job");
         if *lost > 0 {
@@ -66,6 +70,13 @@ pub(crate) fn check_alarms(config: &Config, answers: &[Answer]) -> Vec<(Kind, No
                 Kind::BlindAlarm,
                 node,
                 format!("{} from {from} had no id", jobs(without_id)),
+            ));
+        } else if *unproven > 0 {
+            let jobs = jobs(unproven);
+            cases.push((
+                Kind::BlindAlarm,
+                node,
+                format!("{jobs} left {from} while a node was away, and equal ones may hide a loss"),
             ));
         }
     }

@@ -11,6 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::query::Trail;
 
+/// The fields in which queue libraries give each job an id of its own. A plain `id` is as often that of its subject.
+const OWN_IDS: [&str; 6] = ["jid", "job_id", "jobId", "task_id", "uuid", "headers.id"];
+
 pub(super) enum Identity {
     WholeItem,
     Field(String),
@@ -34,6 +37,12 @@ impl Identity {
         Trail { job, database, lacks_id: id.is_none(), ..Trail::default() }
     }
 
+    /// Whether another job could pass for this one.
+    pub fn may_have_twin(&self, item: &[u8]) -> bool {
+        matches!(self, Identity::WholeItem)
+            && OWN_IDS.iter().all(|it| nested_field(item, it).is_none())
+    }
+
     fn id_in<'a>(&self, item: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         match self {
             Identity::WholeItem => Some(item.into()),
@@ -42,7 +51,7 @@ impl Identity {
                 Some(groups.get(1).or(groups.get(0)).filter(|it| !it.is_empty())?.as_bytes().into())
             }
             Identity::Field(path) => {
-                let value = path.split('.').try_fold(item, field).filter(|it| *it != b"null")?;
+                let value = nested_field(item, path)?;
                 Some(match serde_json::from_slice(value) {
                     Ok(Text(Cow::Borrowed(text))) => text.as_bytes().into(),
                     Ok(Text(Cow::Owned(text))) => text.into_bytes().into(),
@@ -51,6 +60,10 @@ impl Identity {
             }
         }
     }
+}
+
+fn nested_field<'a>(object: &'a [u8], path: &str) -> Option<&'a [u8]> {
+    path.split('.').try_fold(object, field).filter(|it| *it != b"null")
 }
 
 fn field<'a>(object: &'a [u8], name: &str) -> Option<&'a [u8]> {

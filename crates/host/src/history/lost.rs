@@ -13,6 +13,8 @@ use std::time::Duration;
 use cluster::{Config, Database, JobRoute, ShardId, SlotSet};
 use order::Time;
 
+use super::Span;
+use super::outages::ABSENCE_MIN;
 use super::query::{Found, Place, Query, Question, Trace, Trail};
 use super::settlements::Settlements;
 
@@ -33,8 +35,8 @@ pub type Ask<'a> =
 pub struct Verdicts {
     /// The time and id of each lost job's record, oldest first.
     pub lost: Vec<(Time, u64)>,
-    /// The same for the takes that only an equal item shows to be delivered, since the route names no id.
-    /// That item may be another job.
+    /// The same for the takes that only an equal item shows to be delivered, and whose own pushes may have met a node
+    /// that was away. That item may be another job. Each is in the verdicts of one look.
     pub unproven: Vec<(Time, u64)>,
     pub in_flight: usize,
     /// Present if some of those are older than the grace period. A look after this long tells whether their batches still move.
@@ -110,6 +112,7 @@ struct Take {
     traced_through: Time,
     is_settled: bool,
     is_lost: bool,
+    is_unproven: bool,
     /// A time by which it had been delivered, if it has been.
     delivered_by: Option<Time>,
 }
@@ -290,14 +293,23 @@ impl Watch {
         let Watch { taken, has_any_arrived, whole_since, .. } = *self;
         let mut verdicts = Verdicts { taken, has_any_arrived, whole_since, ..Verdicts::default() };
         verdicts.lacks_removed_shard = self.forgotten > Time::ZERO;
-        let has_ids = self.route.id.is_some() || self.route.id_pattern.is_some();
+        let held = self.grace.max(DEFAULT_GRACE);
+        let meets_outage = |from: Time, to: Time| {
+            let span = Span { after: from.nanos(), through: to.nanos() };
+            traces.iter().flat_map(|it| &it.outages).any(|it| !it.intersection(span).is_empty())
+        };
         self.jobs.retain(|_, job| {
             let mut is_kept = false;
             for take in &mut job.takes {
-                let Trail { time, id, lacks_id, .. } = take.trail;
+                let Trail { time, id, lacks_id, may_have_twin, .. } = take.trail;
                 let quiet = now.since(self.batches[&time].last_delivery);
                 if !take.is_open() {
-                    verdicts.unproven.extend((!has_ids && !take.is_settled).then_some((time, id)));
+                    if may_have_twin && !take.is_settled && !take.is_unproven {
+                        take.is_unproven = meets_outage(time, time + held);
+                        verdicts.unproven.extend(take.is_unproven.then_some((time, id)));
+                        // An outage may have yet to begin, or to be noticed.
+                        is_kept |= now.since(time) < held + ABSENCE_MIN;
+                    }
                 } else if take.traced_through < whole_after && !take.is_lost {
                     verdicts.beyond_reach += 1;
                     // Any other gap may yet be filled.
@@ -327,7 +339,14 @@ impl Watch {
 impl Take {
     fn new(trail: Trail) -> Take {
         let traced_through = trail.time.previous();
-        Take { trail, traced_through, is_settled: false, is_lost: false, delivered_by: None }
+        Take {
+            trail,
+            traced_through,
+            is_settled: false,
+            is_lost: false,
+            is_unproven: false,
+            delivered_by: None,
+        }
     }
 
     fn is_open(&self) -> bool {

@@ -18,6 +18,7 @@
 mod files;
 mod identity;
 mod lost;
+mod outages;
 mod query;
 mod search;
 mod settlements;
@@ -37,6 +38,7 @@ pub use store::history::{Part, Span};
 
 use self::files::{Files, Source};
 pub use self::lost::{Ask, DEFAULT_GRACE, Losses, Verdicts, Watch};
+use self::outages::Outages;
 pub use self::query::{Find, Found, Legacy, Query, Question, Removal, Want};
 pub use self::search::View;
 pub use self::settlements::Settlements;
@@ -79,6 +81,7 @@ struct Inbox {
     copied_through: Time,
     data_bytes: u64,
     status: Status,
+    outages: Outages,
 }
 
 pub struct History {
@@ -119,6 +122,7 @@ impl History {
     /// state goes to a checkpoint or a search. Returns true if they are the first that wait for [`History::write`].
     pub fn collect(&self, replica: &mut Replica) -> bool {
         let (batches, applied) = replica.take_history();
+        self.inbox().outages.observe(replica);
         self.accept(batches, applied, replica.used_bytes() as u64)
     }
 

@@ -156,6 +156,9 @@ pub struct Found {
     pub(super) notes: Vec<Note>,
     #[prost(message, repeated, tag = "20")]
     pub ledger_keys: Vec<LedgerKey>,
+    /// When it has missed a peer. Only the answer to a [`Trace`] has these.
+    #[prost(message, repeated, tag = "21")]
+    pub(super) outages: Vec<Span>,
 }
 
 /// A [`keyspace::history::Event::Settled`], and the id of its own record.
@@ -281,6 +284,9 @@ pub(super) struct Trail {
     /// If the same commit takes the job again, that may be this very item, and need not be an equal one.
     #[prost(bool, tag = "7")]
     pub may_be_back_at_once: bool,
+    /// It is a take, and nothing tells its job from an equal one.
+    #[prost(bool, tag = "8")]
+    pub may_have_twin: bool,
 }
 
 /// The time, index and id of a record.

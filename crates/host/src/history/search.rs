@@ -84,6 +84,7 @@ impl History {
                 let jobs = jobs.iter().copied().collect();
                 let traces = Traces { identity: Identity::of(route)?, jobs };
                 self.scan(span, &keys, &traces, &mut found);
+                found.outages = self.inbox().outages.spans.clone();
                 view.inspect(|view| traces.add_waiting(&view.snapshot.keyspace, &keys, &mut found));
             }
             Question::Sightings(Trace { route, jobs }) => {
@@ -314,8 +315,9 @@ impl Collector for Takes {
     fn add(&self, record: &Record, found: &mut Found) -> f64 {
         // An item that one command moves is never in a client's hands alone.
         if record.moved_to.is_none() {
-            let take = trail_of(&self.0, record, found).map(|it| Trail { id: record.id(), ..it });
-            found.departures.extend(take);
+            let may_have_twin = matches!(record.event, Event::Removed(origin, item) if self.0.may_have_twin(origin.value(item)));
+            let take = trail_of(&self.0, record, found);
+            found.departures.extend(take.map(|it| Trail { id: record.id(), may_have_twin, ..it }));
         }
         1.0 / TAKES_MAX as f64
     }

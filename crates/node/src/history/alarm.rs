@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use cluster::LostAlarm;
 use host::history::{DEFAULT_GRACE, Found, Losses, Query, Watch};
 use monitor::report;
-use tracing::error;
+use tracing::{error, warn};
 
 use super::searches::ask_shard;
 use crate::backup::in_parallel;
@@ -20,6 +20,8 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 /// A look can mean reading long queues, so the shards rest this many times as long as it took, up to a limit.
 const REST_FACTOR: u32 = 10;
 const REST_MAX: Duration = Duration::from_secs(60);
+/// Nothing can settle an unproven job, so the warning ends this long after the last.
+const UNPROVEN_FOR: Duration = Duration::from_secs(3600);
 
 /// What the last look of each alarm has found.
 #[derive(Clone, Default)]
@@ -39,6 +41,7 @@ struct Alarm {
     table: LostAlarm,
     watch: Watch,
     report: report::LostAlarm,
+    last_unproven: Instant,
 }
 
 pub(crate) fn spawn_alarms(
@@ -77,6 +80,7 @@ impl Alarm {
             table: table.clone(),
             watch: Watch::new(route, table.database(), grace, None),
             report,
+            last_unproven: Instant::now(),
         }
     }
 
@@ -95,5 +99,11 @@ impl Alarm {
         }
         (report.lost, report.failed_looks) = (lost, 0);
         report.without_id += verdicts.without_id as u64;
+        if let jobs @ 1.. = verdicts.unproven.len() as u64 {
+            warn!(from = report.from, jobs, "equal jobs may hide lost ones; run `waybill lost`");
+            (report.unproven, self.last_unproven) = (report.unproven + jobs, Instant::now());
+        } else if self.last_unproven.elapsed() > UNPROVEN_FOR {
+            report.unproven = 0;
+        }
     }
 }

@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "KEY", required = true)]
     into: Vec<String>,
     /// The field of a job's JSON that identifies it, such as jid or headers.id [default: whole jobs are
-    /// compared, which can show a loss but cannot prove a delivery]
+    /// compared]
     #[arg(long, value_name = "FIELD")]
     id: Option<String>,
     /// For jobs that are not JSON: a regular expression whose first match, or its first group, identifies one
@@ -232,7 +232,8 @@ impl Args {
         }
         if !verdicts.unproven.is_empty() {
             doubts.push(format!(
-                "The delivery of {} is unproven: an equal item has arrived, but may be another job. \
+                "The delivery of {} is unproven: a push may have failed at a node that was away, \
+                 and the equal item that has arrived may be another job. \
                  Give --id, or --id-pattern '.+' if no two jobs are equal.",
                 jobs(verdicts.unproven.len())
             ));

@@ -154,17 +154,26 @@ fn limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_
 }
 
 #[test]
-fn a_job_that_only_an_equal_item_vouches_for_is_shown_as_unproven_and_not_put_back() {
-    let cluster = TestCluster::start(1);
+fn an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id() {
+    let alarm = "lost = [{ from = 'schedule', into = 'queue' }]";
+    let cluster = TestCluster::start_with(1, |it| it.settings = alarm.into());
     let mut client = patient_client(&cluster, "eu");
-    take(&mut client, &["twin".into()]);
-    call(&mut client, "lpush queue twin");
+    let mut deliver = |job: &str| {
+        take(&mut client, &[job.into()]);
+        call(&mut client, &format!("lpush queue {job}"));
+    };
     let command = "lost --from schedule --into queue --grace 0s";
+    deliver("calm");
+    assert_eq!(lost_by(&cluster, command), jobs([]));
+    cluster.kill("ap").unwrap();
+    deliver("twin");
+    deliver(&job(0));
+    await_status(&cluster, 1, &["equal ones may hide a loss"]);
     assert_eq!(lost_by(&cluster, &format!("{command} --id-pattern .+")), jobs([]));
     let Printed { code, output, .. } = eventually("a verdict", || {
         Some(waybill(&cluster, &format!("{command} --put-back"))).filter(|it| it.errors.is_empty())
     });
-    assert!(code == 3 && output.contains("1 job is unproven") && output.contains("twin"));
+    assert!(code == 3 && output.contains("twin") && !output.contains(&job(0)));
     assert_eq!(call(&mut client, "zcard schedule"), Reply::Integer(0));
 }
 
