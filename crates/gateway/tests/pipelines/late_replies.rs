@@ -175,3 +175,37 @@ fn a_reset_spares_the_jobs_that_its_client_has_gone_past() {
         assert_eq!(is_listed, is_in_doubt, "{library} {} {next}", ahead.len());
     }
 }
+
+#[test]
+fn a_gateway_names_the_old_pops_that_it_may_still_recall() {
+    let mut rig = Rig::new();
+    let [hung, busy] = [rig.client(), rig.client()];
+    let minute = |number: u64| Time::ZERO + Duration::from_secs(60 * number);
+    let receipt = wire::Receipt { key: "bar".into(), item: "job".into(), ..Default::default() };
+    for (number, client) in (1..).zip([hung, busy, busy, busy]) {
+        rig.send(client, "LPOP bar\r\n");
+        rig.wait(client, 5);
+        let outcomes = Outcomes {
+            number,
+            first: OpId {
+                seq: rig.submits.iter().rfind(|it| !it.1.batch.ops.is_empty()).unwrap().1.batch.seq,
+                index: 0,
+            },
+            time: minute(number),
+            codes: vec![Outcome::Took.code(JOB.len())],
+            replies: JOB.into(),
+            receipts: prost::Message::encode_length_delimited_to_vec(&receipt).into(),
+            ..Outcomes::default()
+        };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        assert_eq!(rig.listen(client, 5), JOB);
+        rig.gateway.handle_delivered(client, (number - 1).max(1) * JOB.len() as u64);
+        for _ in 0..40 {
+            rig.wait(client, 100);
+            rig.respond(NEAR[0], Response::Settled(rig.submits.last().unwrap().1.batch.serial));
+        }
+    }
+    let mut settlements = rig.submits.iter().filter_map(|(_, it)| it.batch.settlement.as_ref());
+    let word = settlements.find_map(|it| it.recallable.as_ref()).unwrap();
+    assert!(word.times == [minute(1)] && word.through > minute(2), "{word:?}");
+}

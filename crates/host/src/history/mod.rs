@@ -39,7 +39,7 @@ pub use store::history::{Part, Span};
 use self::files::{Files, Source};
 pub use self::lost::{Ask, DEFAULT_GRACE, Losses, Verdicts, Watch};
 use self::outages::Outages;
-pub use self::query::{Find, Found, Legacy, Query, Question, Removal, Want};
+pub use self::query::{Find, Found, LedgerKey, Legacy, Query, Question, Removal, Want};
 pub use self::search::View;
 pub use self::settlements::Settlements;
 pub use self::sightings::{Sighted, sightings};

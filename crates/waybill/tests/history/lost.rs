@@ -391,3 +391,27 @@ fn a_job_that_one_commit_takes_several_times_is_lost_once_at_most() {
     call(&mut scheduler, &format!("rpush queue:a {}", job(0)));
     assert_eq!(lost_by(&cluster, LOST), jobs([1]));
 }
+
+#[test]
+#[should_panic(expected = "a job that ran was put back")]
+fn known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back() {
+    let cluster = TestCluster::start(1);
+    let mut client = patient_client(&cluster, "eu");
+    take(&mut client, &jobs(0..2));
+    for command in [
+        &format!("rpush queue:a {}", job(0)),
+        &format!("set next {}", job(1)),
+        "get next",
+        "del next",
+    ] {
+        call(&mut client, command);
+    }
+    eventually("a verdict", || {
+        waybill(&cluster, &format!("{LOST} --put-back")).errors.is_empty().then_some(())
+    });
+    assert_eq!(
+        call(&mut client, "zcard schedule"),
+        Reply::Integer(0),
+        "a job that ran was put back"
+    );
+}

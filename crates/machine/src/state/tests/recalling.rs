@@ -318,7 +318,7 @@ fn a_settled_job_is_not_listed_again_after_many_later_settlements() {
 #[should_panic(expected = "it is listed again")]
 fn known_bug_a_job_that_was_put_back_from_the_history_is_listed_after_many_later_put_backs() {
     let mut rig = Rig::new();
-    let (put_back, old) = pop_once(&mut rig);
+    let ((put_back, _), old) = (pop_once(&mut rig), rig.last_items(1));
     rig.run_op(put_back);
     for id in 0..rig.state.limits().settled_removals() as u64 {
         let record = wire::RecordName { id, time: rig.time, index: 0 };
