@@ -14,9 +14,7 @@
 
 The plan was `UNKNOWN` for every write in doubt. But the hold is there because the workers of Celery, RQ and arq exit on errors, and most of a worker's writes only keep books.
 
-**Cost.** Producers see errors as a cut begins. A node cannot tell Celery, which never times out, from any other user of redis-py. So Celery now gets `UNKNOWN`, after which it publishes again by default, unless `library_late_after` is raised.
-A write that is no push, or that left at the heal, is still applied twice if its copy goes to another node.
-So is a push that was answered while a later command of its pipeline was held, since the library sends the whole pipeline again.
+**Cost.** Producers see errors as a cut begins. The first rule [lost workers' retries](early-unknown-lost-a-retry.md), and the second [missed some copies](held-copy-went-unnoticed.md).
 
 **Test.** The first three tests of `crates/gateway/tests/pipelines/resends.rs`. Its `known_bug_` tests show what is open.
 

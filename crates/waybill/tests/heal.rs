@@ -3,12 +3,14 @@
 //! CI runs this for seconds. The real ten minutes, with its latencies, is
 //!
 //!     cargo test --release heal:: -- --ignored --nocapture
+//!
+//! `CUT_SECONDS` shortens its cut, and `HEAL_LOAD` replaces its options for `waybill bench mixed`.
 
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use crate::common::{TestCluster, WAYBILL, call, eventually};
+use crate::common::{TestCluster, WAYBILL, call, eventually, text};
 use lab::Client;
 use lab::local::{REGIONS, RoundTrips};
 use resp::Reply;
@@ -16,16 +18,22 @@ use serde_json::Value;
 
 const CUT_OFF: &str = "ap";
 
-struct Scale {
+/// Pushes a job and keeps some books, as a queue library's script does.
+const ENQUEUE: &str = "redis.call('hset', KEYS[1] .. ':last', 'job', cjson.encode({ARGV[1]})) \
+    return redis.call('rpush', KEYS[1], ARGV[1])";
+
+struct Scale<'a> {
     shards: usize,
     rtt: RoundTrips,
     settings: &'static str,
     /// Options of `waybill bench mixed`.
-    load: &'static str,
+    load: &'a str,
     /// Seconds before the cut, during it, and after it.
     seconds: [u64; 3],
     holders: usize,
     writes_each: usize,
+    /// The most memory that each node may take.
+    node_bytes: Option<u64>,
 }
 
 #[test]
@@ -38,6 +46,7 @@ fn held_writes_apply_once_and_in_order_after_a_short_cut() {
         seconds: [1, 6, 3],
         holders: 10,
         writes_each: 3000,
+        node_bytes: None,
     });
     // Not by the report's phases: each begins a second before its fault, and counts a request that
     // was only answered after its end.
@@ -63,15 +72,49 @@ fn held_writes_apply_once_and_in_order_after_a_short_cut() {
 #[ignore = "a measurement that takes 13 minutes"]
 fn three_million_held_writes_after_ten_minutes() {
     let cut_seconds = std::env::var("CUT_SECONDS").map_or(600, |text| text.parse().unwrap());
-    heal(Scale {
+    let usual = "--rate 50000 --keys 100000 --connections 1000 --hot-queue 5000 --workers 2000";
+    let load = std::env::var("HEAL_LOAD").unwrap_or(usual.into());
+    let report = heal(Scale {
         shards: 4,
         rtt: RoundTrips::default(),
-        settings: "",
-        load: "--rate 50000 --keys 100000 --connections 1000 --hot-queue 5000 --workers 2000",
+        settings: "limits.max_memory = '256 MiB'",
+        load: &load,
         seconds: [30, cut_seconds, 60],
         holders: 200,
         writes_each: 15_000,
+        // The rule of sizing: twice the data, plus 1 GB.
+        node_bytes: Some(2 * (256 << 20) + 1_000_000_000),
     });
+    assert_served_elsewhere(&report);
+}
+
+fn assert_served_elsewhere(report: &Value) {
+    let mut failures = Vec::new();
+    for (second, rows) in report["timeline"].as_array().unwrap().iter().enumerate() {
+        for region in REGIONS.into_iter().filter(|&it| it != CUT_OFF) {
+            for class in ["pop", "read"] {
+                let count = |miss| rows[class][region][miss].as_u64().unwrap_or(0);
+                if let failed @ 1.. = count("refused") + count("unknown") + count("unsent") {
+                    failures.push(format!("{failed} {class}s in {region} at second {second}"));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[cfg(target_os = "linux")]
+fn cap_memory(cluster: &TestCluster, bytes: u64) {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    for node in cluster.nodes().unwrap() {
+        let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+        prlimit(Some(cluster.pid(&node.name)), Resource::Data, limit).unwrap();
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn cap_memory(_: &TestCluster, _: u64) {
+    println!("only Linux can cap the memory of a running process");
 }
 
 /// Returns the load's report, having checked every answer.
@@ -79,6 +122,7 @@ fn heal(scale: Scale) -> Value {
     let cluster = TestCluster::start_with(scale.shards, |options| {
         (options.rtt, options.settings) = (scale.rtt, scale.settings.into());
     });
+    scale.node_bytes.into_iter().for_each(|bytes| cap_memory(&cluster, bytes));
     let bench = |options: &str| {
         let mut command = Command::new(WAYBILL);
         command.args(["bench", "mixed", "--quiet", "--nodes"]).arg(cluster.nodes_path());
@@ -102,13 +146,14 @@ fn heal(scale: Scale) -> Value {
     });
     assert_eq!(call(&mut probe, "READONLY"), Reply::OK);
     assert_eq!(call(&mut probe, "EXISTS probe"), Reply::Integer(0), "READONLY reads go on");
-    pile_up(
-        &mut holders,
-        scale.writes_each,
-        Duration::from_secs(cut) * 9 / 10 - Duration::from_secs(3),
-    );
+    let within = Duration::from_secs(cut) * 9 / 10 - Duration::from_secs(3);
     let wrong: Vec<String> = thread::scope(|scope| {
-        let checks = holders.iter_mut().map(|holder| scope.spawn(|| holder.first_wrong_reply()));
+        let checks = holders.iter_mut().map(|holder| {
+            scope.spawn(|| {
+                holder.pile_up(scale.writes_each, within);
+                holder.first_wrong_reply()
+            })
+        });
         Vec::from_iter(checks).into_iter().filter_map(|check| check.join().unwrap()).collect()
     });
     let applied_at = SystemTime::now();
@@ -124,18 +169,11 @@ fn heal(scale: Scale) -> Value {
     report
 }
 
-fn pile_up(holders: &mut [Holder], writes_each: usize, within: Duration) {
-    let (began, rounds) = (Instant::now(), writes_each / 20);
-    for round in 0..rounds {
-        thread::sleep((within * round as u32 / rounds as u32).saturating_sub(began.elapsed()));
-        holders.iter_mut().for_each(|holder| holder.send(5));
-    }
-}
-
 /// A connection whose every reply is known in advance, if each write runs once and in order.
-/// It sends rounds of two pushes, a pop, and an increment of a key in some other slot.
+/// It sends rounds of a push, a script that pushes, a pop, and an increment of a key in some other slot.
 struct Holder {
     client: Client,
+    script: String,
     list: String,
     counter: String,
     rounds: i64,
@@ -146,7 +184,18 @@ impl Holder {
         let mut client = cluster.client(&format!("{CUT_OFF}-{}", id % cluster.shards()));
         client.set_timeout(Duration::from_secs(900)).unwrap();
         assert_eq!(call(&mut client, "WB.HOLD 1500000"), Reply::OK);
-        Holder { client, list: format!("held:{id}"), counter: format!("count:{id}"), rounds: 0 }
+        let script = text(&client.call_ok(&["SCRIPT", "LOAD", ENQUEUE]).unwrap());
+        let (list, counter) = (format!("{{held:{id}}}"), format!("count:{id}"));
+        Holder { client, script, list, counter, rounds: 0 }
+    }
+
+    /// It blocks until the heal if its node has stopped reading.
+    fn pile_up(&mut self, writes: usize, within: Duration) {
+        let (began, steps) = (Instant::now(), writes as u32 / 20);
+        for step in 0..steps {
+            thread::sleep((within * step / steps).saturating_sub(began.elapsed()));
+            self.send(5);
+        }
     }
 
     fn job(number: i64) -> String {
@@ -156,7 +205,13 @@ impl Holder {
     fn send(&mut self, rounds: i64) {
         for round in self.rounds..self.rounds + rounds {
             self.client.queue(&["RPUSH", &self.list, &Holder::job(2 * round)]);
-            self.client.queue(&["RPUSH", &self.list, &Holder::job(2 * round + 1)]);
+            self.client.queue(&[
+                "EVALSHA",
+                &self.script,
+                "1",
+                &self.list,
+                &Holder::job(2 * round + 1),
+            ]);
             self.client.queue(&["LPOP", &self.list]);
             self.client.queue(&["INCR", &self.counter]);
         }

@@ -1,6 +1,7 @@
 //! One client: joins its connection's bytes to its pipeline of commands.
 
 mod bunch;
+mod giving_up;
 pub mod local;
 mod subscribing;
 
@@ -20,8 +21,8 @@ use crate::follow_ups::{FollowUps, Peer, Written};
 use crate::front::commands::clients::Summary;
 use crate::front::commands::{self, Action, Call, STRANGER_LIMITS, preview};
 use crate::front::connection::{
-    Enrolment, Handed, Hearing, Input, Login, Mark, Output, PasswordCheck, Profile, Timing,
-    Vouching,
+    Enrolment, Exchange, Handed, Hearing, Input, Login, Mark, Output, PasswordCheck, Profile,
+    Timing, Vouching,
 };
 use crate::front::quick::Stop;
 use crate::grace::Departure;
@@ -109,6 +110,7 @@ pub struct Client {
     pub conduct: Conduct,
     pub patience: Patience,
     pub unread: Unread,
+    pub exchange: Exchange,
     /// [`PubSub`] may know of it.
     is_subscriber: bool,
     /// The position in the output at which its last notice ends. It gets no more until then.
@@ -150,6 +152,7 @@ impl Client {
             input: Input::new(now),
             output: Output::default(),
             unread: Unread::default(),
+            exchange: Exchange::default(),
             life: Life::Open,
             departure: Departure::Staying,
             is_subscriber: false,
@@ -243,6 +246,7 @@ impl Client {
             self.pipeline.note_behind(now);
         }
         self.review_bunch(now, node);
+        self.forewarn(now, node);
         node.shards.show(|view| self.pipeline.expire(now, view));
         self.write_replies(now, node);
         loop {
@@ -327,7 +331,9 @@ impl Client {
     #[inline]
     pub fn receive(&mut self, now: Duration, bytes: &[u8], shards: &mut Shards) {
         if self.is_open() {
-            if self.pipeline.is_empty() && self.input.is_empty() && self.output.is_empty() {
+            let is_idle =
+                self.pipeline.is_empty() && self.input.is_empty() && self.output.is_empty();
+            if is_idle {
                 self.unread.note_request(self.input.received(), self.output.written());
             }
             if !self.pipeline.is_empty() {
@@ -335,6 +341,7 @@ impl Client {
             }
             let since = self.input.receive(now, bytes);
             self.last_sent = since;
+            self.exchange.note_input(since, is_idle);
             if since < now {
                 self.pipeline.note_behind(now);
             }
@@ -343,7 +350,8 @@ impl Client {
     }
 
     /// The connection was reset or has timed out.
-    pub fn note_break(&mut self, node: &mut Node) {
+    pub fn note_break(&mut self, now: Duration, node: &mut Node) {
+        self.note_reset(now, &mut node.retries);
         if !cluster::sends_without_reading(&self.profile.library) {
             self.confirm_delivery(self.unread.read_in_turn(), node);
         }
@@ -374,9 +382,7 @@ impl Client {
 
     /// The client will send no more. Nobody is there to wait for a job, or through an outage.
     pub fn end_input(&mut self, now: Duration, Node { shards, retries, .. }: &mut Node) {
-        for plan in self.pipeline.held_in_doubt(now) {
-            retries.note_abandoned(now, self.conduct.peer().host, plan);
-        }
+        self.note_hang_up(now, retries);
         if self.is_open() {
             let is_prompt = now <= self.last_sent + HALF_CLOSE_WITHIN;
             self.life = if is_prompt { Life::HalfClosed } else { Life::InputEnded };
@@ -385,7 +391,7 @@ impl Client {
             self.life = Life::InputEnded;
         }
         self.profile.hold = Some(Duration::ZERO);
-        self.pipeline.end_hold(now, false);
+        self.pipeline.drop_awaited(now);
         self.withdraw_if_unwanted(shards);
     }
 
@@ -898,16 +904,6 @@ impl Client {
         0
     }
 
-    /// Dates a retry by its first try. Returns whether the write is a second copy of one that is in doubt.
-    fn review_retry(&self, now: Duration, plan: &mut Plan, node: &mut Node) -> bool {
-        node.retries.sweep(now);
-        if let Some((first, change)) = node.retries.first_try(plan).zip(plan.change.as_mut()) {
-            let age = node.shards.time_since((first, wire::Time::ZERO), now, wire::Time::ZERO);
-            change.retried_for = age.as_secs_f64().ceil() as u16;
-        }
-        node.retries.take_resend(now, self.conduct.peer().host, plan)
-    }
-
     #[inline]
     fn note_priority(&mut self, priority: Priority) {
         self.priority = match self.priority {
@@ -946,8 +942,13 @@ impl Client {
                 node.retries.note_end(now, &command);
             }
             self.conduct.report_result(&command, &mut node.follow_ups, &mut node.shards);
+            let has_had_reply = self.pipeline.is_forewarned(self.pipeline.progress().0 - 1);
+            if self.pipeline.holds_reads() && !has_had_reply {
+                self.note_answered(now, &command);
+            }
             let protocol = self.profile.protocol;
             match command.stage() {
+                _ if has_had_reply => {}
                 Stage::Read(parts) | Stage::Applied(parts) => {
                     self.write_answer(now, &command, parts, node);
                     self.record_latency(now, &command, node);

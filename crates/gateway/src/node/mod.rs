@@ -31,7 +31,7 @@ pub mod notified;
 mod old_lists;
 pub mod pubsub;
 pub mod releaser;
-mod retries;
+pub mod retries;
 pub mod server;
 pub mod slowlog;
 pub mod topology;

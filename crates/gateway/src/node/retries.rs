@@ -2,7 +2,7 @@
 //!
 //! - A shard remembers some writes for a while, and so runs them once. But a retry that is refused here renews nothing
 //!   there. So the node remembers when it first failed each, and the retry is as old as that.
-//! - Under the cluster file's hold, a client may time out while its write is in doubt, hang up, and send it again.
+//! - Under the cluster file's hold, a client may time out on a write that may have been applied, hang up, and send it again.
 //!   That copy is not run, and gets the `UNKNOWN` that the first was owed.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,29 @@ use std::time::Duration;
 
 use wire::{ONCE_WINDOW, Op};
 
-use crate::pipeline::plan::{Memory, Plan};
+use crate::pipeline::plan::{Addition, Memory, Plan};
 use crate::pipeline::{Command, Failure, Stage};
 
 /// No more writes of either kind are noted. Those that are in doubt come first, as an outage begins.
-const NOTED_MAX: usize = 1 << 18;
+pub const NOTED_MAX: usize = 1 << 18;
 
 /// A client that sends a write again by itself has done so by then.
 const RESENT_WITHIN: Duration = Duration::from_secs(5);
+
+/// What the copies of a write are known by, if a second one could do harm.
+#[derive(Clone, Copy)]
+pub struct Likeness {
+    name: u64,
+    pub is_push: bool,
+}
+
+impl Likeness {
+    pub fn of(plan: &Plan) -> Option<Likeness> {
+        // The job of a pop goes back, so a second pop does no harm.
+        let change = plan.change.as_ref().filter(|_| !plan.is_safe_to_repeat() && !plan.takes())?;
+        Some(Likeness { name: name_of(plan)?, is_push: change.addition == Some(Addition::Push) })
+    }
+}
 
 struct Failed {
     first: Duration,
@@ -75,25 +90,21 @@ impl Retries {
         Some(plan.memory().and_then(|_| self.failed.get(&name_of(plan)?))?.first)
     }
 
-    /// A client of this host has hung up while the write was in doubt.
-    pub fn note_abandoned(&mut self, now: Duration, host: IpAddr, plan: &Plan) {
-        // The job of a pop goes back, so a second pop does no harm.
-        let is_harmless = plan.is_safe_to_repeat() || plan.takes();
-        if !is_harmless
-            && self.abandoned.len() < NOTED_MAX
-            && let Some(name) = name_of(plan)
-        {
+    /// A client of this host has given up these writes, which may have been applied.
+    pub fn note_abandoned(&mut self, now: Duration, host: IpAddr, writes: Vec<Likeness>) {
+        self.sweep(now);
+        for Likeness { name, .. } in writes.into_iter().take(NOTED_MAX - self.abandoned.len()) {
             let known = self.abandoned.get(&(host, name)).map_or(0, |it| it.copies);
             self.abandoned.insert((host, name), Abandoned { copies: known + 1, at: now });
         }
     }
 
-    /// Whether the write is a copy of an abandoned one. Each of those answers for one copy.
-    pub fn take_resend(&mut self, now: Duration, host: IpAddr, plan: &Plan) -> bool {
-        let may_be = !self.abandoned.is_empty() && plan.is_write();
-        let known = may_be.then(|| self.abandoned.get_mut(&(host, name_of(plan)?))).flatten();
-        let known = known.filter(|it| it.copies > 0 && now < it.at + RESENT_WITHIN);
-        known.map(|it| it.copies -= 1).is_some()
+    /// Present if the write is a copy of an abandoned one. Each of those answers for one copy.
+    pub fn take_resend(&mut self, now: Duration, host: IpAddr, plan: &Plan) -> Option<Likeness> {
+        let write = (!self.abandoned.is_empty()).then(|| Likeness::of(plan))??;
+        let known = self.abandoned.get_mut(&(host, write.name));
+        known.filter(|it| it.copies > 0 && now < it.at + RESENT_WITHIN)?.copies -= 1;
+        Some(write)
     }
 
     /// Forgets the writes that nobody retries any more.

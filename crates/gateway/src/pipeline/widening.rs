@@ -46,7 +46,8 @@ impl Plan {
             _ => return,
         }
         self.crossing = crossing_of(&op);
-        piece.op = op.encode(protocol);
+        let (screen, widened) = (Op::screen_of(&piece.op), op.encode(protocol));
+        piece.op = screen.map(|it| Op::with_screen(&widened, &it)).unwrap_or(widened);
         self.crossing.iter_mut().for_each(|it| it.request = piece.op.clone());
     }
 }

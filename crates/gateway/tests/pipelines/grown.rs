@@ -80,3 +80,17 @@ fn the_setting_of_notifications_is_never_guessed() {
     hear_both(&mut rig);
     assert_eq!(rig.wait(client, 1).last().unwrap(), "lK");
 }
+
+#[test]
+fn a_push_to_a_list_of_unique_items_keeps_its_screen() {
+    let mut rig = Rig::grown();
+    let unique_pushes = vec![SECOND.into()];
+    rig.gateway.set_clients(cluster::Clients { unique_pushes, ..Default::default() });
+    let client = rig.client();
+    rig.send(client, &format!("RPUSH {SECOND} job\r\n"));
+    rig.wait(client, 10);
+    hear_both(&mut rig);
+    rig.wait(client, 200);
+    let ops = rig.submits[0].1.batch.whole_ops();
+    assert_eq!(Op::screen_of(split_ops(&ops).next().unwrap()).unwrap().keys, [SECOND]);
+}

@@ -55,6 +55,10 @@ fn a_held_push_in_doubt_is_answered_before_its_client_would_send_it_again() {
         ("redis-py", "WB.HOLD 60000\r\nRPUSH bar job\r\n", 0),
         ("redis-py", "WB.ONCE id RPUSH bar job\r\n", 0),
         ("redis-py", "RPUSH {bar}unique job\r\n", 0),
+        ("redis-py", "INCR bar\r\n", 1),
+        ("go-redis", "MULTI\r\nHINCRBY bar n 1\r\nEXPIRE bar 60\r\nEXEC\r\n", 1),
+        ("redis-py", "MULTI\r\nGET {bar}job\r\nINCR {bar}tries\r\nEXEC\r\n", 0),
+        ("redis-py", "LPUSH bar '{\"body\": 1, \"delivery_tag\": 2}'\r\n", 0),
         ("redis-py", "HSET bar state done\r\n", 0),
         ("ioredis", "RPUSH bar job\r\n", 0),
     ] {
@@ -62,6 +66,29 @@ fn a_held_push_in_doubt_is_answered_before_its_client_would_send_it_again() {
         let client = connect(rig, library);
         rig.send(client, request);
         assert_eq!(errors(rig, client, 3), vec!["-UNKNOWN"; unknown], "{library}: {request}");
+    }
+}
+
+#[test]
+fn one_that_has_got_unknown_is_still_applied_at_the_heal() {
+    // What the client sends after the error, and for how long it then stays.
+    for (next, stays) in [("", 20_000), ("GET bar\r\n", 5000), ("", 5)] {
+        let rig = &mut rig_with_hold(600);
+        let client = connect(rig, "redis-py");
+        rig.send(client, "RPUSH bar job\r\n");
+        rig.wait(client, 10);
+        cut(rig);
+        assert!(rig.wait(client, 2100) == ["-UNKNOWN"] && has_sent_job(rig));
+        rig.send(client, next);
+        assert!(rig.wait(client, stays).is_empty());
+        (stays < 20_000).then(|| rig.gateway.handle_closed(rig.now, client));
+        rig.wait(client, 3000);
+        rig.open(NEAR[0], Duration::ZERO);
+        rig.wait(client, 200);
+        assert!(has_sent_job(rig), "{stays}");
+        rig.count(NEAR[0], 1);
+        rig.send(client, "PING\r\n");
+        assert_eq!(rig.wait(client, 5), vec!["+PONG"; (stays == 20_000).into()]);
     }
 }
 
@@ -103,6 +130,15 @@ fn give_up(rig: &mut Rig, request: &str) {
 }
 
 #[test]
+fn the_copy_of_a_write_in_doubt_runs_if_it_only_stores() {
+    let rig = &mut rig_with_hold(600);
+    give_up(rig, "ZADD bar 5 job\r\n");
+    let next = rig.client();
+    rig.send(next, "ZADD bar 5 job\r\n");
+    assert!(errors(rig, next, 1).is_empty());
+}
+
+#[test]
 fn one_idempotent_entry_does_not_make_a_transaction_safe_to_repeat() {
     let request = "MULTI\r\nXADD {bar}log IDMP p 1 * a 1\r\nINCR bar\r\nEXEC\r\n";
     let rig = &mut rig_with_hold(600);
@@ -114,36 +150,125 @@ fn one_idempotent_entry_does_not_make_a_transaction_safe_to_repeat() {
 
 #[test]
 #[should_panic(expected = "both copies are sent, with no error")]
-fn known_bug_a_held_write_that_is_no_push_runs_again_at_another_node() {
+fn known_bug_a_held_script_runs_again_at_another_node() {
     let is_sent_in_silence = [0, 1].map(|node| {
         let rig = &mut Rig::on_machine(node, 0, 0);
         rig.gateway.set_holds(Holds::for_everyone(Duration::from_secs(600)));
         let client = connect(rig, "redis-py");
-        rig.send(client, "INCR bar\r\n");
+        rig.send(client, "FCALL enqueue 1 bar\r\n");
         errors(rig, client, 5).is_empty() && has_written(rig)
     });
     assert!(is_sent_in_silence != [true; 2], "both copies are sent, with no error");
 }
 
+/// Whether a write with the word `job` has been sent since the last call.
+fn has_sent_job(rig: &mut Rig) -> bool {
+    let has_job = |ops: &[u8]| ops.windows(3).any(|it| it == b"job");
+    std::mem::take(&mut rig.submits).iter().any(|(_, it)| has_job(&it.batch.whole_ops()))
+}
+
 #[test]
-#[should_panic(expected = "the push is sent a second time")]
-fn known_bug_a_push_that_is_answered_ahead_of_a_held_write_runs_again_with_its_pipeline() {
-    let pipeline = "RPUSH foo job\r\nINCR bar\r\n";
+fn a_push_that_is_answered_ahead_of_a_held_command_does_not_run_again_with_its_pipeline() {
+    for held in ["INCR bar", "GET bar"] {
+        let rig = &mut rig_with_hold(600);
+        cut(rig);
+        for expected in [":1", "-UNKNOWN", "-UNKNOWN"] {
+            let client = connect(rig, "redis-py");
+            rig.send(client, &format!("RPUSH foo job\r\n{held}\r\n"));
+            rig.wait(client, 5);
+            assert_eq!(has_sent_job(rig), expected == ":1", "{held}");
+            (expected == ":1").then(|| rig.count(NEAR[1], 1));
+            assert_eq!(rig.wait(client, 5000), [expected]);
+            rig.gateway.handle_closed(rig.now, client);
+        }
+    }
+}
+
+#[test]
+fn a_pipeline_that_its_client_has_read_is_no_part_of_what_it_gives_up_later() {
     let rig = &mut rig_with_hold(600);
     cut(rig);
-    let first = connect(rig, "redis-py");
-    rig.send(first, pipeline);
-    rig.wait(first, 5);
+    let client = connect(rig, "redis-py");
+    rig.send(client, "RPUSH foo job\r\nPING\r\n");
+    rig.wait(client, 5);
     rig.count(NEAR[1], 1);
-    assert_eq!(rig.wait(first, 5000), [":1"]);
-    rig.gateway.handle_closed(rig.now, first);
-    rig.submits.clear();
+    assert!(rig.wait(client, 5) == [":1", "+PONG"] && has_sent_job(rig));
+    rig.send(client, "GET bar\r\n");
+    assert!(rig.wait(client, 5000).is_empty());
+    rig.gateway.handle_closed(rig.now, client);
     let next = connect(rig, "redis-py");
-    rig.send(next, pipeline);
-    rig.wait(next, 5);
-    let has_push = |ops: &[u8]| ops.windows(3).any(|it| it == b"job");
-    let is_sent = rig.submits.iter().any(|(_, it)| has_push(&it.batch.whole_ops()));
-    assert!(!is_sent, "the push is sent a second time");
+    rig.send(next, "RPUSH foo job\r\n");
+    assert!(rig.wait(next, 5).is_empty() && has_sent_job(rig));
+}
+
+/// A client sends this in a cut, which heals just before its timeout.
+fn send_at_the_heal(rig: &mut Rig, request: &str) -> ClientId {
+    cut(rig);
+    let client = connect(rig, "redis-py");
+    rig.send(client, request);
+    rig.wait(client, 4800);
+    rig.open(NEAR[0], Duration::ZERO);
+    assert!(rig.wait(client, 200).is_empty() && has_sent_job(rig));
+    client
+}
+
+#[test]
+fn a_held_write_that_is_answered_just_as_its_client_gives_up_does_not_run_again() {
+    for (request, is_reset, is_copy) in [
+        ("RPUSH bar job\r\n", true, true),
+        ("RPUSH bar job\r\n", false, true),
+        ("INCR {bar}job\r\n", true, true),
+        ("INCR {bar}job\r\n", false, false),
+    ] {
+        let rig = &mut rig_with_hold(600);
+        let first = send_at_the_heal(rig, request);
+        rig.count(NEAR[0], 1);
+        assert_eq!(rig.wait(first, 30), [":1"]);
+        rig.gateway.handle_eof(rig.now, first);
+        rig.wait(first, 30);
+        is_reset.then(|| rig.gateway.handle_broken(rig.now, first));
+        rig.gateway.handle_closed(rig.now, first);
+        let next = connect(rig, "redis-py");
+        rig.send(next, request);
+        assert_eq!(errors(rig, next, 1), vec!["-UNKNOWN"; is_copy.into()], "{request}");
+        assert_eq!(has_sent_job(rig), !is_copy);
+    }
+}
+
+#[test]
+fn a_copy_is_known_though_it_is_read_before_the_end_of_the_first_connection() {
+    let rig = &mut rig_with_hold(600);
+    let first = send_at_the_heal(rig, "RPUSH bar job\r\n");
+    rig.gateway.handle_hang_up(rig.now, first);
+    let next = connect(rig, "redis-py");
+    rig.send(next, "RPUSH bar job\r\n");
+    assert!(errors(rig, next, 1) == ["-UNKNOWN"] && !has_sent_job(rig));
+}
+
+#[test]
+fn a_held_write_that_is_still_unparsed_when_its_client_leaves_is_never_sent() {
+    let rig = &mut rig_with_hold(600);
+    cut(rig);
+    let client = connect(rig, "redis-py");
+    rig.send(client, "WATCH bar\r\nRPUSH foo job\r\n");
+    assert!(rig.wait(client, 5000).is_empty());
+    rig.gateway.handle_eof(rig.now, client);
+    rig.wait(client, 2000);
+    assert!(!has_sent_job(rig));
+}
+
+#[test]
+#[should_panic(expected = "both copies are sent, with no error")]
+fn known_bug_a_push_that_leaves_just_before_its_timeout_runs_again_at_another_node() {
+    let rig = &mut rig_with_hold(600);
+    let first = send_at_the_heal(rig, "RPUSH bar job\r\n");
+    rig.gateway.handle_closed(rig.now, first);
+    let other = &mut Rig::on_machine(1, 0, 0);
+    other.gateway.set_holds(Holds::for_everyone(Duration::from_secs(600)));
+    let next = connect(other, "redis-py");
+    other.send(next, "RPUSH bar job\r\n");
+    other.wait(next, 5);
+    assert!(!has_sent_job(other), "both copies are sent, with no error");
 }
 
 #[test]

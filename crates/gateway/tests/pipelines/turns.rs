@@ -244,6 +244,37 @@ fn writes_that_were_held_through_an_outage_find_the_window_narrow_again() {
 }
 
 #[test]
+fn so_do_those_that_were_waiting_for_something_else_than_their_shard() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    open_window(&mut rig, client);
+    NEAR.into_iter().for_each(|replica| rig.gateway.handle_link_down(rig.now, replica));
+    rig.send(client, "WB.HOLD 60000\r\nWB.WRITES STRICT\r\nINCR foo\r\n");
+    rig.send(client, &format!("SET bar {}\r\n", "x".repeat(1000)).repeat(2000));
+    rig.wait(client, 8000);
+    rig.submits.clear();
+    NEAR.into_iter().for_each(|replica| rig.open(replica, Duration::ZERO));
+    rig.wait(client, 10);
+    rig.count(NEAR[1], 1);
+    rig.wait(client, 100);
+    let sent: usize = rig.submits.iter().map(|(_, it)| it.batch.whole_ops().len()).sum();
+    assert!((1000..256 << 10).contains(&sent), "{sent}");
+}
+
+#[test]
+fn a_wide_window_is_not_filled_on_a_link_that_has_yet_to_be_found_dead() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    open_window(&mut rig, client);
+    rig.fail_over();
+    rig.send(client, "WB.HOLD 60000\r\n");
+    rig.send(client, &format!("SET bar {}\r\n", "x".repeat(1000)).repeat(2000));
+    rig.wait(client, 100);
+    let sent: usize = rig.submits.iter().map(|(_, it)| it.batch.whole_ops().len()).sum();
+    assert!((1..256 << 10).contains(&sent), "{sent}");
+}
+
+#[test]
 fn held_writes_wait_unread_before_they_outgrow_their_node() {
     let mut rig = Rig::new();
     let client = rig.client();
