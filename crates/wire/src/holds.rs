@@ -67,6 +67,9 @@ pub struct Notices {
     pub given: Vec<u32>,
     #[prost(fixed32, repeated, tag = "3")]
     pub ended: Vec<u32>,
+    /// In a family of which any [words](word_of) are here, only those have notice. This is always whole.
+    #[prost(fixed64, repeated, tag = "4")]
+    pub words: Vec<u64>,
 }
 
 impl Notices {
@@ -74,14 +77,18 @@ impl Notices {
     pub const LIFE: Duration = crate::ERRAND_LIFE;
 }
 
-/// One bit, which stands for all the keys that begin with the same word, as `job:17` and `{job:18}:log` do.
+/// A hash that is the same for all keys that begin with the same word, as `job:17` and `{job:18}:log` do.
 #[inline]
-pub fn family_of(key: &[u8]) -> u64 {
+pub fn word_of(key: &[u8]) -> u64 {
     let start = key.iter().take(32).skip_while(|it| !it.is_ascii_alphabetic());
     let word = start.take_while(|it| it.is_ascii_alphabetic());
-    let hash =
-        word.fold(0u64, |hash, &it| (hash ^ u64::from(it)).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    1 << (hash >> 58)
+    word.fold(0u64, |hash, &it| (hash ^ u64::from(it)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+/// One bit, which stands for a 64th of all [words](word_of).
+#[inline]
+pub fn family_of(word: u64) -> u64 {
+    1 << (word >> 58)
 }
 
 /// What a request needs of a key. Each includes those before it.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wire::holds::{Step, family_of};
+use wire::holds::{Step, family_of, word_of};
 
 use super::Pipeline;
 use super::command::Stage;
@@ -47,7 +47,7 @@ impl Pipeline {
         for plan in self.queue.range(number..number + LOOK_AHEAD).map(|it| it.plan()) {
             for piece in plan.work.pieces().iter().filter(|_| plan.crossing.is_none()) {
                 needs_any(plan, &piece.op, |key| {
-                    families |= family_of(key);
+                    families |= family_of(word_of(key));
                     false
                 });
             }

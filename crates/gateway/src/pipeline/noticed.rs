@@ -7,7 +7,6 @@ use bytes::Bytes;
 use cluster::{Database, ShardId};
 use keyspace::{Command, Group};
 use wire::Op;
-use wire::holds::family_of;
 
 use super::plan::Plan;
 use crate::shards::{NoticedKeys, Shards};
@@ -33,9 +32,7 @@ pub(super) fn meets_notice(
 
 #[inline]
 pub(super) fn may_meet_hold(now: Duration, plan: &Plan, shards: &Shards) -> bool {
-    meets_notice(now, plan, shards, |noticed, key| {
-        noticed.families() & family_of(key) != 0 || noticed.names(now, key)
-    })
+    meets_notice(now, plan, shards, |noticed, key| noticed.covers(key) || noticed.names(now, key))
 }
 
 /// Whether it is a read of all keys that may meet a hold. In the log it would have the shard end all its holds first.
@@ -83,7 +80,6 @@ pub(super) fn must_be_awaited(now: Duration, plan: &Plan, shards: &Shards) -> bo
     let collections = BTreeSet::from_iter(collections.into_iter().map(|it| &it[..]));
     let noticed = shards.get(shard).noticed_keys();
     meets_notice(now, plan, shards, |_, key| {
-        noticed.names(now, key)
-            || noticed.families() & family_of(key) != 0 && !collections.contains(key)
+        noticed.names(now, key) || noticed.covers(key) && !collections.contains(key)
     })
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wire::holds::Notices;
+use wire::holds::{Notices, family_of, word_of};
 
 #[derive(Default)]
 pub struct NoticedKeys {
@@ -15,10 +15,12 @@ pub struct NoticedKeys {
     /// Until when any of them counts.
     until: Duration,
     families: u64,
+    /// See [`Notices::words`].
+    words: Vec<u64>,
 }
 
 impl NoticedKeys {
-    pub fn note(&mut self, now: Duration, Notices { families, given, ended }: Notices) {
+    pub fn note(&mut self, now: Duration, Notices { families, given, ended, words }: Notices) {
         if now >= self.until {
             self.keys = Default::default();
         }
@@ -31,7 +33,7 @@ impl NoticedKeys {
         }
         self.keys[0].extend(given);
         self.until = now + Notices::LIFE;
-        self.families = families;
+        (self.families, self.words) = (families, words);
     }
 
     #[inline]
@@ -39,9 +41,17 @@ impl NoticedKeys {
         self.families == 0 && (now >= self.until || self.keys.iter().all(BTreeSet::is_empty))
     }
 
-    /// The families all of whose keys have notice.
+    /// The families of which some words have notice.
     pub fn families(&self) -> u64 {
         self.families
+    }
+
+    /// Whether all keys with this one's first word have notice.
+    #[inline]
+    pub fn covers(&self, key: &[u8]) -> bool {
+        let word = word_of(key);
+        let mut kin = self.words.iter().filter(|&&it| family_of(it) == family_of(word)).peekable();
+        self.families & family_of(word) != 0 && (kin.peek().is_none() || kin.any(|&it| it == word))
     }
 
     /// Whether the key has a notice of its own.

@@ -74,3 +74,20 @@ fn known_bug_a_region_that_is_cut_off_serves_stale_reads_of_held_keys() {
         "a stale read was refused"
     );
 }
+
+#[test]
+fn a_pipeline_does_not_wait_for_the_notice_of_another_word() {
+    use wire::holds::{family_of, word_of};
+    assert_eq!(family_of(word_of(b"part")), family_of(word_of(b"lock")));
+    let time_after_holding = |word| {
+        let mut script = Script::new(Plan::new(2, 4));
+        let ([x, y], line) = ([0, 1].map(|it| script.tag(it)), script.connect_raw(0));
+        script.call_at(1, &format!("MSET {x}{word} 1 {y}{word} 1"));
+        script.wait(3000);
+        let began = script.now();
+        script.send_raw(line, &[format!("SET {y}lock:1 1"), format!("SET {x}lock:1 1")]);
+        script.hear(line, 2);
+        script.now() - began
+    };
+    assert!(time_after_holding("part") * 3 / 2 < time_after_holding("lock"));
+}

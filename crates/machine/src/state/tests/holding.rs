@@ -287,7 +287,10 @@ fn rivals_take_turns_by_age() {
 #[test]
 fn a_key_that_pipelines_use_is_held_only_after_a_notice_of_its_own() {
     needs(Rule::HoldsGiveNotice, |pair| {
-        let payload = Payload { pipelined: wire::holds::family_of(b"b:1"), ..Payload::empty() };
+        let payload = Payload {
+            pipelined: wire::holds::family_of(wire::holds::word_of(b"b:1")),
+            ..Payload::empty()
+        };
         pair.holder.state.apply(pair.holder.time, payload.encode_to_vec().into());
         let attempt = pair.attempt(ANCHOR);
         let is_put_off = pair.hold_as(attempt, "{b}n", Need::Value).is_none();
