@@ -12,6 +12,8 @@ pub enum Effect {
     Append,
     Set,
     Delete,
+    /// Of a string that has no expiry.
+    Rename,
     /// Sets or clears an expiry.
     Expire,
     Push,
@@ -26,14 +28,15 @@ pub enum Effect {
     Stream,
 }
 
-const VERBS: [(Effect, &[&str]); 13] = [
+const VERBS: [(Effect, &[&str]); 14] = [
     (Effect::Read, &["GET", "HGET", "HMGET", "MGET", "LLEN", "LRANGE", "ZRANGE", "SORT_RO"]),
     (Effect::Read, &["XRANGE", "XLEN", "XREAD"]),
     (Effect::Stream, &["XADD", "XTRIM", "XDEL"]),
     (Effect::Stream, &["XREADGROUP", "XACK", "XACKDEL", "XNACK"]),
     (Effect::Increment, &["INCR", "INCRBY", "HINCRBY"]),
     (Effect::Append, &["APPEND"]),
-    (Effect::Set, &["SET", "HSETEX"]),
+    (Effect::Set, &["SET", "MSET", "HSETEX"]),
+    (Effect::Rename, &["RENAME"]),
     (Effect::Delete, &["DEL"]),
     (Effect::Expire, &["PEXPIRE", "PERSIST"]),
     (Effect::Push, &["RPUSH", "LPUSH", "ZADD", "SADD"]),
@@ -67,7 +70,7 @@ impl<'a> Command<'a> {
         })?;
         let (arguments, last) = (&words[1..], *words.last()?);
         let keys = match verb {
-            "MGET" | "DEL" => arguments,
+            "MGET" | "MSET" | "DEL" | "RENAME" => arguments,
             // These fields are named like keys, and each is judged as one.
             "HMGET" => arguments.get(1..)?,
             "HSETEX" => arguments.get(3..4)?,
@@ -89,7 +92,7 @@ impl<'a> Command<'a> {
         (!keys.is_empty()).then(|| Command {
             verb,
             effect,
-            keys: keys.to_vec(),
+            keys: keys.iter().copied().step_by(if verb == "MSET" { 2 } else { 1 }).collect(),
             value,
             score: arguments.get(1).filter(|_| verb == "ZADD").and_then(|it| it.parse().ok()),
             count: match verb {

@@ -13,3 +13,6 @@ pub mod stream;
 
 pub use call::{Answer, Ask, CallId, Outcome};
 pub use command::{Command, Effect};
+
+/// What `RENAME` answers if its source is absent.
+pub const NO_SUCH_KEY: &str = "ERR no such key";

@@ -15,11 +15,13 @@ pub fn check(history: &History, plan: &Plan) -> Verdict {
     for (call, written) in history.splits.iter().zip(written_keys(history)) {
         let keys = BTreeSet::from_iter(written.iter().map(|(key, _)| key));
         promise!("split writes", keys.len() == written.len(), "a piece ran twice: {call:?}");
-        let Some((at, answer)) = &call.answer else { continue };
         let is_at_once = written.iter().all(|(_, stamp)| stamp.abs_diff(written[0].1) <= DRIFT);
+        let is_whole = keys.len() == call.keys && is_at_once;
+        promise!("split writes", is_whole || keys.is_empty(), "{call:?} wrote only {written:?}");
+        let Some((at, answer)) = &call.answer else { continue };
         let is_true = match answer.code() {
-            None => keys.len() == call.keys && is_at_once && *answer == call.expected,
-            Some("UNKNOWN") => keys.is_empty() || keys.len() == call.keys && is_at_once,
+            None => is_whole && *answer == call.expected,
+            Some("UNKNOWN") => true,
             Some(_) => answer.is_refusal() && keys.is_empty(),
         };
         promise!("split writes", is_true, "{call:?} wrote {written:?}");

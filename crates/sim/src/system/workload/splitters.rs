@@ -9,9 +9,8 @@ use crate::dice::Dice;
 use crate::system::history::{Answer, ConnectionId};
 use crate::system::{Feature, World};
 
-/// What follows the tag in the names of their keys. No other keys are of its [family](wire::holds::family_of), so
-/// those are owed an answer within one commit.
-pub const PART: &str = "piece#";
+/// What follows the tag in the names of their keys.
+pub const PART: &str = "part#";
 
 #[derive(Clone, Debug)]
 pub struct SplitCall {
