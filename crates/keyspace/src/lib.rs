@@ -67,7 +67,7 @@ pub use command::{
     Access, Command, Group, KeySpec, Merge, REPLY_BYTES_MAX, Scope, Uses, commands, fits_arity,
     lookup, lookup_at,
 };
-pub use commands::streams::{Resumption, leases::LEASES};
+pub use commands::streams::{Glimpse, Resumption, leases::LEASES};
 pub use commands::{CountingDebt, Matching, cursor_slot, glob_matches, is_literal, parse_database};
 pub use context::{Carried, Context, Effects, Turn};
 pub use guard::{Guard, Listing};

@@ -3,11 +3,14 @@
 //! It takes nothing, so it needs no place in the log, no lease and no receipt. A read that finds
 //! nothing is answered with its *resumption*: the same read, with each `$` replaced by the id that
 //! it stood for. The gateway sends that when the replica says that one of the streams has grown, and
-//! after [`FOLLOW_INTERVAL`] in any case. So whichever replica answers next, no entry is missed.
+//! after [`FOLLOW_INTERVAL`] in any case. So whichever replica answers next, no entry that stays is missed.
+//! The replica that saw the stream grow also has those that have gone since.
 
 use std::time::Duration;
 
-use wire::FOLLOW_INTERVAL;
+use wire::{FOLLOW_INTERVAL, Time};
+
+use crate::shards::Answer;
 
 /// Where a blocking read stands between one read and the next.
 #[derive(Default)]
@@ -19,6 +22,8 @@ pub struct Following {
     has_waited: bool,
     /// What its last answer holds is a resumption, and not a reply.
     pub has_found_nothing: bool,
+    /// See [`wire::Read::follows_since`].
+    pub since: Option<Time>,
 }
 
 impl Following {
@@ -32,6 +37,13 @@ impl Following {
 
     pub fn note_sent(&mut self) {
         self.has_news = false;
+    }
+
+    pub fn note_answer(&mut self, answer: &Answer, is_resumption: bool) {
+        self.has_found_nothing = is_resumption;
+        if is_resumption {
+            self.since = Some(answer.time.max(answer.valid_until));
+        }
     }
 
     pub fn note_growth(&mut self) {

@@ -51,15 +51,3 @@ fn known_bug_57_a_removed_node_serves_reads_until_it_is_stopped() {
         "bug 57: it has no witness"
     );
 }
-
-/// A blocked reader is told to read again, and by then the entry has gone.
-#[test]
-#[should_panic(expected = "the reader missed the entry")]
-fn known_bug_a_blocked_reader_gets_an_entry_that_is_deleted_at_once() {
-    let mut script = Script::new(Plan::new(1, 3));
-    let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
-    script.send_raw(reader, &["XREAD BLOCK 3000 STREAMS events $".into()]);
-    script.wait(500);
-    script.send_raw(writer, &["XADD events 1-1 n 1".into(), "XDEL events 1-1".into()]);
-    assert!(script.hear(reader, 1)[0].contains("1-1"), "the reader missed the entry");
-}

@@ -46,3 +46,40 @@ fn each_flaw_of_a_stream_is_named() {
     expect(Some("followers"), &|it| copy(it, both.start, blocked));
     expect(Some("followers"), &|it| it.calls[blocked].answer.as_mut().unwrap().0 += millis(1000));
 }
+
+#[test]
+fn a_blocked_reader_gets_an_entry_that_is_removed_at_once() {
+    let stories = [
+        ("s $", "XADD s 1-1 n 1; XDEL s 1-1", "s 1-1 n 1"),
+        ("s $", "XADD s 1-1 n 1; DEL s", "s 1-1 n 1"),
+        ("s $", "XADD s 1-1 n 1; SET s text", "s 1-1 n 1"),
+        ("s $", "XADD s 1-1 n 1; FLUSHALL", "s 1-1 n 1"),
+        ("s $", "XADD s MAXLEN 1 1-1 n 1; XADD s MAXLEN 1 2-1 n 2", "s 1-1 n 1"),
+        ("s $", "XADD s 1-1 n 1; XADD s 2-1 n 2", "s 1-1 n 1 2-1 n 2"),
+        ("s 5", "XADD s 1-1 n 1; XADD s 6-1 n 6; XTRIM s MAXLEN 0", "s 6-1 n 6"),
+        ("s $", "XADD s MAXLEN 0 1-1 n 1; XADD s 2-1 n 2; DEL s", "s 2-1 n 2"),
+        ("s $", "MULTI; XADD s 1-1 n 1; XADD s 2-1 n 2; XDEL s 1-1; EXEC; DEL s", "s 2-1 n 2"),
+        ("{s}t s $ $", "XADD {s}u 1-1 n 1; RENAME {s}u s; RENAME s {s}u", "s 1-1 n 1"),
+    ];
+    for (index, (streams, writes, expected)) in stories.into_iter().enumerate() {
+        let mut script = Script::new(Plan::new(1, 3));
+        let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
+        for line in [reader, writer] {
+            script.call(line, &format!("SELECT {}", index % 2));
+        }
+        script.send_raw(reader, &[format!("XREAD BLOCK 3000 STREAMS {streams}")]);
+        script.wait(500);
+        script.send_raw(writer, &Vec::from_iter(writes.split("; ").map(String::from)));
+        assert_eq!(script.hear(reader, 1), [expected], "{writes}");
+    }
+}
+
+#[test]
+fn a_blocked_reader_gets_no_entry_that_had_gone_before_it_began() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
+    let nothing = script.call(reader, "XREAD BLOCK 10 STREAMS s 0");
+    script.send_raw(writer, &["XADD s 1-1 n 1".into(), "XDEL s 1-1".into()]);
+    script.hear(writer, 2);
+    assert_eq!(script.call(reader, "XREAD BLOCK 10 STREAMS s 0"), nothing);
+}

@@ -1,9 +1,10 @@
 //! `XREAD`, with which a client follows streams.
 //!
 //! Nothing waits here. An `XREAD BLOCK` that finds nothing has a [`Resumption`], which its gateway
-//! sends as a read of its own until that finds something.
+//! sends as a read of its own until that finds something. A [`Glimpse`] has the entries that it comes too late for.
 
-use super::{has_groups, ids, read, records_reply};
+use super::{has_groups, id_reply, ids, read, records_reply};
+use crate::Meter;
 use crate::access::Reader;
 use crate::collections::position_of;
 use crate::command::Outcome;
@@ -11,6 +12,7 @@ use crate::commands::args::{self, integer, is};
 use crate::errors::{SYNTAX, WRONG_TYPE, error};
 use crate::value::{Stream, StreamId};
 use bytes::Bytes;
+use cluster::Database;
 use resp::Reply;
 use std::time::Duration;
 
@@ -83,6 +85,10 @@ impl<'a> Request<'a> {
         }
     }
 
+    fn most_entries(&self) -> usize {
+        self.count.unwrap_or(if self.has_waited { WAITED_COUNT } else { usize::MAX })
+    }
+
     /// Each key's stream, and the id after which to read it.
     fn cursors<'d>(
         &self,
@@ -147,7 +153,7 @@ pub fn xread(db: &mut Reader, args: &[Bytes]) -> Outcome {
 
 fn follow(db: &mut Reader, args: &[Bytes]) -> Outcome {
     let request = Request::parse(args, Form::Alone)?;
-    let count = request.count.unwrap_or(if request.has_waited { WAITED_COUNT } else { usize::MAX });
+    let count = request.most_entries();
     let cursors = request.cursors(db)?;
     let found = request.keys.iter().zip(cursors).filter_map(|(key, (stream, after))| {
         let stream = stream.filter(|stream| stream.marks().last_id > after)?;
@@ -163,17 +169,87 @@ fn follow(db: &mut Reader, args: &[Bytes]) -> Outcome {
 pub struct Resumption {
     /// A command that finds what comes later, on any replica: each `$` has become the id it stood for.
     pub args: Vec<Bytes>,
-    /// Its keys, as [`crate::position_of`] hashes them.
-    pub streams: Vec<u64>,
+    /// Its qualified keys, as [`position_of`] hashes them, each with the id after which it reads.
+    pub cursors: Vec<(u64, StreamId)>,
 }
 
-pub fn resumption(db: &mut Reader, args: &[Bytes]) -> Result<Resumption, Reply> {
+pub fn resumption(
+    db: &mut Reader,
+    database: Database,
+    args: &[Bytes],
+) -> Result<Resumption, Reply> {
     let request = Request::parse(args, Form::Alone)?;
     let count = request.count.unwrap_or(0).to_string();
     let words = ["xread", WAITED, "count", &count, "streams"].map(String::from).map(Bytes::from);
-    let ids = request.cursors(db)?.into_iter().map(|(_, id)| id.to_string().into());
+    let ids = Vec::from_iter(request.cursors(db)?.into_iter().map(|(_, id)| id));
+    let texts = ids.iter().map(|id| id.to_string().into());
+    let streams = request.keys.iter().map(|key| position_of(&database.qualify(key)));
     Ok(Resumption {
-        args: words.into_iter().chain(request.keys.iter().cloned()).chain(ids).collect(),
-        streams: request.keys.iter().map(|key| position_of(key)).collect(),
+        args: words.into_iter().chain(request.keys.iter().cloned()).chain(texts).collect(),
+        cursors: streams.zip(ids).collect(),
     })
+}
+
+/// A stream as the request that added to it left it. Redis answers blocked readers at that moment.
+pub struct Glimpse {
+    /// It is qualified by its database.
+    key: Bytes,
+    stream: Stream,
+    /// The id of its last entry.
+    pub newest: StreamId,
+}
+
+impl Glimpse {
+    /// Absent unless the qualified key is a stream with an entry above `after`.
+    pub(crate) fn of(db: &mut Reader, key: &Bytes, after: StreamId) -> Option<Glimpse> {
+        let stream = read(db, Database::of_qualified(key).1).ok()??;
+        let newest = stream.unmetered().next_back()?.id();
+        (newest > after).then(|| Glimpse {
+            key: key.clone(),
+            stream: stream.only_entries(),
+            newest,
+        })
+    }
+
+    /// As in [`Resumption::cursors`].
+    pub fn stream(&self) -> u64 {
+        position_of(&self.key)
+    }
+
+    /// Absent if this resumption would have found nothing in it.
+    pub fn entries_for<'a>(&'a self, database: Database, args: &'a [Bytes]) -> Option<Owed<'a>> {
+        let request = Request::parse(args, Form::Alone).ok()?;
+        let mut named = request.keys.iter().zip(request.ids);
+        let (key, id) = named.find(|(key, _)| *database.qualify(key) == *self.key)?;
+        let first = ids::exact(id).ok()?.next().filter(|&it| it <= self.newest)?;
+        Some(Owed { key, stream: &self.stream, first, count: request.most_entries() })
+    }
+}
+
+/// The entries that a reader would have got at the moment of a [`Glimpse`].
+pub struct Owed<'a> {
+    key: &'a Bytes,
+    stream: &'a Stream,
+    first: StreamId,
+    count: usize,
+}
+
+impl Owed<'_> {
+    /// Absent if the reader's `present` reply has them all. It has no more than the usual limit on work allows.
+    pub fn reply_unless_in(self, present: &Reply) -> Option<Reply> {
+        let (key, count, meters) =
+            (Reply::bulk(self.key), self.count, [(); 2].map(|()| Meter::default()));
+        let [scanned, records] =
+            meters.each_ref().map(|it| self.stream.ascending(self.first, StreamId::MAX, it));
+        let streams = if let Reply::Keyed(streams) = present { &streams[..] } else { &[] };
+        let mut found = streams.iter().filter(|it| it.0 == key).flat_map(|it| items_of(&it.1));
+        let has_all = scanned.take(count).all(|record| {
+            found.next().is_some_and(|it| items_of(it).first() == Some(&id_reply(record.id())))
+        });
+        (!has_all).then(|| Reply::Keyed(vec![(key, records_reply(records, count))]))
+    }
+}
+
+fn items_of(reply: &Reply) -> &[Reply] {
+    if let Reply::Array(items) = reply { items } else { &[] }
 }

@@ -19,7 +19,7 @@ mod writes;
 pub use acks::{xack, xackdel, xdelex};
 pub use claims::{xautoclaim, xclaim, xnack};
 pub use consume::{needs_of_consumer, xreadgroup};
-pub use follow::{Form, Resumption, first_key_at, resumption, timeout, xread};
+pub use follow::{Form, Glimpse, Resumption, first_key_at, resumption, timeout, xread};
 pub use groups::xgroup;
 pub use idempotence::{Sender, xcfgset};
 pub use info::xinfo;

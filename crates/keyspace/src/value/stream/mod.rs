@@ -142,6 +142,11 @@ fn long_part(name: &[u8]) -> usize {
 }
 
 impl Stream {
+    /// A copy that shares its entries, and has no groups or producers.
+    pub fn only_entries(&self) -> Stream {
+        Stream { items: self.items.clone(), marks: self.marks, ..Stream::default() }
+    }
+
     /// Its groups and producers, under these marks.
     pub fn without_entries(&self, marks: StreamMarks) -> Stream {
         let (groups, producers) = (self.groups.clone(), self.producers.clone());
