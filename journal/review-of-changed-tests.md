@@ -272,7 +272,7 @@ The frozen files of levels 1 and 2 are unchanged, and so is `crates/check`. It f
 
 Not read: level 3's frozen files, and most new tests.
 
-Six of the eight weaker changes were then mended as that check proposed. Two remain. `splitters` keeps its new names.
+Six of the eight weaker changes were then mended as that check proposed. `splitters` [got its names back later](bugs/checks-sent-few-writes-across-shards.md).
 `admission` has no check of recovery beside staggered checkpoints: a test that was meant to show the known issue there passed.
 
 A second check by reading took `ce91e144`, `023e1568` and `c5b99332`. The last two are as strict or stricter. The first is weaker in two places, which are not yet mended.

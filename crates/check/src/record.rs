@@ -116,6 +116,8 @@ pub struct Story {
 pub enum Plot {
     /// Several clients send commands of many kinds to one string or list.
     SmallKey,
+    /// Several clients send `MSET`, `DEL`, `RENAME` and watched transactions to strings in different shards.
+    Across,
     /// A key is given a short life, and is read until after its end.
     Expiry,
     /// Keys are set and then scanned, in one walk or in one at each master.

@@ -57,6 +57,7 @@ fn entry(line: &str) -> Entry {
         "story" => {
             let plot = match second {
                 "small" => Plot::SmallKey,
+                "across" => Plot::Across,
                 "expiry" => Plot::Expiry,
                 "scan" => Plot::Scan { walks: rest.parse().unwrap() },
                 "late" => Plot::LatePop,
@@ -671,6 +672,29 @@ fn a_flush_that_is_out_of_place() {
          1 0-1 SET k x
          1 3-4 SETNX k y = 1
          1 5-6 GET k = <y|nil>",
+    );
+}
+
+#[test]
+fn a_write_across_shards_that_is_half_applied() {
+    let plant = |story| {
+        plant(
+            &[Atomic],
+            &format!("story across - \n 1 0-1 HELLO 3 = [server]; MSET a x b x \n {story}"),
+        )
+    };
+    plant("1 2-3 MGET a b = [x <x|nil>]");
+    plant("1 2-3 MSET a y b y = -UNKNOWN \n 2 4-5 MGET a b = [y <y|x>]");
+    plant("1 2-9 MSET a y b y \n 2 4-5 MGET a b = [x <x|y>]");
+    plant("1 2-3 MSET a y b y = -<UNKNOWN|TRYAGAIN> \n 2 4-5 MGET a b = [y y]");
+    plant("1 2-3 DEL a b = ? \n 2 4-5 MGET a b = [nil <nil|x>]");
+    plant("1 2-3 RENAME a c = -UNKNOWN \n 2 4-5 MGET a c = [<nil|x> x]");
+    plant("1 2-3 RENAME a c = -UNKNOWN \n 2 4-5 MGET a c = [<x|nil> nil]");
+    plant("1 2-3 RENAME <c|a> b = -ERR no such key");
+    plant(
+        "1 2-3 WATCH a; MGET a = [x]
+         1 6-7 MULTI MGET a, MSET b z c z = <nil|[[y] OK]>
+         2 4-5 MSET a y b y",
     );
 }
 

@@ -50,7 +50,7 @@ const CAST: [(Style, Work); 23] = [
 ];
 
 /// The clients that need Waybill's own commands, and how many of each there are for two casts.
-const SPECIALISTS: [(Style, Work, usize); 11] = [
+const SPECIALISTS: [(Style, Work, usize); 12] = [
     (Style::Strict, Work::Weave, 1),
     (Style::StrictDripping, Work::Weave, 1),
     (Style::Dripping, Work::Weave, 1),
@@ -62,6 +62,7 @@ const SPECIALISTS: [(Style, Work, usize); 11] = [
     (Style::Steady, Work::LatePop, 10),
     (Style::Roaming, Work::LostPop, 2),
     (Style::Hopping, Work::Messages, 2),
+    (Style::Hopping, Work::Across, 1),
 ];
 
 /// A visitor takes three steps and leaves. The others are soon all stuck in an outage, and visitors

@@ -6,14 +6,18 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::session::{Session, Style};
+use crate::history::Outcome;
 use crate::record::{Answer, Ask, Entry, Plot, Story};
 
 /// So many clients send so many commands each to a small key.
 const SMALL_KEY_CLIENTS: usize = 4;
 const SMALL_KEY_COMMANDS: usize = 7;
+/// The same for keys in different shards.
+const ACROSS_CLIENTS: usize = 3;
+const ACROSS_REQUESTS: usize = 6;
 const MESSAGES: usize = 8;
 const SCANNED_KEYS: usize = 100;
 /// On a busy machine one scan can outlast a short run. So a scan that has begun may go on for this long after the run.
@@ -82,6 +86,48 @@ impl Session<'_> {
         helpers.into_iter().for_each(|helper| self.join(helper));
         self.conclude(&[commands[0].replace('#', key)], &[key]);
         Plot::SmallKey
+    }
+
+    /// Each request names at least two of three keys. Those are in as many shards as there are.
+    pub fn write_across_shards(&mut self) -> Plot {
+        let groups = &self.stage.groups;
+        let first = self.random.random_range(0..groups.len());
+        let keys = [0, 2, 4].map(|it| &groups[(first + it) % groups.len()]);
+        let keys = keys.map(|group| format!("{group}story.{}", self.unique()));
+        let play = |helper: &mut Session| {
+            // Each write in doubt doubles the orders that the judge must try.
+            (0..ACROSS_REQUESTS).any(|_| helper.ask_across(keys.clone()) == Some(Outcome::Unknown))
+        };
+        let mut helpers = [(); ACROSS_CLIENTS].map(|()| self.helper(Style::Hopping, false));
+        thread::scope(|scope| helpers.iter_mut().for_each(|it| drop(scope.spawn(|| play(it)))));
+        helpers.into_iter().for_each(|helper| self.join(helper));
+        self.conclude(&[format!("MGET {}", keys.join(" "))], &keys.each_ref());
+        Plot::Across
+    }
+
+    fn ask_across(&mut self, mut keys: [String; 3]) -> Option<Outcome> {
+        keys.shuffle(&mut self.random);
+        let ([a, b, c], value) = (keys, self.unique());
+        let set = format!("MSET {b} {value} {c} {value}");
+        let got = match self.random.random_range(0..8) {
+            0 | 1 => self.call(format!("MGET {a} {b} {c}")),
+            2 => self.call(set),
+            3 => self.call(format!("{set} {a} {value}")),
+            4 => self.call(format!("DEL {a} {b}")),
+            5 | 6 => self.call(format!("RENAME {a} {b}")),
+            _ => {
+                let look = format!("MGET {a} {b}");
+                let looked =
+                    self.send(vec![format!("WATCH {a}"), format!("WATCH {b}"), look.clone()]);
+                if !looked.iter().all(Answer::is_success) {
+                    self.disconnect();
+                    return Some(Outcome::Refused);
+                }
+                self.send_on_same(vec![Ask::Transaction { guard: None, commands: vec![look, set] }])
+                    .remove(0)
+            }
+        };
+        got.outcome()
     }
 
     /// A long life outlasts the pause with which the cluster's clock leaps, and so notices a leap.

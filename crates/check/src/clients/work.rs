@@ -36,6 +36,7 @@ pub(super) enum Work {
     ListLedger,
     // The stories.
     SmallKey,
+    Across,
     Expiry,
     Scan,
     LatePop,
@@ -48,7 +49,10 @@ pub(super) enum Work {
 impl Work {
     pub fn is_story(self) -> bool {
         use Work::*;
-        matches!(self, SmallKey | Expiry | Scan | LatePop | LostPop | Messages | Flush | Ballast)
+        matches!(
+            self,
+            SmallKey | Across | Expiry | Scan | LatePop | LostPop | Messages | Flush | Ballast
+        )
     }
 
     pub fn step(self, session: &mut Session) {
@@ -66,6 +70,7 @@ impl Work {
             Work::Weave => session.weave(),
             Work::ListLedger => session.list_ledger(),
             Work::SmallKey => session.tell(Session::share_small_key),
+            Work::Across => session.tell(Session::write_across_shards),
             Work::Expiry => session.tell(Session::watch_expiry),
             Work::Scan => session.tell(Session::scan),
             Work::LatePop => session.tell(Session::give_up_waiting),

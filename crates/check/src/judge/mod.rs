@@ -12,6 +12,7 @@
 //!
 //! A breach is reported only if no reading of the unanswered commands could excuse it.
 
+mod across;
 mod cuts;
 mod lateness;
 mod messages;
@@ -20,6 +21,7 @@ mod pipelines;
 mod queues;
 mod real_time;
 mod returns;
+mod search;
 mod small_keys;
 mod stories;
 pub mod timing;

@@ -3,7 +3,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::real_time::AFTERMATH;
-use super::{Judge, Promise, ROUNDING, small_keys};
+use super::search::has_order;
+use super::{Judge, Promise, ROUNDING, across, small_keys};
 use crate::Kind;
 use crate::history::Outcome;
 use crate::record::{
@@ -34,7 +35,7 @@ pub(super) struct Step<'a> {
 impl<'a> Step<'a> {
     fn all(story: &'a Story) -> Vec<Step<'a>> {
         let step = |batch: &'a Batch, Call(ask, got, answered): &'a Call| {
-            let mut words = Vec::from_iter(ask.commands().concat().split(' ').map(String::from));
+            let mut words = Vec::from_iter(ask.commands().join(" ").split(' ').map(String::from));
             let is_once = words[0] == "WB.ONCE";
             words.drain(..if is_once { 2 } else { 0 });
             Step { words, got, sent: batch.sent, answered: *answered, is_once, batch }
@@ -51,7 +52,12 @@ impl<'a> Step<'a> {
     }
 
     pub fn is_done(&self) -> bool {
-        self.got.is_success()
+        self.got.is_success() || self.lacks_source()
+    }
+
+    /// That error is a `RENAME`'s answer, and no failure.
+    fn lacks_source(&self) -> bool {
+        self.is("RENAME") && matches!(self.got, Answer::Error(text) if text == history::NO_SUCH_KEY)
     }
 
     pub fn is_refused(&self) -> bool {
@@ -101,6 +107,10 @@ impl Judge<'_> {
                 Plot::SmallKey => {
                     small_key(steps, &flushes, &mut found);
                     (Promise::Linearizable, "small keys searched", needed)
+                }
+                Plot::Across => {
+                    across::judge(steps, &mut found);
+                    (Promise::Atomic, "searches and watches across shards", needed)
                 }
                 Plot::Expiry => {
                     self.expiry(steps, &mut found);
@@ -223,7 +233,7 @@ fn errors(steps: &[Step], found: &mut Findings) {
         let is_allowed = match step.got.outcome() {
             Some(outcome) => outcome != Outcome::Full || !adds_nothing,
             None if step.is_revoked() => steps.iter().any(may_have_settled),
-            None => false,
+            None => step.lacks_source(),
         };
         found.test(
             !is_allowed,
@@ -239,7 +249,7 @@ fn small_key(steps: &[Step], flushes: &[&Step], found: &mut Findings) {
     let (first, last) =
         (steps.iter().map(|it| it.sent).min(), steps.iter().map(|it| it.answered).max());
     steps.extend(flushes.iter().filter(|it| Some(it.over_by()) >= first && Some(it.sent) <= last));
-    if let Some(has_order) = small_keys::has_order(&steps) {
+    if let Some(has_order) = has_order::<small_keys::SmallKey>(&steps) {
         found.test(!has_order, Promise::Linearizable, "no order gives Redis's replies");
     }
 }
