@@ -313,6 +313,9 @@ pub struct Peek {
     pub time: Time,
     #[prost(message, repeated, tag = "3")]
     pub keys: Vec<Known>,
+    /// Present for a stale read. The verdict may then be as of any time from this one on.
+    #[prost(message, optional, tag = "4")]
+    pub stale_floor: Option<Time>,
 }
 
 #[derive(Clone, PartialEq, Oneof)]

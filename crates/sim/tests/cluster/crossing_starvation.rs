@@ -55,8 +55,7 @@ fn a_write_of_several_held_keys_gets_its_turn() {
 }
 
 #[test]
-#[should_panic(expected = "a stale read was refused")]
-fn known_bug_a_region_that_is_cut_off_serves_stale_reads_of_held_keys() {
+fn a_region_that_is_cut_off_serves_stale_reads_of_held_keys() {
     let mut script = Script::new(Plan::new(2, 4));
     let ([x, y], [writer, reader]) =
         ([0, 1].map(|it| script.tag(it)), [0; 2].map(|it| script.connect_raw(it)));

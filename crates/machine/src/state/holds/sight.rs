@@ -30,6 +30,8 @@ pub struct Sight {
     /// That of the state from which it was taken.
     stamp: Time,
     time: Time,
+    /// The deciding shards have told of all up to this time. It is below `time` only for a stale read.
+    known_through: Time,
 }
 
 impl Holds {
@@ -37,13 +39,13 @@ impl Holds {
     fn peeks<'a>(keys: impl Iterator<Item = &'a Held>, time: Time) -> Vec<Peek> {
         let mut peeks = BTreeMap::new();
         for &Held { ref key, anchor, version, .. } in keys {
-            let peek = peeks.entry(anchor).or_insert(Peek { anchor, time, keys: Vec::new() });
+            let peek = peeks.entry(anchor).or_insert(Peek { anchor, time, ..Peek::default() });
             peek.keys.push(Known { key: key.clone(), version });
         }
         peeks.into_values().collect()
     }
 
-    fn decided(&self, Peek { anchor, time, keys }: &Peek) -> Verdict {
+    fn decided(&self, Peek { anchor, time, keys, .. }: &Peek) -> Verdict {
         let fates = keys.iter().filter_map(|Known { key, version }| {
             let value = self.decisions.value_at(key, *version, *time)?;
             Some(Fate { key: key.clone(), value: Some(value.clone()) })
@@ -82,6 +84,10 @@ impl Sight {
         self.time
     }
 
+    pub fn known_through(&self) -> Time {
+        self.known_through
+    }
+
     /// Takes the reply to one of its peeks. Returns false if it has a life that would be over, unless
     /// a release at the sight's stamp would have found that too. The shard has timed no later end.
     pub fn learn(&mut self, verdict: &Verdict) -> bool {
@@ -91,6 +97,7 @@ impl Sight {
                 (key, it.keeps_life && self.keyspace.outline(key, self.stamp).is_some())
             }));
         show(&mut self.keyspace, &self.drifts, verdict);
+        self.known_through = self.known_through.min(verdict.as_of);
         let is_alive = |key, time| self.keyspace.outline(key, time).is_some();
         lives.into_iter().all(|(key, may_be_put_off)| {
             is_alive(key, self.time) || !may_be_put_off && !is_alive(key, self.stamp)
@@ -162,7 +169,7 @@ impl State {
         let keys = self.held_keys_of(op);
         let drifts = drifts_of(keys.iter().copied());
         (
-            Sight { keyspace: self.keyspace.clone(), drifts, stamp, time },
+            Sight { keyspace: self.keyspace.clone(), drifts, stamp, time, known_through: time },
             Holds::peeks(keys.into_iter(), time),
         )
     }
