@@ -29,6 +29,8 @@ pub struct Shard {
     /// It is to end up with no slots.
     pub is_draining: bool,
     pub max_bytes: u64,
+    /// The most bytes that one move may bring it, unless they are of one unit.
+    pub largest_move: Option<u64>,
     /// All that counts towards that limit, which is more than its slots hold.
     pub used_bytes: u64,
     pub slot_bytes: BTreeMap<u16, u64>,

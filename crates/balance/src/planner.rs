@@ -251,15 +251,19 @@ impl Planner<'_> {
             routes.entry((unit.owner, to)).or_default().push(unit.clone());
         }
         let id = |bin: usize| self.shards[bin].id;
-        let describe = |((from, to), units): (_, Vec<Unit>)| Move {
+        let describe = |((from, to), units): (_, &[Unit])| Move {
             from: id(from),
             to: id(to),
             slots: units.iter().map(|unit| unit.slots.clone()).collect(),
-            bytes: bytes(&units),
+            bytes: bytes(units),
             load: units.iter().map(|unit| unit.load).sum(),
         };
+        let parts = routes.iter().flat_map(|(&(from, to), units)| {
+            let most = self.shards[to].largest_move.unwrap_or(u64::MAX);
+            parts_of(units, most).map(move |part| ((from, to), part))
+        });
         Plan {
-            moves: routes.into_iter().map(describe).collect(),
+            moves: parts.map(describe).collect(),
             alone: alone
                 .map(|(unit, home)| (SlotSet::from(unit.slots.clone()), id(home)))
                 .collect(),
@@ -276,6 +280,19 @@ impl Bin {
         self.cost -= cost(&leaving);
         leaving
     }
+}
+
+/// Each part has one unit, or no more than `most` bytes.
+fn parts_of(mut units: &[Unit], most: u64) -> impl Iterator<Item = &[Unit]> {
+    std::iter::from_fn(move || {
+        let mut total = units.first()?.bytes;
+        let others = units[1..].iter().take_while(|unit| {
+            total += unit.bytes;
+            total <= most
+        });
+        let count = 1 + others.count();
+        units.split_off(..count)
+    })
 }
 
 fn cost(units: &[Unit]) -> f64 {

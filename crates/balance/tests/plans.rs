@@ -173,3 +173,13 @@ fn random_clusters_are_drained_within_memory_and_come_to_rest() {
         }
     }
 }
+
+#[test]
+fn a_move_that_its_taker_cannot_hold_at_once_is_made_in_parts() {
+    let mut shards = cluster(2, 0);
+    (shards[0].largest_move, shards[1].is_draining) = (Some(GIB / 8), true);
+    put(&mut shards, 9000, GIB / 4, 0.0);
+    let plan = rebalance(&mut shards).unwrap();
+    assert!(plan.moves.iter().all(|it| it.bytes <= GIB / 8 || it.slots.len() == 1));
+    assert!(plan.moves.len() <= 6 && shards[1].slots.is_empty());
+}

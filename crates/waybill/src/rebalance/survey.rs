@@ -53,6 +53,11 @@ pub fn shards(
     let (used, kept) =
         data.fold((1, 1), |sum, it| (sum.0 + it.used_bytes, sum.1 + it.kept_bytes()));
     let stretch = (used as f64 / kept as f64).min(2.0 * config.shard_count() as f64);
+    let staying = owned.keys().filter(|it| !draining.contains(it)).count().max(1);
+    let kept_in = |&id: &ShardId| {
+        answers.iter().flatten().filter_map(|it| Some(it.replica(id)?.data.kept_bytes())).max()
+    };
+    let kept_by_each = owned.keys().filter_map(kept_in).sum::<u64>() / staying as u64;
     let describe = |(id, slots): (ShardId, SlotSet)| {
         let hosts = config.hosts(id);
         let replicas = hosts.iter().filter_map(|&node| answers[node].as_ref().ok()?.replica(id));
@@ -63,10 +68,13 @@ pub fn shards(
         let work = |rate: Rate| rate.writes + rate.reads / hosts.len() as f64;
         let hot = load.slots.iter().filter(|hot| slots.contains(hot.slot));
         let limit = replicas.map(|it| it.data.max_bytes).min().unwrap_or_default();
+        // Cache keys that are on their way cannot be evicted, so they must fit beside the rest.
+        let for_cache = limit.saturating_sub(kept_by_each).max(limit / 10);
         Ok(balance::Shard {
             id,
             is_draining: draining.contains(&id),
             max_bytes: (limit as f64 * stretch) as u64,
+            largest_move: (used > kept).then_some(for_cache / 2),
             used_bytes: freshest.data.used_bytes,
             slot_bytes: freshest.slot_bytes.clone().unwrap_or_default(),
             load: load.shards.get(&id).copied().map_or(0.0, work),
