@@ -63,6 +63,11 @@ pub fn is_short(bytes: usize, took: Duration, quickest: Duration) -> bool {
     bytes <= PARCEL_BYTES || took <= quickest + QUEUEING
 }
 
+/// What the last pass needs to dismiss waiters with so many places in lines, and to carry those. No earlier pass shows it.
+pub fn time_for_places(places: usize) -> Duration {
+    Duration::from_micros(10 * places as u64).min(MOST_SLACK)
+}
+
 impl Convergence {
     pub fn brake(&self) -> Option<&Brake> {
         self.brake.as_ref()

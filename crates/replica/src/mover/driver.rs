@@ -135,13 +135,19 @@ impl Driver {
         };
         let next = (clock + WARN_AHEAD).nanos().next_multiple_of(GIVE_EVERY.as_nanos() as u64);
         let next = Time::from_nanos(next);
-        let action = match departure.give_at {
+        let warning = match departure.give_at {
             // A warning makes gateways do more work, so it is not given needlessly early.
-            None if next <= clock + 2 * WARN_AHEAD => Action::Warn(next),
-            Some(give_at) if clock >= give_at => Action::Give(allowance.as_millis() as u32),
+            None if next <= clock + 2 * WARN_AHEAD => Some(Action::Warn(next)),
+            Some(give_at) if clock >= give_at => None,
             _ => return,
         };
-        self.own_step.send(view, errands, || action);
+        let give = || {
+            let places = view.state.places_in(&departure.slots);
+            Action::Give(
+                (allowance + super::convergence::time_for_places(places)).as_millis() as u32
+            )
+        };
+        self.own_step.send(view, errands, || warning.unwrap_or_else(give));
     }
 
     /// Returns whether it may have more to send at once.

@@ -192,6 +192,22 @@ fn known_bug_57_a_move_on_slow_links_refuses_no_writer_of_large_values() {
     assert_eq!(replies.find(|it| it.1.is_error()), None, "bug 57: nothing failed");
 }
 
+#[test]
+fn one_hand_over_carries_the_places_of_many_waiters() -> Verdict {
+    let (mut world, tag) = found(narrow(plan(), 1))?;
+    let lists = String::from_iter((0..40).map(|it| format!(" {tag}queue{it}")));
+    let workers = Vec::from_iter((0..500).map(|it| world.connect_raw(it % 4)));
+    for &worker in &workers {
+        world.send_raw(worker, &[format!("BLPOP{lists} 0")]);
+        world.run_for(SECOND / 250)?;
+    }
+    start(&mut world, &tag);
+    write_during_the_move(&mut world, 40 * SECOND, &mut [])?;
+    assert_eq!(check_hand_overs(&world)?, 1);
+    assert!(workers.into_iter().all(|it| world.take_raw(it).is_empty()));
+    Ok(())
+}
+
 /// Seed 4001044. Writes were stamped at the clock's upper bound, far above the order's own clock, by
 /// which the driver timed *give*. So each was ordered after its warning had lapsed.
 #[test]
