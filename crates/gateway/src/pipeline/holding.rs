@@ -78,7 +78,11 @@ impl Crossings {
     }
 
     fn anchor_for(&self, now: Duration, crossing: &Crossing, shards: &Shards) -> u16 {
-        crossing.anchor(self.rivals.anchor_at(now, crossing.slots(), shards.map()), shards)
+        let of_cache = self.rivals.anchor_of_cache(now).filter(|_| crossing.is_of_cache);
+        crossing.anchor(
+            of_cache.or_else(|| self.rivals.anchor_at(now, crossing.slots(), shards.map())),
+            shards,
+        )
     }
 
     /// An op of the next command's setup has been answered. If that was a bar, half of its life is left for the flush's commit.
@@ -325,8 +329,12 @@ impl Pipeline {
 
     /// Remembers the anchor of the hold that has turned the request away, if the shard has named it.
     fn note_anchor(&mut self, now: Duration, number: u64, result: &ShardResult, shards: &Shards) {
-        let &ShardResult::Deferred { anchor: Some(anchor), .. } = result else { return };
+        let &ShardResult::Deferred { anchor, .. } = result else { return };
         let crossing = self.queue.at(number).plan().crossing.as_ref().expect("it spans slots");
+        if crossing.is_of_cache {
+            self.crossings.rivals.note_in_cache(now);
+        }
+        let Some(anchor) = anchor else { return };
         match crossing.is_plain {
             true => self.update_crossing(number, |it| it.invited_to = Some(anchor)),
             false => self.crossings.rivals.note_anchor(now, crossing.slots(), anchor, shards.map()),

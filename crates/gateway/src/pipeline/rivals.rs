@@ -10,6 +10,8 @@ use level::Level;
 pub struct Rivals {
     /// Until then its requests expect rivals.
     until: Duration,
+    /// Until then its writes of cache keys expect rivals that other shards decide.
+    cache_until: Duration,
     /// For each slot of a request that has met a hold, the anchor of that hold, and until when it counts.
     anchors: BTreeMap<u16, (u16, Duration)>,
 }
@@ -25,6 +27,16 @@ impl Rivals {
 
     pub fn are_expected(&self, now: Duration) -> bool {
         now < self.until
+    }
+
+    /// A write of cache keys has had to wait for another deciding shard.
+    pub fn note_in_cache(&mut self, now: Duration) {
+        self.cache_until = end_of_memory(now);
+    }
+
+    /// A cache's clients write ever other sets of keys, so they would never agree slot by slot.
+    pub fn anchor_of_cache(&self, now: Duration) -> Option<u16> {
+        (now < self.cache_until).then_some(0)
     }
 
     /// A request with these slots has met a hold with this anchor.

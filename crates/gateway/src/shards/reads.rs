@@ -185,6 +185,11 @@ impl OpenRead {
 
     fn choose(&self, links: &[Link]) -> Option<usize> {
         let may_ask = |&link: &usize| self.refused_by & 1 << link == 0 && links[link].takes_reads();
-        (0..links.len()).filter(may_ask).min_by_key(|&link| links[link].status().slow)
+        // A stale peek comes from a region that is known to be cut off, and has no time to find that out again.
+        let stays_near =
+            matches!(self.ticket, Ticket::Releaser(_)) && self.read.stale_floor.is_some();
+        (0..links.len())
+            .filter(may_ask)
+            .min_by_key(|&link| links[link].status().slow && !stays_near)
     }
 }

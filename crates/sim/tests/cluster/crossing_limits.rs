@@ -184,3 +184,31 @@ fn a_deletion_that_is_split_waits_for_a_held_key() {
     let deletion = format!("DEL {first}{} {second}", String::from_iter(absent));
     assert_eq!(script.call_at(0, &deletion), "2");
 }
+
+#[test]
+fn a_cache_is_cleared_though_its_names_take_longer_to_send_than_a_hold_lasts() {
+    let cache = cluster::Cache { keys: vec!["page*".into()], databases: None };
+    let link = Bandwidth { bytes_per_second: 1_000_000, ..Bandwidth::UNLIMITED };
+    let mut script =
+        Script::new(Plan { cache, bandwidths: vec![Some(link); 3], ..Plan::new(4, 3) });
+    let (line, names) = (script.connect_raw(0), (0..12_000).map(|it| format!(" page{it:0100}")));
+    script.call(line, "WB.HOLD 20000");
+    script.call(line, &format!("SET page{:0100} 1", 7));
+    script.send_raw(line, &[format!("DEL{}", String::from_iter(names))]);
+    assert_eq!(script.heard_within(line, 10_000), ["1"]);
+}
+
+#[test]
+fn values_on_their_way_to_other_shards_do_not_fill_the_deciding_one() {
+    let max_memory = 8 << 20;
+    let mut script = Script::new(Plan { max_memory, ..Plan::new(2, 3) });
+    let ([from, to], line) = ([0, 1].map(|it| script.tag(it)), script.connect_raw(0));
+    script.call(line, &format!("SETRANGE {from} 499999 x"));
+    script.send_raw(line, &vec![format!("COPY {from} {to} REPLACE"); 40]);
+    while script.unanswered(line) > 0 {
+        script.wait(10);
+        let used = script.freshest(0).unwrap().stats().used_bytes;
+        assert!(used <= max_memory, "it uses {used} bytes");
+    }
+    assert_eq!(script.hear(line, 40), ["1"; 40]);
+}

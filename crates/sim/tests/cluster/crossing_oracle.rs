@@ -27,6 +27,7 @@ type Request = Vec<String>;
 struct Round {
     watched: String,
     awaited: String,
+    followed: String,
     pipeline: Vec<Request>,
 }
 
@@ -35,6 +36,7 @@ struct Round {
 struct Effects {
     watcher: String,
     waiter: String,
+    follower: String,
     /// Each key's contents, and whether it expires.
     keys: BTreeMap<String, String>,
     events: BTreeMap<String, Vec<String>>,
@@ -48,6 +50,7 @@ struct Cluster {
     writer: ConnectionId,
     watcher: ConnectionId,
     waiter: ConnectionId,
+    follower: ConnectionId,
     cache: ConnectionId,
     subscriber: ConnectionId,
 }
@@ -57,9 +60,10 @@ impl Cluster {
         let mut script = Script::new(Plan::new(shards, 3));
         script.call_at(0, "CONFIG SET notify-keyspace-events KAnoc");
         let subscriber = script.subscriber(0, "psubscribe", &["__keyspace@0__:*".into()]);
-        let [writer, watcher, waiter, cache] = [0, 1, 2, 1].map(|it| script.connect_raw(it));
+        let [writer, watcher, waiter, follower, cache] =
+            [0, 1, 2, 2, 1].map(|it| script.connect_raw(it));
         ["HELLO 3", "CLIENT TRACKING ON"].iter().for_each(|it| _ = script.call(cache, it));
-        Cluster { script, tags, writer, watcher, waiter, cache, subscriber }
+        Cluster { script, tags, writer, watcher, waiter, follower, cache, subscriber }
     }
 
     fn send(&mut self, line: ConnectionId, commands: &[String]) {
@@ -86,6 +90,7 @@ impl Cluster {
         self.call(self.cache, &Vec::from_iter(keys.iter().map(|it| format!("TYPE {it}"))));
         self.call(self.watcher, &[format!("WATCH {}", round.watched)]);
         self.send(self.waiter, &[format!("BLPOP {} 0", round.awaited)]);
+        self.send(self.follower, &[format!("XREAD COUNT 1 BLOCK 0 STREAMS {} $", round.followed)]);
         self.script.wait(300);
         let mut heard = self.call(self.writer, &round.pipeline.concat()).into_iter();
         let replies = round.pipeline.iter().map(|it| heard.nth(it.len() - 1).unwrap()).collect();
@@ -98,9 +103,22 @@ impl Cluster {
             self.script.wait(300);
         }
         let waiter = self.hear(self.waiter, 1).remove(0);
+        if self.script.unanswered(self.follower) > 0 {
+            let (key, last) = (&round.followed, u64::MAX);
+            self.call(
+                self.writer,
+                &[
+                    format!("DEL {key}"),
+                    format!("XADD {key} {last}-{last} no thing"),
+                    format!("DEL {key}"),
+                ],
+            );
+            self.script.wait(300);
+        }
         let effects = Effects {
             watcher,
             waiter,
+            follower: self.hear(self.follower, 1).remove(0),
             keys: self.contents(keys),
             events: self.events(),
             removed: self.removed(),
@@ -117,6 +135,8 @@ impl Cluster {
             "LRANGE # 0 -1",
             "SCARD #",
             "ZRANGE # 0 -1 WITHSCORES",
+            "XRANGE # - +",
+            "XINFO GROUPS #",
         ];
         let all = keys.iter().flat_map(|key| reads.map(|it| it.replace('#', key)));
         let replies = self.call(self.writer, &Vec::from_iter(all));
@@ -149,16 +169,31 @@ impl Cluster {
 
 /// Whether its reply and its effect depend on neither the time nor chance.
 fn is_repeatable(command: &Command) -> bool {
-    let varies = ["ttl", "expiretime", "rand", "spop", "dump", "object", "memory", "scan", "wb."];
+    let varies = [
+        "ttl",
+        "expiretime",
+        "rand",
+        "spop",
+        "dump",
+        "object",
+        "memory",
+        "scan",
+        "wb.",
+        "xinfo",
+        "xpending",
+        "claim",
+    ];
     command.scope.is_keyed()
-        && !matches!(command.group, Group::Stream | Group::PubSub | Group::Scripting)
-        && !command.blocking
+        && !matches!(command.group, Group::PubSub | Group::Scripting)
+        && (!command.blocking || command.group == Group::Stream)
         && !varies.iter().any(|it| command.name.contains(it))
 }
 
 struct Draws {
     dice: Dice,
     generator: Generator,
+    /// How many entries of streams it has numbered.
+    entries: u64,
 }
 
 impl Draws {
@@ -166,7 +201,12 @@ impl Draws {
         let table = keyspace::commands().iter().filter(|it| is_repeatable(it) && is_wanted(it));
         let table = Vec::from_iter(table);
         loop {
-            let args = self.generator.call_of(self.dice.pick(&table));
+            let command = self.dice.pick(&table);
+            let args = self.generator.call_of(command);
+            let needs_time = |word: &[u8]| [&b"*"[..], b"BLOCK", b"CLAIM"].contains(&word);
+            if command.group == Group::Stream && args.iter().any(|it| needs_time(it)) {
+                continue;
+            }
             // The simulator's clients part words at spaces.
             if args
                 .iter()
@@ -178,7 +218,7 @@ impl Draws {
     }
 
     fn some_command(&mut self) -> String {
-        match self.dice.below(8) {
+        match self.dice.below(12) {
             0..3 => self.command(|it| {
                 let has_several =
                     ["...", "newkey", "destination"].iter().any(|word| it.syntax.contains(word));
@@ -191,8 +231,26 @@ impl Draws {
                 self.generator.key(Group::List),
                 self.generator.key(Group::List)
             ),
+            7 => {
+                self.entries += 1;
+                format!("XADD {} {}-1 n 1", self.generator.key(Group::Stream), self.entries)
+            }
+            8 => self.command(|it| it.group == Group::Stream && it.access == Access::Write),
+            9 => {
+                let [from, to] = [(); 2].map(|()| self.generator.key(Group::Stream));
+                format!("{} {from} {to}", self.dice.pick(&["RENAME", "RENAME", "COPY", "DEL"]))
+            }
             _ => self.command(|_| true),
         }
+    }
+
+    /// A script that runs one command.
+    fn script(&mut self) -> String {
+        let command = self.some_command();
+        let (all, words) = (self.generator.keys(), Vec::from_iter(command.split(' ')));
+        let keys = Vec::from_iter(all.iter().map(|it| &it[..]).filter(|it| words.contains(it)));
+        let head = ["EVAL", "return(redis.pcall(unpack(ARGV)))", &keys.len().to_string()];
+        [&head[..], &keys, &words].concat().join(" ")
     }
 
     fn transaction(&mut self, last: Option<String>) -> Request {
@@ -207,6 +265,7 @@ impl Draws {
     fn round(&mut self) -> Round {
         let mut request = || match self.dice.chance(0.4) {
             true => self.transaction(None),
+            false if self.dice.chance(0.25) => vec![self.script()],
             false => vec![self.some_command()],
         };
         let mut pipeline = Vec::from([(); 6].map(|()| request()));
@@ -216,13 +275,15 @@ impl Draws {
             (key, millis, false) => format!("HPEXPIRE {key} {millis} FIELDS 3 f0 f1 f2"),
         };
         pipeline.push(self.transaction(Some(life)));
-        Round { watched: self.key(), awaited: self.generator.key(Group::List), pipeline }
+        let [awaited, followed] = [Group::List, Group::Stream].map(|it| self.generator.key(it));
+        Round { watched: self.key(), awaited, followed, pipeline }
     }
 }
 
 /// Returns how many requests were compared, and how many got `CROSSSLOT`.
 fn compare(seed: u64) -> Result<(usize, usize), String> {
-    let mut draws = Draws { dice: Dice::new(seed), generator: Generator::new(seed, TAG, false) };
+    let mut draws =
+        Draws { dice: Dice::new(seed), generator: Generator::new(seed, TAG, false), entries: 0 };
     let first = seed as usize % 2;
     let tags = [first, 1 - first].map(|it| Plan::new(2, 3).tags(it).next().unwrap());
     let [mut across, mut in_one] = [2, 1].map(|it| Cluster::new(it, tags.clone()));
@@ -241,9 +302,9 @@ fn compare(seed: u64) -> Result<(usize, usize), String> {
         // A client may be told of a key that has not changed.
         let missed = Vec::from_iter(expected.2.difference(&invalidations));
         if (&replies, &effects) != (&expected.0, &expected.1) || !missed.is_empty() {
-            let Round { watched, awaited, .. } = round;
+            let Round { watched, awaited, followed, .. } = round;
             return Err(format!(
-                "{sent:?}, watching {watched}, awaiting {awaited}, missing {missed:?}\nacross: {replies:?} {effects:?}\none shard: {:?} {:?}",
+                "{sent:?}, watching {watched}, awaiting {awaited} and {followed}, missing {missed:?}\nacross: {replies:?} {effects:?}\none shard: {:?} {:?}",
                 expected.0, expected.1
             ));
         }

@@ -3,7 +3,7 @@
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::ConnectionId;
 
-use super::script::Script;
+use super::script::{Script, millis};
 
 /// Has each connection send its pipeline again whenever it is answered, for ten seconds. `#` stands for a new number.
 /// Returns how often each was answered.
@@ -89,4 +89,33 @@ fn a_pipeline_does_not_wait_for_the_notice_of_another_word() {
         script.now() - began
     };
     assert!(time_after_holding("part") * 3 / 2 < time_after_holding("lock"));
+}
+
+/// Rails gives up after a second.
+#[test]
+fn writes_of_hot_cache_keys_are_answered_within_a_second() {
+    let mut slow = Vec::new();
+    let cache = cluster::Cache { keys: vec!["views/*".into()], databases: None };
+    let mut script = Script::new(Plan { cache, ..Plan::new(4, 4) });
+    let mut dice = waybill_sim::dice::Dice::new(1);
+    let mut clients = Vec::from_iter((0..64).map(|it| (script.connect_raw(it % 16), script.now())));
+    for _ in 0..1500 {
+        for (line, due) in &mut clients {
+            for (at, reply) in script.take_raw(*line) {
+                slow.extend(
+                    (reply.is_error() || at > *due + millis(1000)).then_some((*due, at - *due)),
+                );
+                *due = at + millis(dice.below(2000) as u64);
+            }
+            if script.unanswered(*line) == 0 && *due <= script.now() {
+                let (count, is_set) = (dice.pick(&[1, 1, 2, 3]), dice.chance(0.5));
+                let (verb, value) = if is_set { ("MSET", " page") } else { ("DEL", "") };
+                let keys = (0..count).map(|_| format!(" views/{}{value}", dice.below(20)));
+                script.send_raw(*line, &[format!("{verb}{}", String::from_iter(keys))]);
+                *due = script.now();
+            }
+        }
+        script.wait(10);
+    }
+    assert!(slow.is_empty(), "{slow:?}");
 }

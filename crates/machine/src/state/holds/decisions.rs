@@ -51,6 +51,10 @@ impl Decisions {
         self.bytes
     }
 
+    pub fn open_bytes_before(&self, time: Time) -> usize {
+        self.open().filter(|it| it.as_of < time).map(bytes_of).sum()
+    }
+
     pub fn open(&self) -> impl Iterator<Item = &Verdict> {
         self.open.values().map(|it| &**it)
     }
