@@ -212,7 +212,7 @@ impl Tracking {
         if stamp.since(since.max(self.emptied_at)) > SWEEP_LAG_MAX {
             self.emptied_at = stamp;
             for (&number, _) in self.registrations.iter().filter(|it| !it.1.prefixes.is_empty()) {
-                self.news.entry(number).or_default().is_flush = true;
+                self.news.entry(number).or_default().are_prefixes_behind = true;
             }
         }
     }

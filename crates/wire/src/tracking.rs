@@ -94,6 +94,9 @@ pub struct Invalidations {
     /// The replica has skipped part of the log, and has ended the registration.
     #[prost(bool, tag = "8")]
     pub is_over: bool,
+    /// Keys under the prefixes may have ended, and cannot be named yet.
+    #[prost(bool, tag = "9")]
+    pub are_prefixes_behind: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

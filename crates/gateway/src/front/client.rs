@@ -27,6 +27,7 @@ use crate::front::connection::{
 use crate::front::quick::Stop;
 use crate::grace::Departure;
 use crate::node::Node;
+use crate::node::absences::Spell;
 use crate::node::latency::Kind;
 use crate::node::pubsub::PubSub;
 use crate::node::server::{Server, Usage};
@@ -116,6 +117,8 @@ pub struct Client {
     /// The position in the output at which its last notice ends. It gets no more until then.
     notices_end: u64,
     hearing: Hearing,
+    /// The latest when it subscribed.
+    first_spell: Spell,
     /// The position in the output at which it was last told to forget all that it has cached.
     pub forgetting_ends: u64,
     /// When its last input may have reached the socket.
@@ -158,6 +161,7 @@ impl Client {
             is_subscriber: false,
             notices_end: 0,
             hearing: Hearing::START,
+            first_spell: 0,
             forgetting_ends: 0,
             last_sent: now,
             awaits_homes: false,
@@ -772,7 +776,9 @@ impl Client {
             }
             Action::Confirm { rest } => {
                 node.server.stats.commands += 1;
-                self.is_subscriber = true;
+                if !std::mem::replace(&mut self.is_subscriber, true) {
+                    self.first_spell = node.absences.latest();
+                }
                 self.output.skips_reply = false;
                 rest.into_iter().for_each(|rest| self.input.defer(rest, arrival.waiting_since));
                 return 0;

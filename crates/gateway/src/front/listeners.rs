@@ -41,10 +41,6 @@ impl Front {
 
     /// Closes the cluster clients' subscribers to notifications, since another master sends some of theirs.
     pub fn close_notified(&mut self, now: Duration, node: &mut Node) {
-        let is_notified = |it: &Subscriber| {
-            let mut names = it.names(TopicKind::Channel).chain(it.names(TopicKind::Pattern));
-            names.any(|name| name.starts_with(b"__key"))
-        };
         for id in node.pubsub.clients() {
             if self.clients.get(&id).is_some_and(|it| it.profile.entrance == Entrance::Cluster)
                 && node.pubsub.subscriber(id).is_some_and(|it| it.has_begun() && is_notified(it))
@@ -54,13 +50,24 @@ impl Front {
         }
     }
 
-    /// Closes ioredis's subscribers to shard channels that are advertised elsewhere. After a mere `sunsubscribe` it would
-    /// stay deaf, if the node that it asks next has not seen the change.
-    pub fn review_shard_channels(&mut self, now: Duration, node: &mut Node) {
-        if now < self.next_channel_review || node.pubsub.is_idle() {
+    pub fn review_cluster_subscribers(&mut self, now: Duration, node: &mut Node) {
+        if now < self.next_channel_review {
             return;
         }
         self.next_channel_review = now + SHARD_CHANNEL_INTERVAL;
+        let subscribers = node.pubsub.clients().into_iter();
+        let profiles = subscribers.filter_map(|id| Some(&self.clients.get(&id)?.profile));
+        node.server.notified_lettuces = profiles
+            .filter(|it| it.entrance.is_cluster() && it.is_lettuce())
+            .filter(|it| node.pubsub.subscriber(it.id).is_some_and(is_notified))
+            .map(|it| it.peer.ip())
+            .collect();
+        self.review_shard_channels(now, node);
+    }
+
+    /// Closes ioredis's subscribers to shard channels that are advertised elsewhere. After a mere `sunsubscribe` it would
+    /// stay deaf, if the node that it asks next has not seen the change.
+    fn review_shard_channels(&mut self, now: Duration, node: &mut Node) {
         let mut advertised: [Option<Option<SlotSet>>; 2] = Default::default();
         for id in node.pubsub.clients() {
             let profile = self.clients.get(&id).map(|it| &it.profile);
@@ -99,4 +106,10 @@ impl Front {
             Loss::Gap | Loss::OldFile => client.dismiss(now, false),
         });
     }
+}
+
+fn is_notified(subscriber: &Subscriber) -> bool {
+    [TopicKind::Channel, TopicKind::Pattern]
+        .into_iter()
+        .any(|it| subscriber.has_prefix(it, b"__key"))
 }

@@ -13,12 +13,14 @@
 //! topology      what cluster clients are told
 //! old_lists     whether such a client's list of masters lacks one
 //! pubsub        the subscriptions, and their messages
+//! absences      the homes that such lists have lacked
 //! notified      the slots whose notifications cluster clients get here
 //! tracking      the keys that clients have cached
 //! monitors      the connections that watch all commands
 //! courier       the steps of a move, on a replica's behalf
 //! ```
 
+pub mod absences;
 pub mod calls;
 pub mod courier;
 pub mod error_counts;
@@ -65,6 +67,7 @@ pub struct Node {
     pub confirmations: Confirmations,
     pub pubsub: PubSub,
     pub notified: notified::Notified,
+    pub absences: absences::Absences,
     pub follow_ups: FollowUps,
     pub unfinished: Unfinished,
     /// All input of the clients that have not logged in. It has its own limit, so that they evict no user.
@@ -89,6 +92,7 @@ impl Node {
             confirmations: Confirmations::default(),
             pubsub: PubSub::new(&config),
             notified: Default::default(),
+            absences: Default::default(),
             follow_ups: FollowUps::default(),
             unfinished: Unfinished::new(config.max_unfinished_bytes()),
             strangers: Unfinished::new(unfinished::STRANGERS_BYTES_MAX),

@@ -25,11 +25,18 @@ pub struct Notified {
 impl Notified {
     /// A notification stays with the home of the shard that had its key, however late it is sent.
     pub fn contains(&self, key: &[u8], origin: Origin, owners: &Owners) -> bool {
-        let slot = cluster::slot_of(key);
-        match self.homes.get(&origin.shard) {
-            Some(&is_here) if owners.may_have_owned(origin.shard, slot, origin.time) => is_here,
-            _ => self.slots.contains(slot),
+        match self.sender(key, origin, owners) {
+            Some(shard) => self.homes[&shard],
+            None => self.slots.contains(cluster::slot_of(key)),
         }
+    }
+
+    /// The shard whose home sends the notification. Absent while stand-ins do.
+    pub fn sender(&self, key: &[u8], origin: Origin, owners: &Owners) -> Option<ShardId> {
+        let slot = cluster::slot_of(key);
+        let was_owner = owners.may_have_owned(origin.shard, slot, origin.time);
+        let shard = if was_owner { origin.shard } else { owners.map().owner(slot) };
+        self.homes.contains_key(&shard).then_some(shard)
     }
 
     /// Call it while nobody subscribes.

@@ -1,6 +1,8 @@
 //! What a gateway knows of its own node, for commands such as `INFO` to show.
 
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
+use std::net::IpAddr;
 
 use crate::config::Config;
 use crate::event::Search;
@@ -28,6 +30,8 @@ pub struct Server {
     pub tracking: Tracking,
     pub node_info: NodeInfo,
     pub lists: GivenLists,
+    /// The hosts from which Lettuce's cluster client subscribes to notifications.
+    pub notified_lettuces: BTreeSet<IpAddr>,
     /// Those that the gateway's caller has yet to take.
     pub searches: VecDeque<Search>,
     /// Each shard whose nearest replica has yet to be told that it may start without another, or without a peer.
@@ -48,6 +52,7 @@ impl Server {
             tracking: Tracking::default(),
             node_info: NodeInfo::new(),
             lists: GivenLists::default(),
+            notified_lettuces: BTreeSet::new(),
             searches: VecDeque::new(),
             excuses: Vec::new(),
         }

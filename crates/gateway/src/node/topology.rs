@@ -87,6 +87,12 @@ impl<'a> Topology<'a> {
         self.assignments.iter().map(|it| it.node).collect()
     }
 
+    /// The other homes that would be masters if they were well.
+    pub fn unlisted_homes(&self) -> BTreeSet<usize> {
+        let homes = self.listed_shards().map(|it| home_of(self.directory, it));
+        &homes.filter(|&it| it != self.me).collect::<BTreeSet<_>>() - &self.masters()
+    }
+
     pub fn is_marker(&self, master: usize) -> bool {
         master >= self.directory.nodes.len()
     }

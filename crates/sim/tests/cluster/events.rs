@@ -236,6 +236,7 @@ fn a_reader_of_a_hash_is_told_when_a_field_expires() {
 fn a_reader_does_not_wait_for_the_sweep_of_very_many_other_keys() {
     let mut script = Script::new(plan());
     let (line, key) = (script.tracker(0, ""), script.tag(0));
+    let follower = script.tracker(0, "BCAST PREFIX other");
     script.call_at(2, &format!("SET {key} 1 PX 5000"));
     let end = script.call_at(2, &format!("PEXPIRETIME {key}"));
     let fill = "for\ti=1,1e4\tdo\tredis.call('set',KEYS[1]..i,1,'pxat',ARGV[1]-1)\tend";
@@ -246,4 +247,6 @@ fn a_reader_does_not_wait_for_the_sweep_of_very_many_other_keys() {
     script.wait(left - 100);
     assert_eq!(script.call(line, &format!("GET {key}")), "1");
     assert_eq!(script.heard_within(line, 350), [format!("invalidate {key}")]);
+    assert!(script.heard_within(follower, 2000).contains(&"invalidate Nil".into()));
+    assert_eq!(script.heard_within(line, 1), [""; 0], "only prefixes wait for the sweep");
 }

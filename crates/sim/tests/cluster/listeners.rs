@@ -74,6 +74,69 @@ fn each_notification_comes_from_one_master_also_while_a_home_is_away() {
 }
 
 #[test]
+fn a_marker_sends_the_notifications_of_a_home_that_its_list_lacks_once_that_is_back() {
+    let mut script = Script::new(super::resized_feeds::plan(3));
+    let keys = [0, 1, 2].map(|shard| script.tag(shard));
+    script.wait(4000);
+    script.call_at(1, "CONFIG SET notify-keyspace-events E$");
+    let subscribe = ["SUBSCRIBE __keyevent@0__:set"];
+    script.crash(3, Crash::Kill);
+    script.wait(3000);
+    let marker = script.connect_raw_at(0, Entrance::Marker);
+    script.call(marker, subscribe[0]);
+    for is_back in [false, true] {
+        if is_back {
+            script.start(3);
+            script.wait(8000);
+        }
+        let [first, third] = [0, 6].map(|node| script.master(node, &subscribe));
+        keys.iter().for_each(|key| assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK"));
+        let mut heard = [first, third, marker].map(|it| script.heard_within(it, 500)).concat();
+        let mut events = keys.each_ref().map(|key| format!("message __keyevent@0__:set {key}"));
+        heard.sort();
+        events.sort();
+        assert_eq!(heard, events, "back: {is_back}");
+    }
+}
+
+#[test]
+fn only_a_lettuce_that_hears_notifications_is_told_of_a_home_that_is_away() {
+    let mut script = Script::new(plan());
+    script.wait(4000);
+    let name = "CLIENT SETINFO LIB-NAME Lettuce";
+    let [asker, home] = [0, 3].map(|node| script.master(node, &["HELLO 3", name]));
+    let id = script.call(home, "CLUSTER MYID");
+    script.crash(3, Crash::Kill);
+    script.wait(3000);
+    assert!(!script.call(asker, "CLUSTER NODES").contains(&id));
+    script.call(asker, "SUBSCRIBE __keyevent@0__:set");
+    script.wait(1000);
+    assert!(script.call(asker, "CLUSTER NODES").contains(&id));
+    let other = script.master(0, &["CLIENT SETINFO LIB-NAME other"]);
+    assert!(!script.call(other, "CLUSTER NODES").contains(&id));
+}
+
+#[test]
+fn lettuce_is_told_each_key_that_it_must_forget() {
+    for options in ["", " BCAST"] {
+        let mut script = Script::new(plan());
+        let line = script.connect_raw(0);
+        let tracking = format!("CLIENT TRACKING ON{options}");
+        for command in ["HELLO 3", "CLIENT SETINFO LIB-NAME Lettuce", &tracking] {
+            script.call(line, command);
+        }
+        let losses: [fn(&mut Script); 2] = [|it| _ = it.call_at(1, "FLUSHALL"), |it| it.cut_off(0)];
+        for lose in losses {
+            script.call_at(1, "SET k 1");
+            script.heard_within(line, 500);
+            assert_eq!(script.call(line, "GET k"), "1");
+            lose(&mut script);
+            assert!(script.heard_within(line, 3000).contains(&"invalidate k".into()), "{options}");
+        }
+    }
+}
+
+#[test]
 fn a_subscriber_that_lags_behind_a_move_neither_misses_nor_repeats_a_notification() {
     for laggard in 0..2 {
         let mut script = Script::new(plan());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Client;
+use crate::event::Entrance;
 use crate::front::connection::Hearing;
 use crate::node::Node;
 use crate::node::pubsub::{Delivery, PubSub};
@@ -60,8 +61,17 @@ impl Client {
                 Delivery::Confirmation(array) => self.output.push_notice(array, protocol),
                 Delivery::Message { words, payload, origin } => {
                     let message = (*words.last().expect("that is its channel"), &payload[..]);
-                    let is_own =
-                        |key: &[u8]| node.notified.contains(key, origin, node.shards.owners());
+                    let (notified, owners) = (&node.notified, node.shards.owners());
+                    let is_own = |key: &[u8]| match self.profile.entrance {
+                        Entrance::Plain => true,
+                        Entrance::Cluster => notified.contains(key, origin, owners),
+                        Entrance::Marker => {
+                            !notified.contains(key, origin, owners)
+                                && notified.sender(key, origin, owners).is_some_and(|it| {
+                                    node.absences.was_missing(it, self.first_spell)
+                                })
+                        }
+                    };
                     if self.hearing.admits(
                         message,
                         (origin.time, origin.rank),

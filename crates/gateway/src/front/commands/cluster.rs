@@ -40,7 +40,15 @@ pub fn cluster(call: &mut Call, args: &[Bytes]) -> Handled {
         [verb] if is(verb, "shards") => {
             Reply::Array(topology.masters().into_iter().map(|node| shard(topology, node)).collect())
         }
-        [verb] if is(verb, "nodes") => Reply::Verbatim(nodes(topology).into()),
+        [verb] if is(verb, "nodes") => {
+            let mut text = nodes(topology);
+            if call.profile.is_lettuce()
+                && call.server.notified_lettuces.contains(&call.profile.peer.ip())
+            {
+                text.extend(failed_nodes(topology));
+            }
+            Reply::Verbatim(text.into())
+        }
         [verb] if is(verb, "info") => Reply::Verbatim(info(topology.masters().len()).into()),
         [verb] if is(verb, "myid") => Reply::bulk(id(&topology.listing(topology.me).0)),
         [verb, key] if is(verb, "keyslot") => Reply::Integer(slot_of(key).into()),
@@ -106,6 +114,15 @@ fn nodes(topology: &Topology) -> String {
         text.push('\n');
     }
     text
+}
+
+/// Lettuce ends its subscriptions at a node that leaves the list, and never makes them again. With no role, these get no
+/// command that is meant for the masters.
+fn failed_nodes<'a>(topology: &'a Topology) -> impl Iterator<Item = String> + 'a {
+    topology.unlisted_homes().into_iter().map(|position| {
+        let (name, address) = topology.listing(position);
+        format!("{} {}:{}@0 fail - 0 0 0 disconnected\n", id(&name), address.host(), address.port())
+    })
 }
 
 fn info(masters: usize) -> String {

@@ -101,8 +101,8 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(SERVER, "command", -1, Queued, command).subcommands()
         .doc("[COUNT | INFO | DOCS | LIST | GETKEYS] ...", "Describes commands."),
     row(SERVER, "config", -2, Queued, info::config).subcommands().unmonitored()
-        .doc("<GET pattern [pattern ...] | SET notify-keyspace-events classes>",
-             "Shows settings, under Redis's names, or chooses the cluster's keyspace notifications."),
+        .doc("<GET pattern [pattern ...] | SET notify-keyspace-events classes | RESETSTAT>",
+             "Shows settings, under Redis's names, chooses the cluster's keyspace notifications, or clears the error counts."),
     row(SERVER, "info", -1, Queued, info::info)
         .doc("[section ...]", "Shows this node's state and counters."),
     row(SERVER, "role", 1, Queued, replication::role)

@@ -7,7 +7,7 @@ use super::call::{Action, Call, Handled};
 use crate::event::ClientId;
 use crate::front::connection::TrackingMode::{Broadcast, EveryRead, OptIn, OptOut};
 use crate::front::connection::{Enrolment, Profile, TrackingMode};
-use crate::node::tracking::Tracking;
+use crate::node::tracking::{Tracking, Wishes};
 use crate::words::{SYNTAX, integer, is, quote};
 
 const NO_TARGET: &str = "ERR The client ID you want redirect to does not exist";
@@ -115,7 +115,8 @@ pub fn turn_on(
     if mode == Broadcast && options.prefixes.is_empty() {
         options.prefixes.push(Bytes::new());
     }
-    tracking.add(profile.id, options.no_loop, &options.prefixes)?;
+    let wishes = Wishes { no_loop: options.no_loop, needs_names: profile.is_lettuce() };
+    tracking.add(profile.id, wishes, &options.prefixes)?;
     let tracker = profile.tracking.get_or_insert_default();
     (tracker.mode, tracker.no_loop, tracker.redirect) = (mode, options.no_loop, target);
     (tracker.is_redirect_broken, tracker.has_exception) = (false, false);

@@ -3,7 +3,6 @@
 use wire::Time;
 
 use super::Profile;
-use crate::event::Entrance;
 
 /// How far a subscriber has come in the order of all messages.
 #[derive(Clone, Copy, PartialEq)]
@@ -17,7 +16,7 @@ pub enum Hearing {
 impl Hearing {
     pub const START: Hearing = Hearing::After(Time::ZERO, 0);
 
-    /// `is_own` says whether this master sends the notification of a key.
+    /// `is_own` says whether its address sends the notification of a key.
     pub fn admits(
         &mut self,
         (channel, payload): (&[u8], &[u8]),
@@ -28,12 +27,7 @@ impl Hearing {
         let Hearing::After(last_time, last_rank) = *self else { return false };
         // A key's notifications keep their order however late they come.
         if let Some((database, key)) = keyspace::notified_key(channel, payload) {
-            let is_sent_here = match profile.entrance {
-                Entrance::Plain => true,
-                Entrance::Cluster => is_own(key),
-                Entrance::Marker => false,
-            };
-            return is_sent_here && profile.may_access(database, key);
+            return is_own(key) && profile.may_access(database, key);
         }
         // A message outside a run has no rank.
         let is_late = time < last_time || time == last_time && (1..last_rank).contains(&rank);
@@ -55,7 +49,7 @@ mod tests {
             Default::default(),
             1,
             ([127, 0, 0, 1], 1).into(),
-            Entrance::Plain,
+            crate::Entrance::Plain,
             &config,
         );
         let (keys, databases) = (Some(vec!["my:*".into()]), Some(vec![0, 12]));

@@ -174,6 +174,14 @@ impl Profile {
         self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
     }
 
+    pub fn is_lettuce(&self) -> bool {
+        self.is_named("lettuce")
+    }
+
+    fn is_named(&self, name: &str) -> bool {
+        self.library.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name))
+    }
+
     /// Redisson 3 gives no name.
     pub fn may_be_redisson(&self) -> bool {
         self.library.is_empty() || self.library.to_ascii_lowercase().starts_with("redisson")
@@ -181,12 +189,9 @@ impl Profile {
 
     /// Whether its library may time a write out by default, and send it again. These three never do.
     pub fn may_repeat_writes(&self) -> bool {
-        let is_named = |name: &str| {
-            self.library.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name))
-        };
         self.may_be_go_redis()
             || !self.library.is_empty()
-                && !["ioredis", "node-redis", "lettuce"].into_iter().any(is_named)
+                && !["ioredis", "node-redis", "lettuce"].into_iter().any(|it| self.is_named(it))
     }
 
     /// Whether its user may learn of this key.

@@ -16,7 +16,6 @@ use std::time::Duration;
 use cluster::ShardId;
 use wire::{Filter, Messages, Poll, Publication, Read, Time};
 
-use super::notice::Message;
 use crate::config::Rule;
 use crate::shards::{Handle, ShardResult, Shards, Ticket};
 
@@ -166,7 +165,7 @@ impl Feed {
 
     /// Takes the next message of the merged order, unless that is after `limit`. The limit must
     /// not be above [`Feed::reached`].
-    pub fn pop(&mut self, now: Duration, limit: Time) -> Option<Message> {
+    pub fn pop(&mut self, now: Duration, limit: Time) -> Option<(ShardId, Publication)> {
         let place = |source: &Source| source.waiting.front().map(|it| (it.time, it.rank));
         let sources = self.sources.iter_mut().filter(|(_, source)| !source.waiting.is_empty());
         let (&shard, source) = sources.min_by_key(|(_, source)| place(source))?;
@@ -175,7 +174,7 @@ impl Feed {
             source.waiting_bytes = 0;
         }
         self.last_progress = now;
-        Some(Message::new(shard, message))
+        Some((shard, message))
     }
 
     /// The time of the first message that waits.

@@ -39,7 +39,7 @@ use crate::shards::{ShardResult, Shards, Vouched, WitnessQuestion};
 use census::{Census, Version};
 use feed::{Feed, Gap, Question, STALL_LIMIT};
 pub use inbox::SHARED_BYTES_MIN;
-use notice::{Content, Counted, Effect};
+use notice::{Content, Counted, Effect, Message};
 pub use notice::{Delivery, Origin};
 use routes::{Routed, Routes};
 pub use subscriber::Subscriber;
@@ -410,7 +410,9 @@ impl PubSub {
         let mut routed = Routed::default();
         while *work > 0 {
             let next = self.changes.front().and_then(|it| it.time).filter(|&it| it <= reached);
-            let spent = if let Some(message) = self.feed.pop(now, next.unwrap_or(reached)) {
+            let spent = if let Some((shard, message)) = self.feed.pop(now, next.unwrap_or(reached))
+            {
+                let message = Message::new(shard, message);
                 shards.raise_floor(message.origin.time);
                 let dealing =
                     if routed.has_room_for(&message) { 0 } else { self.deal(&mut routed) };

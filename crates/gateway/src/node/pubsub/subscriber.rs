@@ -60,6 +60,11 @@ impl Subscriber {
         self.names[kind as usize].keys()
     }
 
+    pub fn has_prefix(&self, kind: TopicKind, prefix: &'static [u8]) -> bool {
+        let next = self.names[kind as usize].range(Bytes::from_static(prefix)..).next();
+        next.is_some_and(|(name, _)| name.starts_with(prefix))
+    }
+
     pub fn has_subscriptions(&self) -> bool {
         self.names.iter().any(|names| !names.is_empty())
     }

@@ -44,6 +44,13 @@ pub enum Push {
     Begun,
 }
 
+#[derive(Clone, Copy)]
+pub struct Wishes {
+    pub no_loop: bool,
+    /// Its library ignores [`Push::Everything`], so it is also told each key that it has read.
+    pub needs_names: bool,
+}
+
 /// This node's standing with one shard.
 struct Registration {
     replica: ReplicaId,
@@ -56,8 +63,8 @@ struct Registration {
 
 #[derive(Default)]
 pub struct Tracking {
-    /// The connections that track, each with whether it has asked for `NOLOOP`.
-    clients: BTreeMap<ClientId, bool>,
+    /// The connections that track.
+    clients: BTreeMap<ClientId, Wishes>,
     table: Table,
     broadcast: Broadcast,
     registrations: BTreeMap<ShardId, Registration>,
@@ -99,13 +106,13 @@ impl Tracking {
     pub fn add(
         &mut self,
         client: ClientId,
-        no_loop: bool,
+        wishes: Wishes,
         prefixes: &[Bytes],
     ) -> Result<(), Reply> {
         if !prefixes.is_empty() {
             self.broadcast.add(client, prefixes)?;
         }
-        self.clients.insert(client, no_loop);
+        self.clients.insert(client, wishes);
         Ok(())
     }
 
@@ -125,7 +132,9 @@ impl Tracking {
         shards: &mut Shards,
     ) {
         for key in keys {
-            if let Some(prefixes) = self.broadcast.prefixes_of(client) {
+            if let Some(prefixes) = self.broadcast.prefixes_of(client)
+                && !self.needs_names(client)
+            {
                 let name = Database::of_qualified(&key).1;
                 let may_be_passed = as_of < self.last_news && Rule::PassedReadsAreTracked.is_kept();
                 if !may_be_passed || !prefixes.iter().any(|prefix| name.starts_with(prefix)) {
@@ -151,7 +160,7 @@ impl Tracking {
         {
             self.note_missed_broadcasts();
         }
-        if news.have_slots_moved && !self.hears_every_shard(shards) {
+        if news.are_prefixes_behind || news.have_slots_moved && !self.hears_every_shard(shards) {
             self.note_missed_broadcasts();
         }
         news.lost.into_iter().for_each(|id| self.invalidate(id));
@@ -296,7 +305,8 @@ impl Tracking {
             });
             let author =
                 authors.next().flatten().filter(|&first| authors.all(|it| it == Some(first)));
-            let spared = author.filter(|client| self.clients.get(client) == Some(&true));
+            let spared =
+                author.filter(|client| self.clients.get(client).is_some_and(|it| it.no_loop));
             if let Some(mut entry) = self.table.remove(key_id(&key)) {
                 let place = spared.and_then(|it| entry.readers.binary_search(&it).ok());
                 // It may have cached what it wrote, so unlike in Redis it is told of the next change.
@@ -358,8 +368,18 @@ impl Tracking {
 
     /// The replicas are not told. They drop each key at its next change, or when they need the room.
     fn forget_everything(&mut self) {
-        self.table = Table::default();
+        let table = std::mem::take(&mut self.table);
+        if self.clients.values().any(|it| it.needs_names) {
+            for mut entry in table.into_entries() {
+                entry.readers.retain(|&mut it| self.needs_names(it));
+                self.tell_readers(entry);
+            }
+        }
         self.pushes.extend(self.clients.keys().map(|&client| (client, Push::Everything)));
+    }
+
+    fn needs_names(&self, client: ClientId) -> bool {
+        self.clients.get(&client).is_some_and(|it| it.needs_names)
     }
 
     fn note_missed_broadcasts(&mut self) {

@@ -70,6 +70,10 @@ impl Table {
         self.entries.remove(&id).inspect(|entry| self.bytes -= entry.bytes())
     }
 
+    pub fn into_entries(self) -> impl Iterator<Item = Entry> {
+        self.entries.into_values()
+    }
+
     /// Takes out some key if there are too many.
     pub fn remove_excess(&mut self) -> Option<(KeyId, Entry)> {
         if self.bytes <= BYTES_MAX {
