@@ -71,3 +71,25 @@ fn an_option_is_refused_below_its_level() {
     let unguarded = call_accepted_at(Level::FIRST, lookup(b"lpos").unwrap(), "MAXLEN");
     assert!(unguarded.is_some(), "the search would miss a forgotten guard");
 }
+
+/// A script can store a page, so every replica must end it alike. The frozen logs have only a set of packed integers.
+#[test]
+fn a_scan_of_up_to_128_members_has_one_page_at_every_level() {
+    for level in [Level::FIRST, Level::SECOND, Level::THIRD] {
+        for (add, scan) in [("sadd key", "sscan"), ("zadd key 1", "zscan")] {
+            let mut keyspace = Keyspace::new(0..16384);
+            let mut run = |line: String| {
+                let args = Vec::from_iter(line.split(' ').map(|it| Bytes::from(it.to_owned())));
+                let context = &mut Context { meter: Meter::at(level), ..Context::default() };
+                keyspace.execute(lookup(&args[0]).unwrap(), &args, Time::from_nanos(1), context)
+            };
+            for count in 1..=129 {
+                run(format!("{add} {count:x>100}"));
+                let resp::Reply::Array(page) = run(format!("{scan} key 0 count 1")) else {
+                    panic!("it is a page");
+                };
+                assert_eq!(page[0] == resp::Reply::bulk("0"), count <= 128, "{scan} of {count}");
+            }
+        }
+    }
+}

@@ -110,7 +110,7 @@ impl Handler for GatewayPart {
         let hosted = &self.identity.config.nodes[self.identity.me].shards;
         let proof = *self.replicas.gateway_proof();
         self.side.advance(&mut self.replicas.reader(hosted), proof, || self.clock.now());
-        if !self.listeners.is_empty() && !self.side.gateway().takes_connections() {
+        if !self.listeners.is_empty() && !self.side.takes_connections() {
             self.listeners.clear();
         }
         self.carry_out(now);

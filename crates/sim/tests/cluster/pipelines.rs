@@ -421,3 +421,52 @@ fn a_pop_that_a_stopping_node_refuses_gives_up_its_place() {
     assert_eq!(script.history.calls[calls.end - 1].error_code(), Some("TRYAGAIN"));
     script.end();
 }
+
+/// The `GET` holds its pipeline back for a witness, so the time of all its commands counts from their arrival.
+#[test]
+fn writes_behind_a_blocked_command_run_however_its_wait_ends() {
+    type End = fn(&mut Script);
+    let ends: [(&str, End); 4] = [
+        ("XREAD BLOCK 3100 STREAMS {0}x $", |_| {}),
+        ("BLPOP {0}q 30", |script| script.leave(3)),
+        ("BLPOP {0}q 30", |script| unblock(script, "TIMEOUT")),
+        ("BLPOP {0}q 30", |script| unblock(script, "ERROR")),
+    ];
+    fn unblock(script: &mut Script, how: &str) {
+        let id = script.take_raw(0).remove(0).1;
+        let resp::Reply::Integer(id) = id else { panic!("{id:?}") };
+        raw(script, 3, format!("CLIENT UNBLOCK {id} {how}"));
+    }
+    let replies = ends.map(|(wait, end)| {
+        let mut script = Script::new(Plan::new(2, 3));
+        let client = raw(&mut script, 3, "CLIENT ID".into());
+        script.wait(100);
+        script
+            .send_raw(client, &["GET {0}a", "INCR {0}a", wait, "INCRBY {1}a 7"].map(String::from));
+        script.wait(3000);
+        end(&mut script);
+        script.wait(2000);
+        script.take_raw(client).pop().unwrap().1
+    });
+    assert_eq!(replies, [7; 4].map(resp::Reply::Integer));
+}
+
+/// The node would exit in the middle of that connection's pipeline.
+#[test]
+fn a_node_whose_last_client_has_just_popped_and_gone_takes_no_other_as_it_exits() {
+    let mut script = Script::new(Plan::new(1, 4));
+    let worker = script.client(0);
+    for command in ["RPUSH {0}q i1", "LMPOP 2 {0}q {0}1 LEFT COUNT 1", "APPEND {0}a 1,"] {
+        script.ask(worker, write(command));
+    }
+    script.leave(0);
+    script.wait(1000);
+    script.hang_up(worker, false);
+    script.wait(20);
+    let late = script.connect_raw(0);
+    let pipeline = ["INCR {0}n", "WB.HOLD 0"].repeat(8).into_iter().map(String::from);
+    script.send_raw(late, &Vec::from_iter(pipeline));
+    script.wait(5000);
+    assert_eq!(script.take_raw(late), []);
+    script.end();
+}
