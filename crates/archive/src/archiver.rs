@@ -16,7 +16,7 @@ use replica::tape::{Cadence, Segment, Still, Taped, last_multiple};
 use crate::backlog::{Backlog, Room};
 use crate::job::{Job, Kind, Outcome, Work};
 use crate::progress::Progress;
-use crate::{Error, Settings};
+use crate::{Error, Settings, destination};
 
 /// How long each replica waits for the one ahead of it to upload a segment and say so. A failed upload is tried
 /// again after as long.
@@ -88,7 +88,7 @@ impl Archiver {
     fn new(settings: Settings, backlog: Arc<Backlog>, replica: &Replica) -> Archiver {
         Archiver {
             backlog,
-            known: Progress { destination: settings.destination(), ..Progress::default() },
+            known: Progress { destination: destination(&settings.backup), ..Progress::default() },
             settings: Arc::new(settings),
             unbroken: None,
             is_standing_in: false,
@@ -113,7 +113,7 @@ impl Archiver {
         replica: &mut Replica,
     ) -> bool {
         let goes_on = current.as_ref().map(|it| it.known.destination)
-            == settings.as_ref().map(Settings::destination);
+            == settings.as_ref().map(|it| destination(&it.backup));
         match (current.as_mut(), settings) {
             (Some(archiver), Some(settings)) if goes_on => archiver.settings = Arc::new(settings),
             (former, Some(settings)) => {

@@ -37,6 +37,11 @@ pub fn is_store_mark(file: &str) -> bool {
     file.starts_with(PREFIX) && file.ends_with(BEGUN)
 }
 
+/// The name of the mark for this store.
+pub fn store_mark(backup: &cluster::Backup) -> String {
+    mark_of(crate::destination(backup))
+}
+
 fn mark_of(destination: u64) -> String {
     format!("{PREFIX}{destination:016x}{BEGUN}")
 }

@@ -33,7 +33,7 @@ use cluster::{Config, NodeId, ShardId};
 
 pub use self::store::{MemoryStore, Store};
 pub use archiver::{Archiver, Status};
-pub use backlog::{Backlog, is_store_mark};
+pub use backlog::{Backlog, is_store_mark, store_mark};
 pub use catalog::{Catalog, Listed, Span};
 pub use job::{Job, Kind, Outcome, Written};
 pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};
@@ -106,11 +106,11 @@ impl Settings {
             wards: wards.filter(|&it| is_lowest && !config.has_shard(it)).collect(),
         })
     }
+}
 
-    /// Tells stores apart.
-    fn destination(&self) -> u64 {
-        let to = self.backup.to.as_ref().map(ToString::to_string).unwrap_or_default();
-        let endpoint = self.backup.endpoint.as_ref().map_or("", |it| it.as_str());
-        xxhash_rust::xxh3::xxh3_64(format!("{endpoint} {to}").as_bytes())
-    }
+/// Tells stores apart.
+fn destination(backup: &cluster::Backup) -> u64 {
+    let to = backup.to.as_ref().map(ToString::to_string).unwrap_or_default();
+    let endpoint = backup.endpoint.as_ref().map_or("", |it| it.as_str());
+    xxhash_rust::xxh3::xxh3_64(format!("{endpoint} {to}").as_bytes())
 }

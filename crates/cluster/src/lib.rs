@@ -39,7 +39,7 @@ pub use holders::{Contact, Holder, Holders};
 pub use holds::{Clients, Holds, MAX_HOLD};
 pub use ids::{Lane, NodeId, ShardId};
 pub use lost::{JobRoute, LostAlarm};
-pub use news::{Edition, EditionRank, Joined, News};
+pub use news::{Edition, EditionRank, Joined, News, Restoration};
 pub use patience::{LATE_AFTER, Patience, sends_without_reading};
 pub use permissions::Permissions;
 pub use resilience::Resilience;

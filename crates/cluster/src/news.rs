@@ -16,6 +16,27 @@ pub struct News {
     /// The spares that have joined with a token, by name.
     #[prost(btree_map = "string, message", tag = "3")]
     pub joined: BTreeMap<String, Joined>,
+    #[prost(message, optional, tag = "4")]
+    pub restoration: Option<Restoration>,
+}
+
+/// The last restore of the whole cluster. It voids every earlier edition, but for the one that the cluster went on with.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Restoration {
+    /// An order time, in nanoseconds.
+    #[prost(fixed64, tag = "1")]
+    pub time: u64,
+    #[prost(message, optional, tag = "2")]
+    pub kept: Option<EditionRank>,
+}
+
+impl Restoration {
+    fn voids(&self, file: &Edition) -> bool {
+        // The checksum is left out, since the HTTP port shows only a part of the text.
+        let is_kept =
+            self.kept.is_some_and(|it| (it.revision, it.time) == (file.revision, file.time));
+        !is_kept && file.time.max(file.after_restoration) < self.time
+    }
 }
 
 /// A cluster file that a shard has logged.
@@ -30,6 +51,9 @@ pub struct Edition {
     /// It has the hashes of passwords, so only nodes and admins may see it.
     #[prost(string, tag = "3")]
     pub text: String,
+    /// The time of the last restoration that its first machine knew of. A provisional edition has no other.
+    #[prost(fixed64, tag = "4")]
+    pub after_restoration: u64,
 }
 
 /// Of two editions, the one of the higher rank is in force.
@@ -75,9 +99,15 @@ impl std::fmt::Debug for Edition {
 impl News {
     /// Takes in whatever is later in `other`, and returns whether anything was.
     pub fn merge(&mut self, other: &News) -> bool {
-        let mut has_changed = other.file.is_some() && other.file_rank() > self.file_rank();
-        if has_changed {
+        let mut has_changed = other.restoration > self.restoration;
+        self.restoration = self.restoration.max(other.restoration);
+        let is_void = |file: &Edition| self.restoration.is_some_and(|it| it.voids(file));
+        self.file.take_if(|it| is_void(it));
+        if other.file.as_ref().is_some_and(|it| !is_void(it))
+            && other.file_rank() > self.file_rank()
+        {
             self.file = other.file.clone();
+            has_changed = true;
         }
         has_changed |= self.holders.merge(&other.holders);
         for (name, spare) in &other.joined {
@@ -96,7 +126,12 @@ impl News {
 
     /// All but the file, which is far larger and changes apart from the rest.
     pub fn of_machines(&self) -> News {
-        News { file: None, holders: self.holders.clone(), joined: self.joined.clone() }
+        News {
+            file: None,
+            holders: self.holders.clone(),
+            joined: self.joined.clone(),
+            restoration: self.restoration,
+        }
     }
 }
 
@@ -150,6 +185,28 @@ impl Config {
             if let Some(&folder) = folders.get(name) {
                 data.clone_from(folder);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restoration_voids_only_the_editions_that_it_has_left_behind() {
+        let file = |revision, time, after_restoration| {
+            News::from(Edition { revision, time, after_restoration, text: String::new() })
+        };
+        let mut restored = file(2, 10, 0);
+        restored.restoration = Some(Restoration { time: 50, kept: restored.file_rank() });
+        for mut abandoned in [file(5, 40, 0), file(3, 0, 0), file(3, 0, 20)] {
+            assert!(!restored.merge(&abandoned));
+            assert!(abandoned.merge(&restored));
+            assert_eq!(abandoned, restored);
+        }
+        for later in [file(3, 60, 0), file(3, 0, 50), file(3, 40, 50)] {
+            assert!(restored.clone().merge(&later));
         }
     }
 }

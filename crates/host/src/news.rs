@@ -57,6 +57,20 @@ pub struct Note {
     summary: Summary,
     #[prost(message, optional, tag = "3")]
     news: Option<News>,
+    /// Release 0.2 gives no name.
+    #[prost(string, optional, tag = "4")]
+    sender: Option<String>,
+}
+
+impl Note {
+    /// Drops all that bears on the cluster file, unless the sender may say so.
+    pub fn screen_file(&mut self, may_tell: impl FnOnce(&str) -> bool) {
+        if let Some((news, sender)) = self.news.as_mut().zip(self.sender.as_ref())
+            && !may_tell(sender)
+        {
+            (news.file, news.restoration) = (None, None);
+        }
+    }
 }
 
 pub struct Spreader {
@@ -126,17 +140,20 @@ impl Spreader {
         let (ours, theirs) = (self.summary, note.summary);
         // A later release may have news that this one cannot keep, so a call ends even if the two never agree.
         let is_due = matches!(note.turn, 0 | 2) || note.turn == 1 && ours != theirs;
-        is_due.then(|| Note {
-            turn: note.turn + 1,
-            summary: ours,
-            news: (note.turn < 2 && ours != theirs).then(|| self.lacking_in(theirs)),
+        is_due.then(|| {
+            let news = (note.turn < 2 && ours != theirs).then(|| self.lacking_in(theirs));
+            let sender = news.is_some().then(|| self.me.clone());
+            Note { turn: note.turn + 1, summary: ours, news, sender }
         })
     }
 
     fn lacking_in(&self, theirs: Summary) -> News {
         let agree = self.summary.machines == theirs.machines;
         let machines = if agree { News::default() } else { self.news.of_machines() };
-        let file = self.news.file.as_ref().filter(|_| self.summary.file > theirs.file);
+        let may_void_theirs =
+            !agree && self.news.restoration.is_some() && self.summary.file != theirs.file;
+        let file =
+            self.news.file.as_ref().filter(|_| self.summary.file > theirs.file || may_void_theirs);
         News { file: file.cloned(), ..machines }
     }
 
@@ -172,7 +189,7 @@ impl Spreader {
 
     /// The note with which a call begins. Any peer may be called at any time.
     pub fn first_note(&self) -> Note {
-        Note { turn: 0, summary: self.summary, news: None }
+        Note { turn: 0, summary: self.summary, news: None, sender: None }
     }
 }
 
@@ -242,7 +259,10 @@ mod tests {
     }
 
     fn file(revision: u32, time: u64) -> News {
-        News { file: Some(Edition { revision, time, text: "x".repeat(999) }), ..News::default() }
+        News {
+            file: Some(Edition { revision, time, text: "x".repeat(999), ..Edition::default() }),
+            ..News::default()
+        }
     }
 
     fn spare(name: &str) -> News {

@@ -10,6 +10,7 @@ use cluster::{Config, User};
 use tracing::info;
 
 use crate::news::Desk;
+use crate::sequel::{Leaver, Then};
 use crate::serve::Command;
 
 /// How long a node with an empty disk keeps its client ports shut while it asks for the file in force.
@@ -45,9 +46,12 @@ pub fn follow_news(desk: &Arc<Desk>, send: impl Fn(Command) + Send + 'static) {
 
 /// For a node whose disk is empty. Its host's file may name users that `waybill apply` has since removed, so it
 /// takes logins only once it has had enough nodes' news. Its own counts if it `is_restored` with the whole cluster.
+///
+/// A node that began with no users has a `restarter`, for if there are some. Nothing that strangers have sent outlives that.
 pub fn await_file(
     desk: Arc<Desk>,
     is_restored: bool,
+    restarter: Option<Leaver>,
     send: impl Fn(Command) + Send + 'static,
 ) -> io::Result<thread::JoinHandle<()>> {
     thread::Builder::new().name("access".into()).spawn(move || {
@@ -60,6 +64,10 @@ pub fn await_file(
             thread::sleep(ASKING_INTERVAL);
         }
         send(Command::Access(Access::of(desk.config())));
+        if let Some(leaver) = restarter.filter(|_| !desk.config().users.is_empty()) {
+            info!("restarting, since the applied cluster file has users");
+            return leaver.leave(Then::Restart);
+        }
         send(Command::TakeLogins);
         info!("taking logins");
     })

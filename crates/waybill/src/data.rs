@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anstream::println;
 use anyhow::{Result, ensure};
 use cluster::{Config, ShardId};
-use node::backup;
+use node::backup::{self, AppliedFile};
 use node::news::locate_for;
 
 #[derive(clap::Subcommand)]
@@ -148,9 +148,10 @@ impl Command {
                 println!("{name} is a founding member. Start it with `waybill node`.");
             }
             Command::Backup { node: Node { config, name }, to } => {
+                let (config, news) = node::news::inquire(&config, &name)?;
                 let backup::Backup { date: time, bytes, lacking, missed } =
-                    backup::take(&locate_for(&config, &name)?, &name, &to)?;
-                backup::save_applied_file(&config, &name, &to)?;
+                    backup::take(&config, &name, &to)?;
+                backup::save_setting(&config, &news, &to)?;
                 if let Some(problem) = missed.values().next() {
                     anyhow::bail!(
                         "the backup in {} lacks {}, and so slots {lacking}. It has the other shards; keep your last whole backup too\n  {problem:#}",
@@ -179,16 +180,29 @@ impl Command {
             } => {
                 let (path, name) = (&config, &name[..]);
                 let config = &mut locate_for(path, name)?;
-                if is_spare(config, name)? {
+                let from = point.source(&from, Some(config));
+                let former_seat = (from.as_ref().ok().filter(|_| shard.is_empty()))
+                    .and_then(|it| backup::former_seat(it, &config.cluster, name));
+                if former_seat.is_none() && is_spare(config, name)? {
                     return Ok(());
                 }
-                let from = &point.source(&from, Some(config))?;
-                if let Some(revision) = backup::restore_applied_file(path, name, from)? {
-                    println!(
-                        "{from} has revision {revision} of the cluster file, which {name} now uses in place of {}.",
-                        path.display()
-                    );
-                    *config = locate_for(path, name)?;
+                let from = &from?;
+                match backup::restore_applied_file(path, name, from, shard.is_empty())? {
+                    AppliedFile::Taken { revision } => {
+                        println!(
+                            "{from} has revision {revision} of the cluster file, which {name} now uses in place of {}.",
+                            path.display()
+                        );
+                        *config = locate_for(path, name)?;
+                    }
+                    AppliedFile::Unneeded => {}
+                    AppliedFile::Unreadable(why) => {
+                        println!("warning: {why:#}. {name} keeps the one that it has.")
+                    }
+                }
+                former_seat.iter().for_each(|it| config.seat(&it.into()));
+                if is_spare(config, name)? {
+                    return Ok(());
                 }
                 let restore = backup::Restore {
                     config,
@@ -208,6 +222,12 @@ impl Command {
                         config.revision,
                         monitor::words::shards(&Vec::from_iter(config.shard_ids()))
                     );
+                }
+                if restored.iter().any(|it| it.expects_archive)
+                    && let Some(store) = backup::Access::of(&config.backup)
+                    && let Err(why) = store.open_for(&config.cluster, false)
+                {
+                    println!("NOTHING WILL BE ARCHIVED yet: {why}.");
                 }
                 if let Some(id) = restored.iter().find_map(|it| it.undo_id.as_ref()) {
                     println!("To undo this on {name}, run `waybill undo-restore` with --id {id}");

@@ -1,96 +1,72 @@
-//! Keeps the applied cluster file with backups. It is otherwise only in the data folders, so a cluster that had lost
+//! Which cluster file a restore goes by. The applied one is otherwise only in the data folders, so a cluster that had lost
 //! those would go back to its hosts' files, with their old users and shards.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
-use std::{fs, thread};
 
-use anyhow::{Context, Result};
-use bucket::Access;
+use anyhow::{Context, Result, bail};
 use cluster::{Config, Edition, Node};
-use tracing::debug;
 
 use super::Source;
-use crate::news::{Desk, OwnFile};
-use crate::transfer::message::{read, write};
+use crate::news::OwnFile;
+use crate::transfer::message::read;
 
 /// A file in a backup. In an archive it is a folder, with an object for each edition.
-const NAME: &str = "applied";
-const INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const NAME: &str = "applied";
 
-fn frame(file: &Edition) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    write(&mut bytes, file).expect("memory takes it");
-    bytes
+pub(super) fn object_name(file: &Edition) -> String {
+    format!("{NAME}/{:010}-{:020}", file.revision, file.time)
 }
 
-/// From now on, each file that is applied goes to the archive.
-pub(crate) fn keep_archived(desk: Arc<Desk>) -> io::Result<()> {
-    let run = move || {
-        let mut archived = None;
-        loop {
-            let news = desk.news();
-            if let Some(file) = &news.file {
-                let config = desk.config();
-                let wanted = Access::of(&config.backup).map(|access| (file.rank(), access));
-                if let Some((_, access)) = wanted.as_ref().filter(|_| wanted != archived) {
-                    match put(access, &config.cluster, file) {
-                        Ok(()) => archived = wanted,
-                        // The replicas report a store that fails.
-                        Err(why) => debug!("cannot archive the cluster file: {why:#}"),
-                    }
-                }
-            }
-            thread::sleep(INTERVAL);
-        }
-    };
-    thread::Builder::new().name("archive-file".into()).spawn(run).map(drop)
+pub enum AppliedFile {
+    Taken {
+        revision: u32,
+    },
+    Unneeded,
+    /// The node has one of its own to go by.
+    Unreadable(anyhow::Error),
 }
 
-fn put(access: &Access, cluster: &str, file: &Edition) -> Result<()> {
-    let name = format!("{cluster}/{NAME}/{:010}-{:020}", file.revision, file.time);
-    access.open_for(cluster, false)?.put(&name, frame(file).into())
-}
-
-/// Adds the applied file that the node has saved, if any, to the backup in `folder`.
-pub fn save_applied_file(path: &Path, name: &str, folder: &Path) -> Result<()> {
-    let Some(file) = OwnFile::read(path)?.read_news(name)?.file else { return Ok(()) };
-    let (copy, draft) = (folder.join(NAME), folder.join(NAME).with_extension("draft"));
-    let save = || {
-        let mut out = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        out.write_all(&frame(&file))?;
-        out.sync_all()?;
-        fs::rename(&draft, &copy)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    save().with_context(|| format!("cannot write {}", copy.display()))
-}
-
-/// Gives the node the source's applied file, if that is a later revision of its own. Returns that revision.
-pub fn restore_applied_file(path: &Path, name: &str, source: &Source) -> Result<Option<u32>> {
+/// Gives the node the source's applied file, if that is a later revision of its own.
+pub fn restore_applied_file(
+    path: &Path,
+    name: &str,
+    source: &Source,
+    is_whole: bool,
+) -> Result<AppliedFile> {
     let own = OwnFile::read(path)?;
-    let found = latest(source, &own.config.cluster);
-    let found =
-        found.with_context(|| format!("cannot read the cluster file `{NAME}` in {source}"))?;
-    let mut news = own.read_news(name)?;
-    let present = own.in_force(Some(name), &news)?.1;
+    let saved = own.read_news(name)?;
+    let found = latest(source, &own.config.cluster)
+        .with_context(|| format!("cannot read the cluster file `{NAME}` in {source}"));
+    let (found, mut outcome) = match found {
+        Ok(found) => (found, AppliedFile::Unneeded),
+        Err(why) if saved.file.is_some() => (None, AppliedFile::Unreadable(why)),
+        Err(why) => bail!(
+            "{why:#}. To go on without it, move it away and copy the latest cluster file to each host"
+        ),
+    };
+    let present = own.in_force(Some(name), &saved)?.1;
     let stamp = |it: &Edition| (it.revision, it.time);
     let is_later = |it: &Edition| {
         it.revision > present.revision
-            && last_applied(news.file.iter().chain([it]).map(stamp)) == Some(stamp(it))
+            && last_applied(saved.file.iter().chain([it]).map(stamp)) == Some(stamp(it))
     };
-    let Some(file) = found.filter(is_later) else { return Ok(None) };
-    let later = own.adapt(None, &file.text)?;
-    if !continues(&later, &present) {
-        return Ok(None);
+    let mut news = saved.clone();
+    // This restore may go back to what an earlier one has left behind.
+    news.restoration.take_if(|_| is_whole);
+    if let Some(file) = found.filter(is_later)
+        && continues(&own.adapt(None, &file.text)?, &present)
+    {
+        let revision = file.revision;
+        if news.merge(&file.into()) {
+            outcome = AppliedFile::Taken { revision };
+        }
     }
-    news.merge(&file.into());
-    own.save_news(name, &news)?;
-    Ok(Some(later.revision))
+    if news != saved {
+        own.save_news(name, &news)?;
+    }
+    Ok(outcome)
 }
 
 /// A new cluster on other machines may have been given the same name.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
-use cluster::{Config, Edition, News};
+use cluster::{Config, Contact, Edition, News};
 use prost::Message;
 use rand::seq::SliceRandom;
 
@@ -30,13 +30,6 @@ pub fn locate(path: &Path) -> Result<Config> {
     locate_from(&OwnFile::read(path)?)
 }
 
-/// For a subcommand that acts as the node of this name: what that has saved, with any later holders.
-pub fn locate_for(path: &Path, name: &str) -> Result<Config> {
-    let mut config = super::last_in_force(path, name)?;
-    config.seat(&locate(path)?.holders());
-    Ok(config)
-}
-
 pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
     let found = gather(own)?;
     let (text, mut config) = own.in_force(None, &found.news)?;
@@ -54,23 +47,28 @@ pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
     Ok(config)
 }
 
-/// Merges the news of two regions, or of two machines if there is one region. One that is cut off or banned has old news.
+/// It takes the news of two regions, or of two machines if there is one region. One that is cut off or banned has old news.
+pub(super) fn are_enough(own: &OwnFile, news: &News, heard: &[Contact]) -> bool {
+    let Ok((_, config)) = own.in_force(None, news) else { return false };
+    let has_regions = own.config.regions().len() > 1;
+    let welcome = heard.iter().filter(|it| config.check_not_banned(&it.name).is_ok());
+    let places = welcome.map(|it| if has_regions { &it.region } else { &it.name });
+    BTreeSet::from_iter(places).len() >= 2
+}
+
 fn gather(own: &OwnFile) -> Result<Public> {
-    let (mut machines, has_regions) = (own.config.contacts(), own.config.regions().len() > 1);
+    let mut machines = own.config.contacts();
     machines.shuffle(&mut rand::rng());
     let (mut all, mut heard) = (Public::default(), Vec::new());
     let addresses = machines.iter().filter_map(|it| it.http.clone()).collect();
     ask_any(&own.config, addresses, "/news", |address, body| {
         let told = Public::decode(body).ok().filter(|it| it.cluster == own.config.cluster)?;
-        if told.news.file_rank() > all.news.file_rank() {
+        all.news.merge(&told.news);
+        if told.news.file == all.news.file {
             all.users_digest = told.users_digest;
         }
-        all.news.merge(&told.news);
-        heard.extend(machines.iter().find(|it| it.http.as_ref() == Some(address)));
-        let (_, config) = own.in_force(None, &all.news).ok()?;
-        let welcome = heard.iter().filter(|it| config.check_not_banned(&it.name).is_ok());
-        let places = welcome.map(|it| if has_regions { &it.region } else { &it.name });
-        (BTreeSet::from_iter(places).len() >= 2).then_some(())
+        heard.extend(machines.iter().find(|it| it.http.as_ref() == Some(address)).cloned());
+        are_enough(own, &all.news, &heard).then_some(())
     })?;
     Ok(all)
 }

@@ -9,11 +9,13 @@
 //! link       dialling a machine by name, and admitting one
 //! message    what is said on such a link
 //! locate     brings a subcommand's cluster file up to date
+//! inquiry    the same over peer links, for a subcommand that acts as a node
 //! relay      lets a subcommand ask any machine, through one node
 //! ```
 
 mod desk;
 mod host_edits;
+mod inquiry;
 pub(crate) mod link;
 mod locate;
 pub mod message;
@@ -22,8 +24,9 @@ pub(crate) mod relay;
 mod saver;
 
 pub use desk::{Desk, OVERTAKEN};
+pub use inquiry::{inquire, locate_for};
+pub use locate::locate;
 pub(crate) use locate::locate_from;
-pub use locate::{locate, locate_for};
 pub(crate) use own_file::OwnFile;
 pub use own_file::{last_applied, last_in_force};
 pub use relay::{NotAnAdmin, PIECE_BYTES, Relay};

@@ -43,9 +43,11 @@ pub fn last_in_force(path: &Path, name: &str) -> Result<Config> {
 /// The latest applied file that can be read in any of the data folders which `text` would name at `path`.
 pub fn last_applied(path: &Path, text: String) -> Option<Edition> {
     let own = OwnFile::with_text(path, text).ok()?;
-    let saved =
-        own.config.contacts().into_iter().filter_map(|it| own.read_saved(&it.name).ok()?.file);
-    saved.max_by_key(Edition::rank)
+    let mut all = News::default();
+    for machine in own.config.contacts() {
+        all.merge(&own.read_saved(&machine.name).unwrap_or_default());
+    }
+    all.file
 }
 
 /// Zeros would pass for an empty message, checksum and all.
@@ -164,7 +166,7 @@ impl OwnFile {
         save().with_context(|| format!("cannot write {}", folder.join(SAVED).display()))
     }
 
-    fn data_folder(&self, name: &str) -> Result<&Path> {
+    pub fn data_folder(&self, name: &str) -> Result<&Path> {
         Ok(self.config.listed(name).ok_or_else(|| cluster::Error::NoSuchNode(name.into()))?.1)
     }
 }

@@ -21,6 +21,8 @@ use crate::redis_client::{self, Credentials};
 /// A request is cut into arguments of this size, so that a low `limits.max_value` does not stop it.
 pub const PIECE_BYTES: usize = 64;
 
+const ASK: &[u8] = b"WB.ASK";
+
 #[derive(Message)]
 struct Order {
     #[prost(string, repeated, tag = "1")]
@@ -142,7 +144,7 @@ impl<'a> Relay<'a> {
     fn ask_through_one(&mut self, names: &[String], ask: Ask) -> Result<Answers> {
         let order = Order { names: names.into(), request: Request { ask: Some(ask) } };
         let order = order.encode_to_vec();
-        let command = Vec::from_iter([&b"WB.ASK"[..]].into_iter().chain(order.chunks(PIECE_BYTES)));
+        let command = Vec::from_iter([ASK].into_iter().chain(order.chunks(PIECE_BYTES)));
         let mut outcome = match self.call(&command)? {
             Reply::Bulk(outcome) => Outcome::decode(outcome)?,
             Reply::Error(why) => bail!("{why}"),
@@ -163,6 +165,11 @@ impl<'a> Relay<'a> {
         loop {
             let problem = match self.connect().and_then(|client| client.call(command)) {
                 Ok(Reply::Error(why)) if is_about_login(&why) => anyhow!("{why}"),
+                Ok(Reply::Error(why))
+                    if command[0].as_ref() == ASK && why.starts_with("TRYAGAIN") =>
+                {
+                    anyhow!("{why}")
+                }
                 Ok(reply) => return Ok(reply),
                 Err(problem) => problem,
             };

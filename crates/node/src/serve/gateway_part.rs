@@ -294,7 +294,10 @@ impl GatewayPart {
                     self.take_up(now, self.identity.clone(), Vec::new());
                 }
             }
-            Command::TakeLogins => self.side.gateway_mut().take_logins(),
+            Command::TakeLogins => {
+                self.side.gateway_mut().take_logins();
+                self.side.open();
+            }
         }
     }
 

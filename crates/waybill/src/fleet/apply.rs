@@ -219,7 +219,7 @@ impl Change<'_> {
             list(&checked.silent)
         );
         let time = if is_provisional { 0 } else { claim.logged.nanos() };
-        let edition = Edition { revision, time, text: file.text.clone() };
+        let edition = Edition { revision, time, text: file.text.clone(), ..Edition::default() };
         let names = Vec::from_iter(checked.conditions.keys().cloned());
         let published = Roll::call(&mut self.relay, &names, Ask::Publish(edition));
         // Another edit may have ended the login too.

@@ -477,10 +477,31 @@ fn a_shard_is_removed_only_once_the_archive_has_its_log() {
     ));
 }
 
-/// An empty disk cannot tell a bare mount point from a new store.
 #[test]
-#[should_panic(expected = "the bare mount point has taken the archive")]
-fn known_bug_a_restore_on_empty_disks_archives_to_an_unmounted_share() {
+fn an_empty_mount_point_is_no_new_store_if_the_backups_cluster_has_used_it() {
+    let share = TempDir::new().unwrap();
+    let url = format!("file://{}", share.path().display());
+    let cluster = start(1, &format!("backup.to = '{url}'\nbackup.log_every = '1s'"));
+    let backup = cluster.dir().join("whole").display().to_string();
+    succeeds(command(&cluster, &format!("backup --name eu-0 --to {backup}")));
+    cluster.kill("all").unwrap();
+    let own = share.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    fs::remove_dir_all(&own).unwrap();
+    for node in cluster.nodes().unwrap() {
+        cluster.wipe(&node.name).unwrap();
+        succeeds(command(&cluster, &format!("restore --name {} --from {backup}", node.name)));
+    }
+    cluster.start("all").unwrap();
+    eventually("the warning", || {
+        assert!(!own.exists(), "the bare mount point has taken the archive");
+        cluster.log("us-east-0").contains("Mount its share").then_some(())
+    });
+    fs::create_dir(&own).unwrap();
+    eventually("the archive", || own.read_dir().unwrap().next().map(drop));
+}
+
+#[test]
+fn a_restore_on_empty_disks_archives_nothing_to_an_unmounted_share() {
     let (lone, share) = (Lone::new(), TempDir::new().unwrap());
     let file = fs::read_to_string(&lone.config).unwrap();
     let archive = format!("backup.to = 'file://{}/jobs'", share.path().display());

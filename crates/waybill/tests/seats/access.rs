@@ -74,6 +74,76 @@ fn a_node_with_an_empty_disk_takes_no_login_until_it_has_the_file_in_force() {
 }
 
 #[test]
+fn an_emptied_node_whose_own_file_has_no_users_does_nothing_for_strangers() {
+    let cluster = start(1, 0, NEVER);
+    let hash = node::hash_password(PASSWORD.as_bytes()).unwrap();
+    Operator::named(&cluster, "own")
+        .set(&format!("user = [{{ name = 'default', role = 'admin', password_hash = '{hash}' }}]"))
+        .runs("apply", 0, "Revision 2");
+    cluster.cut("eu", None).unwrap();
+    cluster.kill("eu-0").unwrap();
+    cluster.wipe("eu-0").unwrap();
+    cluster.start("eu-0").unwrap();
+    let mut stranger = eventually("its port", || cluster.connect("eu-0").ok());
+    let asked = stranger.call(&["WB.ASK", "anything"]).unwrap();
+    assert!(matches!(&asked, Reply::Error(it) if it.starts_with("TRYAGAIN")), "{asked:?}");
+    cluster.heal().unwrap();
+    eventually("the end of its connection", || match stranger.call(&["INCR", "count"]) {
+        Ok(Reply::Error(_)) => None,
+        reply => Some(reply.unwrap_err()),
+    });
+    let count = eventually("a read", || {
+        let mut client = cluster.connect("eu-0").ok()?;
+        client.call_ok(&["AUTH", PASSWORD]).and_then(|_| client.call_ok(&["INCR", "count"])).ok()
+    });
+    assert_eq!(count, Reply::Integer(1));
+}
+
+#[test]
+fn what_an_http_port_says_of_holders_does_not_decide_a_restore() {
+    let cluster = start(1, 1, NEVER);
+    succeeds(&cluster, "backup --name eu-0 --to whole");
+    cluster.kill("all").unwrap();
+    let config = Config::load(&cluster.config_path()).unwrap();
+    let spare = config.listed("eu-spare-0").unwrap().0;
+    let port = std::net::TcpListener::bind(spare.http.as_ref().unwrap().as_str()).unwrap();
+    // This desk listens nowhere. It only makes the page.
+    let desk = node::news::Desk::open(&cluster.config_path(), "eu-spare-0").unwrap();
+    let holder = cluster::Holder::new(config.node_id("eu-0").unwrap(), 1, spare).settled();
+    desk.publish(&cluster::Holders::from(&holder).into()).unwrap();
+    let page = desk.public_news();
+    std::thread::spawn(move || {
+        for mut asker in port.incoming().flatten() {
+            _ = asker.read(&mut [0; 1024]);
+            _ = write!(asker, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", page.len());
+            _ = asker.write_all(&page);
+        }
+    });
+    eventually("the wrong holder", || {
+        node::news::locate(&cluster.config_path()).unwrap().seat_of("eu-spare-0", None)
+    });
+    let printed = succeeds(&cluster, "restore --name eu-0 --from whole --replace");
+    assert!(printed.contains("Restored shard 0"), "{printed}");
+}
+
+#[test]
+fn a_backup_has_the_applied_file_although_its_node_has_missed_that() {
+    let cluster = start(1, 0, NEVER);
+    cluster.kill("eu-0").unwrap();
+    Operator::named(&cluster, "own").set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    succeeds(&cluster, "backup --name eu-0 --to whole");
+    cluster.kill("all").unwrap();
+    let restore =
+        |name| waybill(&cluster, &format!("restore --name {name} --from whole --replace"));
+    assert!(restore("eu-0").1.contains("has revision 2"));
+
+    fs::write(cluster.dir().join("whole/applied"), "torn").unwrap();
+    assert_eq!(restore("ap-0").0, 0);
+    cluster.wipe("ap-0").unwrap();
+    assert!(matches!(restore("ap-0"), (1, said) if said.contains("move it away")));
+}
+
+#[test]
 fn a_node_whose_disk_hangs_drops_a_removed_user() {
     let (cluster, operator) = guarded();
     // The node's next save cannot open its draft while this process has a lease on that.

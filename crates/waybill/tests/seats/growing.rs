@@ -95,8 +95,8 @@ fn a_region_goes_with_its_spare_and_a_node_with_an_empty_disk_follows() {
     assert_eq!(call(&mut cluster.client("eu-0"), "GET key"), Reply::bulk("kept"));
 }
 
-/// A restore brings back a removed shard, which takes a job. Then a spare brings the file that removed it.
-fn hear_of_a_removal_that_a_restore_has_undone() -> TestCluster {
+/// A restore brings back a removed shard, which takes a job. The spares still have the file that removed it.
+fn undo_a_removal(first_started: &str) -> TestCluster {
     let cluster = start(1, 1, NEVER);
     let operator = Operator::named(&cluster, "own");
     succeeds(&cluster, "backup --name eu-0 --to whole");
@@ -112,37 +112,32 @@ fn hear_of_a_removal_that_a_restore_has_undone() -> TestCluster {
         cluster.wipe(name).unwrap();
         succeeds(&cluster, &format!("restore --name {name} --from whole"));
     }
-    cluster.start(&holders.join(",")).unwrap();
+    cluster.start(first_started).unwrap();
     for name in holders {
         eventually("a read", || cluster.connect(name).ok()?.call_ok(&["LLEN", "jobs"]).ok());
     }
     assert_eq!(call(&mut cluster.client("eu-0"), "RPUSH jobs kept"), Reply::Integer(1));
-    cluster.start("eu-spare-0").unwrap();
-    for name in holders {
-        await_line(&cluster, name, "was not taken up: it removes shard 0");
-    }
     cluster
 }
 
 #[test]
-fn a_late_spare_does_not_remove_the_only_shard_that_serves() {
-    let cluster = hear_of_a_removal_that_a_restore_has_undone();
+fn a_late_spare_does_not_remove_a_restored_shard_even_after_a_restart() {
+    let cluster = undo_a_removal("us-east-0,us-west-0,eu-0,ap-0");
+    cluster.start("eu-spare-0").unwrap();
+    find(&cluster, "its file", |it| it["name"] == "eu-spare-0" && it["revision"] == 1);
+    cluster.kill("all").unwrap();
+    cluster.start("all").unwrap();
+    await_health(&cluster);
     assert_eq!(call(&mut cluster.client("eu-0"), "LPOP jobs"), Reply::bulk("kept"));
 }
 
-/// A node saves a file before it judges it, and a start goes by the saved file.
 #[test]
-#[should_panic(expected = "the job is out of reach")]
-fn known_bug_a_restart_takes_up_a_refused_file_that_removes_a_restored_shard() {
-    let cluster = hear_of_a_removal_that_a_restore_has_undone();
-    cluster.kill("all").unwrap();
-    cluster.start("all").unwrap();
-    let mut client = eventually("its port", || cluster.connect("eu-0").ok());
-    let until = std::time::Instant::now() + std::time::Duration::from_secs(10);
-    while client.call(&["LINDEX", "jobs", "0"]).ok() != Some(Reply::bulk("kept")) {
-        assert!(std::time::Instant::now() < until, "the job is out of reach");
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    }
+fn spares_that_start_with_a_restored_cluster_give_up_their_later_file_and_take_its_next() {
+    let cluster = undo_a_removal("all");
+    eventually("one file", || nodes(&cluster).iter().all(|it| it["revision"] == 1).then_some(()));
+    let operator = Operator::named(&cluster, "other");
+    operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 2 is in force on 8 nodes");
+    assert_eq!(call(&mut cluster.client("eu-0"), "LPOP jobs"), Reply::bulk("kept"));
 }
 
 #[test]
@@ -160,13 +155,43 @@ fn a_seat_that_comes_back_does_not_go_to_the_spare_that_had_it_last() {
     find(&cluster, "its own node", |it| it["name"] == "eu-1" && it["seat"] == "eu-1");
 }
 
-/// With every node stopped, nothing tells a machine that has lost its folder which seat it held.
+#[test]
+fn a_restore_fills_the_spares_that_held_seats_and_have_lost_their_folders() {
+    let store = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", store.path().display());
+    let cluster = start(1, 1, &format!("{NEVER}backup = {{ to = '{url}', log_every = '1s' }}"));
+    let regions = ["us-east", "us-west", "eu"];
+    for region in regions {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {region}-0"));
+    }
+    call(&mut cluster.client("ap-0"), "SET key kept");
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    let written = std::time::SystemTime::now();
+    let date = eventually("the archive", || {
+        let listed: Value = serde_json::from_str(&waybill(&cluster, "backups --json").1).ok()?;
+        let date = listed[0]["covers"].as_array()?.last()?["to"].as_str()?;
+        (humantime::parse_rfc3339(date).ok()? > written).then(|| date.to_owned())
+    });
+    for source in ["whole".into(), format!("{url} --at {date}")] {
+        cluster.kill("all").unwrap();
+        regions.iter().for_each(|it| cluster.wipe(&format!("{it}-spare-0")).map(drop).unwrap());
+        for node in cluster.nodes_and_spares().unwrap() {
+            succeeds(&cluster, &format!("restore --name {} --from {source} --replace", node.name));
+        }
+        cluster.start("all").unwrap();
+        await_health(&cluster);
+        assert_eq!(call(&mut cluster.client("eu-spare-0"), "GET key"), Reply::bulk("kept"));
+    }
+}
+
+/// With every node stopped, nothing that such a machine can read knows of its seat.
 #[test]
 #[should_panic(expected = "is a spare")]
-fn known_bug_a_restore_passes_over_a_holder_that_was_a_spare_and_has_lost_its_folder() {
+fn known_bug_a_restore_passes_over_an_emptied_spare_that_took_its_seat_after_the_backup() {
     let cluster = start(1, 1, NEVER);
-    succeeds(&cluster, "drain eu-0");
     succeeds(&cluster, "backup --name ap-0 --to whole");
+    succeeds(&cluster, "drain eu-0");
     cluster.kill("all").unwrap();
     cluster.wipe("eu-spare-0").unwrap();
     let printed = succeeds(&cluster, "restore --name eu-spare-0 --from whole");
