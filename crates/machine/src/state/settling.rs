@@ -138,6 +138,7 @@ impl State {
     fn life_of_remade_key(&self, entry: &Unclaimed) -> Option<Duration> {
         let stamp = self.tables.stamp;
         let end = entry.key_ends_at.filter(|_| self.keyspace.kind_of(&entry.key, stamp).is_none());
+        let end = self.tables.retimings.last_end(&entry.key, entry.popped_at, end?);
         end.map(|end| Duration::from_millis(end.since(stamp).as_millis() as u64))
     }
 

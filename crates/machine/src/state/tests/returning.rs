@@ -183,3 +183,19 @@ fn a_key_that_returning_items_make_anew_ends_as_the_old_one_would_have() {
         }
     }
 }
+
+#[test]
+fn a_returning_item_undoes_no_later_change_of_its_keys_expiry() {
+    for (change, others, ttl) in
+        [("persist q", 0, -1), ("expire q 99", 1, 99), ("expire q 99", 5, -1)]
+    {
+        let mut rig = Rig::new();
+        rig.run("rpush q a b");
+        rig.run("expire q 4");
+        rig.pop_in_vain(&[command("lpop q")]);
+        rig.send(2, &[change, "lpop q", "sadd other a"].map(command));
+        (0..others).for_each(|_| _ = rig.send(2, &vec![command("expire other 9"); 1000]));
+        rig.run_returns();
+        assert_eq!(rig.run("ttl q"), Reply::Integer(ttl), "{change} {others}");
+    }
+}
