@@ -148,7 +148,7 @@ pub struct Found {
     /// The numbers of all shards that it knows to be closed.
     #[prost(uint32, repeated, tag = "17")]
     pub closed: Vec<u32>,
-    /// The streams that have changed and have dropped entries, of which there is no record.
+    /// The streams that are gone, or have changed and have dropped entries, of which there is no record.
     #[prost(bytes = "bytes", repeated, tag = "18")]
     pub(super) trimmed_streams: Vec<Bytes>,
     /// `settled` again, in the form that release 0.2 lacks.

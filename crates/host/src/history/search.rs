@@ -44,6 +44,8 @@ trait Collector {
         true
     }
 
+    fn add_gone_stream(&self, _key: &[u8], _found: &mut Found) {}
+
     /// Returns how much of what one series may yield this record has used up, as a fraction.
     fn add(&self, record: &Record, found: &mut Found) -> f64;
 }
@@ -193,6 +195,7 @@ fn scan_block(
                 found.settled.push(name);
                 found.notes.push(Note { name, id: record.id() });
             }
+            Event::StreamGone if is_wanted => collector.add_gone_stream(record.key, found),
             Event::Flushed if keys.query.has_database(record.database) => {
                 used += collector.add(&record, found);
             }
@@ -369,6 +372,12 @@ struct Sightings {
 }
 
 impl Collector for Sightings {
+    fn add_gone_stream(&self, key: &[u8], found: &mut Found) {
+        if found.trimmed_streams.last().is_none_or(|last| last != key) {
+            found.trimmed_streams.push(Bytes::copy_from_slice(key));
+        }
+    }
+
     fn add(&self, record: &Record, found: &mut Found) -> f64 {
         if let Event::Removed(origin, item) = record.event {
             let place = (record.database, record.key);

@@ -22,6 +22,8 @@ const ITEM: u8 = 3;
 const UNLISTED: u8 = 4;
 const FLUSHED: u8 = 5;
 const SETTLED: u8 = 6;
+/// This id stands for [`Event::StreamGone`]. Release 0.2 passes over it, and would stop reading at a new tag.
+const STREAM_GONE: u64 = 0;
 
 pub(super) fn put_envelope(time: Time, unix_ms: u64, out: &mut Vec<u8>) {
     put_number(ENVELOPE, time.nanos(), out);
@@ -45,6 +47,7 @@ pub(super) fn put_event(event: Event, out: &mut Vec<u8>) {
         Event::Unlisted(count) => put_number(UNLISTED, count, out),
         Event::Flushed => out.push(FLUSHED),
         Event::Settled(id) => put_number(SETTLED, id, out),
+        Event::StreamGone => put_number(SETTLED, STREAM_GONE, out),
     }
     if let Event::Removed(_, item) = event {
         put_string(item, out);
@@ -89,7 +92,11 @@ fn get_event<'a>(input: &mut &'a [u8], shared: &mut Record<'a>) -> Option<Event<
             }
             UNLISTED => return number(input).map(Event::Unlisted),
             FLUSHED => return Some(Event::Flushed),
-            SETTLED => return number(input).map(Event::Settled),
+            SETTLED => {
+                return number(input).map(|id| {
+                    if id == STREAM_GONE { Event::StreamGone } else { Event::Settled(id) }
+                });
+            }
             _ => return None,
         }
     }

@@ -87,6 +87,8 @@ pub enum Event<'a> {
     /// An earlier record's item has been put back or dismissed. The number is its [`Record::id`], or, if the
     /// ledger has put it back, its [`removal_hash`]. It then stands for one of the records that share that.
     Settled(u64),
+    /// A stream was removed, whose entries are not listed. This shares its index with the next record.
+    StreamGone,
 }
 
 impl Record<'_> {

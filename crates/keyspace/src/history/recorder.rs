@@ -9,7 +9,7 @@ use timestamp::Time;
 
 use super::{EXPIRED, Event, Record, Request, Series, format};
 use crate::Origin;
-use crate::value::{Entry, Type};
+use crate::value::{Entry, Kind, Type};
 
 /// Dropping a key or a range takes no time, however many items it has, but listing them does. So one envelope
 /// lists only this much of such items, each of which counts for its length and [`ITEM_COST`].
@@ -156,6 +156,7 @@ impl Recorder {
     /// Call this when a command removes or overwrites a whole key, of any type.
     #[inline]
     pub(crate) fn note_key(&mut self, entry: &Entry) {
+        self.0.iter_mut().for_each(|it| it.add_if_stream(it.database, entry));
         if let count @ 1.. = entry.value().item_count() {
             self.0.iter_mut().for_each(|it| it.add_range(entry, 0..count, false));
         }
@@ -164,6 +165,7 @@ impl Recorder {
     /// Call this when a key is freed that has expired.
     #[inline]
     pub(crate) fn note_expired(&mut self, database: Database, entry: &Entry) {
+        self.0.iter_mut().for_each(|it| it.add_if_stream(database, entry));
         let (Some(it), count @ 1..) = (&mut self.0, entry.value().item_count()) else { return };
         // No client has done this, though a write to the key may be what frees it.
         let op = (std::mem::take(&mut it.node), it.request, it.command);
@@ -226,6 +228,15 @@ impl Recording {
         add(self);
         self.database = of_op;
         self.last = None;
+    }
+
+    #[inline]
+    fn add_if_stream(&mut self, database: Database, entry: &Entry) {
+        if entry.kind() == Kind::Stream {
+            self.in_database(database, |it| it.add(entry.label().key, Event::StreamGone));
+            // Release 0.2 makes no such record, and all replicas must give the later ones the same ids.
+            (self.next_index, self.last_key_place) = (self.next_index - 1, None);
+        }
     }
 
     fn add_range(&mut self, entry: &Entry, ranks: Range<usize>, is_tail: bool) {

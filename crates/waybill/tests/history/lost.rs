@@ -308,6 +308,8 @@ fn a_job_that_went_to_another_type_or_database_or_was_changed_is_not_put_back() 
         r#"rpush queue {"id":13,"enqueued":6}"#,
         &format!("xadd trimmed maxlen 0 * body {}", job(14)),
         &format!("set string {}", job(15)),
+        "xadd deleted * body job",
+        "del deleted",
         "select 3",
         &format!("rpush far {}", job(16)),
     ] {
@@ -319,6 +321,7 @@ fn a_job_that_went_to_another_type_or_database_or_was_changed_is_not_put_back() 
     });
     assert!(code == 3 && output.contains("Nothing was put back"));
     assert!(output.contains("The stream trimmed has changed"));
+    assert!(output.contains("The stream deleted has changed"));
     for key in ["stream", "spread", "queue", "string", "far"] {
         assert!(output.contains(&format!("{key} has since had 1 job")), "{key}");
     }
