@@ -151,7 +151,7 @@ impl<'a> Words<'a> {
                 after = time;
             }
             // The words bound their number already, so only those merge that lose nothing.
-            compact(&mut found, lane, usize::MAX);
+            compact(&mut found, lane, usize::MAX, 0);
         }
         found
     }

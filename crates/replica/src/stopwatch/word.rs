@@ -12,8 +12,11 @@ pub const DEBT_MIN: Duration = Duration::from_millis(1);
 /// A shard's only replica may take this long to append what it has stamped. Where there are several, an envelope is
 /// late as soon as it comes after its time, since its author may have been frozen for just that long.
 pub const TOLERANCE: Duration = Duration::from_millis(25);
-/// For each lane.
-const ARRIVALS_MAX: usize = 16;
+/// Beyond so many arrivals, a lane merges those that lose no more than [`EXCESS_MAX`] microseconds.
+const LANE_ARRIVALS: usize = 16;
+const EXCESS_MAX: u64 = 2000;
+/// For all lanes together. Release 0.2 ignores a word with more.
+const ARRIVALS_MAX: usize = LANE_ARRIVALS * order::MAX_REPLICAS;
 
 /// A disk of level 1 may have another message in its place, with the tags 1 and 2.
 #[derive(Clone, PartialEq, Message)]
@@ -54,7 +57,7 @@ pub struct Word {
 impl Word {
     pub fn is_sound(&self) -> bool {
         self.timed != Time::ZERO
-            && self.arrivals.len() <= ARRIVALS_MAX * order::MAX_REPLICAS
+            && self.arrivals.len() <= ARRIVALS_MAX
             && self.arrivals.is_sorted_by_key(|it| (it.lane, it.through))
     }
 
@@ -105,7 +108,13 @@ impl Word {
             }
             _ => {
                 self.arrivals.insert(index, arrival);
-                compact(&mut self.arrivals, arrival.lane, ARRIVALS_MAX);
+                compact(&mut self.arrivals, arrival.lane, LANE_ARRIVALS, EXCESS_MAX);
+                if self.arrivals.len() > ARRIVALS_MAX {
+                    let lanes = self.arrivals.chunk_by(|a, b| a.lane == b.lane);
+                    let longest = lanes.map(|it| (it.len(), it[0].lane)).max();
+                    let (length, lane) = longest.expect("one was just added");
+                    compact(&mut self.arrivals, lane, length - 1, u64::MAX);
+                }
             }
         }
     }
@@ -140,9 +149,9 @@ fn merged(a: Arrival, b: Arrival) -> Arrival {
     Arrival { late: a.late.max(b.late), last, excess: a.excess.max(b.excess), ..b }
 }
 
-/// Bounds the arrivals of a lane. A later one is always safe, so two become one where that puts lives off the least, with
-/// all earlier merges. Otherwise one could swallow a slowly growing delay, step by step.
-pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32, most: usize) {
+/// Bounds the arrivals of a lane, as far as `excess_max` allows. A later one is always safe, so two become one where that puts
+/// lives off the least, with all earlier merges. Otherwise one could swallow a slowly growing delay, step by step.
+pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32, most: usize, excess_max: u64) {
     let joined = |&[a, b]: &[Arrival; 2]| {
         let both = merged(a, b);
         let excess = |it: Arrival, rise: i64| it.excess.saturating_add(rise.max(0) as u64 / 1000);
@@ -157,7 +166,8 @@ pub fn compact(arrivals: &mut Vec<Arrival>, lane: u32, most: usize) {
         let pairs = pairs.filter(|(_, [a, b])| a.lane == lane && b.lane == lane);
         let is_full = pairs.clone().count() >= most;
         let cheapest = pairs.map(|(index, it)| (index, joined(it))).min_by_key(|it| it.1.excess);
-        let Some((index, both)) = cheapest.filter(|it| is_full || it.1.excess == 0) else { return };
+        let allowed = if is_full { excess_max } else { 0 };
+        let Some((index, both)) = cheapest.filter(|it| it.1.excess <= allowed) else { return };
         arrivals.splice(index..index + 2, [both]);
     }
 }
@@ -179,17 +189,35 @@ mod tests {
         assert_eq!(word.arrival(0, millis(1200), 0).unwrap().end(), millis(1500));
     }
 
+    /// Each of so many lanes has an envelope every millisecond, and falls that much further behind with each.
+    fn error_under_growing_delay(lanes: u32, length: u64) -> Duration {
+        let came = |time: u64| millis(100 + 2 * time);
+        let mut word = Word { timed: millis(1), ..Word::default() };
+        let envelopes = || (1..length).flat_map(|time| (0..lanes).map(move |lane| (lane, time)));
+        for (lane, time) in envelopes() {
+            let late = span(millis(time), came(time));
+            word.add(Arrival { lane, through: millis(time), late, last: late, excess: 0 }, true);
+        }
+        assert!(word.is_sound());
+        let errors = envelopes().map(|(lane, time)| {
+            let bound = word.arrival(lane, millis(time), 0).unwrap().of(millis(time));
+            assert!(came(time) <= bound, "{time}");
+            bound.since(came(time))
+        });
+        errors.max().unwrap()
+    }
+
     #[test]
     fn merging_spreads_its_error_evenly_over_a_growing_delay() {
-        let (came, mut word) = (|time: u64| 100 + 2 * time, Word::default());
-        for time in 1..320 {
-            let late = span(millis(time), millis(came(time)));
-            word.add(Arrival { lane: 1, through: millis(time), late, last: late, excess: 0 }, true);
-        }
-        for time in 1..320 {
-            let bound = word.arrival(1, millis(time), 0).unwrap().of(millis(time));
-            assert!((millis(came(time))..=millis(came(time) + 40)).contains(&bound), "{time}");
-        }
+        assert!(error_under_growing_delay(1, 320) <= Duration::from_millis(8));
+        assert!(error_under_growing_delay(5, 320) <= Duration::from_millis(40));
+    }
+
+    #[test]
+    #[should_panic(expected = "lives begin late")]
+    fn known_bug_a_long_backlog_in_several_lanes_puts_lives_off_too_far() {
+        let error = error_under_growing_delay(3, 1000);
+        assert!(error <= Duration::from_millis(10), "lives begin late by {error:?}");
     }
 
     /// Every other envelope is late, and the last hundred come only after an outage.

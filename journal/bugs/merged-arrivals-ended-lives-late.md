@@ -1,0 +1,22 @@
+# Merged arrival times ended lives late
+
+**Fixed in part.** Found by the simulator: default seeds 61000486, 61000507 and 62000059.
+
+**How it showed.** After a stalled disk, or many restarts in a row, lives began up to 17 ms after their writes had been applied. So a key could outlast its TTL, counted from its reply.
+
+**Cause.** A replica's word says when it got the unsettled envelopes, in at most 16 ranges for each lane. A backlog of two seconds needs more. Printing the words showed that merging had raised ranges by 18 to 51 ms.
+
+**Fix.** The lanes now share a word's 80 ranges. Beyond 16, a lane merges only what loses under 2 ms, until the word is full. All three seeds pass.
+
+| Option | Why not |
+|---|---|
+| Merge only what loses nothing | Release 0.2 ignores a word of over 80 ranges. And a word goes with every heartbeat, so it would grow just when links are short of room. Not run |
+| Send only each lane's first 16 ranges | A shard could then settle only 16 for each commit, and stops once a life has been unsettled for 2 s. Not run |
+| Let peers collect the exact ranges from successive words | A restart loses them, and a replica that finds that it was frozen must be able to take them back. Not run |
+
+**Cost.** With one late lane, a heartbeat can have 80 ranges where it had 16. With three, it had 48. The 36 tests of narrow links, overload and uploads that we ran passed with a build that merged nothing below 80.
+
+**What is open.** A backlog that fills the word still costs about a fortieth of its length for each late lane.
+
+**Test.** `merging_spreads_its_error_evenly_over_a_growing_delay` in `crates/replica/src/stopwatch/word.rs` allows one lane 8 ms, where it allowed 40.
+`known_bug_a_long_backlog_in_several_lanes_puts_lives_off_too_far` shows the rest.
