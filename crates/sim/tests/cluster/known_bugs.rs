@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::history::Ask;
-use waybill_sim::system::{Capacity, Plan};
+use waybill_sim::system::history::{Ask, Reads};
+use waybill_sim::system::{Capacity, Crash, Plan};
 
 use super::scene::Scene;
-use super::script::Script;
+use super::script::{Script, millis, write};
 use super::shrinking::{close, drain};
 
 /// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.
@@ -50,4 +50,43 @@ fn known_bug_57_a_removed_node_serves_reads_until_it_is_stopped() {
         "[]",
         "bug 57: it has no witness"
     );
+}
+
+/// Seed 62000163.
+#[test]
+#[should_panic(expected = "serves again only after")]
+fn known_bug_a_shard_whose_replicas_were_all_suspended_is_slow_to_serve_again() {
+    for gap in [30, 100, 300, 600] {
+        let mut script = Script::new(Plan { distance: 0.02, ..Plan::new(3, 3) });
+        for length in [3000, 1500, 700] {
+            (0..3).for_each(|node| script.suspend(node, millis(length)));
+            script.wait(length + gap);
+        }
+        let woken = script.now();
+        let client = script.connect(3, Reads::Linearizable, millis(20_000));
+        let command = format!("APPEND {}a 1,", script.tag(0));
+        script.ask(client, write(command));
+        let took = script.now() - woken;
+        assert!(took < millis(3000), "it serves again only after {took:?}");
+    }
+}
+
+/// Seed 62000177. The one node that ran throughout makes up for the time that stood still, which then leaps.
+#[test]
+#[should_panic(expected = "calendar is")]
+fn known_bug_dates_run_ahead_if_half_of_the_nodes_are_suspended_as_another_restarts() {
+    for (gap, stall) in [100, 1500, 2500].into_iter().flat_map(|it| [(it, 0), (it, 515)]) {
+        let mut script = Script::new(Plan::new(4, 1));
+        script.skew(0, -4000);
+        script.wait(4000);
+        script.stall_disk(3, millis(stall));
+        (0..2).for_each(|node| script.suspend(node, millis(1180)));
+        script.skew(0, -4000);
+        script.wait(400);
+        script.crash(2, Crash::PowerLoss);
+        script.start(2);
+        script.wait(780 + gap);
+        (0..2).for_each(|node| script.suspend(node, millis(3500)));
+        script.wait(6000);
+    }
 }
