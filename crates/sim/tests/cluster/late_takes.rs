@@ -192,19 +192,36 @@ fn known_bug_57_a_move_on_slow_links_refuses_no_writer_of_large_values() {
     assert_eq!(replies.find(|it| it.1.is_error()), None, "bug 57: nothing failed");
 }
 
+/// No two of the lists have the same waiters.
 #[test]
 fn one_hand_over_carries_the_places_of_many_waiters() -> Verdict {
     let (mut world, tag) = found(narrow(plan(), 1))?;
-    let lists = String::from_iter((0..40).map(|it| format!(" {tag}queue{it}")));
     let workers = Vec::from_iter((0..500).map(|it| world.connect_raw(it % 4)));
     for &worker in &workers {
-        world.send_raw(worker, &[format!("BLPOP{lists} 0")]);
+        let lists = (0..40).filter(|&it| it != worker % 40).map(|it| format!(" {tag}{it}"));
+        world.send_raw(worker, &[format!("BLPOP{} 0", String::from_iter(lists))]);
         world.run_for(SECOND / 250)?;
     }
     start(&mut world, &tag);
     write_during_the_move(&mut world, 40 * SECOND, &mut [])?;
     assert_eq!(check_hand_overs(&world)?, 1);
     assert!(workers.into_iter().all(|it| world.take_raw(it).is_empty()));
+    Ok(())
+}
+
+#[test]
+fn a_request_across_shards_has_time_for_a_hand_over_and_then_a_notice() -> Verdict {
+    let (mut world, tag) = found(Plan { distance: 2.6, ..plan() })?;
+    let others = [0, 1].map(|it| world.plan().tags(it).nth(1).unwrap());
+    let lines = [0, 1, 2].map(|it| world.connect_raw(it));
+    start(&mut world, &tag);
+    approach_give(&mut world, Duration::ZERO)?;
+    for line in lines {
+        let pairs = [&tag, &others[0], &others[1]].map(|it| format!(" {it}new{line} 1"));
+        world.send_raw(line, &[format!("MSET{}", pairs.concat())]);
+    }
+    world.run_for(3 * SECOND)?;
+    assert_eq!(lines.map(|it| world.take_raw(it).remove(0).1), [Reply::OK; 3]);
     Ok(())
 }
 
