@@ -109,7 +109,8 @@ impl Exporter {
     pub fn begin_pass(&mut self, state: &State, departure: &Departure) {
         let Departure { given_at, last_ledger_id, .. } = *departure;
         let take = (departure.phase() == Phase::Given).then(|| {
-            let kept_places = state.tables.kept_places.lines_in(&departure.slots).collect();
+            let kept_places =
+                state.tables.kept_places.lines_to_send(&departure.slots, state.level());
             let resumed = state.tables.resumed;
             let holds = state.tables.holds.part(&departure.slots);
             Take { given_at, last_ledger_id, kept_places, resumed, holds }

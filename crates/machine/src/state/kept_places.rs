@@ -9,13 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of_qualified};
 use imbl::OrdMap;
+use level::Level;
 use prost::Message;
 use timestamp::Time;
 
 use super::waiters::Waiter;
 
 /// The places that are kept in one line.
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct KeptLine {
     #[prost(bytes = "bytes", tag = "1")]
     key: Bytes,
@@ -28,6 +29,9 @@ pub struct KeptLine {
     /// When they lapse. Absent while the slot has no owner, since no pop can come back then.
     #[prost(message, optional, tag = "4")]
     until: Option<Time>,
+    /// Its places are left out, since they are those of the line before it. Only a hand-over has such lines.
+    #[prost(bool, tag = "5")]
+    is_like_last: bool,
 }
 
 #[derive(Clone, Default)]
@@ -55,10 +59,15 @@ impl KeptPlaces {
     }
 
     pub fn add(&mut self, lines: impl IntoIterator<Item = KeptLine>) {
+        let mut last = Arc::new(KeptLine::default());
         for mut line in lines {
+            if std::mem::take(&mut line.is_like_last) {
+                line.places.clone_from(&last.places);
+            }
             line.key = Bytes::copy_from_slice(&line.key);
             line.places.sort_unstable_by(|a, b| b.cmp(a));
-            self.lines.insert((line.key.clone(), line.awaits), Arc::new(line));
+            last = Arc::new(line);
+            self.lines.insert((last.key.clone(), last.awaits), last.clone());
         }
     }
 
@@ -68,6 +77,17 @@ impl KeptPlaces {
 
     pub fn lines_in(&self, slots: &SlotSet) -> impl Iterator<Item = KeptLine> {
         self.lines().filter(|line| slots.contains(slot_of_qualified(&line.key)))
+    }
+
+    /// The lines that a hand-over carries. Workers often all wait on the same lists, and from level 3 their places go only once.
+    pub fn lines_to_send(&self, slots: &SlotSet, level: Level) -> Vec<KeptLine> {
+        let mut lines = Vec::from_iter(self.lines_in(slots));
+        for index in (1..lines.len()).rev().filter(|_| level.reaches(Level::THIRD)) {
+            if lines[index].places == lines[index - 1].places {
+                (lines[index].places, lines[index].is_like_last) = (Vec::new(), true);
+            }
+        }
+        lines
     }
 
     /// The shard has gained these slots, and their pops can come back until this time.
@@ -96,6 +116,29 @@ impl KeptPlaces {
         }
         if line.places.is_empty() {
             self.lines.remove(&name);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_lines_are_sent_once_and_arrive_whole() {
+        let line = |(key, count): (&'static str, u64)| KeptLine {
+            key: key.into(),
+            places: (0..count).map(Time::from_nanos).collect(),
+            ..KeptLine::default()
+        };
+        let mut giver = KeptPlaces::default();
+        giver.add([("a", 10), ("b", 10), ("c", 10), ("d", 3), ("e", 3)].map(line));
+        for (level, count) in [(Level::SECOND, 36), (Level::THIRD, 13)] {
+            let (sent, mut taker) =
+                (giver.lines_to_send(&SlotSet::all(), level), KeptPlaces::default());
+            assert_eq!(sent.iter().map(|it| it.places.len()).sum::<usize>(), count);
+            taker.add(sent);
+            assert!(taker.lines().eq(giver.lines()));
         }
     }
 }
