@@ -20,6 +20,11 @@ pub fn is_mortal(key: &str) -> bool {
     key.ends_with(MORTAL)
 }
 
+fn set_all(keys: &[String], workload: &mut Workload) -> Ask {
+    let pairs = keys.iter().map(|key| format!(" {key} {},", workload.next_number()));
+    Ask::Write(format!("MSET{}", String::from_iter(pairs)))
+}
+
 pub(super) struct Crosser {
     dice: Dice,
     connection: Option<ConnectionId>,
@@ -62,7 +67,7 @@ impl Crosser {
     }
 
     fn request(&mut self, workload: &mut Workload) -> Vec<Ask> {
-        match self.dice.below(16) {
+        match self.dice.below(20) {
             0..=4 => vec![self.transaction(None, workload)],
             5 => Vec::from([(); 3].map(|()| self.transaction(None, workload))),
             6 => {
@@ -93,6 +98,20 @@ impl Crosser {
                 };
                 (0..count).map(ask).collect()
             }
+            16 | 17 => {
+                let keys = [(); 3].map(|()| self.key(workload));
+                vec![set_all(&keys, workload)]
+            }
+            18 | 19 => {
+                let source = format!("{}{}{STRING}", self.tag(workload), workload.next_number());
+                let rename = Ask::Write(format!("RENAME {source} {}", self.key(workload)));
+                let keys = [source, self.key(workload)];
+                vec![
+                    set_all(&keys, workload),
+                    rename,
+                    Ask::Read(format!("MGET {}", keys.join(" "))),
+                ]
+            }
             11 => Vec::from([(); 3].map(|()| self.read(workload))),
             _ => vec![self.read(workload)],
         }
@@ -106,10 +125,13 @@ impl Crosser {
             commands[1] = self.append(workload);
         }
         let (tag, number) = (self.tag(workload), workload.next_number());
-        commands.push(match self.dice.below(6) {
+        let source = commands[0].split(' ').nth(1).expect("it has a key").to_owned();
+        commands.push(match self.dice.below(8) {
             0 => format!("RPUSH {tag}q i{number}{STRING}"),
             1 => format!("SET {tag}{MORTAL} {number} PX {}", self.dice.pick(&[50, 400, 2000])),
             2 => format!("GET {}", self.key(workload)),
+            3 if !is_mortal(&source) => format!("RENAME {source} {}", self.key(workload)),
+            4 => format!("DEL {} {}", self.key(workload), self.key(workload)),
             _ => self.append(workload),
         });
         Ask::Transaction { guard, commands }
