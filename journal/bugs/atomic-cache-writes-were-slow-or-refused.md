@@ -7,7 +7,7 @@
 django-redis's `delete_pattern` of 12,000 pages failed 4 times of 4 on a busy machine. The names go to the holders and then to the decider, and the second trip must fit into a hold's 0.7 s.
 
 Deletions of cache keys are now split from 2,000 keys or 128 KiB of names, and not from the limits of a request across shards as was first decided. Such a deletion is not atomic, as none was in 0.2.0.
-The test is `a_cache_is_cleared_though_its_names_take_longer_to_send_than_a_hold_lasts`.
+The test is `a_large_deletion_of_cache_keys_holds_none_of_them`.
 
 ## Hot keys
 

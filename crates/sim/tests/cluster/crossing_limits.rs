@@ -186,7 +186,7 @@ fn a_deletion_that_is_split_waits_for_a_held_key() {
 }
 
 #[test]
-fn a_cache_is_cleared_though_its_names_take_longer_to_send_than_a_hold_lasts() {
+fn a_large_deletion_of_cache_keys_holds_none_of_them() {
     let cache = cluster::Cache { keys: vec!["page*".into()], databases: None };
     let link = Bandwidth { bytes_per_second: 1_000_000, ..Bandwidth::UNLIMITED };
     let mut script =
@@ -195,7 +195,9 @@ fn a_cache_is_cleared_though_its_names_take_longer_to_send_than_a_hold_lasts() {
     script.call(line, "WB.HOLD 20000");
     script.call(line, &format!("SET page{:0100} 1", 7));
     script.send_raw(line, &[format!("DEL{}", String::from_iter(names))]);
-    assert_eq!(script.heard_within(line, 10_000), ["1"]);
+    let holds_any = |world: &World| world.replicas().any(|(_, it)| it.stats().holds.keys > 0);
+    assert!(!script.run_until(millis(10_000), holds_any).unwrap());
+    assert_eq!(script.heard_within(line, 1), ["1"]);
 }
 
 #[test]

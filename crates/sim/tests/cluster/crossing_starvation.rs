@@ -119,3 +119,60 @@ fn writes_of_hot_cache_keys_are_answered_within_a_second() {
     }
     assert!(slow.is_empty(), "{slow:?}");
 }
+
+/// Younger requests pass it, and waiting for them earns it time as if they were older.
+#[test]
+#[should_panic(expected = "it waits behind younger requests")]
+fn known_bug_a_write_at_held_keys_is_answered_in_time_though_a_holder_is_slow() {
+    let time_with = |delay| {
+        let mut script = Script::new(Plan::new(3, 4));
+        let ([count, other, queue], slow) =
+            ([0, 1, 2].map(|it| script.tag(it)), script.connect_raw(0));
+        let write = format!("MSET {count} 0 {other} 0");
+        let push =
+            ["MULTI".into(), format!("INCR {count}"), format!("RPUSH {queue} job"), "EXEC".into()];
+        script.call(slow, &write);
+        script.plan().hosts(1).into_iter().for_each(|it| script.delay_requests(it, millis(delay)));
+        let sent = script.now();
+        script.send_raw(slow, &[write]);
+        while script.unanswered(slow) > 0 {
+            script.wait(50);
+            let rival = script.connect_raw(3);
+            script.send_raw(rival, &push);
+        }
+        script.take_raw(slow)[0].0 - sent
+    };
+    let times = [200, 300, 400, 500].map(time_with);
+    assert!(
+        times.iter().all(|&it| it <= millis(1500)),
+        "it waits behind younger requests: {times:?}"
+    );
+}
+
+/// The region's replica of the deciding shard was cut off first, and knows nothing as late as the key's last write.
+#[test]
+#[should_panic(expected = "a stale read was refused")]
+fn known_bug_a_held_key_is_read_stale_though_its_decider_was_cut_off_sooner() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let ([x, y], [reader, writer]) =
+        ([0, 1].map(|it| script.tag(it)), [0, 1].map(|it| script.connect_raw(it)));
+    let region = script.plan().region(0);
+    for other in 1..4 {
+        script.cut(0, other);
+        script.cut(other, 0);
+    }
+    script.wait(3000);
+    script.call(writer, &format!("SET {y} 0"));
+    script.send_raw(writer, &[format!("MSET {x} 1 {y} 1")]);
+    while script.replicas().any(|(shard, it)| shard == 1 && it.stats().holds.keys == 0) {
+        script.wait(1);
+    }
+    script.cut_off(region);
+    script.wait(3000);
+    script.call(reader, "READONLY");
+    assert!(!script.call(reader, &format!("GET {y}other")).contains("TRYAGAIN"));
+    assert!(
+        !script.call(reader, &format!("GET {y}")).contains("TRYAGAIN"),
+        "a stale read was refused"
+    );
+}
