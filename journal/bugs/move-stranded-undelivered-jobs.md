@@ -12,3 +12,4 @@ that has returned leaves no mark. A taker does not answer while the entry may st
 **Cost.** The key and about 30 bytes of log for each such item. A late *confirmation* still does not follow a move, so a delivered job can stay listed. Nor does the news of a pop whose receipts were too large to send to its gateway.
 
 **Test.** `they_go_back_after_an_outage_in_which_their_key_has_moved` in `crates/sim/tests/cluster/returns.rs`.
+At first it passed without the fix: its operator was in the region that was cut off, so nothing moved.

@@ -116,7 +116,7 @@ fn the_judge_names_an_item_that_goes_back_twice_out_of_turn_or_although_it_was_d
 
 #[test]
 fn they_go_back_after_an_outage_in_which_their_key_has_moved() {
-    for after in [500, 9000] {
+    for (after, has_ended) in [(500, false), (9000, false), (80_000, true)] {
         let plan = Plan { moves_slots: true, ..Plan::new(2, 3) };
         let (slot, giver) = (plan.slot_of("{0}q"), plan.shard_of("{0}q"));
         let mut script = abandon(plan);
@@ -124,9 +124,16 @@ fn they_go_back_after_an_outage_in_which_their_key_has_moved() {
         script.cut_off(0);
         script.wait(9000);
         assert_eq!(script.freshest(giver).unwrap().stats().unclaimed, 2);
-        let operator = script.client(3);
+        let operator = script.client(1);
         script.ask(operator, Ask::Setting(format!("WB.MOVE START {giver} {} {slot}", 1 - giver)));
         script.wait(after);
+        if has_ended {
+            assert_eq!(
+                script.freshest(1 - giver).unwrap().stats().unclaimed,
+                2,
+                "it has not moved"
+            );
+        }
         script.heal();
         end_with_all_queued(script);
     }
