@@ -6,7 +6,7 @@
 
 **Cause.** The pop removed the list, and the return made a new one with no TTL.
 
-**Fix.** From level 3 a receipt has the end of its key. A return that makes the key anew gives it that end. Past it, the item stays in the ledger.
+**Fix.** From level 3 a receipt has the end of its key. A return that makes the key anew gives it that end. Past it, the item stays in the ledger. That end could be out of date, which [lost pushes](returned-job-undid-persist.md), so it now comes from the key's tombstone.
 
 **Cost.** About 12 bytes for each pop from a key with a TTL. The end is an order time, since ages differ between shards, so a leap of the clocks brings it nearer.
 

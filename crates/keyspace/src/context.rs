@@ -51,8 +51,6 @@ pub struct Effects {
     pub published: Vec<Published>,
     /// The lives that commands have given a length, or passed on to another key. Those given as dates are left out.
     pub lives: Vec<Life>,
-    /// From level 3, the lists, sets and sorted sets whose expiry was set or cleared, even if that was rolled back.
-    pub retimed: Vec<(Database, Vec<u8>)>,
     /// The keys that have become evictable, even if that was rolled back. Only this replica cares.
     pub candidates: Vec<Candidate>,
     /// How many expired keys have been freed.

@@ -84,7 +84,7 @@ pub use rdb::{Rdb, Trailers, dump_libraries, libraries_in};
 pub use removals::Removals;
 pub use slot::Slot;
 pub use taken::{Origin, Taken};
-pub use tombstones::Change;
+pub use tombstones::{Change, LastEnd};
 pub use undo::UndoLog;
 pub use unshared::UnsharedStrings;
 pub use value::end_of;

@@ -1,7 +1,8 @@
 //! What a slot remembers of the keys that it has lost, so that a `WATCH` of an absent key can tell
-//! whether that very key has come and gone.
+//! whether that very key has come and gone, and a returning item when its key was to end.
 
 use crate::collections::{Named, Tree};
+use timestamp::Time;
 
 /// What has become of a key since it was watched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,11 +13,27 @@ pub enum Change {
     Changed,
 }
 
-/// The stamp of a key's last write, which is its deletion unless it expired.
-#[derive(Clone, Copy)]
-struct Tombstone(u64);
+/// When a key that is gone would have ended, had it kept an item.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LastEnd {
+    /// It had no TTL, or was deleted.
+    Never,
+    At(Time),
+    Forgotten,
+}
 
-impl Named for Tombstone {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Tombstone {
+    /// That of the key's last write, which is its deletion unless it expired.
+    pub stamp: u64,
+    /// From level 3, the order time of the end of a list, set or sorted set that has expired or lost its last item.
+    pub end: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Moment(u64);
+
+impl Named for Moment {
     fn name(&self) -> &[u8] {
         b""
     }
@@ -25,67 +42,93 @@ impl Named for Tombstone {
 /// A key is known by its position alone, so that every tombstone has the same small size.
 #[derive(Clone, Default)]
 pub(crate) struct Tombstones {
-    by_position: Tree<Tombstone>,
+    stamps: Tree<Moment>,
+    /// These are apart because few tombstones have one.
+    ends: Tree<Moment>,
     /// An absent key with no tombstone has not been written since this stamp. All tombstones are later.
     pub forgotten: u64,
 }
 
 impl Tombstones {
     pub fn len(&self) -> usize {
-        self.by_position.len()
+        self.stamps.len()
     }
 
     /// Each position, with its stamp.
     pub fn iter(&self) -> impl Iterator<Item = (u64, u64)> + Send {
-        self.by_position.iter().map(|(position, it)| (position, it.0))
+        self.stamps.iter().map(|(position, it)| (position, it.0))
     }
 
-    pub fn get(&self, position: u64) -> Option<u64> {
-        self.by_position.get(position, b"").map(|it| it.0)
+    /// Each position that has an end, with that.
+    pub fn ends(&self) -> impl Iterator<Item = (u64, u64)> + Send {
+        self.ends.iter().map(|(position, it)| (position, it.0))
+    }
+
+    pub fn end_count(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn get(&self, position: u64) -> Option<Tombstone> {
+        let stamp = self.stamps.get(position, b"")?.0;
+        Some(Tombstone { stamp, end: self.ends.get(position, b"").map(|it| it.0) })
     }
 
     pub fn add(&mut self, position: u64, stamp: u64) {
         if stamp > self.forgotten {
-            self.by_position.insert(position, b"", Tombstone(stamp));
+            self.stamps.insert(position, b"", Moment(stamp));
+            remove(&mut self.ends, position);
+        }
+    }
+
+    /// Does nothing unless the position has a tombstone.
+    pub fn set_end(&mut self, position: u64, end: u64) {
+        if self.stamps.get(position, b"").is_some() {
+            self.ends.insert(position, b"", Moment(end));
         }
     }
 
     /// Puts back what [`Tombstones::get`] once answered.
-    pub fn restore(&mut self, position: u64, stamp: Option<u64>) {
-        match stamp {
-            Some(stamp) => self.add(position, stamp),
-            None if self.get(position).is_some() => _ = self.by_position.remove(position, b""),
-            None => {}
-        }
+    pub fn restore(&mut self, position: u64, tombstone: Option<Tombstone>) {
+        let Some(Tombstone { stamp, end }) = tombstone else {
+            remove(&mut self.stamps, position);
+            return remove(&mut self.ends, position);
+        };
+        self.add(position, stamp);
+        end.inspect(|&end| self.set_end(position, end));
     }
 
     /// Whether an absent key has been written after `stamp`.
     pub fn change_since(&self, position: u64, stamp: u64) -> Change {
         match self.get(position) {
-            Some(written) if written > stamp => Change::Changed,
+            Some(it) if it.stamp > stamp => Change::Changed,
             None if self.forgotten > stamp => Change::Unknown,
             _ => Change::Untouched,
         }
     }
 
     pub fn forget_through(&mut self, stamp: u64) {
-        for (position, written) in std::mem::take(&mut self.by_position).iter() {
-            if written.0 > stamp {
-                self.add(position, written.0);
+        let all =
+            std::mem::replace(self, Tombstones { forgotten: self.forgotten, ..Self::default() });
+        for (position, written) in all.iter() {
+            if written > stamp {
+                self.add(position, written);
             } else {
-                self.forgotten = self.forgotten.max(written.0);
+                self.forgotten = self.forgotten.max(written);
             }
         }
+        all.ends().for_each(|(position, end)| self.set_end(position, end));
     }
 
     /// What [`Tombstones::merge`] needs to turn `earlier` into these.
     pub fn added_since(&self, earlier: &Tombstones) -> Tombstones {
-        let mut added = Tombstones { by_position: Tree::default(), ..*self };
-        self.by_position.compare(&earlier.by_position, |position, new, old| {
-            if let Some(new) = new.filter(|new| old.is_none_or(|old| old.0 != new.0)) {
-                added.add(position, new.0);
-            }
-        });
+        let mut added = Tombstones { forgotten: self.forgotten, ..Self::default() };
+        for (ours, theirs) in [(&self.stamps, &earlier.stamps), (&self.ends, &earlier.ends)] {
+            ours.compare(theirs, |position, new, old| {
+                if new != old {
+                    added.restore(position, self.get(position));
+                }
+            });
+        }
         added
     }
 
@@ -94,6 +137,14 @@ impl Tombstones {
             self.forget_through(added.forgotten);
         }
         self.forgotten = added.forgotten;
-        added.iter().for_each(|(position, stamp)| self.add(position, stamp));
+        added.iter().for_each(|(position, _)| self.restore(position, added.get(position)));
+    }
+}
+
+/// Looks first, since a removal copies the nodes that a snapshot shares.
+#[inline]
+fn remove(tree: &mut Tree<Moment>, position: u64) {
+    if tree.get(position, b"").is_some() {
+        tree.remove(position, b"");
     }
 }

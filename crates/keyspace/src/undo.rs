@@ -31,7 +31,7 @@ struct SavedKey {
     slot: u16,
     position: u64,
     entry: Result<Entry, AbsentKey>,
-    tombstone: Option<u64>,
+    tombstone: Option<crate::tombstones::Tombstone>,
     slot_changed: u64,
     slot_last_write: u64,
     slot_removed: u64,

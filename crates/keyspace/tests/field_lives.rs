@@ -145,7 +145,7 @@ fn expiries_move_to_a_shard_of_another_age_whole_and_as_edits() {
         &SlotSet::all(),
         time(200).nanos(),
         1000,
-        time(0),
+        (time(0), level::Level::OF_THIS_BUILD),
         &mut Default::default(),
     );
     assert_eq!(taker.run("hpttl h fields 3 a b c"), integers([-2, 1507, -1]));

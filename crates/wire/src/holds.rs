@@ -128,6 +128,9 @@ pub struct Hold {
     /// These are the deciding shard's own keys. It holds none, and only says whether it is the request's turn at them.
     #[prost(bool, tag = "5")]
     pub only_asks: bool,
+    /// The request books a job, and its deciding shard keeps to [`Loan::room`]. So a full shard lends its keys all the same.
+    #[prost(bool, tag = "6")]
+    pub is_measured: bool,
 }
 
 /// A place among the decisions of one anchor.
@@ -185,6 +188,9 @@ pub struct Guest {
     /// It may have a life that is about to end, and that its holder may yet put off.
     #[prost(bool, tag = "7")]
     pub is_unsettled: bool,
+    /// The bytes that a stub stands for, if its hold [is measured](Hold::is_measured).
+    #[prost(uint64, tag = "8")]
+    pub weight: u64,
 }
 
 /// The keys that one shard holds for an attempt.
@@ -203,6 +209,9 @@ pub struct Loan {
     /// `written_off` has every leap of order time up to here.
     #[prost(message, required, tag = "5")]
     pub timed: Time,
+    /// If the shard is full, the bytes that the request may add to these keys.
+    #[prost(uint64, optional, tag = "6")]
+    pub room: Option<u64>,
 }
 
 /// The terms on which the deciding shard runs a request.

@@ -259,7 +259,7 @@ impl Pipeline {
                     is_borrowed,
                 },
                 has_rivals,
-                shards.map(),
+                shards,
             )
         });
         let crossing = self.crossing(number).expect("it was just begun");

@@ -211,7 +211,7 @@ pub fn remove_range(db: &mut Writer, args: &[Bytes], by: By) -> Outcome {
     let gone = span.ranks(set, meter);
     let kept = set.len() - gone.len();
     if kept == 0 {
-        db.remove(place);
+        db.empty(place);
     } else if gone.len() > kept {
         let rest = set.range(0..gone.start, meter).chain(set.range(gone.end..set.len(), meter));
         let label = db.label(place, entry.label().expiry);

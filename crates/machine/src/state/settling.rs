@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{Database, slot_of_qualified};
 use keyspace::history::removal_hash;
-use keyspace::{Context, Origin};
+use keyspace::{Context, LastEnd, Origin};
 use level::Level;
 use resp::Reply;
 use timestamp::Time;
@@ -137,8 +137,13 @@ impl State {
     /// A key that the item makes anew ends when the old one would have.
     fn life_of_remade_key(&self, entry: &Unclaimed) -> Option<Duration> {
         let stamp = self.tables.stamp;
-        let end = entry.key_ends_at.filter(|_| self.keyspace.kind_of(&entry.key, stamp).is_none());
-        let end = self.tables.retimings.last_end(&entry.key, entry.popped_at, end?);
+        let last = self.keyspace.last_end(&entry.key, stamp);
+        let end = match last.filter(|_| self.level().reaches(Level::THIRD))? {
+            LastEnd::Never => None,
+            LastEnd::At(end) => Some(end),
+            // The TTL may have changed since the pop, so the end that it had then must take nothing with it.
+            LastEnd::Forgotten => entry.key_ends_at.filter(|&end| end <= stamp),
+        };
         end.map(|end| Duration::from_millis(end.since(stamp).as_millis() as u64))
     }
 

@@ -214,3 +214,62 @@ fn values_on_their_way_to_other_shards_do_not_fill_the_deciding_one() {
     }
     assert_eq!(script.hear(line, 40), ["1"; 40]);
 }
+
+/// Both shards hold `bytes`, against a limit of 1 MiB. Returns a `WB.DONE` for a job in the first, and their tags.
+fn with_leased_job_among(bytes: usize) -> (Script, String, [String; 2]) {
+    let mut script = Script::new(Plan { max_memory: 1 << 20, ..Plan::new(2, 3) });
+    let (line, tags) = (script.connect_raw(0), [0, 1].map(|it| script.tag(it)));
+    let [queue, other] = &tags;
+    script.call(line, &format!("HSET {other}job state queued"));
+    script.call(line, &format!("SETRANGE {other}papers 9999 x"));
+    script.call(line, &format!("RPUSH {queue} job"));
+    let job = script.call(line, &format!("WB.TAKE {queue} {queue}taken 60000"));
+    for tag in &tags {
+        let fill = |it| format!("SETRANGE {tag}ballast{it} {} x", bytes / 10);
+        script.send_raw(line, &Vec::from_iter((0..10).map(fill)));
+        assert!(script.hear(line, 10).iter().all(|it| it.parse::<usize>().is_ok()));
+    }
+    script.wait(500);
+    (script, format!("WB.DONE {queue}taken {}", job.split(' ').next().unwrap()), tags)
+}
+
+#[test]
+fn a_job_is_booked_in_another_shard_that_is_full_too() {
+    for bytes in [1_100_000, 35_000_000] {
+        let (mut script, done, [_, other]) = with_leased_job_among(bytes);
+        let papers = |bytes| format!("SET {other}papers {}", "x".repeat(bytes));
+        if bytes > 32 << 20 {
+            let reply = exec(&mut script, &[done.clone(), papers(15_000)]);
+            assert!(reply.starts_with("OOM"), "{reply}");
+        }
+        let booking = [done, format!("HSET {other}job state booked truck 9"), papers(10_000)];
+        assert_eq!(exec(&mut script, &booking), "OK 1 OK", "among {bytes} bytes");
+    }
+}
+
+#[test]
+fn a_script_beside_wb_done_books_a_job_in_a_full_shard() {
+    for bytes in [1_100_000, 35_000_000] {
+        let (mut script, done, [queue, _]) = with_leased_job_among(bytes);
+        let count = format!("EVAL return(redis.call(ARGV[1],KEYS[1])) 1 {queue}booked INCR");
+        assert_eq!(exec(&mut script, &[done, count]), "OK 1");
+    }
+}
+
+#[test]
+fn a_booking_leaves_no_hole_behind_a_write_that_got_oom() {
+    for bytes in [1_100_000, 35_000_000] {
+        let (mut script, done, [queue, _]) = with_leased_job_among(bytes);
+        let push = |item: &str| format!("RPUSH {queue}log {item}");
+        let booking = |item| vec!["MULTI".into(), done.clone(), push(item), "EXEC".into()];
+        // The node refuses the one, and only the shard the other.
+        let large = "x".repeat(9000);
+        let first = if bytes < 32 << 20 { vec![push("1")] } else { booking(&large) };
+        let (line, pipeline) = (script.connect_raw(0), [first, booking("2")].concat());
+        script.send_raw(line, &pipeline);
+        let heard = script.hear(line, pipeline.len());
+        assert_eq!(heard.iter().filter(|it| it.starts_with("OOM")).count(), 2, "{heard:?}");
+        script.send_raw(line, &booking("2"));
+        assert_eq!(script.hear(line, 4)[3], "OK 1");
+    }
+}

@@ -183,3 +183,23 @@ fn the_judge_names_a_job_that_stays_listed_before_its_list_has_ended_or_prolongs
     });
     assert!(stays.contains("has not gone back"), "{stays}");
 }
+
+#[test]
+fn a_job_that_goes_back_undoes_no_later_change_of_the_ttl() {
+    for change in ["PERSIST {0}q", "PEXPIRE {0}q 60000", "DEL {0}q"] {
+        let mut script = Script::new(Plan::new(1, 3));
+        let (producer, worker) = (script.client(0), script.client(0));
+        for command in ["RPUSH {0}q i1", "RPUSH {0}q i2", "PEXPIRE {0}q 4000"] {
+            script.ask(producer, write(command));
+        }
+        script.send(worker, vec![write("BLPOP {0}q {0}1 5")]);
+        script.wait(20);
+        script.hang_up(worker, true);
+        script.send(producer, vec![write(change), write("LPOP {0}q")]);
+        script.wait(2000);
+        assert_eq!(script.ask(producer, write("RPUSH {0}q i3")), "2");
+        script.wait(3000);
+        assert_eq!(script.ask(producer, write("RPUSH {0}q i4")), "3", "{change}");
+        assert_eq!(script.end().returned, 1);
+    }
+}

@@ -41,6 +41,8 @@ pub struct Needs {
     growth: Growth,
     /// The request's own shard will take the texts from it, since no `WATCH` or id can prevent that.
     is_sure_to_run: bool,
+    /// They are in a transaction with `WB.DONE`, which a full shard refuses only for what it turns out to add.
+    books_job: bool,
 }
 
 /// A script that some shard may lack.
@@ -123,6 +125,11 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
 }
 
 impl Needs {
+    pub fn of_transaction(commands: &[DataCommand]) -> Needs {
+        let books_job = commands.iter().any(|it| it.spec().is_some_and(|it| it.finishes_job()));
+        Needs { books_job, ..Needs::default() }
+    }
+
     /// Does nothing unless the command is of the group `scripting`.
     pub fn admit(&mut self, call: &Call, command: &mut DataCommand) {
         if !command.is_scripting() {
@@ -141,7 +148,7 @@ impl Needs {
             Ok(ScriptCommand::Eval(eval)) => {
                 let slot = eval.keys.first().filter(|_| grant.is_confined).map(|key| slot_of(key));
                 let shard = map.owner(slot.unwrap_or(database.slots().start));
-                grant.is_full = call.shards.get(shard).is_full();
+                grant.is_full = call.shards.get(shard).is_full() && !self.books_job;
                 let area =
                     if grant.is_confined { slot.map(fingerprint_of_slot) } else { Some(ANY_KEY) };
                 self.areas.extend(area.filter(|_| !eval.is_read_only));

@@ -29,7 +29,7 @@ pub fn exec(call: &mut Call, _: &[Bytes]) -> Handled {
             {
                 return Ok(Action::Send(read));
             }
-            let mut needs = scripts::Needs::default();
+            let mut needs = scripts::Needs::of_transaction(&commands);
             commands.iter_mut().for_each(|command| needs.admit(call, command));
             let mut groups = commands.iter().map(|it| it.spec().map(|spec| spec.group));
             let is_keyless =

@@ -156,7 +156,10 @@ impl Reading<'_> {
         {
             self.show(record, 0, 0);
             self.delivery.cursor = self.stream.advance(self.delivery.cursor, record.id());
-            self.delivery.assigned.extend((!self.request.no_ack).then_some((record.id(), 1)));
+            if !self.request.no_ack {
+                self.page.note_new_pending();
+                self.delivery.assigned.push((record.id(), 1));
+            }
         }
     }
 

@@ -222,6 +222,7 @@ pub fn take(db: &mut Writer, args: &[Bytes]) -> Outcome {
         }
         db.charge_request(3 * db.prices().copy(item.len()) + db.prices().copy(take.list.len()));
         page.add(db);
+        page.note_new_pending();
         fresh += 1;
     }
     if ids.is_empty() && fresh == 0 {

@@ -200,6 +200,46 @@ fn a_full_shard_books_its_jobs() {
 }
 
 #[test]
+fn a_full_shard_leases_fewer_jobs_than_asked_for_and_can_be_drained_that_way() {
+    for job in [" x", " x:1000", " x:20000"] {
+        let mut rig = Rig::new();
+        rig.run(&format!("RPUSH q{}", job.repeat(200)));
+        rig.run("SET ballast x:2000000");
+        rig.memory_limit = Some(MIB as u64);
+        // Each job is leased twice, and then buried.
+        for expected in [200, 200, 0] {
+            let mut leased = 0;
+            while let Reply::Array(jobs) = rig.run("WB.TAKE q t 5000 COUNT 100 TRIES 2 dead") {
+                leased += jobs.len();
+            }
+            assert_eq!(leased, expected, "{job}");
+            rig.wait(1, 6 * SECOND);
+        }
+        assert_ne!(rig.read("LLEN dead"), Reply::Integer(0), "{job}");
+    }
+}
+
+#[test]
+fn a_full_shard_gives_a_consumer_every_entry_of_its_streams() {
+    for streams in [1, 40] {
+        let mut rig = Rig::new();
+        let keys = numbered("s", streams);
+        for key in keys.split_whitespace() {
+            rig.run(&format!("XGROUP CREATE {key} g $ MKSTREAM"));
+            rig.run_op(multi([&*format!("XADD {key} * job 1"); 60]));
+        }
+        rig.run("SET ballast x:2000000");
+        rig.memory_limit = Some(MIB as u64);
+        let read = format!("XREADGROUP GROUP g c COUNT 50 STREAMS{keys}{}", " >".repeat(streams));
+        while let Reply::Array(_) = rig.run(&read) {}
+        for key in keys.split_whitespace() {
+            let Reply::Array(pending) = rig.read(&format!("XPENDING {key} g")) else { panic!() };
+            assert_eq!(pending[0], Reply::Integer(60), "{key} of {streams}");
+        }
+    }
+}
+
+#[test]
 fn a_take_finds_a_job_behind_more_dead_ones_than_it_can_bury() {
     for add in ["RPUSH q fresh", "WB.LATER t 2000 fresh"] {
         let mut rig = Rig::new();

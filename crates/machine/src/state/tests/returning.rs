@@ -185,9 +185,70 @@ fn a_key_that_returning_items_make_anew_ends_as_the_old_one_would_have() {
 }
 
 #[test]
+fn a_key_that_is_made_anew_has_its_last_end_and_not_that_at_the_pop() {
+    let kinds = [
+        ("rpush q a b c", "lpop q", "lpop q 2"),
+        ("rpush q a b c", "lpop q", "ltrim q 1 0"),
+        ("sadd q a b c", "spop q", "spop q 2"),
+        ("zadd q 1 a 2 b 3 c", "zpopmin q", "zpopmax q 2"),
+        ("zadd q 1 a 2 b 3 c", "zpopmin q", "zremrangebyscore q 0 9"),
+    ];
+    // The TTL after 1 s and after 11 s. With -2 the item stays in the ledger.
+    let changes = [
+        ("exists q", [9, -2]),
+        ("persist q", [-1, -1]),
+        ("expire q 3600", [3599, 3589]),
+        ("expire q 3", [2, -2]),
+        ("del q", [-1, -1]),
+        ("rename q {q}other", [-1, -1]),
+        ("flushall", [-1, -2]),
+    ];
+    for (add, pop, drain) in kinds {
+        for (change, ttls) in changes {
+            for (wait, ttl) in [1, 11].into_iter().zip(ttls) {
+                let mut rig = Rig::new();
+                rig.send(1, &[add, "expire q 10"].map(command));
+                rig.pop_in_vain(&[command(pop)]);
+                rig.send(1, &[change, drain].map(command));
+                rig.wait(3, wait * SECOND);
+                rig.run_returns();
+                assert_eq!(rig.run("ttl q"), Reply::Integer(ttl), "{change}, {drain}, {wait} s");
+                assert_eq!(rig.labels("q").contains(&Reply::bulk("undelivered")), ttl == -2);
+            }
+        }
+    }
+}
+
+#[test]
+fn that_holds_within_one_envelope_and_for_a_ttl_that_came_after_the_pop() {
+    for (first, then, ttl) in [("expire q 10", "persist q", -1), ("persist q", "expire q 10", 10)] {
+        let mut rig = Rig::new();
+        rig.pop_in_vain(&["rpush q a b", first, "lpop q", then, "lrem q 0 b"].map(command));
+        // This empties the key once more, and is rolled back.
+        assert!(rig.run_op(multi(["rpush q c", "lrem q 0 c", "wb.done {q}t 1"])).is_error());
+        rig.run_returns();
+        assert_eq!(rig.run("ttl q"), Reply::Integer(ttl), "{then}");
+    }
+}
+
+#[test]
+fn an_item_stays_in_the_ledger_if_its_key_has_expired_whether_or_not_that_is_remembered() {
+    for is_forgotten in [false, true] {
+        let mut rig = Rig::new();
+        rig.pop_in_vain(&["rpush q a b", "expire q 2", "lpop q"].map(command));
+        (0..4).for_each(|_| _ = rig.wait(1, SECOND));
+        if is_forgotten {
+            rig.state.keyspace.thin_tombstones(0, rig.state.tables.stamp);
+        }
+        rig.run_returns();
+        assert_eq!((rig.run("ttl q"), rig.labels("q").len()), (Reply::Integer(-2), 1));
+    }
+}
+
+#[test]
 fn a_returning_item_undoes_no_later_change_of_its_keys_expiry() {
     for (change, others, ttl) in
-        [("persist q", 0, -1), ("expire q 99", 1, 99), ("expire q 99", 5, -1)]
+        [("persist q", 0, -1), ("expire q 99", 1, 99), ("expire q 99", 5, 99)]
     {
         let mut rig = Rig::new();
         rig.run("rpush q a b");
