@@ -37,6 +37,13 @@ pub fn is_store_mark(file: &str) -> bool {
     file.starts_with(PREFIX) && file.ends_with(BEGUN)
 }
 
+/// Frees the disk of a replica that has no archive any more.
+pub fn discard_spool(disk: &dyn Disk) -> std::io::Result<()> {
+    let files = disk.list()?;
+    let mut spooled = files.iter().filter(|it| it.starts_with(PREFIX) && !is_store_mark(it));
+    spooled.try_for_each(|file| disk.remove(file))
+}
+
 /// The name of the mark for this store.
 pub fn store_mark(backup: &cluster::Backup) -> String {
     mark_of(crate::destination(backup))

@@ -33,7 +33,7 @@ use cluster::{Config, NodeId, ShardId};
 
 pub use self::store::{MemoryStore, Store};
 pub use archiver::{Archiver, Status};
-pub use backlog::{Backlog, is_store_mark, store_mark};
+pub use backlog::{Backlog, discard_spool, is_store_mark, store_mark};
 pub use catalog::{Catalog, Listed, Span};
 pub use job::{Job, Kind, Outcome, Written};
 pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};
@@ -85,6 +85,8 @@ pub struct Settings {
     pub replicas: u32,
     /// The removed shards, whose objects this one prunes.
     pub wards: Vec<ShardId>,
+    /// It also prunes any shards from this one on. The file has never had those, so a restore has dropped them.
+    pub first_dropped: Option<ShardId>,
 }
 
 impl Settings {
@@ -104,6 +106,7 @@ impl Settings {
             rank: ((lane.0 + hosts.len() - first) % hosts.len()) as u32,
             replicas: hosts.len() as u32,
             wards: wards.filter(|&it| is_lowest && !config.has_shard(it)).collect(),
+            first_dropped: is_lowest.then(|| config.next_shard()),
         })
     }
 }

@@ -13,7 +13,7 @@ use replica::tape::last_multiple;
 use crate::catalog::{Catalog, Timeline};
 use crate::name::{Name, Object};
 use crate::seal::Folder;
-use crate::{Result, Settings, Store};
+use crate::{Error, Result, Settings, Store};
 
 /// How far back snapshots and the log are kept.
 #[derive(Clone, Copy)]
@@ -27,7 +27,12 @@ pub fn run(store: &dyn Store, settings: &Settings, now: Time) -> Result<()> {
     let own = Catalog::of_shard(store, &settings.cluster, settings.shard)?;
     let now = own.snapshots(settings.shard).map(|it| it.time().min(now)).max().unwrap_or_default();
     let horizons = horizons(&own, &settings.backup, now);
-    let wards = settings.wards.iter().map(|&it| Catalog::of_shard(store, &settings.cluster, it));
+    let dropped = match settings.first_dropped {
+        Some(first) => shards_in(store, &settings.cluster)?.split_off(&first),
+        None => BTreeSet::new(),
+    };
+    let wards = settings.wards.iter().chain(&dropped);
+    let wards = wards.map(|&it| Catalog::of_shard(store, &settings.cluster, it));
     for catalog in [Ok(own)].into_iter().chain(wards) {
         let timelines = catalog?.timelines;
         let inherited = timelines.iter().flat_map(|(key, it)| inheritance(key.0, it, horizons));
@@ -40,6 +45,14 @@ pub fn run(store: &dyn Store, settings: &Settings, now: Time) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn shards_in(store: &dyn Store, cluster: &str) -> Result<BTreeSet<ShardId>> {
+    let folders = store.folders(cluster).map_err(Error::Store)?;
+    Ok(folders
+        .iter()
+        .filter_map(|it| it.strip_prefix("shard-")?.parse().ok().map(ShardId))
+        .collect())
 }
 
 /// What a timeline needs of earlier ones, while it has kept points before its first snapshot.

@@ -1,6 +1,6 @@
 //! All that an archive asks of the place where it is kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -15,6 +15,9 @@ pub trait Store: Sync {
 
     /// The name and size of every object under a folder, at any depth.
     fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, String>;
+
+    /// The folders directly in a folder, each by the last part of its name.
+    fn folders(&self, folder: &str) -> Result<BTreeSet<String>, String>;
 
     fn delete(&self, names: &[String]) -> Result<(), String>;
 }
@@ -44,6 +47,13 @@ impl Store for MemoryStore {
         let (objects, prefix) = (self.objects(), format!("{folder}/"));
         let inside = objects.iter().filter(|it| folder.is_empty() || it.0.starts_with(&prefix));
         Ok(inside.map(|(name, contents)| (name.clone(), contents.len() as u64)).collect())
+    }
+
+    fn folders(&self, folder: &str) -> Result<BTreeSet<String>, String> {
+        let prefix = format!("{folder}/");
+        let first_step =
+            |name: &String| Some(name.strip_prefix(&prefix)?.split_once('/')?.0.into());
+        Ok(self.objects().keys().filter_map(first_step).collect())
     }
 
     fn delete(&self, names: &[String]) -> Result<(), String> {

@@ -4,6 +4,7 @@
 
 mod keys;
 
+use std::collections::BTreeSet;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 
@@ -150,6 +151,12 @@ impl Bucket {
             let objects = self.store.list(Some(&folder));
             objects.map_ok(|it| (it.location.into(), it.size)).try_collect().await
         })
+    }
+
+    /// The folders directly in a folder, each by the last part of its name.
+    pub fn folders(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let found = self.run(self.store.list_with_delimiter(Some(&Path::parse(folder)?)))?;
+        Ok(found.common_prefixes.iter().filter_map(|it| it.filename().map(String::from)).collect())
     }
 
     /// Passes over those that are gone already.

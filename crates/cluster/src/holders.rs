@@ -125,6 +125,10 @@ impl Holders {
         is_news
     }
 
+    pub(crate) fn remove(&mut self, seat: u32) {
+        self.by_seat.remove(&seat);
+    }
+
     /// Returns whether anything was news. Tables can be merged in any order, and any number of times.
     pub fn merge(&mut self, other: &Holders) -> bool {
         other.iter().filter(|holder| self.insert(holder)).count() > 0

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 
-use crate::{Config, Contact, Holders, Spare};
+use crate::{Config, Contact, Holder, Holders, Spare};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct News {
@@ -18,6 +18,9 @@ pub struct News {
     pub joined: BTreeMap<String, Joined>,
     #[prost(message, optional, tag = "4")]
     pub restoration: Option<Restoration>,
+    /// By seat, the order time of the last whole restore after which it has served. Appointments from before that are void.
+    #[prost(btree_map = "uint32, fixed64", tag = "5")]
+    pub restored_seats: BTreeMap<u32, u64>,
 }
 
 /// The last restore of the whole cluster. It voids every earlier edition, but for the one that the cluster went on with.
@@ -109,7 +112,7 @@ impl News {
             self.file = other.file.clone();
             has_changed = true;
         }
-        has_changed |= self.holders.merge(&other.holders);
+        has_changed |= self.merge_holders(other);
         for (name, spare) in &other.joined {
             let is_sound = || spare.node.name == *name && spare.node.is_sound();
             if self.joined.get(name) < Some(spare) && is_sound() {
@@ -118,6 +121,34 @@ impl News {
             }
         }
         has_changed
+    }
+
+    fn merge_holders(&mut self, other: &News) -> bool {
+        let mut has_changed = false;
+        for (&seat, time) in &other.restored_seats {
+            if self.restored_seats.get(&seat) < Some(time) {
+                self.restored_seats.insert(seat, *time);
+                self.holders.remove(seat);
+                has_changed = true;
+            }
+        }
+        for holder in other.holders.iter() {
+            let seat = holder.seat().0 as u32;
+            if self.restored_seats.get(&seat) == other.restored_seats.get(&seat) {
+                has_changed |= self.holders.insert(holder);
+            }
+        }
+        has_changed
+    }
+
+    /// Whether a restore has voided a file or an appointment that this machine knew `before`.
+    pub fn has_gone_back_from(&self, before: &News) -> bool {
+        let is_lost = |old: &Holder| {
+            let new = self.holders.get(old.seat());
+            new < Some(old)
+                && new.is_none_or(|it| (it.generation, &it.node) != (old.generation, &old.node))
+        };
+        self.file_rank() < before.file_rank() || before.holders.iter().any(is_lost)
     }
 
     pub fn file_rank(&self) -> Option<EditionRank> {
@@ -131,6 +162,7 @@ impl News {
             holders: self.holders.clone(),
             joined: self.joined.clone(),
             restoration: self.restoration,
+            restored_seats: self.restored_seats.clone(),
         }
     }
 }

@@ -57,17 +57,29 @@ pub struct Note {
     summary: Summary,
     #[prost(message, optional, tag = "3")]
     news: Option<News>,
-    /// Release 0.2 gives no name.
-    #[prost(string, optional, tag = "4")]
-    sender: Option<String>,
+    /// It comes with `news`, except from release 0.2.
+    #[prost(message, optional, tag = "4")]
+    sender: Option<Sender>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Sender {
+    #[prost(string, tag = "1")]
+    name: String,
+    /// By its own news.
+    #[prost(bool, tag = "2")]
+    has_seat: bool,
 }
 
 impl Note {
-    /// Drops all that bears on the cluster file, unless the sender may say so.
-    pub fn screen_file(&mut self, may_tell: impl FnOnce(&str) -> bool) {
-        if let Some((news, sender)) = self.news.as_mut().zip(self.sender.as_ref())
-            && !may_tell(sender)
-        {
+    /// Drops what a node that has just been restored must not take from a machine that may not have been.
+    ///
+    /// One that claims a seat is always heard on that, or two sets of holders could each found the shard.
+    pub fn screen(&mut self, is_known_holder: impl FnOnce(&str) -> bool) {
+        let Some((news, sender)) = self.news.as_mut().zip(self.sender.as_ref()) else { return };
+        if !sender.has_seat {
+            *news = News { joined: std::mem::take(&mut news.joined), ..News::default() };
+        } else if !is_known_holder(&sender.name) {
             (news.file, news.restoration) = (None, None);
         }
     }
@@ -75,6 +87,7 @@ impl Note {
 
 pub struct Spreader {
     me: String,
+    has_seat: bool,
     seed: u64,
     news: Arc<News>,
     summary: Summary,
@@ -93,6 +106,7 @@ impl Spreader {
     pub fn new(me: String, news: News, seed: u64) -> Spreader {
         Spreader {
             me,
+            has_seat: false,
             seed,
             summary: Summary::of(&news),
             news: Arc::new(news),
@@ -120,8 +134,18 @@ impl Spreader {
         }
     }
 
-    /// Takes in news, and returns whether any of it was new.
+    pub fn set_has_seat(&mut self, has_seat: bool) {
+        self.has_seat = has_seat;
+    }
+
+    /// Takes in something that has happened since the last restore, and returns whether any of it was new.
     pub fn publish(&mut self, now: Duration, news: &News) -> bool {
+        let mut restored_seats = self.news.restored_seats.clone();
+        restored_seats.extend(&news.restored_seats);
+        self.merge(now, &News { restored_seats, ..news.clone() })
+    }
+
+    fn merge(&mut self, now: Duration, news: &News) -> bool {
         let has_changed = Arc::make_mut(&mut self.news).merge(news);
         if has_changed {
             self.summary = Summary::of(&self.news);
@@ -134,15 +158,19 @@ impl Spreader {
     /// Takes in a peer's note, and returns the reply to it, unless the call is over.
     pub fn handle_note(&mut self, now: Duration, note: Note) -> Option<Note> {
         self.lonely_from = now + 3 * CALL_INTERVAL;
-        if let Some(news) = &note.news {
-            self.publish(now, news);
+        match (&note.news, &note.sender) {
+            (Some(news), Some(_)) => _ = self.merge(now, news),
+            // Release 0.2 cannot say which restore an appointment follows.
+            (Some(news), None) => _ = self.publish(now, news),
+            (None, _) => {}
         }
         let (ours, theirs) = (self.summary, note.summary);
         // A later release may have news that this one cannot keep, so a call ends even if the two never agree.
         let is_due = matches!(note.turn, 0 | 2) || note.turn == 1 && ours != theirs;
         is_due.then(|| {
             let news = (note.turn < 2 && ours != theirs).then(|| self.lacking_in(theirs));
-            let sender = news.is_some().then(|| self.me.clone());
+            let sender =
+                news.is_some().then(|| Sender { name: self.me.clone(), has_seat: self.has_seat });
             Note { turn: note.turn + 1, summary: ours, news, sender }
         })
     }

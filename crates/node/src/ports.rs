@@ -5,7 +5,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cluster::{Config, NodeId};
 use gateway::Entrance;
 use mio::Registry;
@@ -49,6 +49,11 @@ impl Ports {
 
     pub fn check(&self, config: &Config, me: NodeId) -> Result<()> {
         self.lacking(config, me)?.into_iter().try_for_each(|(_, address)| {
+            ensure!(
+                !self.open.iter().any(|it| overlap(it.1, address)),
+                "{address} serves something else until this node restarts. First move that to a free \
+                 port, and `waybill restart`"
+            );
             TcpListener::bind(address)
                 .map(drop)
                 .with_context(|| format!("cannot listen on {address}"))

@@ -1,7 +1,7 @@
 //! The subcommands that found, save and salvage data: `form`, `backup`, `restore`, `undo-restore`,
 //! `recover`, `trust-disk` and `take-over`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anstream::println;
@@ -179,7 +179,7 @@ impl Command {
                 same_cluster,
             } => {
                 let (path, name) = (&config, &name[..]);
-                let config = &mut locate_for(path, name)?;
+                let config = &locate_for(path, name)?;
                 let from = point.source(&from, Some(config));
                 let former_seat = (from.as_ref().ok().filter(|_| shard.is_empty()))
                     .and_then(|it| backup::former_seat(it, &config.cluster, name));
@@ -187,20 +187,8 @@ impl Command {
                     return Ok(());
                 }
                 let from = &from?;
-                match backup::restore_applied_file(path, name, from, shard.is_empty())? {
-                    AppliedFile::Taken { revision } => {
-                        println!(
-                            "{from} has revision {revision} of the cluster file, which {name} now uses in place of {}.",
-                            path.display()
-                        );
-                        *config = locate_for(path, name)?;
-                    }
-                    AppliedFile::Unneeded => {}
-                    AppliedFile::Unreadable(why) => {
-                        println!("warning: {why:#}. {name} keeps the one that it has.")
-                    }
-                }
-                former_seat.iter().for_each(|it| config.seat(&it.into()));
+                let mut news = backup::RestoredNews::new(path, name, from, shard.is_empty())?;
+                let config = &news.config(&config.holders(), former_seat.as_ref())?;
                 if is_spare(config, name)? {
                     return Ok(());
                 }
@@ -214,6 +202,8 @@ impl Command {
                     is_same_cluster: same_cluster,
                 };
                 let restored = restore.run()?;
+                print_applied_file(&news.file, &restore, path);
+                news.save()?;
                 restored.iter().for_each(|restored| print_restored(restored, config));
                 if shard.is_empty() && config.nodes.len() > 1 {
                     println!(
@@ -290,6 +280,24 @@ impl Command {
             }
         }
         Ok(())
+    }
+}
+
+fn print_applied_file(file: &AppliedFile, restore: &backup::Restore, path: &Path) {
+    let (backup::Restore { from, name, config, .. }, path) = (restore, path.display());
+    match file {
+        AppliedFile::Taken => println!(
+            "{from} has revision {} of the cluster file, which {name} now uses in place of {path}.",
+            config.revision
+        ),
+        AppliedFile::Unneeded => {}
+        AppliedFile::Unreadable(why) => {
+            println!("warning: {why:#}. {name} keeps the one that it has.")
+        }
+        AppliedFile::InUse => println!(
+            "{from} has a later cluster file, but its cluster is still writing its archive. So {name} \
+             is taken for part of a copy, and keeps {path}. If it is not, stop that cluster and restore again."
+        ),
     }
 }
 

@@ -2,71 +2,121 @@
 //! those would go back to its hosts' files, with their old users and shards.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, bail};
-use cluster::{Config, Edition, Node};
+use bucket::Access;
+use cluster::{Config, Edition, Holder, Holders, News, Node};
 
-use super::Source;
-use crate::news::OwnFile;
+use super::note::today;
+use super::{Archive, Source, date_ranges};
+use crate::news::{OwnFile, inquire};
 use crate::transfer::message::read;
 
 /// A file in a backup. In an archive it is a folder, with an object for each edition.
 pub(super) const NAME: &str = "applied";
+const UPLOAD_TAKES: Duration = Duration::from_secs(4);
+const WATCH_MAX: Duration = Duration::from_secs(64);
 
 pub(super) fn object_name(file: &Edition) -> String {
     format!("{NAME}/{:010}-{:020}", file.revision, file.time)
 }
 
+/// What has become of the source's applied file.
 pub enum AppliedFile {
-    Taken {
-        revision: u32,
-    },
+    Taken,
     Unneeded,
     /// The node has one of its own to go by.
     Unreadable(anyhow::Error),
+    /// Its cluster still runs elsewhere, so this is a copy, which must keep out of that one's archive.
+    InUse,
 }
 
-/// Gives the node the source's applied file, if that is a later revision of its own.
-pub fn restore_applied_file(
-    path: &Path,
-    name: &str,
-    source: &Source,
-    is_whole: bool,
-) -> Result<AppliedFile> {
-    let own = OwnFile::read(path)?;
-    let saved = own.read_news(name)?;
-    let found = latest(source, &own.config.cluster)
-        .with_context(|| format!("cannot read the cluster file `{NAME}` in {source}"));
-    let (found, mut outcome) = match found {
-        Ok(found) => (found, AppliedFile::Unneeded),
-        Err(why) if saved.file.is_some() => (None, AppliedFile::Unreadable(why)),
-        Err(why) => bail!(
-            "{why:#}. To go on without it, move it away and copy the latest cluster file to each host"
-        ),
+/// The news with which a node is restored. Nothing is written before [`RestoredNews::save`].
+pub struct RestoredNews<'a> {
+    own: OwnFile,
+    name: &'a str,
+    news: News,
+    pub file: AppliedFile,
+}
+
+impl<'a> RestoredNews<'a> {
+    /// The node gets the source's applied file, if that is a later revision of its own.
+    pub fn new(path: &Path, name: &'a str, source: &Source, is_whole: bool) -> Result<Self> {
+        let own = OwnFile::read(path)?;
+        let mut news = own.read_news(name)?;
+        let found = latest(source, &own.config.cluster)
+            .with_context(|| format!("cannot read the cluster file `{NAME}` in {source}"));
+        let (found, mut file) = match found {
+            Ok(found) => (found, AppliedFile::Unneeded),
+            Err(why) if news.file.is_some() => (None, AppliedFile::Unreadable(why)),
+            Err(why) => bail!(
+                "{why:#}. To go on without it, move it away and copy the latest cluster file to each host"
+            ),
+        };
+        // This restore may go back to what an earlier one has left behind.
+        news.restoration.take_if(|_| is_whole);
+        let present = own.in_force(Some(name), &news)?.1;
+        let stamp = |it: &Edition| (it.revision, it.time);
+        let is_later = |it: &Edition| {
+            it.revision > present.revision
+                && last_applied(news.file.iter().chain([it]).map(stamp)) == Some(stamp(it))
+        };
+        if let Some(found) = found.filter(is_later)
+            && let later = own.adapt(None, &found.text)?
+            && continues(&later, &present)
+        {
+            // If this node's own peers have an applied file, they are the ones that write.
+            let is_copy = later.backup.to != present.backup.to
+                && is_being_archived(&later).unwrap_or(false)
+                && inquire(path, name)?.1.file_rank() < Some(found.rank());
+            if is_copy {
+                file = AppliedFile::InUse;
+            } else if news.merge(&found.into()) {
+                file = AppliedFile::Taken;
+            }
+        }
+        Ok(RestoredNews { own, name, news, file })
+    }
+
+    /// The settings to restore by, with these holders too. A `former` appointment of this machine is kept only if the
+    /// seat would otherwise go back to a banned one.
+    pub fn config(&mut self, holders: &Holders, former: Option<&Holder>) -> Result<Config> {
+        let mut config = self.own.in_force(Some(self.name), &self.news)?.1;
+        config.seat(holders);
+        if let Some(former) = former.filter(|it| it.seat().0 < config.nodes.len()) {
+            if config.check_not_banned(config.holder_name(former.seat())).is_err() {
+                self.news.holders.insert(former);
+            }
+            config.seat(&former.into());
+        }
+        Ok(config)
+    }
+
+    pub fn save(self) -> Result<()> {
+        self.own.save_news(self.name, &self.news)
+    }
+}
+
+/// Watches the archive until its next segment is overdue.
+fn is_being_archived(config: &Config) -> Option<bool> {
+    let access = Access::of(&config.backup)?;
+    let end = || {
+        let archive = Archive::open(&access).ok()?;
+        Some(date_ranges(archive.catalog(Some(&config.cluster)).ok()?.spans()).last()?[1])
     };
-    let present = own.in_force(Some(name), &saved)?.1;
-    let stamp = |it: &Edition| (it.revision, it.time);
-    let is_later = |it: &Edition| {
-        it.revision > present.revision
-            && last_applied(saved.file.iter().chain([it]).map(stamp)) == Some(stamp(it))
-    };
-    let mut news = saved.clone();
-    // This restore may go back to what an earlier one has left behind.
-    news.restoration.take_if(|_| is_whole);
-    if let Some(file) = found.filter(is_later)
-        && continues(&own.adapt(None, &file.text)?, &present)
-    {
-        let revision = file.revision;
-        if news.merge(&file.into()) {
-            outcome = AppliedFile::Taken { revision };
+    let first = end()?;
+    let patience = config.backup.log_every + UPLOAD_TAKES;
+    let until = Instant::now() + patience.saturating_sub(today().since(first)).min(WATCH_MAX);
+    while Instant::now() < until {
+        thread::sleep(UPLOAD_TAKES / 4);
+        if end()? > first {
+            return Some(true);
         }
     }
-    if news != saved {
-        own.save_news(name, &news)?;
-    }
-    Ok(outcome)
+    Some(false)
 }
 
 /// A new cluster on other machines may have been given the same name.

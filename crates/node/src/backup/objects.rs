@@ -1,6 +1,6 @@
 //! A real store, as the `archive` crate uses one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::thread;
 
@@ -35,6 +35,10 @@ impl archive::Store for Objects {
 
     fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, String> {
         in_words(self.0.list(folder))
+    }
+
+    fn folders(&self, folder: &str) -> Result<BTreeSet<String>, String> {
+        in_words(self.0.folders(folder))
     }
 
     fn delete(&self, names: &[String]) -> Result<(), String> {

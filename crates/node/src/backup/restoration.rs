@@ -1,13 +1,14 @@
-//! Keeps the cluster files that a whole restore has left behind from coming back.
+//! Keeps the cluster files and the appointments that a whole restore has left behind from coming back.
 //!
-//! A machine that was not restored may still have one, of a higher revision. So a restored node takes files only from the
-//! holders, who were restored with it, until it serves. It then publishes a [`cluster::Restoration`], which voids those
-//! files on every machine. `restore` cannot do that itself: run on one node by mistake, it would overrule a running cluster.
+//! A machine that was not restored may still have those, with higher numbers. So a restored node takes them only from
+//! holders until it serves. It then publishes its own tenure and a [`cluster::Restoration`], which void them on every
+//! machine. `restore` cannot do that itself: run on one node by mistake, it would overrule a running cluster.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{io, thread};
 
+use cluster::{Holders, News};
 use host::news::CALL_INTERVAL;
 use order::Time;
 use tracing::warn;
@@ -29,24 +30,32 @@ pub(crate) fn publish_once_serving(
 ) -> io::Result<()> {
     let Ok(Some(note)) = Note::read(&folder) else { return Ok(()) };
     let run = move || {
-        let now = loop {
-            let has_served = order_time(&replicas).is_some();
-            // A holder of another shard may have kept a later file, which takes this long to spread.
-            thread::sleep(if has_served { 2 * CALL_INTERVAL } else { CALL_INTERVAL / 10 });
-            if has_served
-                && hear_peers(&desk)
-                && let Some(now) = order_time(&replicas)
-            {
-                break now;
+        let restored = loop {
+            match order_time(&replicas) {
+                Some(now) => break now - today().since(note.date),
+                None => thread::sleep(CALL_INTERVAL / 20),
             }
         };
-        let restored = now - today().since(note.date);
+        keep_seat(&desk, restored);
+        // A holder of another shard may have kept a later file, which takes this long to spread.
+        thread::sleep(2 * CALL_INTERVAL);
+        while !hear_peers(&desk) {
+            thread::sleep(CALL_INTERVAL);
+        }
         let published = desk.publish_restoration(restored.nanos());
         if let Err(why) = published.and_then(|()| Note::remove(&folder)) {
             warn!("the restore will be announced again at the next start: {why:#}");
         }
     };
     thread::Builder::new().name("restoration".into()).spawn(run).map(drop)
+}
+
+fn keep_seat(desk: &Desk, restored: Time) {
+    let Some((seat, _)) = tenure(&desk.config(), desk.name()) else { return };
+    let holders = desk.news().holders.get(seat).map(Holders::from).unwrap_or_default();
+    let restored_seats = [(seat.0 as u32, restored.nanos())].into();
+    // The desk logs a failure, and passes the news on regardless.
+    _ = desk.publish(&News { holders, restored_seats, ..News::default() });
 }
 
 /// Absent until a replica takes writes. Before that, its time may still be the backup's.

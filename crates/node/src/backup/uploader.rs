@@ -35,6 +35,7 @@ pub(crate) struct Uploader {
     idle: Option<Opened>,
     wants_snapshot: Arc<AtomicBool>,
     logged_problem: Option<String>,
+    discarding: Option<JoinHandle<()>>,
 }
 
 impl Uploader {
@@ -50,11 +51,23 @@ impl Uploader {
             idle: None,
             wants_snapshot: Arc::default(),
             logged_problem: None,
+            discarding: None,
         }
     }
 
     /// Takes up `[backup]`.
     pub fn configure(&mut self, config: &Config, me: NodeId, replica: &mut Replica) {
+        if config.backup.to.is_some() {
+            // A new backlog must not find files that are being deleted.
+            _ = self.discarding.take().map(JoinHandle::join);
+        } else if self.discarding.is_none() {
+            let disk = self.disk.clone();
+            self.discarding = Some(thread::spawn(move || {
+                if let Err(why) = archive::discard_spool(&*disk) {
+                    warn!("cannot delete the archive's spool: {why}");
+                }
+            }));
+        }
         if !Archiver::configure(
             &mut self.archiver,
             Settings::of(config, me, self.shard),

@@ -22,7 +22,18 @@ pub fn undone(own: &str, applied: Option<&str>, new: &str) -> Vec<String> {
     let is_base =
         |it: &&Table| it.contains_key("edition") && it.get("edition") == own.get("edition");
     let Some(base) = [&new, &applied].into_iter().find(is_base) else { return Vec::new() };
-    let [own, base, new] = [&own, base, &new].map(|table| {
+    undone_since(&own, base, &new)
+}
+
+/// The same before a cluster's first edition, where the file that most hosts have is the `base`.
+pub fn undone_by_first(own: &str, base: &str, new: &str) -> Vec<String> {
+    let [own, base, new] = [own, base, new].map(|it| it.parse::<Table>().unwrap_or_default());
+    let revision = |it: &Table| it.get("revision").and_then(Value::as_integer);
+    if revision(&own) < revision(&base) { Vec::new() } else { undone_since(&own, &base, &new) }
+}
+
+fn undone_since(own: &Table, base: &Table, new: &Table) -> Vec<String> {
+    let [own, base, new] = [own, base, new].map(|table| {
         let mut settings = Settings::new();
         add_table("", table, &mut settings);
         settings

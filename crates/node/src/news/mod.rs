@@ -24,6 +24,7 @@ pub(crate) mod relay;
 mod saver;
 
 pub use desk::{Desk, OVERTAKEN};
+pub use host_edits::undone_by_first;
 pub use inquiry::{inquire, locate_for};
 pub use locate::locate;
 pub(crate) use locate::locate_from;

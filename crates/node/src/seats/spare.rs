@@ -67,10 +67,11 @@ pub fn wait_for_seat(
 ) -> Result<Result<Appointment, Then>> {
     let (name, (sender, events)) = (desk.name(), mpsc::channel());
     let bell = sender.clone();
-    desk.watch(move || _ = bell.send(Event::News));
-    let bell = sender.clone();
     let leaver = Leaver::new(Arc::new(move || _ = bell.send(Event::News)));
+    desk.restart_on_going_back(leaver.clone());
     crate::restarts::allow(desk, path, leaver.clone());
+    let bell = sender.clone();
+    desk.watch(move || _ = bell.send(Event::News));
     let identity = Arc::new(settings::load(desk.config(), name, None)?.0);
     let config = &identity.config;
     let (contact, data) =
@@ -130,6 +131,9 @@ pub fn wait_for_seat(
         waiting.report();
         let first = events.recv_timeout(waiting.spare.next_wake().saturating_sub(began.elapsed()));
         for event in first.into_iter().chain(events.try_iter()) {
+            if let Some(then) = leaver.asked() {
+                return Ok(Err(then));
+            }
             waiting.handle(event);
         }
         if !desk.knows(name) {

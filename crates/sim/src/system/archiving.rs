@@ -116,6 +116,10 @@ impl Store for Failing<'_> {
         self.store.list(folder)
     }
 
+    fn folders(&self, folder: &str) -> Result<std::collections::BTreeSet<String>, String> {
+        self.store.folders(folder)
+    }
+
     fn delete(&self, names: &[String]) -> Result<(), String> {
         names.chunks(1).try_for_each(|name| self.write(|| self.store.delete(name)))
     }

@@ -3,7 +3,7 @@
 //! An edit is checked by every machine, claimed in a shard's log, and then published. `journal/applying-a-file.md` says
 //! why two edits of one revision never both succeed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::thread;
 
@@ -13,7 +13,7 @@ use cluster::{Config, Edition, EditionRank, Role, ShardId};
 use node::http::SURVEY_TIMEOUT;
 use node::init::{Edit, Numbered, REDO};
 use node::news::message::{Ask, Condition, File};
-use node::news::{NotAnAdmin, OVERTAKEN, Relay, locate};
+use node::news::{NotAnAdmin, OVERTAKEN, Relay, locate, undone_by_first};
 use wire::Claim;
 
 use super::access::check_access;
@@ -304,11 +304,14 @@ impl Change<'_> {
     }
 
     fn check(&mut self, file: &Numbered) -> Result<Roll> {
-        let file = File { text: file.text.clone(), latest: self.latest };
-        let roll = Roll::call(&mut self.relay, &self.names, Ask::Check(file))?;
+        let ask = Ask::Check(File { text: file.text.clone(), latest: self.latest });
+        let mut roll = Roll::call(&mut self.relay, &self.names, ask)?;
         ensure!(!roll.refusals.contains_key(OVERTAKEN), "{OVERTAKEN}. {REDO}");
         if let Some(lines) = roll.complaint() {
             bail!("the file was refused, and nothing was changed:{lines}");
+        }
+        if self.latest.is_none() {
+            self.compare_hosts(&mut roll, &file.text)?;
         }
         if let Some(edits) = host_edits(&roll).filter(|_| !self.may_undo) {
             bail!(
@@ -317,6 +320,33 @@ impl Change<'_> {
             );
         }
         Ok(roll)
+    }
+
+    /// Before the first edition, no node can tell by itself whether its host's file has been edited.
+    fn compare_hosts(&mut self, roll: &mut Roll, new: &str) -> Result<()> {
+        let (mut names, mut hosts) =
+            (Vec::from_iter(roll.conditions.keys().cloned()), BTreeMap::new());
+        // A spare that has joined has its token's file.
+        names.retain(|name| self.edit.config().listed(name).is_some());
+        // A large fleet's files would not fit one reply.
+        for some in names.chunks(32) {
+            for (name, answer) in self.relay.ask_all(some, Ask::File(()))? {
+                if let Ok(Ok(File { text, .. })) = answer.map(|it| it.into_file()) {
+                    hosts.entry(text).or_insert_with(Vec::new).push(name);
+                }
+            }
+        }
+        let most = hosts.values().map(Vec::len).max();
+        let bases = Vec::from_iter(hosts.iter().filter(|it| Some(it.1.len()) == most).take(2));
+        for (own, names) in &hosts {
+            let edits = Vec::from_iter(bases.iter().flat_map(|it| undone_by_first(own, it.0, new)));
+            for name in names {
+                roll.conditions
+                    .entry(name.clone())
+                    .and_modify(|it| it.host_edits.extend_from_slice(&edits));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -515,3 +515,30 @@ fn a_restore_on_empty_disks_archives_nothing_to_an_unmounted_share() {
         fs::read_to_string(&log).unwrap().contains("Mount its share").then_some(())
     });
 }
+
+#[test]
+fn the_objects_of_a_shard_that_the_file_has_never_had_are_pruned() {
+    let store = TempDir::new().unwrap();
+    let schedule =
+        "every = '2s', full_every = '2s', log_every = '1s', keep = '4s', keep_log = '4s'";
+    let cluster =
+        start(2, &format!("backup = {{ to = 'file://{}', {schedule} }}", store.path().display()));
+    await_cover(&cluster, "");
+    cluster.kill("all").unwrap();
+    let own = store.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    fs::rename(own.join("shard-1"), own.join("shard-5")).unwrap();
+    cluster.start("all").unwrap();
+    let has_it = || json(&cluster, "backups")[0]["shards"].to_string().contains(r#""shard":5"#);
+    assert!(has_it());
+    eventually("the pruning", || (!has_it()).then_some(()));
+}
+
+#[test]
+fn a_node_with_no_archive_keeps_no_spool() {
+    let cluster = start(1, "");
+    cluster.kill("eu-0").unwrap();
+    let spooled = cluster.data_dir("eu-0").join("shard-0/spool-shard-0+1+log+3_2_0_1");
+    fs::write(&spooled, "left").unwrap();
+    cluster.start("eu-0").unwrap();
+    eventually("its deletion", || (!spooled.exists()).then_some(()));
+}

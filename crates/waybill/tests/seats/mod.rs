@@ -7,6 +7,7 @@ mod joining;
 mod lockouts;
 mod queue;
 mod restarting;
+mod restoring;
 mod rivals;
 mod vacating;
 

@@ -98,3 +98,14 @@ fn an_apply_that_was_suspended_after_its_claim_does_not_take_later_edits_for_its
     kill_process(pid, Signal::CONT).unwrap();
     assert_eq!((codes, suspended.wait().unwrap().code()), ([0, 0], Some(1)));
 }
+
+#[test]
+fn a_clusters_first_apply_undoes_no_edit_on_a_host_unasked() {
+    let cluster = start(1, 0, "");
+    let operator = Operator::named(&cluster, "own");
+    Operator { path: cluster.config_path(), password: None }.set("limits.max_clients = 77");
+    kill_process(cluster.pid("ap-0"), Signal::HUP).unwrap();
+    await_max_clients(&cluster, "ap-0", "77");
+    operator.set("limits.max_memory = '2 GiB'").runs("apply", 1, "ap-0: limits.max_clients");
+    operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+}
