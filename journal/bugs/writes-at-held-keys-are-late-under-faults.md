@@ -5,9 +5,12 @@
 The judge wants an answer within 1.5 s of that to the last older request across shards. Under faults some writes take 1.6 to 4 s. None has had a wrong answer, and turns end after 10 s.
 
 **Cause.** Each time that a line turns a write away, it earns a second, whoever is ahead. A place lapses within 0.5 s, so a write whose commits are slow is passed by younger ones.
-A first attempt has no place at its decider's keys, and a later one's lasts only about a commit there. So with a holder that is 200 ms slow, steady rivals kept one write waiting for its whole 10 s. The commands behind it on its connection wait with it.
+A first attempt has no place at its decider's keys. The commands behind it on its connection wait with it.
 
-**What was tried.**
+**One cause is fixed.** A later attempt's place at its decider lasted about a commit. With a holder that was 200 ms slow, it had always lapsed before the decision, and steady rivals kept the write waiting for its whole 10 s.
+From level 3 that place lasts as long as a hold. If its gateway dies, rivals wait 0.7 s for it. The test is `a_write_keeps_its_turn_in_its_deciding_shard_while_a_holder_is_slow`.
+
+**What was tried for the rest.**
 
 | A turn earns time | Result |
 |---|---|

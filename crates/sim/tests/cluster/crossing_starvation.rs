@@ -120,29 +120,38 @@ fn writes_of_hot_cache_keys_are_answered_within_a_second() {
     assert!(slow.is_empty(), "{slow:?}");
 }
 
+/// The time and the reply of a write whose holder is slow by so many ms, while younger requests keep holding its other key.
+fn write_beside_rivals(delay: u64) -> (std::time::Duration, resp::Reply) {
+    let mut script = Script::new(Plan::new(3, 4));
+    let ([count, other, queue], slow) = ([0, 1, 2].map(|it| script.tag(it)), script.connect_raw(0));
+    let write = format!("MSET {count} 0 {other} 0");
+    let push =
+        ["MULTI".into(), format!("INCR {count}"), format!("RPUSH {queue} job"), "EXEC".into()];
+    script.call(slow, &write);
+    script.plan().hosts(1).into_iter().for_each(|it| script.delay_requests(it, millis(delay)));
+    let sent = script.now();
+    script.send_raw(slow, &[write]);
+    while script.unanswered(slow) > 0 {
+        script.wait(50);
+        let rival = script.connect_raw(3);
+        script.send_raw(rival, &push);
+    }
+    let (at, reply) = script.take_raw(slow).remove(0);
+    (at - sent, reply)
+}
+
+#[test]
+fn a_write_keeps_its_turn_in_its_deciding_shard_while_a_holder_is_slow() {
+    for (time, reply) in [200, 300, 400].map(write_beside_rivals) {
+        assert!(time < millis(2500) && !reply.is_error(), "{reply:?} after {time:?}");
+    }
+}
+
 /// Younger requests pass it, and waiting for them earns it time as if they were older.
 #[test]
 #[should_panic(expected = "it waits behind younger requests")]
 fn known_bug_a_write_at_held_keys_is_answered_in_time_though_a_holder_is_slow() {
-    let time_with = |delay| {
-        let mut script = Script::new(Plan::new(3, 4));
-        let ([count, other, queue], slow) =
-            ([0, 1, 2].map(|it| script.tag(it)), script.connect_raw(0));
-        let write = format!("MSET {count} 0 {other} 0");
-        let push =
-            ["MULTI".into(), format!("INCR {count}"), format!("RPUSH {queue} job"), "EXEC".into()];
-        script.call(slow, &write);
-        script.plan().hosts(1).into_iter().for_each(|it| script.delay_requests(it, millis(delay)));
-        let sent = script.now();
-        script.send_raw(slow, &[write]);
-        while script.unanswered(slow) > 0 {
-            script.wait(50);
-            let rival = script.connect_raw(3);
-            script.send_raw(rival, &push);
-        }
-        script.take_raw(slow)[0].0 - sent
-    };
-    let times = [200, 300, 400, 500].map(time_with);
+    let times = [400, 500].map(|it| write_beside_rivals(it).0);
     assert!(
         times.iter().all(|&it| it <= millis(1500)),
         "it waits behind younger requests: {times:?}"

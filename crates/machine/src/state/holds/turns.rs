@@ -33,11 +33,17 @@ struct Place {
     /// As in [`Attempt`], and zero for ordinary commands.
     #[prost(uint32, tag = "5")]
     notice_ms: u32,
+    /// It has been served in its deciding shard, and its decision can come for as long as its holds last.
+    #[prost(bool, tag = "6")]
+    awaits_decision: bool,
 }
 
 impl Place {
     /// Whoever waits comes again within a commit. That may take much longer from its region than from the asker's.
     fn stands(&self, asker: Option<&Attempt>, time: Time, lifetimes: Lifetimes) -> bool {
+        if self.awaits_decision {
+            return time < self.came + lifetimes.hold();
+        }
         let commit = asker.map(|it| Duration::from_millis(it.notice_ms.max(self.notice_ms).into()));
         let life = commit.map(|it| if self.is_served { it } else { it * 3 / 2 });
         time < self.came + life.map_or(lifetimes.claim(), |it| it.min(lifetimes.claim()))
@@ -112,12 +118,19 @@ impl Line {
         let seniority = own.or(shared.as_ref().map(|it| it.seniority));
         let seniority = seniority.unwrap_or(Seniority { born: time, ..Seniority::default() });
         let notice_ms = attempt.map_or(0, |it| it.notice_ms);
-        let place = Place { anchor, seniority, came: time, is_served, notice_ms };
+        let place =
+            Place { anchor, seniority, came: time, is_served, notice_ms, awaits_decision: false };
         match shared {
             Some(shared) if seniority <= shared.seniority => *shared = place,
             Some(_) => {}
             None => self.places.push(place),
         }
+    }
+
+    /// The attempt has found the key free in its deciding shard. Its slowest holder may answer much later.
+    pub fn await_decision(&mut self, attempt: &Attempt) {
+        let own = self.places.iter_mut().filter(|it| it.seniority == attempt.seniority);
+        own.for_each(|it| it.awaits_decision = true);
     }
 
     /// A decision or an ordinary command has used the key.
@@ -252,7 +265,7 @@ impl Turns {
         self.bar.take_if(|it| time >= it.until);
         let lapsed = self.lines.iter().filter(|(_, line)| {
             time >= line.asked + lifetimes.notice()
-                && line.places.iter().all(|it| time >= it.came + lifetimes.claim())
+                && line.places.iter().all(|it| !it.stands(None, time, lifetimes))
         });
         let keys = Vec::from_iter(lapsed.map(|(key, _)| key.clone()));
         keys.iter().for_each(|key| self.remove(key));
