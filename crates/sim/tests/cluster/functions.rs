@@ -59,3 +59,20 @@ fn a_call_in_another_database_follows_an_answered_load() {
         (0..3).for_each(|_| assert_eq!(script.call(caller, "FCALL f 1 k"), version.to_string()));
     }
 }
+
+#[test]
+fn a_held_flush_is_not_confirmed_if_it_spares_a_library() {
+    let mut script = Script::new(super::events::plan());
+    let line = script.connect_raw(0);
+    script.call(line, "WB.HOLD 60000");
+    script.cut_off(0);
+    script.wait(2000);
+    script.send_raw(line, &["FUNCTION FLUSH".into()]);
+    script.wait(2000);
+    assert_eq!(script.call_at(1, &load(1)), "a");
+    script.heal();
+    let reply = script.hear(line, 1).remove(0);
+    assert!(reply.starts_with("UNKNOWN"), "{reply}");
+    assert_eq!(script.call_at(0, "FUNCTION FLUSH"), "OK");
+    assert_eq!(script.call_at(0, "FUNCTION LIST"), "");
+}

@@ -90,7 +90,7 @@ pub fn plan(call: &Call, mut command: DataCommand) -> Handled {
     let changes_libraries = matches!(parsed, ScriptCommand::Function(FunctionCommand::Change(_)));
     let (merge, finish) = match parsed {
         // Two changes that left together would have one version.
-        _ if changes_libraries => (Some(Merge::Any), Some(Finish::Configure)),
+        _ if changes_libraries => (Some(Merge::Agreed), Some(Finish::Configure)),
         ScriptCommand::Exists(_) => (Some(Merge::Least), None),
         ScriptCommand::Flush => (Some(Merge::Ok), Some(Finish::ForgetScripts)),
         _ => (None, None),

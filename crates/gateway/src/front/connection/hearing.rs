@@ -65,7 +65,7 @@ mod tests {
             ("news", "other", true),
         ] {
             let message = (channel.as_bytes(), payload.as_bytes());
-            let admits = hearing.admits(message, (Time::ZERO, 0), &profile, |_| false);
+            let admits = hearing.admits(message, (Time::ZERO, 0), &profile, |_| true);
             assert_eq!(admits, is_heard, "{channel} {payload}");
         }
     }

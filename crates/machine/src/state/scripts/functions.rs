@@ -135,6 +135,13 @@ impl State {
                 )));
             }
         }
+        let is_spared = |name: &Bytes| changes.iter().all(|it| it.0 != name);
+        if flushes
+            && meter.level().reaches(Level::THIRD)
+            && libraries.iter().any(|it| is_spared(it.0))
+        {
+            return Err(OVERTAKEN);
+        }
         self.tables.libraries = libraries;
         Ok(if let LibraryChange::Load { .. } = change {
             Reply::Bulk(changes.remove(0).0)
