@@ -330,7 +330,15 @@ impl World {
             // A new machine needs a majority without itself, which of four replicas is all three peers.
             let is_new = self.nodes[node].generation > 0 && it.replica.order().has_new_disk();
             let needed = if is_new { hosts.len() / 2 + 1 } else { hosts.len().div_ceil(2) };
-            peers.clone().filter(is_in_reach).count() < needed.min(peers.count())
+            let has_started = |&&peer: &&usize| {
+                let mut hosted =
+                    self.nodes[peer].process.iter().flat_map(|it| it.replica_side.hosted());
+                hosted.any(|other| other.shard == it.shard && other.replica.order().is_started())
+            };
+            let in_reach = peers.clone().filter(is_in_reach);
+            // Where too few have started, it must hear them all.
+            in_reach.clone().filter(has_started).count() < needed
+                && in_reach.count() < peers.count()
                 || it.replica.order().tied_peers().any(|lane| !is_in_reach(&&hosts[lane]))
         })
     }
