@@ -277,3 +277,38 @@ Six of the eight weaker changes were then mended as that check proposed. `splitt
 
 A second check by reading took `ce91e144`, `023e1568` and `c5b99332`. The last two are as strict or stricter. The first is weaker in two places, which are not yet mended.
 `judge/jobs.rs` lets an item stay listed if its key had a short TTL, whether or not that has ended. `judge/model.rs` takes `OOM` for a possible retry without asking whether the shard was full.
+
+## What was restored after release 0.2.0
+
+Both of those are mended, and so is `admission`. [That entry](bugs/judges-excused-too-much.md) has the new rules. No independent check has read them yet.
+
+To see which allowances are needed, we judged about 400 default seeds from 61000190 again without each one.
+
+| Allowance or gap | Outcome |
+|---|---|
+| No cap on the wait at held keys | Restored: 10 s |
+| Lives: a replica that is mute, new or behind counts as gone | Kept. 10 seeds need it, 2 of them for a mute one. [Trusting the stamp](ending-on-time.md#what-it-costs-and-what-is-left) could end a life early |
+| Lives: put-offs with no fault | Kept. 44 seeds need it, and each life must still begin before its commit |
+| Lives: 3 s with wrong clocks | Kept, since a leap of order time lengthens lives. No seed needed more than 60 ms of it, so it is wider than it must be |
+| `latency`: 500 ms for a half-closed client, and 8 s of settling | Kept. One seed needs each. The first guards a popped job, and the second is a lane's back-off |
+| `latency`: counting from the reply of a flush or a watched transaction | Kept, since the gateway holds those calls so that a pipeline has no hole. No seed needed it |
+| `admission`, and the 500 ms of `Scene::end` | Restored. Slow pops beside checkpoints now have a `known_bug_` test. No test has a checkpoint of many seconds |
+| `each_limit_binds` | Kept. It tests the simulator's capacities, and no promise |
+| `compatibility` under a hold, and the strict fill in `resizing` | Kept. A starved node must refuse. Calm seeds allow no `TRYAGAIN`, but send fewer kinds of command. The overlapped fill is `known_bug_57_a_bulk_load…` |
+| `check-proxy` without the drop-in | Not restored. It is a known issue, whose test would take 15 minutes |
+| "Each once" in `recalling` | See [its bug](bugs/settled-job-is-listed-again.md) |
+| 350 ms in `and_as_any_floor…` | Kept. Every error now waits up to 250 ms for the rest of its pipeline |
+| `one_page_members` at level 2 | Restored, as `a_scan_of_up_to_128_members_has_one_page_at_every_level`. The frozen binaries are still unread |
+| Fixes with no test | [Five](bugs/five-fixes-had-no-test.md) have theirs. So have seeds 53000064 and 53000226, and the run of pops after a waking. `b7091b46` and two cases of `DoubtfulMoveNeedsAll` still have none |
+| What the adversary leaves out | It now spoils two disks. The rest is unchanged: no hellos or folders, no spares beside replacement by hand, and no fault of minutes |
+| Narrow links, `OOM`, a held `WB.ONCE`, a fault anywhere, and order under wrong clocks | Restored |
+| 3 s of aftermath | Kept. A dial takes that long to fail, and `service` demands 1 s after cuts and stalls |
+| `waybill check` | Kept. It cannot see a slow disk on a shared machine, nor tell which unanswered pop took an item. Its allowances under nudges were not tried again |
+
+Three rules of the judge were wrong, and now allow more.
+
+| Seed | What the system rightly did | The rule now |
+|---|---|---|
+| 61000592 | A shard's only replica applied an envelope 32 ms early after a jump, and its witness held the replies | For 0.6 s after such a jump, an envelope counts from its first reply |
+| 62000259, 265, 387 | A write was refused late, behind one that had waited its turn at held keys. No reply can pass another | It has until that one's deadline |
+| 62000439 | Two of five replicas restarted while a third was paused, and waited for it | A start that [must hear all peers](old-disks.md) counts as away until it can |

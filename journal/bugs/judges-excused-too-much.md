@@ -6,7 +6,7 @@
 
 | It allowed | It now needs |
 |---|---|
-| Any `OOM`, if the run had a memory limit | A replica of the write's shard that was full in the last second, or when its node last heard from it. That holds for the refusals of scripts and of possible retries too |
+| Any `OOM`, if the run had a memory limit | A replica of the write's shard that was full in the last second, or when its node last heard from it. That holds for the refusals of scripts and of possible retries too. Or it is pipelined behind such a refusal |
 | An undelivered job that stays listed, if its list had a short TTL | The list was gone, and its end had passed, when the job was to go back. A list that is made anew must get just the rest of its life |
 | `UNKNOWN` for any held `WB.ONCE` | Another attempt has taken its place in line |
 | A cut pipeline for a fault anywhere | A fault at its node, or at a replica of the write's shard |

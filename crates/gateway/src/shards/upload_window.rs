@@ -236,6 +236,21 @@ mod tests {
         assert!(window.limit >= FIRST);
     }
 
+    /// Seed 53000226. Only the oldest upload and the shortest have turns.
+    #[test]
+    fn a_scrap_goes_though_a_shorter_and_older_upload_has_its_place() {
+        let (mut window, now) = (UploadWindow::default(), Duration::from_secs(1));
+        let scrap = |client, bytes| Applicant {
+            client,
+            since: Duration::from_millis(client),
+            fragment_bytes: bytes,
+            unsent_bytes: bytes,
+            time_left: Duration::from_secs(1),
+        };
+        window.turns.apply(now, scrap(1, 10));
+        assert_eq!(window.admit(now, scrap(2, 20), 0), Ok(()));
+    }
+
     /// Uploads so many fragments, with a turn every `turn` ms. One that leaves at some time takes
     /// `commit` of that time. Returns when the last has left.
     fn upload(

@@ -86,3 +86,19 @@ impl Hold {
         self.requests.retain(|(_, from, _)| *from != link);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seed 53000064.
+    #[test]
+    fn a_reserved_run_waits_only_behind_a_write_of_its_link() {
+        let submit = |at| Request::Submit(wire::Submit { at, ..Default::default() }.into());
+        let (mut hold, run) = (Hold::default(), submit(Some(Default::default())));
+        hold.begin(Duration::ZERO);
+        assert!(!hold.stops(Link::OWN, &run) && hold.stops(Link::OWN, &submit(None)));
+        hold.keep(Duration::ZERO, Link::OWN, submit(None));
+        assert!(hold.stops(Link::OWN, &run));
+    }
+}

@@ -141,6 +141,47 @@ fn a_node_that_restarts_while_a_region_is_down_is_excused_only_if_it_needs_that_
     }
 }
 
+/// Seed 62000439.
+#[test]
+fn nodes_that_restart_beside_a_dead_one_are_excused_only_if_too_few_others_run() {
+    for (restarted, answer) in [(2, "TRYAGAIN"), (1, "nil")] {
+        let mut script = Script::new(Plan::new(1, 5));
+        (0..=restarted).for_each(|node| script.crash(node, Crash::Kill));
+        (1..=restarted).for_each(|node| script.start(node));
+        script.wait(10_000);
+        let (client, sent) = (script.client(1), script.now());
+        assert_eq!(script.ask(client, read("GET {0}a")), answer);
+        assert_eq!(script.history.troubles.at(1).touch(sent..script.now()), restarted == 2);
+        script.start(0);
+        script.end();
+    }
+}
+
+/// Seed 62000387. A request across shards is told to wait for a rival after 1 s, and is refused 1.2 s later.
+#[test]
+fn a_write_behind_one_that_has_waited_its_turn_gets_no_more_time_than_that() {
+    let mut script = calm_script();
+    let (rival, client) = (script.client(1), script.client(0));
+    let first = script.send(rival, vec![barrier()]).start;
+    script.send(client, vec![barrier(), barrier()]);
+    script.wait(3000);
+    let mut flawed = ended(script, "answer time");
+    let (sent, history) = (flawed.history.calls[first].sent, &mut flawed.history);
+    let across = |it| {
+        let commands = [0, 1].map(|tag| format!("APPEND {{{tag}}}joint {it},"));
+        Ask::Transaction { guard: None, commands: commands.into() }
+    };
+    for (call, ask) in (first..).zip([across(1), across(2), write("APPEND {0}a never,")]) {
+        history.calls[call].ask = ask;
+        history.calls[call].answer = Some((sent + millis(2200), Answer::Error("TRYAGAIN".into())));
+    }
+    history.calls[first].answer.as_mut().unwrap().0 = sent + millis(1400);
+    history.deferrals.insert((0, sent + millis(1000)));
+    assert!(flawed.is_excused_by(&[Everywhere], sent + millis(1000)));
+    flawed.history.calls[first + 2].answer.as_mut().unwrap().0 += millis(400);
+    assert!(!flawed.is_excused_by(&[Everywhere], sent + millis(1000)));
+}
+
 #[test]
 fn a_refusal_behind_a_failed_write_is_named_in_another_slot_or_long_after_it() {
     let is_excused = |key, pause| {

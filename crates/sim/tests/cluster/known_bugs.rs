@@ -90,3 +90,22 @@ fn known_bug_dates_run_ahead_if_half_of_the_nodes_are_suspended_as_another_resta
         script.wait(6000);
     }
 }
+
+/// Seeds 61000142, 62000196 and 62000626. The node has no time from before the jump, and must take that for a pause.
+#[test]
+#[should_panic(expected = "it was first tried seconds ago")]
+fn known_bug_a_jump_before_a_new_node_has_heard_the_time_makes_a_retry_too_old() {
+    let mut script = Script::new(Plan::new(1, 4));
+    script.swap_disks(0, None);
+    script.cut_off(0);
+    script.start(0);
+    let (client, once) = (script.client(0), Ask::Once("{0}1".into(), "APPEND {0}a 1,".into()));
+    assert_eq!(script.ask(client, once.clone()), "TRYAGAIN");
+    script.jump_monotonic(0, Duration::from_secs(250));
+    assert_eq!(script.ask(client, once.clone()), "TRYAGAIN");
+    script.jump_monotonic(0, Duration::from_secs(250));
+    script.wait(100);
+    script.heal();
+    script.wait(5000);
+    assert_eq!(script.ask(client, once), "2", "it was first tried seconds ago");
+}

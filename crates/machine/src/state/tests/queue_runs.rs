@@ -74,3 +74,22 @@ fn a_run_of_pushes_ends_at_the_memory_limit() {
     assert!((95..=100).contains(&pushed), "{pushed}");
     assert_eq!(rig.read("llen a"), Reply::Integer(pushed as i64));
 }
+
+/// The waiter leaves the list in place, and the context is then that of its node.
+#[test]
+fn no_run_follows_a_push_that_has_woken_a_waiter() {
+    let mut rig = Rig::new();
+    let ops = ["rpush a 1", "rpush a 2", "rpush a 3", "lpop a", "lpop a"].map(command);
+    rig.state.history.take();
+    for (session, node, ops) in
+        [(2, "waiter", &[command("blmove a a left left 0")][..]), (3, "popper", &ops)]
+    {
+        let batch = Batch { node: node.into(), ..rig.batch(session, ops) };
+        rig.apply(session, vec![batch]);
+    }
+    let batches = rig.state.history.take();
+    let records =
+        batches.iter().flat_map(|it| &it.series).flat_map(|it| keyspace::history::records(it));
+    let pops = records.filter(|it| it.command == b"lpop").map(|it| it.node.to_vec());
+    assert_eq!(Vec::from_iter(pops), [b"popper"; 2]);
+}

@@ -34,6 +34,16 @@ pub fn is_cut(history: &History, model: &Model, id: CallId) -> bool {
         && ahead.take_while(|it| !it.ask.begins_strict_pipeline()).any(is_cause)
 }
 
+/// Whether it is pipelined behind a write that got `OOM`, and that may have needed its slot. That error is judged by itself.
+pub fn follows_oom(history: &History, model: &Model, id: CallId) -> bool {
+    let call = &history.calls[id];
+    ahead_of(history, id).map(|it| &history.calls[it]).any(|it| {
+        it.error_code() == Some("OOM")
+            && call.sent < it.answered()
+            && only_slot(model, it).zip(only_slot(model, call)).is_none_or(|(a, b)| a == b)
+    })
+}
+
 /// After a write that did not apply, no later one of its pipeline does in the same slot.
 fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
     let mut failed: HashMap<(usize, u16), Vec<CallId>> = HashMap::new();
