@@ -202,10 +202,10 @@ What only costs time is on [the page on performance](results-of-0.1.md#other-thi
   To serve that command could change its pipeline's order. If it is a write, and the connection is never silent for half a second, its slot is then [refused there for up to 41 s](bugs/13-hole-in-a-pipeline.md).
 - A pipeline across shards that is not strict can be [refused](cutting-one-pipeline.md#costly-commands) if one of its own commands is costly, and shares a commit with 36 ms of others.
   It can also be refused under a move's [brake](short-hand-overs.md#what-is-still-weak), on links so slow that one value makes a pass long.
-- A move is [refused](bugs/17-lives-ended-early.md) if one of its keys is due at every attempt. A removed node that is alone in its region [refuses reads](bugs/57-errors-and-stalls.md#what-is-open) once the others have reloaded.
+- A move is [refused](bugs/17-lives-ended-early.md) if one of its keys is due at every attempt.
 - Writes can be refused for over 3 s after most of a shard's clocks have jumped. A `log_size` of a few KiB keeps closing lanes.
 - A hand-over can take [over its 500 ms](bugs/57-errors-and-stalls.md#what-is-open) if a replica fails in each shard, though both can commit. The simulator has shown 0.6 s, and accepts 1.5 s after a fault.
-- A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots just afterwards with no warning heard, and its answer is slower than the news of that.
+- A `FLUSHALL` that one shard runs late can get a [needless `UNKNOWN`](tracing-a-sweep.md#the-fourth-sweep) if that shard gains or loses slots twice just afterwards, and its answer is slower than the news of that.
 - A polite restart can put [needless entries in doubt](pools-across-nodes.md#a-stopped-node-is-a-lost-node) for a script that only consumes, and for a scheduler whose pushes its node cannot recognise.
   A crash of that scheduler's own node also lists jobs that it has just pushed: [six in one scene](audit.md#tests-that-changed-with-overload-and-the-transport), where one was due.
 - A write that its links cannot carry in the time of one try is [refused once or more](bugs/51-large-writes-refused.md), and each retry goes on from the last.

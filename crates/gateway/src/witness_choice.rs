@@ -45,6 +45,8 @@ pub enum ShardStanding {
     Established,
     /// It has been added, and has run, but has never had slots.
     Joining,
+    /// It has given up its slots for good, so each of its replicas ends when its node reloads.
+    Closed,
     /// It has been added, and its nodes may not exist yet.
     Unheard,
 }

@@ -85,13 +85,26 @@ pub struct Holdings {
     pub active: Vec<u32>,
     #[prost(uint32, repeated, tag = "11")]
     pub closed: Vec<u32>,
-    #[prost(message, optional, tag = "20")]
-    pub brake: Option<Brake>,
+    #[prost(message, optional, boxed, tag = "20")]
+    pub brake: Option<Box<Brake>>,
     /// The slots that it once owned. A cluster client's list of masters may still be from that time.
     #[prost(message, optional, tag = "17")]
     pub former: Option<SlotSet>,
     #[prost(message, optional, tag = "30")]
     pub events: Option<crate::EventSetting>,
+    /// Absent unless this replica has itself applied the last gain or loss of a slot.
+    #[prost(message, optional, tag = "31")]
+    pub last_change: Option<SlotChange>,
+}
+
+/// A shard gained or lost slots at this order time, and at none between `previous` and that.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct SlotChange {
+    #[prost(message, required, tag = "1")]
+    pub at: Time,
+    /// Zero if it had its slots from its founding.
+    #[prost(message, required, tag = "2")]
+    pub previous: Time,
 }
 
 /// Slows the writers of some moving slots, so that their copy can catch up.

@@ -192,8 +192,7 @@ fn no_two_processes_give_their_runs_one_time_though_one_has_replaced_the_other()
 
 /// The second shard runs its part late, and gains a slot afterwards. Its answer is slower than the news of that.
 #[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
+fn a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
     let (mut rig, client) = flushing();
     let succeed = |rig: &mut Rig, replica, seq, time| {
         let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(5)]);
@@ -207,10 +206,12 @@ fn known_bug_57_a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
     rig.respond(NEAR[1], Response::Reserved(Reservation { round: 2, time: Time::from_nanos(19) }));
     assert_eq!(rig.requests(), [(NEAR[1], "run")]);
     let owned = cluster::SlotSet::from(8191..16384);
-    let holdings = wire::Holdings { as_of: Time::from_nanos(30), owned, ..Default::default() };
+    let as_of = Time::from_nanos(30);
+    let last_change = Some(wire::SlotChange { at: as_of, previous: Time::ZERO });
+    let holdings = wire::Holdings { as_of, owned, last_change, ..Default::default() };
     rig.respond(NEAR[1], Response::Holdings(holdings));
     succeed(&mut rig, NEAR[1], 2, 20);
     let replies = rig.wait(client, 350);
     assert_eq!(replies.len(), 1);
-    assert_eq!(replies, ["+OK"], "bug 57: every slot was flushed");
+    assert_eq!(replies, ["+OK"], "every slot was flushed");
 }

@@ -238,5 +238,9 @@ fn a_shard_remembers_a_slot_that_has_passed_through_it() {
     }
     let holdings = script.freshest(1).unwrap().holdings();
     assert_eq!(holdings.former, Some((slot..slot + 1).into()));
+    let [first, second, third] =
+        [0, 1, 2].map(|it| script.freshest(it).unwrap().holdings().last_change.unwrap());
+    let times = [first.previous, first.at, second.previous, second.at, third.at];
+    assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
     script.end();
 }

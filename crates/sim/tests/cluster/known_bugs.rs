@@ -3,12 +3,11 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::history::{Ask, Reads};
+use waybill_sim::system::history::Reads;
 use waybill_sim::system::{Capacity, Crash, Plan};
 
 use super::scene::Scene;
 use super::script::{Script, millis, write};
-use super::shrinking::{close, drain};
 
 /// One of the stalls that `journal/known-bugs.md` lists: overload still strands jobs.
 #[test]
@@ -25,31 +24,6 @@ fn known_bug_57_a_link_that_suddenly_narrows_strands_no_job() {
     scene.finish_load();
     scene.run_for(Duration::from_secs(8)).unwrap();
     assert_eq!(scene.unclaimed(0), 0, "bug 57: jobs are in the ledger, and no node failed");
-}
-
-/// Cluster seed 18020689. The removed node is alone in its region, so its only witnesses were the replicas of the removed shard.
-#[test]
-#[should_panic(expected = "bug 57")]
-fn known_bug_57_a_removed_node_serves_reads_until_it_is_stopped() {
-    let mut plan = Plan::new(1, 4);
-    plan.add_resizing();
-    let mut script = Script::new(plan);
-    (0..2).for_each(|_| _ = script.add_shard(vec![0, 1, 2]));
-    (0..4).for_each(|node| assert!(script.reload(node)));
-    script.wait_until_whole().unwrap();
-    let [operator, reader] = [1, 3].map(|node| script.client(node));
-    assert_eq!(script.ask(operator, Ask::Setting("WB.MOVE START 0 2 1".into())), "OK");
-    script.wait(5000);
-    drain(&mut script, 0, 1);
-    close(&mut script, 0);
-    (0..3).for_each(|node| assert!(script.reload(node)));
-    script.wait(100);
-    // A read of one shard on another node would need no witness.
-    assert_eq!(
-        script.ask(reader, Ask::Setting("KEYS *".into())),
-        "[]",
-        "bug 57: it has no witness"
-    );
 }
 
 /// Seed 62000163.

@@ -83,3 +83,23 @@ fn a_script_does_not_wait_to_be_loaded_by_a_shard_that_is_gone() {
     let replies = Vec::from_iter(script.take_raw(client).into_iter().map(|(_, reply)| reply));
     assert_eq!(replies, [Reply::OK, Reply::Integer(1)]);
 }
+
+/// Cluster seed 18020689. The removed node is alone in its region, so its only witnesses were the replicas of the removed shard.
+#[test]
+fn a_removed_node_serves_reads_until_it_is_stopped() {
+    let mut plan = Plan::new(1, 4);
+    plan.add_resizing();
+    let mut script = Script::new(plan);
+    (0..2).for_each(|_| _ = script.add_shard(vec![0, 1, 2]));
+    (0..4).for_each(|node| assert!(script.reload(node)));
+    script.wait_until_whole().unwrap();
+    let [operator, reader] = [1, 3].map(|node| script.client(node));
+    assert_eq!(script.ask(operator, Ask::Setting("WB.MOVE START 0 2 1".into())), "OK");
+    script.wait(5000);
+    drain(&mut script, 0, 1);
+    close(&mut script, 0);
+    (0..3).for_each(|node| assert!(script.reload(node)));
+    script.wait(100);
+    // A read of one shard on another node would need no witness.
+    assert_eq!(script.ask(reader, Ask::Setting("KEYS *".into())), "[]", "it has no witness");
+}

@@ -123,6 +123,7 @@ impl Moves {
             owned,
             former: None,
             owned_since: time,
+            last_change: None,
             changed: time,
             departure: leaving,
             arrivals,

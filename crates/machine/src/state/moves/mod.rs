@@ -40,6 +40,8 @@ pub struct Moves {
     /// The keyspace is told of each change to these two.
     pub(super) owned: SlotSet,
     pub(super) owned_since: Time,
+    /// Only gateways are told of this. It is not saved, so no command may depend on it.
+    last_change: Option<wire::SlotChange>,
     /// The slots that it has owned, and owns no longer.
     former: Option<SlotSet>,
     /// When its [`Holdings`] last changed.
@@ -144,7 +146,8 @@ impl Moves {
             leaving: warned.map(|it| it.slots.clone()).unwrap_or_default(),
             give_at: warned.and_then(|it| it.give_at).unwrap_or_default(),
             is_handing_over: self.is_handing_over(),
-            brake: self.departure.as_ref().and_then(Departure::brake).cloned(),
+            brake: self.departure.as_ref().and_then(Departure::brake).cloned().map(Box::new),
+            last_change: self.last_change,
         }
     }
 
@@ -172,7 +175,16 @@ impl Moves {
             && owners.is_sound()
             && departure.as_ref().is_none_or(|it| it.slots.is_sound())
             && arrivals.iter().all(|it| it.slots().is_sound());
-        let moves = Moves { owned, former, owned_since, changed, departure, arrivals, owners };
+        let moves = Moves {
+            owned,
+            former,
+            owned_since,
+            last_change: None,
+            changed,
+            departure,
+            arrivals,
+            owners,
+        };
         is_sound.then_some(moves).ok_or(Malformed::Content("a damaged set of slots"))
     }
 
@@ -268,6 +280,7 @@ impl State {
         moves.former = (remembers && !former.is_empty()).then_some(former);
         self.trail.record(time, &[], || super::StepKind::Owns(owned.clone()));
         self.keyspace.set_owned(owned.clone(), time);
+        moves.last_change = Some(wire::SlotChange { at: time, previous: moves.owned_since });
         (moves.owned, moves.owned_since, moves.changed) = (owned, time, time);
     }
 }
