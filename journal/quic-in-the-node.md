@@ -114,7 +114,7 @@ No burst of small writes was refused on either carrier. `Identity::wants_quic` i
 
 The simulator said that blocking UDP costs a round trip and 100 ms. On real TCP it cost two seconds, because the connection had carried only keep-alives, and began with ten segments.
 No socket option sets the first window. But BBR never forgets a rate while its sender is idle, so we show it one: 768 KiB of keep-alives, once, when QUIC has sent that peer 4 MiB.
-`ss` showed the same estimate and window 36 s later.
+`ss` showed the same estimate and window 36 s later. That [stalled narrow links](bugs/small-writes-stalled-narrow-links.md), so the padding now follows the load.
 
 All UDP was blocked with `measure lossy none --bench "--fault '6:slow all --block-udp'"`, at a load of 115 to 250. These builds had bulk links on QUIC too.
 

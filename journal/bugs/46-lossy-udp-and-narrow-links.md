@@ -46,5 +46,7 @@ Over three draws of the load, ticks of 10 ms gave 305 to 714. Keeping them for a
 A link of 2 MB/s that suddenly narrowed to 1.5 also lost its QUIC connection. The full queue dropped a packet and then its repair, so nothing was confirmed for two round trips, before the losses counted as congestion.
 TCP then sent the whole backlog into the same queue. Now a connection whose packets are acknowledged, and whose RTT shows a queue, has a second for that. `a_sudden_bottleneck_is_no_reason_to_fall_back` tests it.
 
+The padding, the parity and the ticks were [mended later](small-writes-stalled-narrow-links.md). Far fewer writes are now left `UNKNOWN` at 300 kB/s, but some still are.
+
 **Test.** `packets::lossy_udp_falls_back_to_a_sound_tcp` and `lossy_udp_is_left_for_tcp_until_the_loss_ends` in the simulator, and `no_envelope_is_relayed_unasked_over_a_link_that_has_a_queue` in `crates/order`.
 `packets::known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown` shows what is open.

@@ -15,6 +15,10 @@ A link that needs all of a write's time for the first window can still strand th
 No rule of the order can refuse them. A pop is stamped on time and saved by a majority, and only the news of that is late, which the log does not show. A limit on its stamp is already there.
 Going by the load alone kept every burst on TCP, and at 1% loss a hot queue then had writes refused.
 
+A later attempt tried nine rates from 100 to 124 kB/s, with three sizes of job. Of those 27 cases, 8 stranded jobs, and at most 11 each. With a first window of 64 KiB it was 11 cases and 31 jobs, and with 32 KiB 6 and 9.
+Keeping long ticks for 2 s gave 5 and 18. Ticks of 20 ms, with no fetch of what is only queued, gave 6 and 18. In the one case that was traced, two lanes were sealed because "their envelopes do not arrive", though every link was equally slow.
+Sparing such lanes has not been tried.
+
 **Cost.** In a cluster of fewer than four shards, a node's first burst can take two commits more. A lane's first write or burst of over 12 KiB travels on TCP and not on QUIC, so a lost packet costs it a round trip.
 At first that also kept bursts on a TCP that lost 7 to 10%, since none arrived promptly, and the hot queue served as few as half as many pops. So the transport now tells the order which paths lose packets though they have no queue,
 and a replica with two of those has the whole room. In the simulator, at 7% loss and with bursts of 100 KB, that took the p99 from 894 ms to under 500, and the refusals from 1,885 to none. A narrow link that loses so much gets large heartbeats again.

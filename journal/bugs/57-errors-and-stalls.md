@@ -30,6 +30,11 @@ An independent check ran six of those drills on a later build, with both changes
   Neither seed deals the same run on a later build. Seed 39800168, a hand-over of 12 s while every node is starved and a gateway is stalled, was not traced.
 - **A sudden bottleneck sent a link to TCP.** [Bug 46](46-lossy-udp-and-narrow-links.md) has the cause.
 - **A dial to a machine that was off took 3 s to fail**, but only in the simulator. A node gives up after 1 s, and the simulator now takes both limits from the same constants.
+- **A late `FLUSHALL` got a needless `UNKNOWN`** if its shard gained a slot just afterwards, and that news passed its answer. The gateway knew that the slots had changed, but not when. A replica now names the times of the last two changes,
+  and the gateway goes by the later one if it had heard of the earlier. They are not saved, so no level is needed. Behind two unheard changes, or a replica that has loaded the change from a checkpoint, the answer is still `UNKNOWN`.
+  The tests are `a_late_flush_succeeds_though_its_shard_then_gains_a_slot` and `a_gain_has_changed_nothing_before_its_time_unless_an_earlier_change_went_unheard`.
+- **A removed node that was alone in its region refused reads** once the others had reloaded (18020689). It asks each other node through one replica, and had kept those of the removed shard. A closed shard's replicas now come last.
+  The test is `shrinking::a_removed_node_serves_reads_until_it_is_stopped`.
 
 ## What was no bug, or was gone
 
@@ -54,8 +59,18 @@ Each has a test whose name begins with `known_bug_57_`, and which is expected to
 | A pipeline across shards is refused for its own costly commands | No time was left. The [known cures](../cutting-one-pipeline.md#costly-commands) cost every such pipeline a commit, or leave an envelope's work unbounded | `pipelines.rs` |
 | A move's brake refuses large values on slow links | [An attempt failed](../short-hand-overs.md#what-is-still-weak) | `late_takes.rs` |
 | A hand-over takes over 500 ms if its driver dies and a replica of the taker stalls too | No time was left. The seal of that lane comes on top of the three commits | `late_takes.rs` |
-| A late `FLUSHALL` gets a needless `UNKNOWN` | No time was left. The gateway would have to learn when a shard's slots changed | The gateway's `runs.rs` |
-| A link that suddenly narrows strands jobs | Even a pop that is sent 8 ms later times out, since its acknowledgements queue behind the peers' writes, and [the order cannot refuse it](54-late-pops-on-narrow-links.md). They would have to overtake envelopes, and no time was left for that | `known_bugs.rs` |
+| A link that suddenly narrows strands jobs | Even a pop that is sent 8 ms later times out, since its acknowledgements queue behind the peers' writes, and [the order cannot refuse it](54-late-pops-on-narrow-links.md). They would have to overtake envelopes, and no time was left for that. [Holding envelopes back](#holding-envelopes-back) was not enough | `known_bugs.rs` |
 | A write is refused over 3 s after most of a shard's clocks have jumped, though those are few of the nodes (18100482) | No time was left. The bounds stayed 0.6 s wide for 4 s, since votes overlap and then come down slowly. Each commit still takes that much longer. Its scene passes now that nothing waits for a key's end, but seed 39100185 had a refusal with such bounds | `regressions.rs` |
 | With a `log_size` of 16 KiB, lanes keep closing (18100573) | So small a log fills during one slow checkpoint. Each of that seed's 27 late seals fell in a checkpoint of 0.3 s, and with quick ones it had none, and passed. The default is 1 GiB. [An earlier checkpoint](../checkpoints.md#a-crowded-log) cures its scene. A heavier load can still fill so small a log | `regressions.rs` |
-| A removed node that is alone in its region refuses reads once the others have reloaded (18020689) | Its only witnesses were the removed shard's replicas. No time was left | `known_bugs.rs` |
+
+## Holding envelopes back
+
+For the link that suddenly narrows, a replica stamped nothing while it had unsaved envelopes and most echoes were late. Each cell is the jobs stranded, and the calls that ended as `UNKNOWN`, in one simulated run.
+
+| A node can send | 400 kB/s | 500 | 700 | 1,000 |
+|---|---|---|---|---|
+| **Nothing is held** | 204; 549 | 216; 546 | 209; 504 | 216; 524 |
+| Held from 100 ms of lateness, with long ticks kept for 2 s | 51; 547 | 51; 833 | 92; 988 | 13; 969 |
+| Held from 50 ms | 27; 685 | 22; 589 | 28; 921 | 63; 990 |
+
+Fewer jobs were stranded, but never none, and more writes were left `UNKNOWN`. The rule would also cut in well below the 200 ms of queueing that a write window allows. It is [kept as a patch](../trials/narrow-link-rules.patch).

@@ -8,7 +8,7 @@ const LAYERS: &str =
     "alarm peak config record envelope pieces message status safety liveness transport order";
 const SAFETY: &str = "lane peer disk clock pairs commit cut barrier heartbeat last_word tenure seal succession \
     start lost_writes founding invariants";
-const LIVENESS: &str = "link_stats patience network view jitter_margin tick head_start heartbeat_timer \
+const LIVENESS: &str = "link_stats patience network view jitter_margin long_ticks tick head_start heartbeat_timer \
     ballots start_delay fetch_server retention straggler sources large_gaps repair pace reopening \
     failure_detector backlog heartbeat_room partners";
 

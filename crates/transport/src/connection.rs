@@ -18,6 +18,8 @@ use crate::{Error, Stats};
 /// A write that is this small, and comes after such a pause, gets parity only for proven loss.
 const IDLE_BYTES_MAX: usize = 1000;
 const IDLE_PAUSE_MIN: Duration = Duration::from_millis(20);
+/// So does any write for this long after a long queue, since parity doubles small messages.
+const QUEUE_MEMORY: Duration = Duration::from_secs(3);
 
 /// The connection has failed, or the other end is not who it should be or has broken the protocol.
 pub struct Broken;
@@ -46,6 +48,7 @@ pub struct Connection {
     /// Whether quinn has more to send than its window or its pacing lets it.
     is_held_back: bool,
     last_acknowledged: Duration,
+    queued_until: Duration,
     lost_packets: u64,
     parity_bytes: u64,
 }
@@ -75,6 +78,7 @@ impl Connection {
             repeats: Repeats::default(),
             is_held_back: false,
             last_acknowledged: now,
+            queued_until: Duration::ZERO,
             lost_packets: 0,
             parity_bytes: 0,
         })
@@ -152,7 +156,9 @@ impl Connection {
             // An idle shard's heartbeats would triple in number, on a path that may lose nothing.
             let is_idle = chunk.len() < IDLE_BYTES_MAX && pause > IDLE_PAUSE_MIN;
             let losses = self.losses.get();
-            if (if is_idle { losses.random() } else { losses.feared() }) > 0.0 {
+            if (if is_idle || now < self.queued_until { losses.random() } else { losses.feared() })
+                > 0.0
+            {
                 self.groups.add(now, offset, &chunk);
             }
             if let Some(delay) = losses.repeat_delay() {
@@ -221,6 +227,9 @@ impl Connection {
             return;
         }
         self.last_acknowledged = now;
+        if self.window.meets_long_queue(self.round_trip()) {
+            self.queued_until = now + QUEUE_MEMORY;
+        }
         let lost = self.quinn.stats().path.lost_packets;
         let newly_lost = lost - std::mem::replace(&mut self.lost_packets, lost);
         if let Some(flight) = self.feedback.advance(now, newly_lost, self.round_trip()) {

@@ -24,6 +24,8 @@ const LEAST_BYTES: f64 = 32e3;
 
 /// A round trip that is this much longer than the shortest of late has met a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(4);
+/// One that is longer by this much has met a *long* queue.
+const LONG_QUEUE: Duration = Duration::from_millis(20);
 /// How long the shortest round trip, the highest rate and congestion are remembered.
 const MEMORY: Duration = Duration::from_secs(10);
 /// The flights over which the load is judged, so that a pause does not pass for a low rate.
@@ -64,8 +66,9 @@ pub struct Window {
     strain: Duration,
     /// While it yields, the rate that the floor allows, in bytes a second.
     yielded_rate: Option<f64>,
-    /// As of the last flight.
+    /// These two are as of the last flight.
     is_lossy: bool,
+    shortest_round_trip: Option<Duration>,
 }
 
 impl Default for Window {
@@ -78,6 +81,7 @@ impl Default for Window {
             strain: Duration::ZERO,
             yielded_rate: None,
             is_lossy: false,
+            shortest_round_trip: None,
         }
     }
 }
@@ -101,6 +105,10 @@ impl Window {
         self.flights.have_queue()
     }
 
+    pub fn meets_long_queue(&self, round_trip: Duration) -> bool {
+        self.shortest_round_trip.is_some_and(|shortest| round_trip > shortest + LONG_QUEUE)
+    }
+
     pub fn has_heavy_loss_without_queue(&self) -> bool {
         self.flights.have_heavy_loss() && !self.flights.have_queue()
     }
@@ -115,6 +123,7 @@ impl Window {
     pub fn handle_flight(&mut self, now: Duration, flight: Flight, usual_loss: f64) -> bool {
         self.flights.add(now, flight);
         let shortest = self.flights.shortest_round_trip();
+        self.shortest_round_trip = Some(shortest);
         self.is_lossy =
             self.flights.steady_loss(|it| it.round_trip <= shortest + QUEUE_MIN) >= LOSSY_FROM;
         let has_queue = self.flights.have_queue();

@@ -7,10 +7,12 @@
 //! Where RTTs are shorter than the heartbeat interval, a wait for the next tick would be most of a commit.
 //! There only envelopes keep to it.
 //!
-//! No window holds heartbeats back. So while most echoes are late, a tick lasts for one or two of their intervals.
+//! No window holds heartbeats back. So once most echoes are late, a [long tick](super::long_ticks) lasts for one or two of their intervals.
 
 use std::time::Duration;
 
+use super::long_ticks::LongTicks;
+use super::view::View;
 use crate::safety::Core;
 use crate::{Config, Time};
 
@@ -24,6 +26,7 @@ const NEAR_GAP: Duration = Duration::from_micros(250);
 pub(crate) struct Tick {
     is_wide: bool,
     least: Duration,
+    long_ticks: LongTicks,
     pub is_hot: bool,
     pub is_starved: bool,
     /// Until when the last of each has used its turn.
@@ -37,8 +40,8 @@ impl Tick {
         self.is_wide = is_wide;
     }
 
-    pub fn set_least(&mut self, least: Duration) {
-        self.least = least;
+    pub fn review_least(&mut self, view: &View) {
+        self.least = self.long_ticks.review(view.now.mono, view.least_tick(), view.have_queues());
     }
 
     pub fn note_append(&mut self, core: &Core) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use waybill_sim::system::history::Reads;
+use waybill_sim::system::history::{Ask, Reads};
 use waybill_sim::system::{Capacity, Crash, Plan};
 
 use super::scene::Scene;

@@ -95,6 +95,20 @@ fn known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown()
     }
 }
 
+/// Heartbeats and parity once refilled each queue as soon as it had drained.
+#[test]
+fn a_few_small_writes_fit_links_that_short_ticks_would_overfill() {
+    for kilobytes in [200, 150, 100] {
+        let link = Bandwidth { bytes_per_second: kilobytes * 1000, ..Bandwidth::UNLIMITED };
+        let mut scene = Scene::new(Plan { bandwidths: vec![Some(link); 4], ..unscaled() });
+        (0..4).for_each(|node| scene.add(Traffic::new(node, 0, Command::Set(1), 33.0)));
+        let span = scene.run(8000);
+        scene.finish_load();
+        let calls = scene.load.measure(&span, |_| true);
+        assert!(calls.failed() == 0, "at {kilobytes} kB/s: {calls}");
+    }
+}
+
 /// Bursts once stayed on TCP, because its losses kept any from being prompt enough to earn room in a heartbeat.
 #[test]
 fn a_burst_does_not_wait_for_a_lossy_tcp() {
