@@ -8,6 +8,7 @@
 
 **Fix.** What differs is that a node was away. Each replica remembers when it has missed a peer for 2 s or more, and a take at such a time is unproven unless its job has an id.
 The command shows it, exits with 3, and does not put it back. An alarm warns for an hour.
+At first a replica that had restarted vouched for the time before, and so for its own death. An independent check of the fix found that. Such time now counts as an outage.
 
 | Other rule | Why not |
 |---|---|
@@ -15,8 +16,8 @@ The command shows it, exits with 3, and does not put it back. An alarm warns for
 | A job with a long number has an id | An account's number passes for one. We go by the name of the field. |
 | A job is unproven if it has arrived more often than it was taken | Here it arrived once. And a healthy job that passes through two queues arrives twice. |
 
-**Cost.** Jobs without an id that were taken during a restart give 3, until `--since` leaves them out.
+**Cost.** Jobs without an id that were taken during a restart, or before one of the replica that answers, give 3, until `--since` leaves them out.
 
-**What is left.** If the scheduler itself dies while all nodes run, the cluster gets exactly what a healthy one sends, so no verdict can differ. A replica also forgets the outages when it restarts, and one of release 0.2 tells of none.
+**What is left.** If the scheduler itself dies while all nodes run, the cluster gets exactly what a healthy one sends, so no verdict can differ. A replica of release 0.2 tells of no outages.
 
 **Test.** `an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id`.
