@@ -1,6 +1,6 @@
 # A pipeline went on behind a refused write
 
-**Fixed.** Independent checks of limits and of recorded requests found the two cases.
+**Fixed.** Independent checks of limits and of recorded requests found these cases.
 
 ## A strict pipeline, behind a limit
 
@@ -10,10 +10,17 @@
   gave it. From level 3 on, the shard voids the strict writes that were already on their way, as it does behind `OOM`.
 - **Rejected.** Ending at any error: a client's `EVAL` after `NOSCRIPT` would fail for ever under `strict_writes`.
   Awaiting the outcome of each script needs no level, but costs a commit for each.
-  Fencing overlapped pipelines too: a request that is too large to parse has no slot, so one caller's mistake would fail all writes of a shared connection.
 - **Wrong guess.** The first list had every `EXECABORT`. The simulator showed that the retry after a lost `WATCH` was then refused. That error counts as nil does.
 - **Cost.** A connection under `strict_writes` must reconnect, or send `WB.WRITES`, after such an error too.
-- **Tests.** `pipelines::fences::a_strict_pipeline_ends_at_*` in the gateway, and `a_refusal_cuts_only_a_strict_pipeline` in the machine.
+- **Tests.** `pipelines::fences::a_strict_pipeline_ends_at_*` in the gateway, and `a_limit_cuts_any_pipeline_and_another_refusal_only_a_strict_one` in the machine.
+
+## Any pipeline, behind a limit
+
+- **How it showed.** The same three pushes left the same hole without `WB.WRITES STRICT`, where Redis would have taken all three.
+- **Fix.** `wire::is_over_limit` names the refusals for a size or a cost. They raise the usual fence, and from level 3 on the shard voids what is already on its way.
+  `NOPERM`, a plain `CROSSSLOT` and a transaction's syntax errors raise none, since Redis gives those too.
+- **Cost.** Such an error waits 250 ms. A request that is too large to parse has no slot, so it fails all writes of a shared connection for that long.
+- **Tests.** `any_pipeline_ends_at_a_write_that_is_too_large` and `a_write_that_costs_too_much_stops_the_later_writes_to_its_slot`.
 
 ## Any pipeline, behind a write that arrived slowly
 

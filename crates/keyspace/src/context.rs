@@ -19,6 +19,8 @@ pub struct Context {
     pub meter: Meter,
     pub database: Database,
     pub turn: Turn,
+    /// How long the request was held before it was logged. It may repeat what has lapsed since.
+    pub waited: std::time::Duration,
     /// With an undo log, the meter can stop a request at any point, and the caller must then roll
     /// it back. Without one, it can stop a request only before its first change.
     pub undo: Option<UndoLog>,

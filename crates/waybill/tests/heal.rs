@@ -103,18 +103,15 @@ fn assert_served_elsewhere(report: &Value) {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-#[cfg(target_os = "linux")]
-fn cap_memory(cluster: &TestCluster, bytes: u64) {
-    use rustix::process::{Resource, Rlimit, prlimit};
+/// A container's limit counts resident memory. `ulimit` would also count the address space that scripts reserve.
+fn assert_memory_within(cluster: &TestCluster, most_bytes: u64) {
     for node in cluster.nodes().unwrap() {
-        let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
-        prlimit(Some(cluster.pid(&node.name)), Resource::Data, limit).unwrap();
+        let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid.unwrap())).unwrap();
+        let line = status.lines().find_map(|it| it.strip_prefix("VmHWM:")).unwrap();
+        let peak = line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10;
+        println!("{} took at most {} MiB", node.name, peak >> 20);
+        assert!(peak <= most_bytes, "{} would have been killed", node.name);
     }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn cap_memory(_: &TestCluster, _: u64) {
-    println!("only Linux can cap the memory of a running process");
 }
 
 /// Returns the load's report, having checked every answer.
@@ -122,7 +119,6 @@ fn heal(scale: Scale) -> Value {
     let cluster = TestCluster::start_with(scale.shards, |options| {
         (options.rtt, options.settings) = (scale.rtt, scale.settings.into());
     });
-    scale.node_bytes.into_iter().for_each(|bytes| cap_memory(&cluster, bytes));
     let bench = |options: &str| {
         let mut command = Command::new(WAYBILL);
         command.args(["bench", "mixed", "--quiet", "--nodes"]).arg(cluster.nodes_path());
@@ -161,6 +157,7 @@ fn heal(scale: Scale) -> Value {
     let output = load.join().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     print_report(&cluster, &report, applied_at);
+    scale.node_bytes.into_iter().for_each(|bytes| assert_memory_within(&cluster, bytes));
     assert!(wrong.is_empty(), "{wrong:#?}");
     assert!(output.status.success(), "{} {}", report["jobs"], report["wrong_examples"]);
     let mut elsewhere = cluster.client("eu");

@@ -3,6 +3,13 @@
 use bytes::Bytes;
 use prost::Message;
 
+use crate::Time;
+
+/// The error of a write that may repeat one which its shard has forgotten.
+pub const FORGOTTEN: &str = "ERR this write has been held or retried for longer than its shard remembers \
+    earlier tries, so it was not run now; an earlier try may have been applied, so check before \
+    you send it as a new write";
+
 #[derive(Clone, PartialEq, Message)]
 pub struct Screen {
     /// The op's `LPUSH`es and `RPUSH`es leave out the items that these keys have had lately. It is sorted.
@@ -14,6 +21,10 @@ pub struct Screen {
     /// The shard is full, so the op gets `OOM` unless it repeats one that has been applied. Any op may have this, from level 3.
     #[prost(bool, tag = "3")]
     pub admits_only_repeat: bool,
+    /// The op has waited in its gateway since then, so it repeats whatever was remembered at any time from then on.
+    /// Any op but a `WB.ONCE` may have this, from level 3.
+    #[prost(message, optional, tag = "4")]
+    pub first_try: Option<Time>,
 }
 
 impl Screen {

@@ -158,7 +158,9 @@ impl Fences {
         let stops = if failure == Failure::Full { Stops::Growth } else { Stops::All };
         // A write to all slots that is refused for one of them must stop the writes to the others too.
         let is_fenced = [None, change.slot].into_iter().any(|it| self.is_behind(stops, it, number));
-        let is_refusal = is_fenced && self.stops(number, change) == Some(failure);
+        // One that may be a retry is refused by its shard, on the fence's behalf.
+        let is_delegated = failure == Failure::Full && change.memory.is_some();
+        let is_refusal = is_fenced && (is_delegated || self.stops(number, change) == Some(failure));
         if is_refusal && !self.stragglers.contains(&number) || failure == Failure::BehindStrictWrite
         {
             return;

@@ -270,7 +270,7 @@ impl Pipeline {
         }
         self.crossings.ahead_bytes += crossing.bytes();
         self.crossings.next = number + 1;
-        self.go_on(number, progress, shards);
+        self.go_on(now, number, progress, shards);
     }
 
     pub(super) fn take_hold_result(
@@ -291,7 +291,10 @@ impl Pipeline {
         // A shard that is evicting does not say that it is full, and will soon have room.
         let holder =
             self.crossing(number).expect("it spans slots").holds()[usize::from(part)].shard;
-        if wire::is_oom(&reply) && shards.get(holder).is_full() {
+        if wire::is_oom(&reply)
+            && shards.get(holder).is_full()
+            && !self.queue.at(number).plan().may_be_left_to_shard(shards)
+        {
             self.fail(now, number, Failure::Full, shards);
         } else if let Some(loan) = from_reply(&reply) {
             let progress = self.update_crossing(number, |it| it.take_loan(part.into(), loan));
@@ -302,7 +305,7 @@ impl Pipeline {
             {
                 self.extension.note_deferral(now, Deferral::Turn);
             }
-            self.go_on(number, progress, shards);
+            self.go_on(now, number, progress, shards);
         } else {
             let asked_at = self.update_crossing(number, |it| {
                 if !is_in_doubt {
@@ -357,14 +360,14 @@ impl Pipeline {
         crossing.holds().get(usize::from(part)).map(|it| &it.op)
     }
 
-    fn go_on(&mut self, number: u64, progress: Progress, shards: &mut View) {
+    fn go_on(&mut self, now: Duration, number: u64, progress: Progress, shards: &mut View) {
         match progress {
             Progress::Waiting => {}
             Progress::Misplaced => self.hold_again_from(number, shards),
             Progress::TooLarge => {
                 self.abandon(number, shards);
                 self.queue.update(number, |command| command.reply(Reply::error(TOO_LARGE)));
-                self.note_refusal(number);
+                self.note_refusal(now, number, TOO_LARGE.as_bytes());
             }
             Progress::Ready(op, floor) => {
                 self.crossings.floor = self.crossings.floor.max(floor);

@@ -82,6 +82,15 @@ impl Pipeline {
         self.upload.take_if(|it| it.number == number);
     }
 
+    /// The same, and the shard must not join the new op's fragments to the old one's.
+    pub(super) fn rename_upload(&mut self, number: u64, shards: &mut View) {
+        self.forget_upload(number);
+        if self.queue.at(number).is_large() {
+            let id = UploadId { client: self.client, command: !shards.next_attempt().number };
+            self.resumed.insert(number, id);
+        }
+    }
+
     /// The command is failing. If it was being uploaded, a retry may go on from here.
     pub(super) fn leave_upload(&mut self, now: Duration, number: u64, shards: &mut View) {
         if let Some(upload) = self.upload.take_if(|it| it.number == number)

@@ -156,6 +156,47 @@ fn a_strict_pipeline_ends_at_a_shards_refusal_but_not_at_an_error_that_redis_has
     }
 }
 
+#[test]
+fn any_pipeline_ends_at_a_write_that_is_too_large() {
+    let large = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{}", 17 << 20, "x".repeat(17 << 20));
+    let cases = [
+        (format!("MULTI\r\n{large}\r\nEXEC"), true),
+        (format!("MULTI\r\n{large}\r\nDISCARD"), false),
+        (format!("MULTI\r\nINCR {FIRST} 1 2\r\nEXEC"), false),
+        (large, true),
+    ];
+    for (number, (refused, ends_it)) in cases.into_iter().enumerate() {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, &format!("{refused}\r\nINCR {FIRST}\r\n"));
+        let is_refused = rig.wait(client, 300).last().unwrap() == "-TRYAGAIN";
+        assert_eq!((is_refused, has_written(&rig)), (ends_it, !ends_it), "case {number}");
+        rig.increment(client, FIRST);
+        assert!(rig.wait(client, 5).is_empty() && has_written(&rig));
+    }
+}
+
+#[test]
+fn a_write_that_costs_too_much_stops_the_later_writes_to_its_slot() {
+    for (code, key, stops) in
+        [("TOOCOSTLY", FIRST, true), ("TOOCOSTLY", "b", false), ("NOPERM", FIRST, false)]
+    {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.increment(client, FIRST);
+        rig.wait(client, 1);
+        let reply = format!("-{code} no\r\n");
+        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(reply.len())]);
+        let outcomes =
+            Outcomes { number: 1, first, codes, replies: reply.into(), ..Outcomes::default() };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        rig.submits.clear();
+        rig.increment(client, key);
+        let is_refused = rig.wait(client, 300).last().unwrap() == "-TRYAGAIN";
+        assert_eq!((is_refused, has_written(&rig)), (stops, !stops), "{code} {key}");
+    }
+}
+
 /// A socket that was full looks empty for a moment, while the rest of the pipeline comes from the client's buffer.
 #[test]
 fn a_pipeline_that_the_node_has_left_in_its_client_gets_its_time_to_arrive() {

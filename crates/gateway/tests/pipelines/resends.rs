@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::Holds;
 use waybill_gateway::ClientId;
-use wire::{Outcome, Response, Status};
+use wire::{OpId, Outcome, Outcomes, Response, Status};
 
 use super::rig::{FAR, NEAR, Rig, open};
 
@@ -290,39 +290,83 @@ fn a_pop_whose_tries_all_park_may_keep_its_id_for_ever() {
     }
 }
 
-#[test]
-#[should_panic(expected = "it is refused within its hold")]
-fn known_bug_a_held_idempotent_entry_is_refused_though_its_stream_remembers_for_longer() {
-    let rig = &mut rig_with_hold(600);
-    let client = rig.client();
-    rig.send(client, "XCFGSET bar IDMP-DURATION 3600\r\n");
-    rig.wait(client, 5);
-    rig.count(NEAR[0], 1);
-    assert_eq!(rig.wait(client, 5).len(), 1);
-    cut(rig);
-    rig.send(client, "XADD bar IDMP p 1 * a 1\r\n");
-    assert!(errors(rig, client, 70).is_empty());
-    let mut heard = errors(rig, client, 20);
-    rig.open(NEAR[0], Duration::ZERO);
-    heard.extend(errors(rig, client, 1));
-    assert!(heard.is_empty(), "it is refused within its hold");
+fn ops_sent(rig: &Rig) -> Vec<bytes::Bytes> {
+    let batches = rig.submits.iter().map(|(_, it)| it.batch.whole_ops());
+    batches
+        .flat_map(|ops| Vec::from_iter(wire::split_ops(&ops).map(|it| ops.slice_ref(it))))
+        .collect()
 }
 
 #[test]
-#[should_panic(expected = "the large retry is told that it was not applied")]
-fn known_bug_a_retry_that_is_uploaded_in_parts_gets_oom_from_a_full_shard() {
-    let [small, large] = [3, 3 << 20].map(|bytes| {
-        let rig = &mut rig_with_hold(0);
+fn a_write_that_is_held_for_ten_minutes_tells_its_shard_when_it_came() {
+    for (write, _) in &REMEMBERED[1..] {
+        let rig = &mut rig_with_hold(900);
+        rig.status.admits_repeats = true;
         let client = rig.client();
-        let full = Status { full: true, admits_repeats: true, ..open() };
-        rig.respond(NEAR[0], Response::Status(full));
-        let words = ["WB.ONCE", "id", "RPUSH", "bar", &"x".repeat(bytes)];
-        let words = words.map(|it| format!("${}\r\n{it}\r\n", it.len()));
-        rig.send(client, &format!("*5\r\n{}", words.concat()));
-        (rig.wait(client, 2000), has_written(rig))
-    });
-    assert!(small.1);
-    assert!(large.0 != ["-OOM"], "the large retry is told that it was not applied");
+        errors(rig, client, 10);
+        cut(rig);
+        rig.send(client, write);
+        assert!(errors(rig, client, 300).is_empty());
+        rig.send(client, "PING\r\n");
+        assert!(errors(rig, client, 300).is_empty());
+        rig.open(NEAR[0], Duration::ZERO);
+        assert!(rig.wait(client, 200).is_empty(), "{write}");
+        let came = wire::Op::screen_of(&ops_sent(rig)[0]).unwrap().first_try.unwrap();
+        assert!((8..=10).contains(&came.since(wire::Time::ZERO).as_secs()), "{came:?}");
+    }
+}
+
+fn full_rig() -> Rig {
+    let mut rig = rig_with_hold(0);
+    rig.status = Status { full: true, admits_repeats: true, ..open() };
+    NEAR.into_iter().for_each(|it| rig.respond(it, Response::Status(rig.status)));
+    rig
+}
+
+#[test]
+fn a_full_shard_is_sent_a_retry_that_is_uploaded_in_parts() {
+    let rig = &mut full_rig();
+    let client = rig.client();
+    let words = ["WB.ONCE", "id", "RPUSH", "bar", &"x".repeat(3 << 20)];
+    let words = words.map(|it| format!("${}\r\n{it}\r\n", it.len()));
+    rig.send(client, &format!("*5\r\n{}", words.concat()));
+    assert!(rig.wait(client, 300).is_empty());
+    let Ok((wire::Op::Fragment(first), _)) = wire::Op::decode(ops_sent(rig).remove(0)) else {
+        panic!("it is sent whole");
+    };
+    assert!(wire::Op::screen_of(&first.bytes).unwrap().admits_only_repeat);
+}
+
+#[test]
+fn a_retry_across_full_shards_asks_for_holds_that_add_no_data() {
+    let rig = &mut full_rig();
+    let client = rig.client();
+    rig.send(client, "WB.ONCE id MSET bar 1 foo 2\r\n");
+    assert!(rig.wait(client, 300).is_empty());
+    let Ok((wire::Op::Across(step), _)) = wire::Op::decode(ops_sent(rig).remove(0)) else {
+        panic!("it takes no hold");
+    };
+    assert!(matches!(*step, wire::holds::Step::Hold(ref hold) if !hold.grows));
+}
+
+#[test]
+fn retries_behind_an_oom_go_to_their_shard_and_do_not_keep_its_fence_up() {
+    let rig = &mut rig_with_hold(0);
+    rig.status.admits_repeats = true;
+    rig.respond(NEAR[0], Response::Status(rig.status));
+    let client = rig.client();
+    for seq in 1..=8 {
+        rig.send(client, &format!("WB.ONCE id{seq} RPUSH bar job\r\n"));
+        rig.wait(client, 90);
+        let marked = wire::Op::screen_of(&ops_sent(rig)[seq as usize - 1]).is_some();
+        assert_eq!(marked, (2..=3).contains(&seq), "{seq}");
+        let reply = if seq == 1 || marked { "-OOM no\r\n" } else { ":1\r\n" };
+        let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(reply.len())]);
+        let outcomes =
+            Outcomes { number: seq, first, codes, replies: reply.into(), ..Outcomes::default() };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        rig.wait(client, 10);
+    }
 }
 
 const REMEMBERED: [(&str, u64); 3] = [

@@ -14,7 +14,7 @@ use wire::OpId;
 pub struct Cut {
     #[prost(message, required, tag = "1")]
     chain: OpId,
-    /// An op was void, so none may follow it. Otherwise one got `OOM`, and pops still may.
+    /// An op was void or [over a limit](wire::is_over_limit), so none may follow it. Otherwise one got `OOM`, and pops still may.
     #[prost(bool, tag = "2")]
     pub is_total: bool,
     /// The number of the outcomes that say so. Absent until those are posted.

@@ -80,20 +80,20 @@ impl State {
         &self,
         screen: &Screen,
         (place, args): (usize, &mut Args),
-        Context { meter, database, .. }: &Context,
+        Context { meter, database, waited, .. }: &Context,
     ) -> Option<Push> {
         let end = keyspace::lookup_at(self.level(), &args[0])?.pushes?;
         let [name, key, items @ ..] = &args[..] else { return None };
         screen.keys.binary_search(key).ok().filter(|_| !items.is_empty())?;
         let (mut kept, mut passed) = (Args::from_iter([name.clone(), key.clone()]), Vec::new());
-        let (mut ignored, age) = (Vec::new(), self.tables.measured_age());
+        let (mut ignored, age) = (Vec::new(), self.tables.measured_age() - *waited);
         for item in items {
             if !meter.charge(self.prices().once_record() + key.len()) {
                 return None;
             }
             meter.charge_request(item.len());
             let identity = identify(*database, key, item);
-            if self.tables.once.get(&identity.id, age).is_some()
+            if self.tables.once.has_had_item(&identity.id, age)
                 && screen.handed_back.binary_search(&Screen::hash(item)).is_err()
             {
                 ignored.push(item.clone());
@@ -116,13 +116,13 @@ impl State {
     pub(super) fn has_had_all(
         &self,
         push: &Args,
-        Context { meter, database, .. }: &Context,
+        Context { meter, database, waited, .. }: &Context,
     ) -> bool {
-        let (key, age) = (&push[1], self.tables.measured_age());
+        let (key, age) = (&push[1], self.tables.measured_age() - *waited);
         push[2..].iter().all(|item| {
             meter.charge_request(item.len());
             meter.charge(self.prices().once_record() + key.len())
-                && self.tables.once.get(&identify(*database, key, item).id, age).is_some()
+                && self.tables.once.has_had_item(&identify(*database, key, item).id, age)
         })
     }
 

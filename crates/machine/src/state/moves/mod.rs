@@ -269,6 +269,10 @@ impl State {
     fn set_owned(&mut self, owned: SlotSet) {
         let gained = owned.difference(&self.tables.moves.owned);
         self.record_gain(&gained);
+        let age = self.tables.measured_age();
+        if let Some(traces) = self.tables.once.traces.as_mut().filter(|_| !gained.is_empty()) {
+            traces.note_gap(age);
+        }
         self.tables.kept_places.open(&gained, self.tables.stamp + self.lifetimes().kept_place());
         self.change_owned(owned);
     }

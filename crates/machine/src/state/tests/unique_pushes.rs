@@ -98,3 +98,68 @@ fn a_full_shard_answers_a_repeat_and_refuses_a_new_write() {
         assert_error(rig.behind(screen, second), "OOM");
     }
 }
+
+const CUT: Duration = Duration::from_secs(600);
+
+#[test]
+fn a_write_that_was_held_through_a_long_cut_is_judged_as_of_its_arrival() {
+    for (keys, write, length) in
+        [(vec!["q".into()], "rpush q JOB", "llen q"), (vec![], "xadd q idmp p JOB * a 1", "xlen q")]
+    {
+        let mut rig = Rig::new();
+        rig.time += CUT;
+        let send = |rig: &mut Rig, job, first_try| {
+            let screen = Screen { keys: keys.clone(), first_try, ..Screen::default() };
+            assert!(!rig.behind(screen, command(&write.replace("JOB", job))).is_error());
+            rig.read(length)
+        };
+        send(&mut rig, "lapsed", None);
+        rig.wait(1, CUT);
+        send(&mut rig, "applied", None);
+        let came = Some(rig.time + 5 * SECOND);
+        rig.wait(1, CUT);
+        for (job, first_try, length) in
+            [("live", None, 3), ("applied", came, 3), ("new", came, 4), ("lapsed", came, 5)]
+        {
+            assert_eq!(send(&mut rig, job, first_try), Reply::Integer(length), "{write} {job}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is refused within its hold")]
+fn known_bug_a_held_push_is_refused_if_more_items_have_lapsed_than_leave_a_trace() {
+    let mut rig = Rig::limited_to(8 * MIB);
+    rig.push("rpush q applied");
+    let first_try = Some(rig.time + SECOND);
+    for round in 0..3 {
+        assert!(
+            !rig.push(&format!("rpush r{}", numbered(&format!("{round}:"), 10_000))).is_error()
+        );
+        rig.wait(1, ONCE_WINDOW + SECOND);
+    }
+    (0..100).for_each(|_| _ = rig.wait(1, SECOND));
+    let screen = Screen { keys: vec!["q".into()], first_try, ..Screen::default() };
+    rig.behind(screen.clone(), command("rpush q applied"));
+    assert_eq!(rig.read("lrange q 0 -1"), list("applied"));
+    assert!(
+        !rig.behind(screen, command("rpush q new")).is_error(),
+        "it is refused within its hold"
+    );
+}
+
+#[test]
+fn an_id_that_has_lapsed_in_a_long_outage_does_not_run_again() {
+    for is_in_long_outage in [true, false] {
+        let mut rig = Rig::new();
+        rig.run_op(once("id", "incr n"));
+        rig.time += CUT;
+        let payload = Payload { is_in_long_outage, ..Payload::empty() };
+        rig.state.apply(rig.time, payload.encode_to_vec().into());
+        rig.restart();
+        rig.wait(1, CUT);
+        let expected =
+            if is_in_long_outage { Reply::error(wire::FORGOTTEN) } else { Reply::Integer(2) };
+        assert_eq!(rig.run_op(once("id", "incr n")), expected);
+    }
+}

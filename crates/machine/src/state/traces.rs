@@ -1,0 +1,109 @@
+//! What is left of [ids and items](super::once) that have lapsed, for the retries that an outage has kept away.
+//!
+//! - Each item of `clients.unique_pushes` leaves a trace. A push that was held is judged as of its arrival.
+//! - A `WB.ONCE` id leaves one only in a long outage, and its retry is then refused. No node can date a retry that
+//!   comes to it from another, and at other times an id may be used again.
+//!
+//! Traces have a bound of their own, and do not count as data.
+
+use std::time::Duration;
+
+use level::Level;
+use prost::Message;
+use timestamp::Time;
+use wire::Malformed;
+
+use super::once::{Identity, OnceId, OnceRecord, OnceTable, SavedOnceTable, ShortDigest};
+
+const LIFE: Duration = Level::THIRD.lifetimes().trace();
+
+/// All its times are the shard's measured ages.
+#[derive(Clone, Default)]
+pub struct Traces {
+    /// Each expires [`LIFE`] after the record that it stands for, and has no reply.
+    records: OnceTable,
+    /// Every item that has lapsed after this has its trace.
+    complete_after: Time,
+    /// Until then, ids leave traces too.
+    outage_ends: Time,
+    /// The bound of the envelope that is being applied.
+    most_bytes: usize,
+}
+
+#[derive(Message)]
+pub struct SavedTraces {
+    #[prost(message, required, tag = "1")]
+    records: SavedOnceTable,
+    #[prost(message, required, tag = "2")]
+    complete_after: Time,
+    #[prost(message, required, tag = "3")]
+    outage_ends: Time,
+}
+
+impl Traces {
+    pub fn begin(age: Time) -> Traces {
+        Traces { complete_after: age, ..Traces::default() }
+    }
+
+    pub fn begin_envelope(&mut self, age: Time, level: Level, payload: &crate::payload::Payload) {
+        let share = payload.memory_limit.map_or(usize::MAX, |it| it as usize / 8);
+        self.most_bytes = share.min(level.limits().trace_bytes());
+        if payload.is_in_long_outage {
+            self.outage_ends = age + level.lifetimes().first_retry();
+        }
+        self.records.forget_expired(age, level.limits().swept());
+    }
+
+    /// The shard has gained slots, whose traces have stayed behind.
+    pub fn note_gap(&mut self, age: Time) {
+        self.complete_after = self.complete_after.max(age);
+    }
+
+    pub fn is_complete_after(&self, age: Time) -> bool {
+        self.complete_after <= age
+    }
+
+    pub fn is_in_outage(&self, age: Time) -> bool {
+        age < self.outage_ends
+    }
+
+    /// A record that had this expiry is being freed at this age.
+    pub fn keep(&mut self, Identity { id, digest, slots }: Identity, expiry: Time, age: Time) {
+        let has_room_for_id = self.is_in_outage(age) && self.records.bytes() < self.most_bytes / 2;
+        if digest != ShortDigest::default() && !has_room_for_id {
+            return;
+        }
+        let trace = OnceRecord { digest, slots, reply: Default::default(), custody: None };
+        self.records.put_until(&id, trace, age, expiry + LIFE);
+        if self.records.bytes() > self.most_bytes
+            && let Some(oldest) = self.records.next_expiry()
+        {
+            self.records.forget_expired(oldest, 2);
+            self.note_gap(oldest - LIFE);
+        }
+    }
+
+    /// Whether the item was still remembered at this age.
+    pub fn had_item(&self, id: &OnceId, age: Time) -> bool {
+        self.records.get(id, age + LIFE).is_some()
+    }
+
+    pub fn has_id(&self, identity: &Identity, age: Time) -> bool {
+        self.records.get(&identity.id, age).is_some_and(|it| it.digest == identity.digest)
+    }
+
+    pub fn save(&self) -> SavedTraces {
+        let Traces { complete_after, outage_ends, .. } = *self;
+        SavedTraces { records: self.records.save(), complete_after, outage_ends }
+    }
+
+    pub fn load(saved: SavedTraces) -> Result<Traces, Malformed> {
+        let SavedTraces { records, complete_after, outage_ends } = saved;
+        Ok(Traces {
+            records: OnceTable::load(records)?,
+            complete_after,
+            outage_ends,
+            most_bytes: 0,
+        })
+    }
+}
