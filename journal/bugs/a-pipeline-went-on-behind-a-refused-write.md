@@ -19,6 +19,7 @@
 - **How it showed.** The same three pushes left the same hole without `WB.WRITES STRICT`, where Redis would have taken all three.
 - **Fix.** `wire::is_over_limit` names the refusals for a size or a cost. They raise the usual fence, and from level 3 on the shard voids what is already on its way.
   `NOPERM`, a plain `CROSSSLOT` and a transaction's syntax errors raise none, since Redis gives those too.
+  Nor does `ERR string exceeds maximum allowed size`: with it, the pipelined comparison with Redis failed.
 - **Cost.** Such an error waits 250 ms. A request that is too large to parse has no slot, so it fails all writes of a shared connection for that long.
 - **Tests.** `any_pipeline_ends_at_a_write_that_is_too_large` and `a_write_that_costs_too_much_stops_the_later_writes_to_its_slot`.
 

@@ -106,7 +106,8 @@ fn assert_served_elsewhere(report: &Value) {
 /// A container's limit counts resident memory. `ulimit` would also count the address space that scripts reserve.
 fn assert_memory_within(cluster: &TestCluster, most_bytes: u64) {
     for node in cluster.nodes().unwrap() {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid.unwrap())).unwrap();
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", node.pid.unwrap())).unwrap();
         let line = status.lines().find_map(|it| it.strip_prefix("VmHWM:")).unwrap();
         let peak = line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10;
         println!("{} took at most {} MiB", node.name, peak >> 20);

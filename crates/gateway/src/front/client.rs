@@ -115,6 +115,7 @@ pub struct Client {
     pub patience: Patience,
     pub unread: Unread,
     pub exchange: Exchange,
+    twins: giving_up::Twins,
     /// A write of its open transaction has been refused for its size.
     is_oversized: bool,
     /// [`PubSub`] may know of it.
@@ -161,6 +162,7 @@ impl Client {
             output: Output::default(),
             unread: Unread::default(),
             exchange: Exchange::default(),
+            twins: Default::default(),
             is_oversized: false,
             life: Life::Open,
             departure: Departure::Staying,
@@ -257,6 +259,7 @@ impl Client {
         }
         self.review_bunch(now, node);
         self.forewarn(now, node);
+        self.keep_orphans(now, node);
         node.shards.show(|view| self.pipeline.expire(now, view));
         self.write_replies(now, node);
         loop {
@@ -712,8 +715,12 @@ impl Client {
     }
 
     /// Sends all that the pipeline's order and the shards allow.
-    fn dispatch(&mut self, now: Duration, Node { shards, pacer, .. }: &mut Node) -> Wait {
+    fn dispatch(&mut self, now: Duration, node: &mut Node) -> Wait {
         loop {
+            if let Err(wait) = self.await_fate(now, node) {
+                return wait;
+            }
+            let Node { shards, pacer, .. } = node;
             match shards.show(|view| self.pipeline.dispatch(now, view, pacer)) {
                 Ok(()) => {}
                 Err(Wait::Upload(_)) => {
@@ -972,7 +979,9 @@ impl Client {
                 node.retries.note_end(now, &command);
             }
             self.conduct.report_result(&command, &mut node.follow_ups, &mut node.shards);
-            let has_had_reply = self.pipeline.is_forewarned(self.pipeline.progress().0 - 1);
+            let number = self.pipeline.progress().0 - 1;
+            let is_in_doubt = self.part_twins(number, &command, node);
+            let has_had_reply = self.pipeline.is_forewarned(number);
             if self.pipeline.holds_reads() && !has_had_reply {
                 self.note_answered(now, &command);
             }
@@ -986,6 +995,7 @@ impl Client {
                 Stage::Replied(reply) => self.output.push_reply(reply, protocol),
                 Stage::Cancelled if node.follow_ups.is_stopping() => self.dismiss(now, true),
                 &Stage::Failed { failure, .. } => {
+                    let failure = if is_in_doubt { Failure::Unknown } else { failure };
                     self.write_failure(&command, failure, &mut node.server);
                     self.record_if_slow(now, &command, node);
                 }

@@ -3,7 +3,7 @@
 //! - A shard remembers some writes for a while, and so runs them once. But a retry that is refused here renews nothing
 //!   there. So the node remembers when it first failed each, and the retry is as old as that.
 //! - Under the cluster file's hold, a client may time out on a write that may have been applied, hang up, and send it again.
-//!   That copy is not run, and gets the `UNKNOWN` that the first was owed.
+//!   That copy waits for the [`Fate`] of the first, and runs only if that was not applied.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use wire::{ONCE_WINDOW, Op};
 
+use crate::event::ClientId;
 use crate::pipeline::plan::{Addition, Memory, Plan};
 use crate::pipeline::{Command, Failure, Stage};
 
@@ -23,15 +24,49 @@ const RESENT_WITHIN: Duration = Duration::from_secs(5);
 /// What the copies of a write are known by, if a second one could do harm.
 #[derive(Clone, Copy)]
 pub struct Likeness {
-    name: u64,
+    pub name: u64,
     pub is_push: bool,
+    /// Present if the write was still awaiting its outcome when it was given up.
+    pub orphan: Option<Orphan>,
+}
+
+/// A write whose client has gone, by its connection and its number there.
+pub type Orphan = (ClientId, u64);
+
+/// What the outcome of an orphan means for its copy.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    Pending,
+    /// The copy runs.
+    Void,
+    /// A script has answered `OK`. That tells nothing of when it ran, so the copy can be told the same.
+    Done,
+    /// The copy gets `UNKNOWN`. It may be a new write, for which the first one's reply would be out of date.
+    MayHaveRun,
+}
+
+impl Fate {
+    pub fn of(command: &Command) -> Fate {
+        let Stage::Applied(parts) = command.stage() else {
+            return if command.may_have_effect() { Fate::MayHaveRun } else { Fate::Void };
+        };
+        match parts.replies().next().filter(|_| command.plan().runs_script()) {
+            Some(b"+OK\r\n") => Fate::Done,
+            Some(reply) if reply.starts_with(b"-NOSCRIPT") => Fate::Void,
+            _ => Fate::MayHaveRun,
+        }
+    }
 }
 
 impl Likeness {
     pub fn of(plan: &Plan) -> Option<Likeness> {
         // The job of a pop goes back, so a second pop does no harm.
         let change = plan.change.as_ref().filter(|_| !plan.is_safe_to_repeat() && !plan.takes())?;
-        Some(Likeness { name: name_of(plan)?, is_push: change.addition == Some(Addition::Push) })
+        Some(Likeness {
+            name: name_of(plan)?,
+            is_push: change.addition == Some(Addition::Push),
+            orphan: None,
+        })
     }
 }
 
@@ -40,8 +75,9 @@ struct Failed {
     last: Duration,
 }
 
+#[derive(Default)]
 struct Abandoned {
-    copies: usize,
+    writes: Vec<Likeness>,
     at: Duration,
 }
 
@@ -49,6 +85,8 @@ struct Abandoned {
 pub struct Retries {
     failed: BTreeMap<u64, Failed>,
     abandoned: BTreeMap<(IpAddr, u64), Abandoned>,
+    /// Each with when it was last asked for.
+    fates: BTreeMap<Orphan, (Fate, Duration)>,
     next_sweep: Duration,
 }
 
@@ -93,18 +131,36 @@ impl Retries {
     /// A client of this host has given up these writes, which may have been applied.
     pub fn note_abandoned(&mut self, now: Duration, host: IpAddr, writes: Vec<Likeness>) {
         self.sweep(now);
-        for Likeness { name, .. } in writes.into_iter().take(NOTED_MAX - self.abandoned.len()) {
-            let known = self.abandoned.get(&(host, name)).map_or(0, |it| it.copies);
-            self.abandoned.insert((host, name), Abandoned { copies: known + 1, at: now });
+        for write in writes.into_iter().take(NOTED_MAX - self.abandoned.len()).rev() {
+            let known = self.abandoned.entry((host, write.name)).or_default();
+            known.writes.push(write);
+            known.at = now;
+            if let Some(orphan) = write.orphan {
+                self.fates.entry(orphan).or_insert((Fate::Pending, now)).1 = now;
+            }
         }
     }
 
-    /// Present if the write is a copy of an abandoned one. Each of those answers for one copy.
+    /// The abandoned write of which this is a copy. Each of those answers for one copy.
     pub fn take_resend(&mut self, now: Duration, host: IpAddr, plan: &Plan) -> Option<Likeness> {
         let write = (!self.abandoned.is_empty()).then(|| Likeness::of(plan))??;
         let known = self.abandoned.get_mut(&(host, write.name));
-        known.filter(|it| it.copies > 0 && now < it.at + RESENT_WITHIN)?.copies -= 1;
-        Some(write)
+        known.filter(|it| now < it.at + RESENT_WITHIN)?.writes.pop()
+    }
+
+    /// Whether a copy waits for the orphan's outcome, or may yet come.
+    pub fn is_awaited(&self, now: Duration, orphan: Orphan) -> bool {
+        self.fates.get(&orphan).is_some_and(|&(_, asked)| now < asked + RESENT_WITHIN)
+    }
+
+    pub fn note_fate(&mut self, orphan: Orphan, fate: Fate) {
+        self.fates.entry(orphan).and_modify(|it| it.0 = fate);
+    }
+
+    pub fn ask_fate(&mut self, now: Duration, orphan: Orphan) -> Fate {
+        let Some((fate, asked)) = self.fates.get_mut(&orphan) else { return Fate::MayHaveRun };
+        *asked = now;
+        *fate
     }
 
     /// Forgets the writes that nobody retries any more.
@@ -112,6 +168,7 @@ impl Retries {
         if now >= self.next_sweep {
             self.next_sweep = now + RESENT_WITHIN;
             self.failed.retain(|_, it| now < it.last + ONCE_WINDOW);
+            self.fates.retain(|_, (_, asked)| now < *asked + RESENT_WITHIN);
             self.abandoned.retain(|_, it| now < it.at + RESENT_WITHIN);
         }
     }

@@ -104,21 +104,67 @@ fn one_that_is_unsent_or_has_come_back_void_keeps_its_hold() {
     assert!(errors(rig, client, 10).is_empty());
 }
 
+/// Gives the only op of this batch its reply.
+fn answer(rig: &mut Rig, seq: u64, reply: &'static str) {
+    let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(reply.len())]);
+    let outcomes =
+        Outcomes { number: seq, first, codes, replies: reply.into(), ..Outcomes::default() };
+    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+}
+
 #[test]
-fn the_copy_of_a_write_that_its_client_gave_up_in_doubt_is_not_run() {
-    for was_sent in [true, false] {
+fn the_copy_of_a_write_that_its_client_gave_up_in_doubt_runs_only_if_the_first_did_not() {
+    let (count, script) = ("INCR {bar}job\r\n", "FCALL finish 1 bar job\r\n");
+    for (request, first_reply, expected) in [
+        (count, Some(":1\r\n"), &["-UNKNOWN"][..]),
+        (count, None, &[]),
+        (script, Some("+OK\r\n"), &["+OK"]),
+        (script, Some(":1\r\n"), &["-UNKNOWN"]),
+        (script, None, &[]),
+    ] {
         let rig = &mut rig_with_hold(600);
-        (!was_sent).then(|| cut(rig));
-        let first = rig.client();
-        rig.send(first, "INCR bar\r\n");
-        assert!(errors(rig, first, 5).is_empty());
-        rig.gateway.handle_closed(rig.now, first);
-        for is_copy in [was_sent, false] {
-            let next = rig.client();
-            rig.send(next, "INCR bar\r\n");
-            assert_eq!(errors(rig, next, 1), vec!["-UNKNOWN"; is_copy.into()]);
+        give_up(rig, request);
+        cut(rig);
+        (0..2).for_each(|_| give_up(rig, request));
+        let last = rig.client();
+        rig.send(last, request);
+        assert!(rig.wait(last, 1000).is_empty() && has_sent_job(rig));
+        rig.open(NEAR[0], Duration::ZERO);
+        assert!(rig.wait(last, 150).is_empty() && !has_sent_job(rig));
+        match first_reply {
+            Some(reply) => answer(rig, 1, reply),
+            None => rig.tell(NEAR[0], 1, 1, Outcome::Void),
+        }
+        assert_eq!(rig.wait(last, 300), expected, "{request}");
+        assert_eq!(has_sent_job(rig), first_reply.is_none(), "{request}");
+        // A script's second call would be tried as a read.
+        if request == count {
+            let other = rig.client();
+            rig.send(other, request);
+            assert!(rig.wait(other, 5).is_empty() && has_sent_job(rig), "it answers for one copy");
         }
     }
+}
+
+#[test]
+fn the_copy_of_a_write_that_was_never_sent_is_a_new_write() {
+    let rig = &mut rig_with_hold(600);
+    cut(rig);
+    let first = rig.client();
+    rig.send(first, "INCR {bar}job\r\n");
+    rig.wait(first, 5000);
+    rig.gateway.handle_closed(rig.now, first);
+    send_at_the_heal(rig, "INCR {bar}job\r\n");
+}
+
+#[test]
+fn a_copy_gets_unknown_if_its_hold_ends_before_the_first_write_has_an_outcome() {
+    let rig = &mut rig_with_hold(10);
+    give_up(rig, "INCR bar\r\n");
+    cut(rig);
+    let next = rig.client();
+    rig.send(next, "INCR bar\r\n");
+    assert_eq!(errors(rig, next, 11), ["-UNKNOWN"]);
 }
 
 /// A client sends this, and hangs up after five seconds with no error.
@@ -134,8 +180,9 @@ fn the_copy_of_a_write_in_doubt_runs_if_it_only_stores() {
     let rig = &mut rig_with_hold(600);
     give_up(rig, "ZADD bar 5 job\r\n");
     let next = rig.client();
+    rig.submits.clear();
     rig.send(next, "ZADD bar 5 job\r\n");
-    assert!(errors(rig, next, 1).is_empty());
+    assert!(errors(rig, next, 1).is_empty() && has_sent_job(rig));
 }
 
 #[test]
@@ -145,6 +192,7 @@ fn one_idempotent_entry_does_not_make_a_transaction_safe_to_repeat() {
     give_up(rig, request);
     let next = rig.client();
     rig.send(next, request);
+    rig.count(NEAR[0], 1);
     assert_eq!(errors(rig, next, 1), ["-UNKNOWN"]);
 }
 
@@ -242,6 +290,8 @@ fn a_copy_is_known_though_it_is_read_before_the_end_of_the_first_connection() {
     rig.gateway.handle_hang_up(rig.now, first);
     let next = connect(rig, "redis-py");
     rig.send(next, "RPUSH bar job\r\n");
+    assert!(rig.wait(next, 50).is_empty());
+    rig.count(NEAR[0], 1);
     assert!(errors(rig, next, 1) == ["-UNKNOWN"] && !has_sent_job(rig));
 }
 
@@ -360,11 +410,7 @@ fn retries_behind_an_oom_go_to_their_shard_and_do_not_keep_its_fence_up() {
         rig.wait(client, 90);
         let marked = wire::Op::screen_of(&ops_sent(rig)[seq as usize - 1]).is_some();
         assert_eq!(marked, (2..=3).contains(&seq), "{seq}");
-        let reply = if seq == 1 || marked { "-OOM no\r\n" } else { ":1\r\n" };
-        let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(reply.len())]);
-        let outcomes =
-            Outcomes { number: seq, first, codes, replies: reply.into(), ..Outcomes::default() };
-        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        answer(rig, seq, if seq == 1 || marked { "-OOM no\r\n" } else { ":1\r\n" });
         rig.wait(client, 10);
     }
 }

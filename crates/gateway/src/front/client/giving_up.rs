@@ -1,14 +1,25 @@
 //! A client that stops waiting for its held commands, and may send them again. See [`crate::node::retries`].
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use resp::Args;
+use resp::{Args, Reply};
 
 use super::Client;
 use crate::node::Node;
-use crate::node::retries::{Likeness, Retries};
+use crate::node::retries::{Fate, Likeness, Retries};
 use crate::pipeline::plan::Plan;
-use crate::pipeline::{Command, Failure};
+use crate::pipeline::{Command, Failure, Wait};
+
+/// How often a copy looks whether its first write has an outcome.
+const FATE_CHECK: Duration = Duration::from_millis(100);
+
+/// A connection's commands that wait for another's, or are waited for. Each is named by its number.
+#[derive(Default)]
+pub(super) struct Twins {
+    copies: VecDeque<(u64, Likeness)>,
+    orphans: VecDeque<u64>,
+}
 
 impl Client {
     /// Writes the [early replies](crate::pipeline::Pipeline::forewarn) that are due.
@@ -44,11 +55,20 @@ impl Client {
 
     /// The client has closed its side, though some of its input may be unread. What it has waited for is never sent.
     pub fn note_hang_up(&mut self, now: Duration, retries: &mut Retries) {
+        // The next copy of each waits in its place.
+        let waiting = self.twins.copies.iter_mut().filter(|it| it.1.orphan.is_some());
+        let waiting = waiting.map(|(_, it)| Likeness { orphan: it.orphan.take(), ..*it });
+        retries.note_abandoned(now, self.conduct.peer().host, waiting.collect());
         let is_owed_replies = !self.pipeline.is_empty() || !self.output.is_empty();
         if self.pipeline.is_held(now) || self.exchange.was_held() && is_owed_replies {
             let mut writes = self.exchange.take(|_| true);
-            let in_doubt = self.pipeline.held_in_doubt().filter(|it| !it.has_only(only_stores));
-            writes.extend(in_doubt.filter_map(Likeness::of));
+            for (number, command) in self.pipeline.held_in_doubt() {
+                let plan = Some(command.plan()).filter(|it| !it.has_only(only_stores));
+                let Some(write) = plan.and_then(Likeness::of) else { continue };
+                let orphan = command.awaits_outcome().then_some((self.profile.id, number));
+                self.twins.orphans.extend(orphan.and(Some(number)));
+                writes.push(Likeness { orphan, ..write });
+            }
             retries.note_abandoned(now, self.conduct.peer().host, writes);
             self.profile.hold = Some(Duration::ZERO);
             self.pipeline.drop_awaited(now);
@@ -68,16 +88,64 @@ impl Client {
         }
     }
 
-    /// Dates a retry by its first try. Returns whether the write is a second copy of one that was given up.
+    /// Dates a retry by its first try. Returns whether the write is a copy of one that is known to have run.
     pub(super) fn review_retry(&mut self, now: Duration, plan: &mut Plan, node: &mut Node) -> bool {
         node.retries.sweep(now);
         if let Some((first, change)) = node.retries.first_try(plan).zip(plan.change.as_mut()) {
             let age = node.shards.time_since((first, wire::Time::ZERO), now, wire::Time::ZERO);
             change.retried_for = age.as_secs_f64().ceil() as u16;
         }
-        let copy = node.retries.take_resend(now, self.conduct.peer().host, plan);
+        let Some(first) = node.retries.take_resend(now, self.conduct.peer().host, plan) else {
+            return false;
+        };
+        if first.orphan.is_some() {
+            let number = self.pipeline.progress().0 + self.pipeline.len() as u64;
+            self.twins.copies.push_back((number, first));
+            return false;
+        }
         // The rest of its pipeline may be held again, and a third copy follow.
-        copy.inspect(|&it| self.exchange.note_write(now, it)).is_some()
+        self.exchange.note_write(now, first);
+        true
+    }
+
+    /// Keeps the writes that the client has given up waiting for their outcomes, while copies need those.
+    #[inline]
+    pub(super) fn keep_orphans(&mut self, now: Duration, node: &Node) {
+        for &number in self.twins.orphans.iter().filter(|_| !node.follow_ups.is_stopping()) {
+            if node.retries.is_awaited(now, (self.profile.id, number)) {
+                self.pipeline.await_outcome(now, number);
+            }
+        }
+    }
+
+    /// Succeeds unless the next command to be sent is a copy whose first write has no outcome yet.
+    #[inline]
+    pub(super) fn await_fate(&mut self, now: Duration, node: &mut Node) -> Result<(), Wait> {
+        let next = self.twins.copies.front().filter(|it| it.0 == self.pipeline.progress().1);
+        let Some(&(_, first)) = next else { return Ok(()) };
+        let fate = first.orphan.map_or(Fate::MayHaveRun, |it| node.retries.ask_fate(now, it));
+        if fate == Fate::Pending {
+            let later = self.twins.copies.iter().filter_map(|it| it.1.orphan);
+            later.for_each(|it| _ = node.retries.ask_fate(now, it));
+            return Err(Wait::Until(now + FATE_CHECK));
+        } else if fate != Fate::Void {
+            let reply = (fate == Fate::Done).then_some(Reply::OK);
+            node.shards.show(|view| self.pipeline.end_copy(now, reply, view));
+            if fate == Fate::Done {
+                self.exchange.note_write(now, Likeness { orphan: None, ..first });
+            }
+        }
+        self.twins.copies.pop_front();
+        Ok(())
+    }
+
+    /// Call this for each command that leaves the pipeline. Returns whether it is a copy that has waited in vain.
+    #[inline]
+    pub(super) fn part_twins(&mut self, number: u64, command: &Command, node: &mut Node) -> bool {
+        if self.twins.orphans.pop_front_if(|it| *it == number).is_some() {
+            node.retries.note_fate((self.profile.id, number), Fate::of(command));
+        }
+        self.twins.copies.pop_front_if(|it| it.0 == number).is_some()
     }
 }
 
