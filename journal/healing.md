@@ -75,3 +75,14 @@ three seconds, while ap copies its peers, and then 121 to 129 all through the dr
 baseline **the miss is 22%**, not 12. Read p99 stayed under 1 ms. us-west, which is nearest to ap and serves
 its catch-up, has the slowest pops, and eu, which has 70 ms to spare when it waits for us-west, notices nothing.
 That pointed at the donor, and was wrong too: it was [the reservations of ap's detour](catching-up.md).
+
+## With scripts, and a bound on memory
+
+The long test now sends a script as every fourth held write. It fails if a node's peak resident memory passes the rule of sizing (1.5 GB for a `max_memory` of 256 MiB), or if a pop or read fails in another region.
+A first try capped `RLIMIT_DATA`, and replicas panicked at the first script, whose interpreter reserves gigabytes of address space.
+
+It has run once: an optimised debug build, the full ten minutes and three million writes, but with `HEAL_LOAD="--rate 4000 --keys 100000 --connections 200 --hot-queue 1000 --workers 400"`, on 32 cores at a load average of 90 to 470.
+
+- No pop or read failed elsewhere, through the cut and the minute after it. The longest gap was 0.56 s, and the slowest pop after the heal took 1.2 s. The backlog took three minutes, and the load had ended for the last two.
+- The cut-off nodes peaked at 558 MiB, and the others at 419 MiB. None of 583,609 jobs was lost or doubled.
+- **The test failed all the same.** The healed region's lanes were closed again and again, probably for want of CPU. So 163 of the 200 held pipelines, which span shards and are not strict, got a `TRYAGAIN`, as the manual warns. Their later replies were not checked.

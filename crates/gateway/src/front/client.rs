@@ -717,7 +717,9 @@ impl Client {
     /// Sends all that the pipeline's order and the shards allow.
     fn dispatch(&mut self, now: Duration, node: &mut Node) -> Wait {
         loop {
-            if let Err(wait) = self.await_fate(now, node) {
+            if let Err(wait) =
+                self.await_fate(now, node).and_then(|()| self.await_forewarned(now, node))
+            {
                 return wait;
             }
             let Node { shards, pacer, .. } = node;

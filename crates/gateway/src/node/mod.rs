@@ -8,6 +8,7 @@
 //! slowlog       the latest slow commands
 //! load          which keys are hot
 //! idle_writes   which writes are likely to change nothing
+//! unordered     the held writes that have had an early reply, and that later ones must follow
 //! retries       the writes that it could not finish, and whose clients may send them again
 //! unfinished    the memory of commands that have not fully arrived
 //! topology      what cluster clients are told
@@ -39,6 +40,7 @@ pub mod slowlog;
 pub mod topology;
 pub mod tracking;
 mod unfinished;
+mod unordered;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -64,6 +66,7 @@ pub struct Node {
     pub pacer: Pacer,
     pub idle_writes: idle_writes::IdleWrites,
     pub retries: retries::Retries,
+    pub unordered: unordered::Unordered,
     pub confirmations: Confirmations,
     pub pubsub: PubSub,
     pub notified: notified::Notified,
@@ -89,6 +92,7 @@ impl Node {
             pacer: Pacer::default(),
             idle_writes: Default::default(),
             retries: Default::default(),
+            unordered: Default::default(),
             confirmations: Confirmations::default(),
             pubsub: PubSub::new(&config),
             notified: Default::default(),

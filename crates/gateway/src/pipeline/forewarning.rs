@@ -3,6 +3,7 @@
 //! The writes keep their hold, and are applied once when their shard is back. A worker that puts a job back has no other
 //! copy of it, so withdrawing them would lose the job. Later commands wait behind them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use resp::{Args, Reply};
@@ -10,6 +11,7 @@ use resp::{Args, Reply};
 use super::Pipeline;
 use super::command::{Command, Stage};
 use super::failure::Failure;
+use crate::shards::Shards;
 
 impl Pipeline {
     /// The early replies to all commands, if a [hurried](Pipeline::hurry_addition) one has run out of time.
@@ -35,6 +37,19 @@ impl Pipeline {
         (head..tail).for_each(|number| self.queue.update(number, |it| it.resume_hold(hold)));
         self.forewarned_end = tail;
         replies
+    }
+
+    /// The slots that its commands may change.
+    pub fn written_slots(&self) -> BTreeSet<Option<u16>> {
+        self.queue.range(0..u64::MAX).flat_map(|it| it.plan().written_slots()).collect()
+    }
+
+    /// The next command to be sent, if it is a write whose shards would take it.
+    pub fn ready_write(&self, shards: &Shards) -> Option<&Command> {
+        self.queue.get(self.queue.cursor()).filter(|it| {
+            let is_open = |shard| shards.get(shard).is_open();
+            it.is_unsent() && it.plan().is_write() && it.plan().owners(shards).all(is_open)
+        })
     }
 
     /// Whether this command has had an early reply.

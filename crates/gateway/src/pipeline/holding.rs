@@ -293,7 +293,7 @@ impl Pipeline {
             self.crossing(number).expect("it spans slots").holds()[usize::from(part)].shard;
         if wire::is_oom(&reply)
             && shards.get(holder).is_full()
-            && !self.queue.at(number).plan().may_be_left_to_shard(shards)
+            && !self.queue.at(number).plan().may_pass_full_holder(shards)
         {
             self.fail(now, number, Failure::Full, shards);
         } else if let Some(loan) = from_reply(&reply) {

@@ -48,11 +48,17 @@ impl Pipeline {
 impl Plan {
     /// Whether shards remember the write, and those that it needs can be told to judge it.
     #[inline]
-    pub(super) fn may_be_left_to_shard(&self, shards: &Shards) -> bool {
+    fn may_be_left_to_shard(&self, shards: &Shards) -> bool {
         let judges = |shard: &crate::shards::Shard| {
             shard.is_open() && shard.writer_status().is_some_and(|it| it.admits_repeats)
         };
         self.memory().is_some() && self.owners(shards).all(|it| judges(shards.get(it)))
+    }
+
+    /// Whether a request across shards will begin again as a repeat, since one of them is full.
+    pub(super) fn may_pass_full_holder(&self, shards: &Shards) -> bool {
+        let mut filled = self.crossing.iter().flat_map(|it| it.filled_shards(shards.map()));
+        self.may_be_left_to_shard(shards) && filled.any(|it| shards.get(it).is_full())
     }
 
     /// The shards that have its keys.

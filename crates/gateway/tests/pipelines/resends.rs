@@ -93,6 +93,24 @@ fn one_that_has_got_unknown_is_still_applied_at_the_heal() {
 }
 
 #[test]
+fn its_programs_later_write_follows_it_even_through_another_connection() {
+    let rig = &mut rig_with_hold(600);
+    let first = connect(rig, "redis-py");
+    rig.gateway.handle_link_down(rig.now, NEAR[1]);
+    rig.send(first, "INCR bar\r\nSET foo old\r\n");
+    assert_eq!(rig.wait(first, 2100), ["-UNKNOWN"; 2]);
+    rig.gateway.handle_closed(rig.now, first);
+    let next = connect(rig, "redis-py");
+    rig.send(next, "SET foo job\r\n");
+    rig.open(NEAR[1], Duration::ZERO);
+    assert!(rig.wait(next, 300).is_empty() && !has_sent_job(rig));
+    rig.count(NEAR[0], 1);
+    assert!(rig.wait(next, 300).is_empty() && !has_sent_job(rig));
+    rig.count(NEAR[1], 1);
+    assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig));
+}
+
+#[test]
 fn one_that_is_unsent_or_has_come_back_void_keeps_its_hold() {
     let rig = &mut rig_with_hold(600);
     let client = connect(rig, "redis-py");

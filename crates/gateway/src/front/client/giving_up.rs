@@ -11,7 +11,7 @@ use crate::node::retries::{Fate, Likeness, Retries};
 use crate::pipeline::plan::Plan;
 use crate::pipeline::{Command, Failure, Wait};
 
-/// How often a copy looks whether its first write has an outcome.
+/// How often a write looks whether another connection's, which it waits for, has an outcome.
 const FATE_CHECK: Duration = Duration::from_millis(100);
 
 /// A connection's commands that wait for another's, or are waited for. Each is named by its number.
@@ -27,7 +27,11 @@ impl Client {
     pub(super) fn forewarn(&mut self, now: Duration, node: &mut Node) {
         if self.pipeline.holds_reads() {
             self.write_replies(now, node);
-            for reply in self.pipeline.forewarn(now) {
+            let replies = self.pipeline.forewarn(now);
+            if !replies.is_empty() {
+                node.unordered.insert(now, self.conduct.peer(), self.pipeline.written_slots());
+            }
+            for reply in replies {
                 node.server.stats.unknown += u64::from(reply == Failure::Unknown.reply());
                 self.output.push_reply(&reply, self.profile.protocol);
             }
@@ -118,6 +122,21 @@ impl Client {
         }
     }
 
+    /// Succeeds unless the next command to be sent must follow a write of another connection that has had an early reply.
+    #[inline]
+    pub(super) fn await_forewarned(&self, now: Duration, node: &Node) -> Result<(), Wait> {
+        if !node.unordered.is_empty()
+            && (self.pipeline.holds_reads()
+                || self.pipeline.is_forewarned(self.pipeline.progress().1))
+            && let Some(write) = self.pipeline.ready_write(&node.shards)
+            && (write.plan().written_slots())
+                .any(|slot| node.unordered.precedes(self.conduct.peer().host, slot, write.began()))
+        {
+            return Err(Wait::Until(now + FATE_CHECK));
+        }
+        Ok(())
+    }
+
     /// Succeeds unless the next command to be sent is a copy whose first write has no outcome yet.
     #[inline]
     pub(super) fn await_fate(&mut self, now: Duration, node: &mut Node) -> Result<(), Wait> {
@@ -142,6 +161,9 @@ impl Client {
     /// Call this for each command that leaves the pipeline. Returns whether it is a copy that has waited in vain.
     #[inline]
     pub(super) fn part_twins(&mut self, number: u64, command: &Command, node: &mut Node) -> bool {
+        if self.pipeline.is_forewarned(number) && !self.pipeline.is_forewarned(number + 1) {
+            node.unordered.remove(self.conduct.peer());
+        }
         if self.twins.orphans.pop_front_if(|it| *it == number).is_some() {
             node.retries.note_fate((self.profile.id, number), Fate::of(command));
         }

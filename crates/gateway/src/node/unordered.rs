@@ -1,0 +1,55 @@
+//! The held writes that have had [an early reply](crate::pipeline::Pipeline::forewarn), and have no place in the order yet.
+//!
+//! Their program goes on, perhaps through another connection. So its host's later writes to their slots wait for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use crate::event::ClientId;
+use crate::follow_ups::Peer;
+
+/// `None` stands for all slots.
+type Slot = Option<u16>;
+
+#[derive(Default)]
+pub struct Unordered {
+    /// When each connection had its early replies.
+    told: BTreeMap<(IpAddr, Slot), BTreeSet<(Duration, ClientId)>>,
+    by_client: BTreeMap<ClientId, (Duration, BTreeSet<Slot>)>,
+}
+
+impl Unordered {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.by_client.is_empty()
+    }
+
+    pub fn insert(&mut self, now: Duration, peer: Peer, slots: BTreeSet<Slot>) {
+        self.remove(peer);
+        for &slot in &slots {
+            self.told.entry((peer.host, slot)).or_default().insert((now, peer.client));
+        }
+        self.by_client.insert(peer.client, (now, slots));
+    }
+
+    pub fn remove(&mut self, peer: Peer) {
+        let Some((at, slots)) = self.by_client.remove(&peer.client) else { return };
+        for key in slots.into_iter().map(|slot| (peer.host, slot)) {
+            let told = self.told.get_mut(&key).expect("it was inserted");
+            told.remove(&(at, peer.client));
+            if told.is_empty() {
+                self.told.remove(&key);
+            }
+        }
+    }
+
+    /// Whether a write that came from this host at this time must follow one of them.
+    pub fn precedes(&self, host: IpAddr, slot: Slot, came: Duration) -> bool {
+        let has_earlier = |from: Slot, to: Slot| {
+            let mut found = self.told.range((host, from)..=(host, to));
+            found.any(|(_, told)| told.first().is_some_and(|&(at, _)| at < came))
+        };
+        has_earlier(None, None) || has_earlier(slot, slot.or(Some(u16::MAX)))
+    }
+}
