@@ -12,7 +12,7 @@ use std::time::Duration;
 use wire::{ONCE_WINDOW, Op};
 
 use crate::event::ClientId;
-use crate::pipeline::plan::{Addition, Memory, Plan};
+use crate::pipeline::plan::{Memory, Plan};
 use crate::pipeline::{Command, Failure, Stage};
 
 /// No more writes of either kind are noted. Those that are in doubt come first, as an outage begins.
@@ -62,11 +62,7 @@ impl Likeness {
     pub fn of(plan: &Plan) -> Option<Likeness> {
         // The job of a pop goes back, so a second pop does no harm.
         let change = plan.change.as_ref().filter(|_| !plan.is_safe_to_repeat() && !plan.takes())?;
-        Some(Likeness {
-            name: name_of(plan)?,
-            is_push: change.addition == Some(Addition::Push),
-            orphan: None,
-        })
+        Some(Likeness { name: name_of(plan)?, is_push: change.is_push, orphan: None })
     }
 }
 

@@ -14,7 +14,7 @@ use super::failure::Failure;
 use crate::shards::Shards;
 
 impl Pipeline {
-    /// The early replies to all commands, if a [hurried](Pipeline::hurry_addition) one has run out of time.
+    /// The early replies to all commands, if a [hurried](Pipeline::hurry_push) one has run out of time.
     /// A pipeline that also reads or takes gets none, and fails instead.
     #[inline]
     pub fn forewarn(&mut self, now: Duration) -> Vec<Reply> {

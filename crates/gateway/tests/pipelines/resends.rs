@@ -55,9 +55,7 @@ fn a_held_push_in_doubt_is_answered_before_its_client_would_send_it_again() {
         ("redis-py", "WB.HOLD 60000\r\nRPUSH bar job\r\n", 0),
         ("redis-py", "WB.ONCE id RPUSH bar job\r\n", 0),
         ("redis-py", "RPUSH {bar}unique job\r\n", 0),
-        ("redis-py", "INCR bar\r\n", 1),
-        ("go-redis", "MULTI\r\nHINCRBY bar n 1\r\nEXPIRE bar 60\r\nEXEC\r\n", 1),
-        ("redis-py", "MULTI\r\nGET {bar}job\r\nINCR {bar}tries\r\nEXEC\r\n", 0),
+        ("redis-py", "HINCRBY bar n 1\r\n", 0),
         ("redis-py", "LPUSH bar '{\"body\": 1, \"delivery_tag\": 2}'\r\n", 0),
         ("redis-py", "HSET bar state done\r\n", 0),
         ("ioredis", "RPUSH bar job\r\n", 0),
@@ -97,7 +95,7 @@ fn its_programs_later_write_follows_it_even_through_another_connection() {
     let rig = &mut rig_with_hold(600);
     let first = connect(rig, "redis-py");
     rig.gateway.handle_link_down(rig.now, NEAR[1]);
-    rig.send(first, "INCR bar\r\nSET foo old\r\n");
+    rig.send(first, "RPUSH bar a\r\nSET foo old\r\n");
     assert_eq!(rig.wait(first, 2100), ["-UNKNOWN"; 2]);
     rig.gateway.handle_closed(rig.now, first);
     let next = connect(rig, "redis-py");
@@ -216,12 +214,12 @@ fn one_idempotent_entry_does_not_make_a_transaction_safe_to_repeat() {
 
 #[test]
 #[should_panic(expected = "both copies are sent, with no error")]
-fn known_bug_a_held_script_runs_again_at_another_node() {
+fn known_bug_a_held_write_that_is_no_push_runs_again_at_another_node() {
     let is_sent_in_silence = [0, 1].map(|node| {
         let rig = &mut Rig::on_machine(node, 0, 0);
         rig.gateway.set_holds(Holds::for_everyone(Duration::from_secs(600)));
         let client = connect(rig, "redis-py");
-        rig.send(client, "FCALL enqueue 1 bar\r\n");
+        rig.send(client, "INCR bar\r\n");
         errors(rig, client, 5).is_empty() && has_written(rig)
     });
     assert!(is_sent_in_silence != [true; 2], "both copies are sent, with no error");
