@@ -69,6 +69,18 @@ fn known_bug_a_script_load_that_is_held_while_a_shard_is_added_skips_it() {
     op_for_added_shard("SCRIPT LOAD return", true);
 }
 
+/// Seed 62000763. The command is still unparsed, so nothing gives it back the time of the jump.
+#[test]
+#[should_panic(expected = "its hold is over")]
+fn known_bug_a_jump_ends_the_hold_of_a_script_that_waits_for_news_of_the_shards() {
+    let mut rig = Rig::grown();
+    let client = rig.client();
+    rig.send(client, &format!("WB.HOLD 20000\r\nFCALL name 1 {SECOND}\r\n"));
+    assert_eq!(rig.wait(client, 3000), ["+OK"]);
+    rig.now += Duration::from_secs(7200);
+    assert!(rig.wait(client, 3000).is_empty(), "its hold is over");
+}
+
 #[test]
 fn the_setting_of_notifications_is_never_guessed() {
     let mut rig = Rig::grown();
