@@ -64,7 +64,8 @@ struct Ahead {
     write_answered: Duration,
     /// The end of the reads since the last write, if they stay out of the log.
     reads_end: Duration,
-    /// The slot and the answer of the last watched transaction. That may wait for its turn, so no write elsewhere goes sooner.
+    /// The slot and the answer of the last watched transaction. That may wait for its turn, so no command elsewhere goes sooner,
+    /// nor any write behind one.
     watched: (Option<u16>, Duration),
     is_strict: bool,
 }
@@ -144,6 +145,9 @@ impl<'a> Judge<'a> {
             // An answer that is older than the one ahead of it is read again.
             returns = leaves + 2 * pace.read;
             ahead.reads_end = returns.min(call.answered());
+            if self.reads_beyond(call, ahead.watched.0) {
+                ahead.write_leaves = ahead.write_leaves.max(ahead.watched.1);
+            }
         }
         ahead.is_strict |= call.ask.begins_strict_pipeline();
         let is_flush = matches!(call.ask, Ask::Flush { .. }) && self.plan.all_shards() > 1;
@@ -154,6 +158,12 @@ impl<'a> Judge<'a> {
             ahead.barrier = call.answered();
         }
         Schedule { call, leaves, returns }
+    }
+
+    fn reads_beyond(&self, call: &Call, slot: Option<u16>) -> bool {
+        let Ask::Read(text) = &call.ask else { return false };
+        let mut keys = history::Command::parse(text).into_iter().flat_map(|it| it.keys);
+        keys.any(|key| Some(self.model.slot_of(key)) != slot)
     }
 
     /// No pop is tried from a key that has lately given its node a job.
