@@ -3,6 +3,40 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## Default seeds after release 0.2.0
+
+The goal was 2,000 new seeds. On a busy machine 935 ran, and 26 failed. No judge reported a lost or repeated job, a wrong value or a crash.
+
+| Commit | From | Seeds | Failed |
+|---|---|---|---|
+| `b53518ac` and `20217757`, which have the same product | 61000000 | 600, of which the first 190 ran in a sweep that was stopped without a count | 11 |
+| `5dbdc541` | 62000000 | 445 | 15 |
+| `19bd59aa` with `fcd7bb91` | 62000445 | 226 | 4 |
+| `3f020745` with `39fb18fb`, whose seeds also draw `MSET` and `RENAME` | 62000671 | 264 | 7 |
+
+These are open.
+
+| Seeds | What happened | Test |
+|---|---|---|
+| 61000124, 172, 400, 420, 424, 559; 62000146, 147, 154, 170, 172, 513, 540, 681, 776, 908 | [A write at held keys was answered late under faults](bugs/writes-at-held-keys-are-late-under-faults.md). They are grouped by their symptom, and most were not traced singly | `known_bug_a_write_at_held_keys…` |
+| 61000142; 62000196, 626, 873 | A retried `WB.ONCE` got a final error, after [a jump in the clock of a node that had yet to hear the time](bugs/new-jump-ends-a-hold.md). We first blamed the moment at which a retry's age is taken, and a cure for that changed nothing | `known_bug_a_jump_before_a_new_node…` |
+| 62000763 | A jump ended the hold of a script at a node that had restarted in a grown cluster. It waited unparsed for news of the shards, and only parsed commands get a jump's time back. The cause is inferred from the trace, and its scene fails alike | `known_bug_a_jump_ends_the_hold…` |
+| 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. Why none knocks is not known | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
+| 62000177 | Two of four nodes were suspended, and a third restarted. The fourth's calendar made up for the time that stood still, which then leapt, so its date was 0.9 s ahead | `known_bug_dates_run_ahead…` |
+| 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. But its error says that the shard has no majority | `known_bug_long_scripts_that_wait…` |
+| 61000467 | A `FLUSHALL` met held keys and a move, and got `UNKNOWN` with no fault | None of its own. `known_bug_57_a_late_flush…` is alike |
+| 62000430 | Under `reads = "quorum"`, a streamed read was 11 ms over the judge's limit. It left only once earlier reads were answered, and each round took 218 ms where the judge expects 190. Why is not known | None |
+
+These were dealt with.
+
+| Seeds | Cause |
+|---|---|
+| 61000486, 507; 62000059 | [Merged arrivals](bugs/merged-arrivals-ended-lives-late.md) |
+| 61000592; 62000259, 265, 387, 439 | [The judge](review-of-changed-tests.md#what-was-restored-after-release-020). On a later build, 265 has a late `FLUSHALL` at held keys |
+| 62000562, 932 | The new rule for `OOM` did not yet allow one behind a refused write across shards |
+
+About 470 seeds with few features found two more bugs: [an exiting node took a connection](bugs/exiting-node-took-a-connection.md), and [commands behind an interrupted pop were refused](bugs/writes-behind-an-ended-wait-were-refused.md).
+
 ## Tests that have failed on an overloaded machine
 
 Each failed once, at a load of 100 or more on 32 cores. Only the last is mended.

@@ -305,10 +305,11 @@ To see which allowances are needed, we judged about 400 default seeds from 61000
 | 3 s of aftermath | Kept. A dial takes that long to fail, and `service` demands 1 s after cuts and stalls |
 | `waybill check` | Kept. It cannot see a slow disk on a shared machine, nor tell which unanswered pop took an item. Its allowances under nudges were not tried again |
 
-Three rules of the judge were wrong, and now allow more.
+Four rules of the judge were wrong, and now allow more.
 
 | Seed | What the system rightly did | The rule now |
 |---|---|---|
 | 61000592 | A shard's only replica applied an envelope 32 ms early after a jump, and its witness held the replies | For 0.6 s after such a jump, an envelope counts from its first reply |
 | 62000259, 265, 387 | A write was refused late, behind one that had waited its turn at held keys. No reply can pass another | It has until that one's deadline |
 | 62000439 | Two of five replicas restarted while a third was paused, and waited for it | A start that [must hear all peers](old-disks.md) counts as away until it can |
+| Calm seed 1 of `--only --tracking --notifications`, at `ce9e7ef1` | A read across shards waited behind a watched transaction, as a write does, and held up the write behind it | That write too counts from the transaction's reply |
