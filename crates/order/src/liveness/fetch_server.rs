@@ -26,9 +26,12 @@ const DETOUR_BYTES: u64 = 256 << 10;
 const PACE_BURST: Duration = Duration::from_millis(2);
 
 /// Each peer sends a replica that is catching up so many times what the shard has written in a second,
-/// while commits are in time and while they are late.
+/// while commits are in time, while they are late, and while its own messages queue.
 const SPEED: f64 = 1.5;
 const SPEED_WHILE_LATE: f64 = 0.5;
+const SPEED_WHILE_FULL: f64 = 0.25;
+/// Full speed would fill a queue that has just drained before any commit showed it.
+const WARY_FOR: Duration = Duration::from_secs(1);
 /// Commits are late while this replica applies so far behind the clock.
 const LATE_FROM: Duration = Duration::from_millis(30);
 /// A shard counts as writing at least this much.
@@ -49,6 +52,8 @@ pub(crate) struct FetchServer {
     busy_until: Duration,
     /// The same for what has been sent to peers that are catching up, at their pace.
     catch_up_until: Duration,
+    /// Its links have lately been full, so catching up does not speed up again before this.
+    wary_until: Duration,
 }
 
 impl FetchServer {
@@ -117,12 +122,21 @@ impl FetchServer {
         let cost = Duration::from_secs(bytes).as_nanos() / config.fetch_bytes_per_second as u128;
         self.busy_until = self.busy_until.max(now) + Duration::from_nanos(cost as u64);
         if is_catching_up(view, to, &fetch) {
-            let cost = Duration::from_secs(bytes).div_f64(catch_up_rate(view));
+            let cost = Duration::from_secs(bytes).div_f64(written_rate(view) * self.speed(view));
             // A replica that rests between its turns would otherwise lose most of its rate.
             let began = self.catch_up_until.max(now.saturating_sub(view.heartbeat_interval()));
             self.catch_up_until = began + cost;
         }
         Some(Delivery { to, chunk, records })
+    }
+
+    fn speed(&mut self, view: &View) -> f64 {
+        if view.is_majority_backlogged() {
+            self.wary_until = view.now.mono + WARY_FOR;
+            return SPEED_WHILE_FULL;
+        }
+        let is_late = view.core.cluster_time(view.now) > view.core.applied_time() + LATE_FROM;
+        if is_late || view.now.mono < self.wary_until { SPEED_WHILE_LATE } else { SPEED }
     }
 }
 
@@ -135,15 +149,14 @@ fn is_catching_up(view: &View, peer: usize, fetch: &Fetch) -> bool {
 }
 
 /// In bytes a second. All that the peer has missed is still kept, so that shows how fast it was written.
-fn catch_up_rate(view: &View) -> f64 {
+fn written_rate(view: &View) -> f64 {
     let applied = view.core.applied_time();
-    let written_rate = |lane: &Lane| {
+    let of_lane = |lane: &Lane| {
         let span = applied.since(lane.oldest_applied()?.time).max(Duration::from_secs(1));
         Some(lane.applied_bytes as f64 / span.as_secs_f64())
     };
-    let written: f64 = view.lanes.iter().filter_map(written_rate).sum();
-    let is_late = view.core.cluster_time(view.now) > applied + LATE_FROM;
-    written.max(WRITTEN_BYTES_PER_SECOND_MIN) * if is_late { SPEED_WHILE_LATE } else { SPEED }
+    let written: f64 = view.lanes.iter().filter_map(of_lane).sum();
+    written.max(WRITTEN_BYTES_PER_SECOND_MIN)
 }
 
 /// Takes the next chunk off the front of `fetch`: some whole envelopes, or a piece of a large one.
