@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 
-use crate::{Config, Contact, Holder, Holders, Spare};
+use crate::{Config, Contact, Holder, Holders, NodeId, Spare};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct News {
@@ -153,6 +153,16 @@ impl News {
 
     pub fn file_rank(&self) -> Option<EditionRank> {
         self.file.as_ref().map(Edition::rank)
+    }
+
+    /// Only who holds this seat, and which restore that follows.
+    pub fn of_seat(&self, seat: NodeId) -> News {
+        let restored = self.restored_seats.get_key_value(&(seat.0 as u32));
+        News {
+            holders: self.holders.get(seat).map(Holders::from).unwrap_or_default(),
+            restored_seats: restored.into_iter().map(|(&seat, &time)| (seat, time)).collect(),
+            ..News::default()
+        }
     }
 
     /// All but the file, which is far larger and changes apart from the rest.

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{EditionRank, News};
+use cluster::{EditionRank, News, NodeId};
 use prost::Message;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -69,17 +69,23 @@ struct Sender {
     /// By its own news.
     #[prost(bool, tag = "2")]
     has_seat: bool,
+    /// Its file has come to it from a machine with no seat, directly or not.
+    #[prost(bool, tag = "3")]
+    has_spares_file: bool,
 }
 
 impl Note {
     /// Drops what a node that has just been restored must not take from a machine that may not have been.
     ///
     /// One that claims a seat is always heard on that, or two sets of holders could each found the shard.
-    pub fn screen(&mut self, is_known_holder: impl FnOnce(&str) -> bool) {
+    /// One that is taken for a holder is heard on who has followed it, or its seat would stay empty.
+    pub fn screen(&mut self, seat_of: impl FnOnce(&str) -> Option<NodeId>) {
         let Some((news, sender)) = self.news.as_mut().zip(self.sender.as_ref()) else { return };
+        let supposed_seat = seat_of(&sender.name);
         if !sender.has_seat {
-            *news = News { joined: std::mem::take(&mut news.joined), ..News::default() };
-        } else if !is_known_holder(&sender.name) {
+            let successor = supposed_seat.map(|it| news.of_seat(it)).unwrap_or_default();
+            *news = News { joined: std::mem::take(&mut news.joined), ..successor };
+        } else if supposed_seat.is_none() || sender.has_spares_file {
             (news.file, news.restoration) = (None, None);
         }
     }
@@ -88,6 +94,8 @@ impl Note {
 pub struct Spreader {
     me: String,
     has_seat: bool,
+    /// The last edition that it took from a machine with no seat, directly or not.
+    spares_file: Option<EditionRank>,
     seed: u64,
     news: Arc<News>,
     summary: Summary,
@@ -107,6 +115,7 @@ impl Spreader {
         Spreader {
             me,
             has_seat: false,
+            spares_file: None,
             seed,
             summary: Summary::of(&news),
             news: Arc::new(news),
@@ -159,7 +168,13 @@ impl Spreader {
     pub fn handle_note(&mut self, now: Duration, note: Note) -> Option<Note> {
         self.lonely_from = now + 3 * CALL_INTERVAL;
         match (&note.news, &note.sender) {
-            (Some(news), Some(_)) => _ = self.merge(now, news),
+            (Some(news), Some(sender)) => {
+                let before = self.summary.file;
+                self.merge(now, news);
+                if self.summary.file != before && (!sender.has_seat || sender.has_spares_file) {
+                    self.spares_file = self.summary.file;
+                }
+            }
             // Release 0.2 cannot say which restore an appointment follows.
             (Some(news), None) => _ = self.publish(now, news),
             (None, _) => {}
@@ -169,8 +184,11 @@ impl Spreader {
         let is_due = matches!(note.turn, 0 | 2) || note.turn == 1 && ours != theirs;
         is_due.then(|| {
             let news = (note.turn < 2 && ours != theirs).then(|| self.lacking_in(theirs));
-            let sender =
-                news.is_some().then(|| Sender { name: self.me.clone(), has_seat: self.has_seat });
+            let sender = news.is_some().then(|| Sender {
+                name: self.me.clone(),
+                has_seat: self.has_seat,
+                has_spares_file: ours.file.is_some() && ours.file == self.spares_file,
+            });
             Note { turn: note.turn + 1, summary: ours, news, sender }
         })
     }
@@ -311,6 +329,26 @@ mod tests {
         fleet.run(10);
         assert_eq!(fleet.calls, 10 * 1000);
         assert!(fleet.largest_note <= 32, "{}", fleet.largest_note);
+    }
+
+    #[test]
+    fn a_restored_node_takes_no_spares_file_by_way_of_other_holders() {
+        for first_has_seat in [false, true] {
+            let mut teller = Spreader::new("0".into(), file(3, 40), 0);
+            teller.set_has_seat(first_has_seat);
+            for me in 1..4 {
+                let mut holder = Fleet::machine(me, 4);
+                holder.set_has_seat(true);
+                let mut note = teller.handle_note(Duration::ZERO, holder.first_note()).unwrap();
+                let is_restored = me == 3;
+                if is_restored {
+                    note.screen(|_| Some(NodeId(2)));
+                }
+                holder.handle_note(Duration::ZERO, note);
+                assert_eq!(holder.news().file.is_some(), first_has_seat || !is_restored);
+                teller = holder;
+            }
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{io, thread};
 
-use cluster::{Holders, News};
+use cluster::News;
 use host::news::CALL_INTERVAL;
 use order::Time;
 use tracing::warn;
@@ -37,6 +37,7 @@ pub(crate) fn publish_once_serving(
             }
         };
         keep_seat(&desk, restored);
+        keep_own_file(&desk);
         // A holder of another shard may have kept a later file, which takes this long to spread.
         thread::sleep(2 * CALL_INTERVAL);
         while !hear_peers(&desk) {
@@ -52,10 +53,17 @@ pub(crate) fn publish_once_serving(
 
 fn keep_seat(desk: &Desk, restored: Time) {
     let Some((seat, _)) = tenure(&desk.config(), desk.name()) else { return };
-    let holders = desk.news().holders.get(seat).map(Holders::from).unwrap_or_default();
     let restored_seats = [(seat.0 as u32, restored.nanos())].into();
     // The desk logs a failure, and passes the news on regardless.
-    _ = desk.publish(&News { holders, restored_seats, ..News::default() });
+    _ = desk.publish(&News { restored_seats, ..desk.news().of_seat(seat) });
+}
+
+/// A machine whose edition is voided needs the file that the cluster goes on with, or it would go back to its host's.
+fn keep_own_file(desk: &Desk) {
+    if let Some(file) = desk.own_edition() {
+        // It is refused only if another of that revision has just come.
+        _ = desk.publish_file(&file);
+    }
 }
 
 /// Absent until a replica takes writes. Before that, its time may still be the backup's.

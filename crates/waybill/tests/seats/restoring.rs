@@ -39,6 +39,50 @@ fn a_spare_that_remembers_other_holders_unseats_no_restored_node() {
 }
 
 #[test]
+fn drained_nodes_that_kept_their_folders_tell_a_restored_cluster_who_followed_them() {
+    let cluster = start(1, 1, NEVER);
+    assert_eq!(call(&mut cluster.client("ap-0"), "RPUSH jobs kept"), Reply::Integer(1));
+    for name in ["us-east-0", "us-west-0"] {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {name}"));
+    }
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    let holders = "us-east-spare-0,us-west-spare-0,eu-0,ap-0";
+    restore_on_empty_disks(&cluster, holders);
+    cluster.start(&format!("us-east-0,us-west-0,{holders}")).unwrap();
+    let read = || cluster.connect("us-east-spare-0").ok()?.call_ok(&["LLEN", "jobs"]).ok();
+    assert_eq!(eventually("a read", read), Reply::Integer(1));
+}
+
+#[test]
+fn spares_get_the_file_that_was_copied_to_the_restored_hosts() {
+    let cluster = start(1, 1, NEVER);
+    // The nodes share one file, so `first` stands for that of a spare's own host.
+    let [first, operator] = ["first", "own"].map(|name| Operator::named(&cluster, name));
+    let limit = |name| node::news::last_in_force(&first.path, name).unwrap().limits.max_clients;
+    operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    let copied = operator.text();
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    cluster.kill("eu-spare-0").unwrap();
+    operator.replace("max_clients = 77", "max_clients = 88").runs("apply", 0, "Revision 3");
+    cluster.kill("all").unwrap();
+    fs::write(cluster.config_path(), copied).unwrap();
+    let holders = "us-east-0,us-west-0,eu-0,ap-0";
+    restore_on_empty_disks(&cluster, holders);
+    cluster.start(&format!("ap-spare-0,{holders}")).unwrap();
+    eventually("the later file to go", || (limit("ap-spare-0") != 88).then_some(()));
+    assert_eq!(limit("ap-spare-0"), 77);
+    let saved = || fs::read(cluster.data_dir("eu-spare-0").join("news")).unwrap();
+    let before = saved();
+    cluster.start("eu-spare-0").unwrap();
+    eventually("news of the restore", || (saved() != before).then_some(()));
+    assert_eq!(limit("eu-spare-0"), 77);
+    Operator::named(&cluster, "next")
+        .set("limits.max_memory = '2 GiB'")
+        .runs("apply", 0, "in force");
+}
+
+#[test]
 fn a_seat_does_not_go_back_to_a_banned_node() {
     let cluster = start(1, 1, NEVER);
     succeeds(&cluster, "drain eu-0");
