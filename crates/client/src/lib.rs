@@ -204,7 +204,12 @@ impl Client {
             let read = self.stream.read(&mut self.input[held..]);
             self.input.truncate(held + read.as_ref().map_or(0, |&count| count));
             match read {
-                Ok(0) => return Err(io::Error::other("the server closed the connection")),
+                Ok(0) => {
+                    return Err(io::Error::new(
+                        ErrorKind::UnexpectedEof,
+                        "the server closed the connection",
+                    ));
+                }
                 // A read with a timeout is not restarted after a signal, such as a node's SIGCHLD.
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 read => return read.map(drop),

@@ -2,6 +2,7 @@
 //! client port, and one login.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -162,6 +163,7 @@ impl<'a> Relay<'a> {
         let is_about_login =
             |it: &str| ["NOAUTH", "NOPERM", "WRONGPASS"].iter().any(|code| it.starts_with(code));
         let mut tries_left = self.seats.len().min(4 * self.config.regions().len());
+        let mut hung_up = BTreeSet::new();
         loop {
             let problem = match self.connect().and_then(|client| client.call(command)) {
                 Ok(Reply::Error(why)) if is_about_login(&why) => anyhow!("{why}"),
@@ -175,7 +177,10 @@ impl<'a> Relay<'a> {
             };
             let node = self.config.holder_name(self.seats[0]);
             self.move_on();
-            tries_left -= 1;
+            // Nodes hang up when a new file ends the login, and say why only if they are dialled again.
+            if !(is_hang_up(&problem) && hung_up.insert(node)) {
+                tries_left -= 1;
+            }
             if is_about_login(&problem.to_string()) {
                 return Err(problem.context(NotAnAdmin));
             } else if tries_left == 0 {
@@ -202,5 +207,39 @@ impl<'a> Relay<'a> {
             }
         };
         Ok(self.client.insert(client))
+    }
+}
+
+fn is_hang_up(problem: &anyhow::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    let kind = problem.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(UnexpectedEof | ConnectionReset | BrokenPipe))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_login_that_ends_on_every_node_is_not_taken_for_silence() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let text = format!(
+            "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = '.'\nshards = [0]\n\
+             client = '{}'\npeer = '127.0.0.1:2'\n",
+            listener.local_addr().unwrap()
+        );
+        thread::spawn(move || {
+            for reply in ["", "-NOAUTH Authentication required.\r\n"] {
+                let mut socket = listener.accept().unwrap().0;
+                socket.read_exact(&mut [0; "*1\r\n$4\r\nPING\r\n".len()]).unwrap();
+                socket.write_all(reply.as_bytes()).unwrap();
+            }
+        });
+        let (config, credentials) = (Config::parse(&text).unwrap(), Credentials::default());
+        let problem = Relay::new(&config, &credentials).unwrap().node().unwrap_err();
+        assert!(problem.is::<NotAnAdmin>(), "{problem:#}");
     }
 }
