@@ -70,6 +70,7 @@ impl Plan {
 
     /// `OOM` says that a write was not applied, and of a retry only its shard knows that. See [`Screen`].
     pub(super) fn leave_to_shard(&mut self, lacks_room: bool, first_try: Option<wire::Time>) {
+        let may_store = self.may_store();
         let (Work::One(piece), Some(change)) = (&mut self.work, &mut self.change) else { return };
         let mut screen: Screen = Op::screen_of(&piece.op).unwrap_or_default();
         screen.admits_only_repeat |= lacks_room;
@@ -77,7 +78,10 @@ impl Plan {
         piece.op = Op::with_screen(&piece.op, &screen);
         change.is_dated = screen.first_try.is_some();
         if lacks_room {
-            change.growth = Growth::Unsure;
+            // Its connection has counted it by `may_store`, so that must not change.
+            if may_store {
+                change.growth = Growth::Unsure;
+            }
             self.crossing.iter_mut().for_each(|it| it.add_no_data());
         }
         if let Some(crossing) = &mut self.crossing {

@@ -416,6 +416,17 @@ fn a_retry_across_full_shards_asks_for_holds_that_add_no_data() {
 }
 
 #[test]
+fn a_rename_into_a_full_shard_that_may_be_a_retry_gets_its_answer() {
+    let rig = &mut full_rig();
+    let client = rig.client();
+    rig.send(client, "WB.ONCE id RENAME bar foo\r\n");
+    assert!(rig.wait(client, 300).is_empty());
+    assert!(!ops_sent(rig).is_empty());
+    cut(rig);
+    assert_eq!(errors(rig, client, 60).len(), 1);
+}
+
+#[test]
 fn retries_behind_an_oom_go_to_their_shard_and_do_not_keep_its_fence_up() {
     let rig = &mut rig_with_hold(0);
     rig.status.admits_repeats = true;
