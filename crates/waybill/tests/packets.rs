@@ -82,8 +82,13 @@ fn a_node_that_is_short_of_cores_does_the_same_without_a_thread_for_it() {
     eventually("a repair", || {
         (of_link(&cluster, "peer_repaired_packets_total", "eu", "ap") > 0.0).then_some(())
     });
+    let repairs = || -> f64 {
+        links().map(|(from, to)| of_link(&cluster, "peer_repaired_packets_total", from, to)).sum()
+    };
+    let when_idle = repairs();
     pop_through(&cluster, &["0:slow all --loss 3", "2:slow all --block-udp"]);
     pass_values_around(&cluster);
+    assert!(repairs() > when_idle);
 }
 
 #[test]
