@@ -7,9 +7,10 @@
 **Cause.** A worker's write was in doubt, and its client timed out and sent it again. [The copy got `UNKNOWN` at once](hold-doubled-pushes.md), though most first writes had not been applied. The worker then gave up on finishing its task.
 
 **Fix.** The copy waits. The first write stays in its session, where a blank takes its place, so the heal brings either its reply or a void. The copy runs after a void.
-Otherwise it gets `UNKNOWN`, or a script's `OK`.
+Otherwise it gets `UNKNOWN`.
 
 **Rejected.** Passing on any reply. The copy may be a new `INCR`, which would then see a count from before it was sent.
+We first passed on a script's `OK`. An independent check then had a new, equal call confirmed that never ran.
 
 **Cost.** A closed connection stays for 5 s, or while a copy waits. A client whose copy times out too may take its next to another node.
 

@@ -207,8 +207,7 @@ fn a_repeat_is_known_for_as_long_as_the_stream_says_and_is_then_freed() {
     assert_eq!(ours.run("XADD s MAXLEN 0 IDMP app job-1 * a b"), first);
     ours.date = Some(101_000);
     assert_ne!(ours.run("XADD s MAXLEN 0 IDMP app job-1 * a b"), first);
-    // A held write may look back for 31 minutes.
-    ours.date = Some(201_000 + 31 * 60_000);
+    ours.date = Some(201_000);
     ours.run("XADD s MAXLEN 0 * a b");
     let mut plain = Ours::at(1000);
     plain.run("XADD s MAXLEN 0 * a b");

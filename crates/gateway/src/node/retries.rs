@@ -39,8 +39,6 @@ pub enum Fate {
     Pending,
     /// The copy runs.
     Void,
-    /// A script has answered `OK`. That tells nothing of when it ran, so the copy can be told the same.
-    Done,
     /// The copy gets `UNKNOWN`. It may be a new write, for which the first one's reply would be out of date.
     MayHaveRun,
 }
@@ -51,7 +49,6 @@ impl Fate {
             return if command.may_have_effect() { Fate::MayHaveRun } else { Fate::Void };
         };
         match parts.replies().next().filter(|_| command.plan().runs_script()) {
-            Some(b"+OK\r\n") => Fate::Done,
             Some(reply) if reply.starts_with(b"-NOSCRIPT") => Fate::Void,
             _ => Fate::MayHaveRun,
         }

@@ -31,7 +31,7 @@ impl Pipeline {
                     change.growth == Growth::Likely && plan.work.shards(shards.map()).any(is_full)
                 }
             };
-        let needs_date = change.memory != Some(Memory::Id) && !change.is_dated;
+        let needs_date = change.memory == Some(Memory::Items) && !change.is_dated;
         let age = needs_date.then(|| command.age_of_first_try(now, wire::Time::ZERO, shards));
         let first_try = (age.filter(|&it| it > DATED_AFTER).zip(plan.owners(shards).next()))
             .map(|(age, shard)| shards.get(shard).next_time(now) - age);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use resp::{Args, Reply};
+use resp::Args;
 
 use super::Client;
 use crate::node::Node;
@@ -148,11 +148,7 @@ impl Client {
             later.for_each(|it| _ = node.retries.ask_fate(now, it));
             return Err(Wait::Until(now + FATE_CHECK));
         } else if fate != Fate::Void {
-            let reply = (fate == Fate::Done).then_some(Reply::OK);
-            node.shards.show(|view| self.pipeline.end_copy(now, reply, view));
-            if fate == Fate::Done {
-                self.exchange.note_write(now, Likeness { orphan: None, ..first });
-            }
+            node.shards.show(|view| self.pipeline.end_copy(now, view));
         }
         self.twins.copies.pop_front();
         Ok(())

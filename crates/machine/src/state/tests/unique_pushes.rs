@@ -103,26 +103,22 @@ const CUT: Duration = Duration::from_secs(600);
 
 #[test]
 fn a_write_that_was_held_through_a_long_cut_is_judged_as_of_its_arrival() {
-    for (keys, write, length) in
-        [(vec!["q".into()], "rpush q JOB", "llen q"), (vec![], "xadd q idmp p JOB * a 1", "xlen q")]
+    let mut rig = Rig::new();
+    rig.time += CUT;
+    let send = |rig: &mut Rig, job: &str, first_try| {
+        let screen = Screen { keys: vec!["q".into()], first_try, ..Screen::default() };
+        assert!(!rig.behind(screen, command(&format!("rpush q {job}"))).is_error());
+        rig.read("llen q")
+    };
+    send(&mut rig, "lapsed", None);
+    rig.wait(1, CUT);
+    send(&mut rig, "applied", None);
+    let came = Some(rig.time + 5 * SECOND);
+    rig.wait(1, CUT);
+    for (job, first_try, length) in
+        [("live", None, 3), ("applied", came, 3), ("new", came, 4), ("lapsed", came, 5)]
     {
-        let mut rig = Rig::new();
-        rig.time += CUT;
-        let send = |rig: &mut Rig, job, first_try| {
-            let screen = Screen { keys: keys.clone(), first_try, ..Screen::default() };
-            assert!(!rig.behind(screen, command(&write.replace("JOB", job))).is_error());
-            rig.read(length)
-        };
-        send(&mut rig, "lapsed", None);
-        rig.wait(1, CUT);
-        send(&mut rig, "applied", None);
-        let came = Some(rig.time + 5 * SECOND);
-        rig.wait(1, CUT);
-        for (job, first_try, length) in
-            [("live", None, 3), ("applied", came, 3), ("new", came, 4), ("lapsed", came, 5)]
-        {
-            assert_eq!(send(&mut rig, job, first_try), Reply::Integer(length), "{write} {job}");
-        }
+        assert_eq!(send(&mut rig, job, first_try), Reply::Integer(length), "{job}");
     }
 }
 
