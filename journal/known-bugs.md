@@ -40,12 +40,15 @@ About 470 seeds with few features found two more bugs: [an exiting node took a c
 
 ## Tests that have failed on an overloaded machine
 
-Each failed once, at a load of 100 or more on 32 cores. Only the last is mended.
+Each failed once, at a load of 100 or more on 32 cores.
 
 | Test | Cause |
 |---|---|
-| `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. The judge is right |
-| `packets::a_node_that_is_short_of_cores…` | No packet was repaired in 2 s of loss. Not traced |
+| `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. [Fixed](bugs/unsubscribe-passed-a-lost-shards-messages.md) |
+| `packets::a_node_that_is_short_of_cores…` | No packet was repaired on one link in 2 s of loss. It now counts all twelve |
+| `history::lost::a_line_in_the_cluster_file…` | `waybill lost` kept exiting with 3, though the alarm had named the job. That replica copied the same part of its full history again and again. Not traced further. Six runs at once on an idle machine passed |
+| `disks::bound::writers_that_outrun…` | At a load of about 500, the disk passed its bound by 32 kB. Not traced |
+| Six others, at that load | Four got `TRYAGAIN` or `UNKNOWN` for a large write, and two waited in vain for `status` to be healthy |
 | `redis-benchmark` in `scripts/examples` | A pipelined `INCR` got `TRYAGAIN`. Not traced. It did not recur in 228 runs under load, nor in 240 of 0.2.0 |
 | `bad_input::a_transaction_cannot_keep…` | By reading, it waited for a write that had got `UNKNOWN`. It now repeats that write until the answer is sure |
 

@@ -296,7 +296,7 @@ To see which allowances are needed, we judged about 400 default seeds from 61000
 | `each_limit_binds` | Kept. It tests the simulator's capacities, and no promise |
 | `compatibility` under a hold, and the strict fill in `resizing` | Kept. A starved node must refuse. Calm seeds allow no `TRYAGAIN`, but send fewer kinds of command. The overlapped fill is `known_bug_57_a_bulk_load…` |
 | `check-proxy` without the drop-in | Not restored. It is a known issue, whose test would take 15 minutes |
-| "Each once" in `recalling` | See [its bug](bugs/settled-job-is-listed-again.md) |
+| "Each once" in `recalling` | See [its bug](bugs/settled-job-was-listed-again.md) |
 | 350 ms in `and_as_any_floor…` | Kept. Every error now waits up to 250 ms for the rest of its pipeline |
 | `one_page_members` at level 2 | Restored, as `a_scan_of_up_to_128_members_has_one_page_at_every_level`. The frozen binaries are still unread |
 | Fixes with no test | [Five](bugs/five-fixes-had-no-test.md) have theirs. So have seeds 53000064 and 53000226, and the run of pops after a waking. `b7091b46` and two cases of `DoubtfulMoveNeedsAll` still have none |
@@ -313,3 +313,45 @@ Four rules of the judge were wrong, and now allow more.
 | 62000259, 265, 387 | A write was refused late, behind one that had waited its turn at held keys. No reply can pass another | It has until that one's deadline |
 | 62000439 | Two of five replicas restarted while a third was paused, and waited for it | A start that [must hear all peers](old-disks.md) counts as away until it can |
 | Calm seed 1 of `--only --tracking --notifications`, at `ce9e7ef1` | A read across shards waited behind a watched transaction, as a write does, and held up the write behind it | That write too counts from the transaction's reply |
+
+## From `20217757` to `fdf57671`
+
+An independent check, by reading, covered the tests, judges, models and checkers that lost or changed lines. It ran nothing.
+The frozen files of levels 1 and 2 are unchanged, and so is `audit/`. No test is newly ignored.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `lost::an_equal_item_proves_a_delivery…` | Weaker, by [a decision](bugs/equal-job-hid-a-lost-one.md) | It demanded exit 3 for any job that only an equal item vouches for, and now demands 0 if no node was away. So a dead scheduler's job is hidden by a twin again. That needs a `known_bug_` test and a known issue |
+| `packets::a_node_that_is_short_of_cores…` | Weaker | It wanted a repair from 2 s of loss under load, and now waits up to 90 s for one on idle links. A node that repairs nothing under load passes. Assert too that the sum of all links' repairs grows during the load |
+| `growing::a_late_spare_does_not_remove…` | Stricter in its outcome, but a guard has lost its test | The spare's file is now dropped before it is judged. A node that takes up news which removes its only, serving shard would pass. Send it such a file from after the restoration, and await the refusal |
+| `ledger::the_keys_past_a_shards_first_thousand…` | Stricter for the listing, but two cases are untested | It no longer runs `--requeue --through`, which showed the bug. And nothing here reaches `ensure_all_named`, so a cut listing of a shard that cannot be searched may exit with 0 |
+| `lives::shown_at` | Weaker, for a sound reason | After a jump or suspension, a shard's only replica may end a life up to 600 ms early if no reply shows it. `serial` and `events` still judge what clients see. It also covers a lone node, which has no witness: add `plan.nodes() > 1`. No planted flaw tests it |
+| `messages::check_drops` | Weaker than the decided change needs | Any open `UNSUBSCRIBE` in an outage excuses a drop, though the manual allows that only for an older subscription. One scene in `feeds` still demands the confirmation of a newer one |
+| `jobs`, and the models of returned items | Stricter, with a gap | A key's end must have passed, and a new life must match to 1 ms. No TTL after a flush is decided. But the end at the pop still excuses an item after a `PERSIST`, and `outlived` is not cleared by a later pop |
+| `pipelines::follows_oom` | Stricter than at `20217757`, but wider than its case | It was added for an `OOM` behind a refused write across shards. But each `OOM` that it excuses can excuse the next, so a fence that never lifts passes. So does an `OOM` for a pop. The cause should itself have met a full shard |
+| `contract::check_waits`, on `turns` | Weaker, for a sound reason | No reply can pass another, and the cap of 10 s stays. The promise got its words on the commands behind a turn only in these commits |
+| `latency::reads_beyond` | Weaker than its case needs | A write behind a read of another slot now counts from a watched transaction's reply. The rule goes by slot, but the gateway waits only for another shard. So a needless wait behind a read of the same shard passes |
+| `troubles::lacks_peers_to_start` | Follows a decided change | It excuses more time, but only while a start [must hear all peers](old-disks.md) and cannot |
+| `resends`, `groups`, `a_limit_cuts_any_pipeline…` | Follows a decided change | A copy now waits for the first one's outcome, lapsed ids stay for 31 minutes, and a limit cuts any pipeline. Each demands that. Increments got an early `UNKNOWN` and lost it again, and their known bug is back |
+| `contract`, `model` on `OOM`, `real_time`, `streams`, `splits`, the owed messages, `planted`, `full_shards`, `scene` | Stricter | Each [lost an excuse](bugs/judges-excused-too-much.md). This mends the two weaker places of `ce91e144` |
+| `model`, on a retried script behind a fence | Weaker, in step with the fence | Such a script may get `OOM` though it adds no data. Its shard must still have been full |
+| `admission` | Stricter | Recovery is judged beside staggered checkpoints too, and a test shows the slow pops |
+| `crossers`, `splitters`, `crossing_oracle`, `crates/check`, `heal` | Stricter | They send more kinds of request, with the same limits. Seeds with requests across shards now take other paths. The search of small keys was only moved |
+| `returns::they_go_back_after_an_outage…`, `returning`, `events`, `word`, `followers` | Stricter | The move now happens, and the others assert more |
+| `copies`, `exported_to`, the order of `LTRIM`'s records, the flood in `recalling` | Follows a decided change | Each demands the new behaviour |
+| `known_bug_` tests that became ordinary ones | As strict | Each keeps its claim. Those of `UNSUBSCRIBE` and of emptied spares leave a narrower known bug |
+| Level 3's frozen replies | Follows a decided change | Only costs, digests, two stamps and two new limits differ, and no printed reply |
+| `late_replies`, `field_lives`, `holding`, the machine's `lives`, `hearing`, `news`, `foundings`, `rig`, `layers`, `healing` | As strict | They follow new signatures and modules, or share a scene |
+
+It also read these earlier changes, from `1ab4c37c` to `20217757`.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `bad_input::a_transaction_cannot_keep…` | Weaker in time only | The old test was wrong, since a write may never apply after `UNKNOWN`. But the retry adds a wait of 90 s to a test that is about minutes. Give the retry and the read one deadline of 90 s |
+| `migrating/redis.rs`, `seats/applying.rs` | As strict | A relay was moved, and some items became public |
+| `disks/upgrade/make.rs` | Stricter | It adds level 2's data and an archive. Its workers now die only after their pops have run, and it asserts the same |
+| The scripts `rejoin`, `start_copies_peers` and `start_cancels_old_votes` | Follows a decided change | An empty disk bids for its lane, so `rejoin` starts 41 ms later. Each still records every step, no replica starts before it has its peers' envelope, and the controls remain |
+
+Not read: level 3's binary files, and most new tests.
+
+Since that check, the test of a node that is short of cores demands repairs under load again, and `shown_at` excuses no lone node. The known issues name the twin that hides a lost job. The other gaps remain.

@@ -98,53 +98,70 @@ Each file says what is fixed, and what is not.
 - [A ban missed running transfers and subcommands](bans-missed-transfers-and-subcommands.md)
 - [A bulk write froze a node with thousands of `BCAST` caches](broadcast-froze-a-node.md)
 - [A cluster client got each notification from every master](each-master-sent-every-notification.md)
+- [A cluster client missed a notification, or got it twice, when its slot moved](notification-missed-behind-a-move.md)
 - [A copy that was revised twice undid another admin's edit](revised-copy-undid-an-edit.md)
+- [A cut-off region refused stale reads of held keys](stale-reads-of-held-keys-were-refused.md)
 - [A discarded transaction's tracked keys stayed in memory](discarded-tracked-keys-stayed.md)
 - [A disk from an abandoned move took a slot from its owner](abandoned-move-takes-a-slot.md)
 - [A failed `restore-keys` or `import` kept a shard full](failed-copy-kept-a-shard-full.md)
+- [A few small writes stalled narrow links](small-writes-stalled-narrow-links.md)
 - [A finished job was in doubt after a quick reset](finished-job-in-doubt-after-a-reset.md)
 - [A flood of reads delayed a node's pops](new-readers-delay-pops.md)
 - [A flush among holds had too little time, or too much](flush-among-holds-ran-out-of-time.md)
 - [A former holder took its successor's ports](former-holder-took-its-successors-ports.md)
+- [A full cache could not be drained into one shard](full-cache-could-not-be-drained.md)
 - [A full shard buried every leased job](full-shard-buried-leased-jobs.md)
 - [A full shard called an applied push not applied](full-shard-denied-an-applied-push.md)
 - [A full store was never pruned](full-store-was-never-pruned.md)
 - [A graceful stop lost the jobs of workers that had just died](stop-lost-jobs-of-dead-workers.md)
 - [A half-closed client lost the commands behind a pop that need not block](half-close-dropped-a-ready-pop.md)
+- [A hand-over and a notice used up a request's time](hand-over-and-notice-used-up-a-requests-time.md)
 - [A hand-written cluster file founded a cluster without the fixes of level 3](a-hand-written-file-founded-at-level-2.md)
+- [A heal overfilled narrow links, and its test passed by luck](heal-overfilled-narrow-links.md)
+- [A holder that was started empty brought an abandoned file back](emptied-holder-passed-on-an-abandoned-file.md)
 - [A joined spare had no HTTP password](joined-spare-had-no-http-password.md)
+- [A large retry, or one across slots, got `OOM` though it had been applied](large-retry-got-oom.md)
 - [A late spare's file removed the only shard that served](late-spare-removed-a-serving-shard.md)
 - [A mirror from a lagging Redis replica exited with 0](mirror-from-a-lagging-replica.md)
 - [A mirror gave the wrong verdict](a-mirror-gave-the-wrong-verdict.md)
 - [A mirror kept the old code of a library](mirror-kept-old-code-of-a-library.md)
 - [A move during a cut stranded undelivered jobs](move-stranded-undelivered-jobs.md)
 - [A move of expiring keys never ended](move-of-expiring-keys-never-ended.md)
+- [A move under many waiting workers handed over again and again](move-under-many-waiters-kept-failing.md)
 - [A new `endpoint` discarded the spool](new-endpoint-discarded-the-spool.md)
 - [A node that had just started planned for the shards of the founding](a-restarted-node-planned-for-the-founding-shards.md)
+- [A node that was about to exit took a new connection](exiting-node-took-a-connection.md)
 - [A node whose disk hung kept a removed user](hung-disk-kept-a-removed-user.md)
 - [A node with an empty disk refused the applied file for ever](empty-disk-refused-the-file.md)
 - [A paused node replayed an import after the switch-over](a-paused-node-replayed-an-import.md)
 - [A pipeline went on behind a refused write](a-pipeline-went-on-behind-a-refused-write.md)
 - [A pipelined `DBSIZE` starved transactions across shards](pipelined-dbsize-starved-transactions.md)
 - [A put-back that had failed once failed for ever](put-back-repeated-an-error.md)
+- [A refused `FUNCTION LOAD` took effect, and a confirmed `FUNCTION FLUSH` did not](crossing-changes-of-libraries.md)
 - [A rehearsed restore took over the cluster's archive](rehearsal-took-over-the-archive.md)
+- [A rehearsed restore wrote to the real cluster's archive](rehearsal-wrote-to-the-real-archive.md)
 - [A removed seat came back with its last holder](removed-seat-came-back-with-its-holder.md)
 - [A removed shard took its spool along](removed-shard-took-its-spool-along.md)
 - [A removed user logged in at a node with an empty disk](removed-user-returned-with-an-empty-disk.md)
 - [A restart archived its log again as one long segment](replay-archived-one-long-segment.md)
+- [A restarted node of a grown cluster let a re-send through](widening-dropped-the-screen.md)
 - [A restore after the loss of all disks undid every `apply`](backups-lacked-the-applied-file.md)
 - [A restore amid an upgrade never formed](restore-amid-an-upgrade-never-formed.md)
 - [A restore or an export took another cluster's archive](restore-took-another-clusters-archive.md)
+- [A restore took a free spare back to its first cluster file](restore-took-a-spare-back-to-its-first-file.md)
+- [A restored cluster never served if a drained node had kept its folder](restored-cluster-did-not-hear-a-drained-node.md)
 - [A restored shard could be removed with its keys](restored-shard-could-be-removed.md)
 - [A restored shard lacked a write across shards](restored-shard-lost-a-write-across-shards.md)
 - [A retry ran after its shard had forgotten the first try](retry-outlived-its-first-try.md)
 - [A returned job outlived its key](returned-job-outlived-its-key.md)
+- [A returned job undid a `PERSIST`, and confirmed pushes vanished](returned-job-undid-persist.md)
 - [A second failure in a replacement stopped the shard](second-failure-in-a-replacement.md)
 - [A second of ordinary commands stopped a shard for ten](flood-of-costly-writes-stops-a-shard.md)
-- [A settled job is listed again](settled-job-is-listed-again.md)
+- [A settled job was listed again](settled-job-was-listed-again.md)
 - [A shard that was restored into fewer regions could never be upgraded](restored-shard-never-rises.md)
 - [A small request built gigabytes on every replica](small-request-builds-gigabytes.md)
 - [A spare kept its region from being dropped](spare-kept-a-region-from-going.md)
+- [A spare's old news unseated a restored cluster](old-spare-unseated-a-restored-cluster.md)
 - [A stop of all nodes never ended](stop-of-all-nodes-never-ended.md)
 - [A stream value of 16,378 bytes was restored wrongly, and its export crashed Redis](stream-value-of-16378-bytes.md)
 - [A stub forgot what its key was](stubs-forgot-their-keys.md)
@@ -158,28 +175,43 @@ Each file says what is fixed, and what is not.
 - [A worker on an idle queue got the error of an old retry](idle-pop-outlived-its-id.md)
 - [A write of several held keys starved](write-of-several-held-keys-starved.md)
 - [A write that was answered as a read put finished jobs in doubt](write-as-read-counted-as-failed.md)
+- [Above the hard limit, a take of many jobs got `OOM` for ever](batch-take-got-oom-for-ever.md)
 - [Added nodes were witnesses before they had run](unstarted-nodes-were-witnesses.md)
 - [After a restore, an unmounted share took the archive again](unmounted-share-after-a-restore.md)
+- [An `apply` that added the first users said that no node answered](apply-took-ended-logins-for-silence.md)
 - [An added shard never opened](added-shard-never-opened.md)
 - [An applied hold or size limit held only in part](applied-settings-missed-connections.md)
+- [An early `UNKNOWN` lost a worker's retry](early-unknown-lost-a-retry.md)
+- [An emptied node whose own file had no users served everyone](emptied-node-without-users-served-everyone.md)
 - [An equal job hid a lost one](equal-job-hid-a-lost-one.md)
 - [An excuse beside a shard that had missed a move gave a slot two owners](excuse-beside-a-shard-that-missed-a-move.md)
 - [An id that was used in another slot ended a blocked pop](id-of-another-slot-ended-a-pop.md)
 - [An operator had no way past a request that kills every replica](no-way-past-a-request-that-kills.md)
 - [An operator's word came back with a copy of the folder](waiver-comes-back-with-a-copy.md)
+- [Atomic writes of cache keys were slow, or refused](atomic-cache-writes-were-slow-or-refused.md)
 - [Client caches missed writes across shards](caches-missed-writes-across-shards.md)
+- [Cluster clients never again heard the notifications of a master that had restarted](cluster-subscribers-lost-a-restarted-master.md)
 - [Collections passed through shared holds](collections-passed-through-shared-holds.md)
+- [Commands behind an interrupted blocking pop were refused for a false reason](writes-behind-an-ended-wait-were-refused.md)
 - [Copies of keys lost their attributes](copies-of-keys-lost-their-attributes.md)
+- [Decisions took their shard to 250% of `max_memory`](decisions-overfilled-their-shard.md)
+- [Draining a shard's nodes in turn erased its history](drains-erased-the-history.md)
 - [Files and options as people really make them](files-and-options-as-typed.md)
 - [Files of zeros kept a node from starting](zeroed-files-stopped-a-node.md)
 - [Five fixes of release 0.2.0 had no test](five-fixes-had-no-test.md)
+- [Five small faults of the operator's tools](leftovers-and-silences-of-subcommands.md)
 - [Flushes in one request took gigabytes](flushes-in-one-request-take-gigabytes.md)
+- [HAProxy without its drop-in hides a dead worker for 15 minutes](proxy-hides-a-dead-worker.md)
 - [Held writes outgrew their node, and froze others at the heal](held-writes-outgrew-their-node.md)
+- [Held writes were refused because they might be repeats](held-repeats-were-refused.md)
 - [Jobs that a script returned as JSON missed the ledger](encoded-jobs-missed-the-ledger.md)
+- [Jobs went back in the wrong order, or at the wrong end](requeue-reordered-jobs.md)
 - [Large requests across shards were refused](large-requests-across-shards-were-refused.md)
 - [Lettuce's cache kept what it read in a cut](stale-reads-stayed-cached.md)
+- [Lettuce's cache stayed stale when it was told to forget everything](lettuce-could-not-forget-everything.md)
 - [Long reads were refused on an idle node](long-reads-are-refused.md)
 - [Long stored names were read again and again, unpaid](long-names-are-read-unpaid.md)
+- [Merged arrival times ended lives late](merged-arrivals-ended-lives-late.md)
 - [Monitors, caches and subscribers heard what their users may not](listeners-outlived-their-users.md)
 - [New ports were announced before they opened](new-ports-were-announced-before-they-opened.md)
 - [On an overloaded machine the demo reported jobs as booked twice](the-demo-reported-double-bookings.md)
@@ -189,26 +221,32 @@ Each file says what is fixed, and what is not.
 - [One machine's wrong clock ended leases, locks and lives early](one-wrong-clock-ended-leases-and-lives.md)
 - [One publisher's messages came out of order](messages-swapped-around-a-paused-shard.md)
 - [One unread pop of a million items stopped its shard](unread-large-pop-stops-a-shard.md)
+- [Only one of two equal items could be put back](one-note-settled-equal-items.md)
 - [Ordinary requests were charged for work that they did not do](ordinary-requests-are-overcharged.md)
 - [Random reads between writes repeated](random-reads-repeated.md)
 - [Redisson lost shard channels at a node's restart](redisson-lost-shard-channels.md)
 - [Redisson's cache was never invalidated after a cut](redirected-cache-was-never-invalidated.md)
 - [Refused writes froze a node with thousands of script workers](refused-writes-froze-a-node.md)
+- [Refusing a worker's re-send ran its task twice](refused-copy-doubled-a-task.md)
 - [Renames across shards stopped a shard](renames-across-shards-stopped-a-shard.md)
 - [Replicas that were restored with different keys joined](replicas-restored-with-different-keys-joined.md)
 - [Rivals depended on shard 0](rivals-depended-on-shard-0.md)
 - [Shards ran different functions, or old ones](shards-run-different-functions.md)
 - [Short lives across shards stopped `SCAN`](short-lives-across-shards-stopped-scan.md)
 - [Streamed reads fell behind beside a slow witness](streamed-reads-fell-behind-a-slow-witness.md)
+- [The HTTP port decided which nodes were restored, and backups missed the applied file](http-port-decided-who-is-restored.md)
 - [The HTTP port showed and decided too much](http-port-showed-and-decided-too-much.md)
 - [The archive had gaps after restarts, outages and added shards](archive-had-gaps.md)
 - [The archive went to the mount point of a share](unmounted-share-took-the-archive.md)
 - [The archive's latest date was an old state](latest-date-was-an-old-state.md)
+- [The checks sent few writes across shards](checks-sent-few-writes-across-shards.md)
 - [The cluster file's hold doubled pushes](hold-doubled-pushes.md)
+- [The copy of a held write went unnoticed](held-copy-went-unnoticed.md)
 - [The dead nodes of a small region were not replaced](small-region-stayed-unreplaced.md)
 - [The job of a retried pop went back twice](retried-pop-went-back-twice.md)
 - [The listed lives of hash fields filled every replica's memory](field-lives-fill-memory.md)
 - [The retry of a `WB.ONCE FCALL` was called another command](fcall-retry-was-another-command.md)
+- [The simulator's judge excused more than the promises do](judges-excused-too-much.md)
 - [The sweep fell behind, filling a shard and delaying invalidations](sweep-falls-behind.md)
 - [The waiters of streams took quadratic work](waiters-of-streams-take-quadratic-work.md)
 - [The zone `+2` was read as `+20:00`](short-zone-offset-was-misread.md)
@@ -218,21 +256,30 @@ Each file says what is fixed, and what is not.
 - [Two shards announced the end of one life](two-shards-announced-one-end.md)
 - [Undoing a whole restore shard by shard left slots with no owner](undo-by-shard-lost-slots.md)
 - [Writes across shards overfilled a shard](writes-across-shards-overfilled-a-shard.md)
+- [Writes at held keys are late under faults](writes-at-held-keys-are-late-under-faults.md)
 - [Writes of cache keys were half applied](writes-of-cache-keys-were-torn.md)
 - [`--verify-only` passed while an earlier import's write could land](verification-passed-beside-a-pending-write.md)
 - [`CLIENT ID` gave the same ids after a restart](client-ids-repeated.md)
 - [`EXPIREAT` let a re-sent push through `unique_pushes`](expireat-let-a-resend-through.md)
 - [`INFO` stood still on a starved node](info-lagged-on-a-starved-node.md)
+- [`UNSUBSCRIBE` was answered without the last messages of a shard that was down](unsubscribe-passed-a-lost-shards-messages.md)
+- [`WB.ONCE id RENAME` into a full shard panicked its node](rename-into-a-full-shard-panicked.md)
+- [`XREAD BLOCK` missed an entry that was removed at once](blocked-reader-missed-an-entry.md)
 - [`apply` overlooked edits on the hosts](apply-overlooked-edits-on-hosts.md)
+- [`apply` stuck to a node that had been cut off](apply-stuck-to-a-cut-off-node.md)
 - [`apply` took a limit of 2 bytes, and an archive that could not be written](apply-took-useless-settings.md)
 - [`apply` took files that locked the admin out](apply-locked-the-admin-out.md)
 - [`backups` listed a date that `restore` refused](new-shard-stood-in-for-a-missing-one.md)
 - [`drain` and `replace` hung, or reported a false success](drain-misjudged-its-end.md)
 - [`excuse --region` failed amid an upgrade, though it had worked](excuse-failed-amid-an-upgrade.md)
+- [`lost --put-back` repeated a job whose stream had been deleted](deleted-stream-hid-a-delivery.md)
+- [`lost --put-back` repeats a job that left no trace](put-back-repeats-a-job-that-left-no-trace.md)
 - [`restart` waited for a node that had been drained](restart-awaited-a-drained-node.md)
 - [`restore-keys` forgot parts of a stream](restore-keys-forgot-parts-of-a-stream.md)
 - [`restore-keys` gave up at one refused read](restore-keys-gave-up-at-a-refused-read.md)
+- [`restore` passed over a spare that had held a seat](restore-passed-over-former-spares.md)
 - [`status --can-stop` took a holder for a spare](can-stop-took-a-holder-for-a-spare.md)
+- [`waybill lost` left out a region whose lane was closed](closed-lane-hid-lost-jobs.md)
 - [`waybill lost` misjudged where a push could be waiting](lost-asked-the-wrong-nodes.md)
 - [`waybill lost` named jobs that had run](lost-named-jobs-that-had-run.md)
 - [`waybill lost` read only the latest 250,000 takes](lost-read-one-page-of-takes.md)
