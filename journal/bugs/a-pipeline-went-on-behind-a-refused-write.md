@@ -20,8 +20,9 @@
 - **Fix.** `wire::is_over_limit` names the refusals for a size or a cost. They raise the usual fence, and from level 3 on the shard voids what is already on its way.
   `NOPERM`, a plain `CROSSSLOT` and a transaction's syntax errors raise none, since Redis gives those too.
   Nor does `ERR string exceeds maximum allowed size`: with it, the pipelined comparison with Redis failed.
-- **Cost.** Such an error waits 250 ms. A request that is too large to parse has no slot, so it fails all writes of a shared connection for that long.
-- **Tests.** `any_pipeline_ends_at_a_write_that_is_too_large` and `a_write_that_costs_too_much_stops_the_later_writes_to_its_slot`.
+- **Cost.** Such an error waits 250 ms.
+- **What remains.** A request that is too large to parse has no slot. A fence for all slots was tried, and failed 115 other callers' writes on one shared connection. The parser would have to name the key.
+- **Tests.** `known_bug_a_pipeline_that_is_not_strict_goes_on_behind_a_write_too_large_to_parse` and `a_write_that_costs_too_much_stops_the_later_writes_to_its_slot`.
 
 ## Any pipeline, behind a write that arrived slowly
 

@@ -7,6 +7,7 @@
 **Cause.** The gateway left only small writes in one slot to their shard.
 
 **Fix.** It marks any remembered write that it would refuse for memory (`pipeline/repeats.rs`). An upload begins anew under another name, and holds no longer ask for room. Such a write's `OOM` raises no fence behind another, or a busy connection would never be served again.
+Nor does its shard void what follows it: an independent check saw that give pops `TRYAGAIN` as a full shard got room.
 
 **Cost.** A large first try is uploaded before it gets `OOM`, and a full shard takes one upload at a time.
 

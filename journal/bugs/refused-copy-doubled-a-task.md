@@ -10,7 +10,7 @@
 Otherwise it gets `UNKNOWN`.
 
 **Rejected.** Passing on any reply. The copy may be a new `INCR`, which would then see a count from before it was sent.
-We first passed on a script's `OK`. An independent check then had a new, equal call confirmed that never ran.
+The first version passed on a script's `OK`, and an independent check saw a new call acknowledged and never run. It also forgot the outcome while a copy stood behind another write, which then hung.
 
 **Cost.** A closed connection stays for 5 s, or while a copy waits. A client whose copy times out too may take its next to another node.
 

@@ -25,6 +25,9 @@ pub struct Screen {
     /// Any op but a `WB.ONCE` may have this, from level 3.
     #[prost(message, optional, tag = "4")]
     pub first_try: Option<Time>,
+    /// Its gateway is already refusing the writes behind an earlier `OOM`, so its own `OOM` voids none.
+    #[prost(bool, tag = "5")]
+    pub is_fenced: bool,
 }
 
 impl Screen {

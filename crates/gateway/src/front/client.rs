@@ -75,9 +75,6 @@ const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
 /// A subscriber's input is left unparsed while this many of its changes have not taken effect.
 const PENDING_CHANGES_MAX: usize = 4096;
 
-/// No limit on arguments or keys refuses a command that has no more than this.
-const MODEST_ARGUMENTS: usize = 1024;
-
 const MALFORMED: &str = "ERR a replica sent a malformed reply";
 
 /// Visits this node's replica of a shard. Returns `None` if there is none, or it cannot be read at once.
@@ -116,8 +113,6 @@ pub struct Client {
     pub unread: Unread,
     pub exchange: Exchange,
     twins: giving_up::Twins,
-    /// A write of its open transaction has been refused for its size.
-    is_oversized: bool,
     /// [`PubSub`] may know of it.
     is_subscriber: bool,
     /// The position in the output at which its last notice ends. It gets no more until then.
@@ -163,7 +158,6 @@ impl Client {
             unread: Unread::default(),
             exchange: Exchange::default(),
             twins: Default::default(),
-            is_oversized: false,
             life: Life::Open,
             departure: Departure::Staying,
             is_subscriber: false,
@@ -599,10 +593,8 @@ impl Client {
             }
             let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
             // A request that was too large to be parsed may have been a write.
-            let is_checked = self.pipeline.is_strict() || self.profile.transaction.is_open();
-            let is_write = parsed.as_ref().map_or(true, |args| {
-                (is_checked || args.len() > MODEST_ARGUMENTS) && preview::is_write(args)
-            });
+            let is_strict_write = self.pipeline.is_strict()
+                && parsed.as_ref().map_or(true, |args| preview::is_write(args));
             let action = match parsed {
                 Ok(args) if self.awaits_owners(&args, arrival, &node.shards) => {
                     self.input.defer(args, waiting_since);
@@ -615,15 +607,16 @@ impl Client {
                 }
                 Err(error) => Action::Close(error.reply()),
             };
-            let raises_fence = self.review_refusal(&action, is_write);
+            if is_strict_write
+                && !self.profile.transaction.is_open()
+                && matches!(&action, Action::Reply(Reply::Error(it)) if wire::is_refusal(it.as_bytes()))
+            {
+                self.pipeline.end_strict_pipeline();
+            }
             let reply_bytes = match action {
                 Action::Survey(args) => {
                     self.input.stall();
                     return Some(args);
-                }
-                Action::Reply(error) if raises_fence => {
-                    self.pipeline.push_oversized(error, arrival);
-                    0
                 }
                 action => self.act(action, arrival, node, local),
             };
@@ -631,23 +624,6 @@ impl Client {
             self.count_usage(&mut node.server);
         }
         None
-    }
-
-    /// Ends a strict pipeline at a write that the gateway itself refuses. Returns whether another pipeline must be fenced.
-    #[inline]
-    fn review_refusal(&mut self, action: &Action, is_write: bool) -> bool {
-        let error = match action {
-            Action::Reply(Reply::Error(text)) if is_write => Some(text.as_bytes()),
-            _ => None,
-        };
-        self.is_oversized |= error.is_some_and(wire::is_over_limit);
-        if self.profile.transaction.is_open() {
-            return false;
-        }
-        if self.pipeline.is_strict() && error.is_some_and(wire::is_refusal) {
-            self.pipeline.end_strict_pipeline();
-        }
-        std::mem::take(&mut self.is_oversized) && error.is_some() && !self.pipeline.is_strict()
     }
 
     /// Whether the command is put off until a shard has been heard. That uses up its time, so it fails if none is.

@@ -78,7 +78,7 @@ struct Abandoned {
 pub struct Retries {
     failed: BTreeMap<u64, Failed>,
     abandoned: BTreeMap<(IpAddr, u64), Abandoned>,
-    /// Each with when it was last asked for.
+    /// Each with when it is forgotten, which is never while a copy is queued.
     fates: BTreeMap<Orphan, (Fate, Duration)>,
     next_sweep: Duration,
 }
@@ -129,7 +129,7 @@ impl Retries {
             known.writes.push(write);
             known.at = now;
             if let Some(orphan) = write.orphan {
-                self.fates.entry(orphan).or_insert((Fate::Pending, now)).1 = now;
+                self.fates.entry(orphan).or_insert((Fate::Pending, now)).1 = now + RESENT_WITHIN;
             }
         }
     }
@@ -138,22 +138,30 @@ impl Retries {
     pub fn take_resend(&mut self, now: Duration, host: IpAddr, plan: &Plan) -> Option<Likeness> {
         let write = (!self.abandoned.is_empty()).then(|| Likeness::of(plan))??;
         let known = self.abandoned.get_mut(&(host, write.name));
-        known.filter(|it| now < it.at + RESENT_WITHIN)?.writes.pop()
+        let mut first = known.filter(|it| now < it.at + RESENT_WITHIN)?.writes.pop()?;
+        match first.orphan.and_then(|it| self.fates.get_mut(&it)) {
+            Some((_, until)) => *until = Duration::MAX,
+            None => first.orphan = None,
+        }
+        Some(first)
     }
 
     /// Whether a copy waits for the orphan's outcome, or may yet come.
     pub fn is_awaited(&self, now: Duration, orphan: Orphan) -> bool {
-        self.fates.get(&orphan).is_some_and(|&(_, asked)| now < asked + RESENT_WITHIN)
+        self.fates.get(&orphan).is_some_and(|&(_, until)| now < until)
     }
 
     pub fn note_fate(&mut self, orphan: Orphan, fate: Fate) {
         self.fates.entry(orphan).and_modify(|it| it.0 = fate);
     }
 
-    pub fn ask_fate(&mut self, now: Duration, orphan: Orphan) -> Fate {
-        let Some((fate, asked)) = self.fates.get_mut(&orphan) else { return Fate::MayHaveRun };
-        *asked = now;
-        *fate
+    pub fn fate_of(&self, orphan: Orphan) -> Fate {
+        self.fates.get(&orphan).map_or(Fate::MayHaveRun, |it| it.0)
+    }
+
+    /// The copy of this write no longer waits.
+    pub fn forget_fate(&mut self, first: Likeness) {
+        first.orphan.and_then(|it| self.fates.remove(&it));
     }
 
     /// Forgets the writes that nobody retries any more.
@@ -161,7 +169,7 @@ impl Retries {
         if now >= self.next_sweep {
             self.next_sweep = now + RESENT_WITHIN;
             self.failed.retain(|_, it| now < it.last + ONCE_WINDOW);
-            self.fates.retain(|_, (_, asked)| now < *asked + RESENT_WITHIN);
+            self.fates.retain(|_, (_, until)| now < *until);
             self.abandoned.retain(|_, it| now < it.at + RESENT_WITHIN);
         }
     }

@@ -24,7 +24,8 @@ impl Pipeline {
         }
         let change = plan.change.as_ref().expect("it is a write");
         let is_full = |shard| shards.get(shard).is_full();
-        let lacks_room = self.cut_of(number) == Some(Failure::Full)
+        let is_fenced = self.cut_of(number) == Some(Failure::Full);
+        let lacks_room = is_fenced
             || match &plan.crossing {
                 Some(crossing) => crossing.filled_shards(shards.map()).any(is_full),
                 None => {
@@ -39,7 +40,13 @@ impl Pipeline {
             if plan.crossing.as_ref().is_some_and(|it| it.attempt().is_some()) {
                 self.hold_again_from(number, shards);
             }
-            self.queue.replan(number, |it| it.leave_to_shard(lacks_room, first_try));
+            let news = Screen {
+                admits_only_repeat: lacks_room,
+                is_fenced,
+                first_try,
+                ..Screen::default()
+            };
+            self.queue.replan(number, |it| it.leave_to_shard(&news));
             self.rename_upload(number, shards);
         }
     }
@@ -69,11 +76,13 @@ impl Plan {
     }
 
     /// `OOM` says that a write was not applied, and of a retry only its shard knows that. See [`Screen`].
-    pub(super) fn leave_to_shard(&mut self, lacks_room: bool, first_try: Option<wire::Time>) {
+    pub(super) fn leave_to_shard(&mut self, news: &Screen) {
+        let Screen { admits_only_repeat: lacks_room, is_fenced, first_try, .. } = *news;
         let may_store = self.may_store();
         let (Work::One(piece), Some(change)) = (&mut self.work, &mut self.change) else { return };
         let mut screen: Screen = Op::screen_of(&piece.op).unwrap_or_default();
         screen.admits_only_repeat |= lacks_room;
+        screen.is_fenced |= is_fenced;
         screen.first_try = screen.first_try.or(first_try);
         piece.op = Op::with_screen(&piece.op, &screen);
         change.is_dated = screen.first_try.is_some();

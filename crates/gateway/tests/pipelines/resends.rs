@@ -94,18 +94,43 @@ fn one_that_has_got_unknown_is_still_applied_at_the_heal() {
 fn its_programs_later_write_follows_it_even_through_another_connection() {
     let rig = &mut rig_with_hold(600);
     let first = connect(rig, "redis-py");
-    rig.gateway.handle_link_down(rig.now, NEAR[1]);
-    rig.send(first, "RPUSH bar a\r\nSET foo old\r\n");
-    assert_eq!(rig.wait(first, 2100), ["-UNKNOWN"; 2]);
+    rig.send(first, "RPUSH bar a\r\n");
+    assert_eq!(rig.wait(first, 2100), ["-UNKNOWN"]);
     rig.gateway.handle_closed(rig.now, first);
     let next = connect(rig, "redis-py");
-    rig.send(next, "SET foo job\r\n");
-    rig.open(NEAR[1], Duration::ZERO);
+    rig.send(next, "RPUSH bar job\r\n");
     assert!(rig.wait(next, 300).is_empty() && !has_sent_job(rig));
     rig.count(NEAR[0], 1);
-    assert!(rig.wait(next, 300).is_empty() && !has_sent_job(rig));
-    rig.count(NEAR[1], 1);
     assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig));
+}
+
+#[test]
+fn a_pipeline_in_doubt_at_one_shard_holds_up_no_write_to_another() {
+    let rig = &mut rig_with_hold(600);
+    let first = connect(rig, "redis-py");
+    rig.send(first, "RPUSH bar a\r\nRPUSH foo a\r\n");
+    assert_eq!(rig.wait(first, 2500), ["-UNKNOWN", "-TRYAGAIN"]);
+    let next = connect(rig, "redis-py");
+    rig.send(next, "RPUSH foo job\r\n");
+    assert!(rig.wait(next, 5).is_empty() && has_sent_job(rig));
+}
+
+#[test]
+fn a_copy_behind_another_held_write_still_learns_the_first_ones_outcome() {
+    let rig = &mut rig_with_hold(600);
+    give_up(rig, "INCR {bar}job\r\n");
+    cut(rig);
+    let second = rig.client();
+    rig.send(second, "SET bar 1\r\nINCR {bar}job\r\n");
+    rig.wait(second, 12_000);
+    rig.gateway.handle_closed(rig.now, second);
+    let last = rig.client();
+    rig.send(last, "INCR {bar}job\r\n");
+    rig.open(NEAR[0], Duration::ZERO);
+    rig.wait(last, 150);
+    rig.submits.clear();
+    rig.tell(NEAR[0], 1, 1, Outcome::Void);
+    assert!(rig.wait(last, 300).is_empty() && has_sent_job(rig));
 }
 
 #[test]

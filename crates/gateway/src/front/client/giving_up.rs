@@ -27,7 +27,7 @@ impl Client {
     pub(super) fn forewarn(&mut self, now: Duration, node: &mut Node) {
         if self.pipeline.holds_reads() {
             self.write_replies(now, node);
-            let replies = self.pipeline.forewarn(now);
+            let replies = self.pipeline.forewarn(now, &node.shards);
             if !replies.is_empty() {
                 node.unordered.insert(now, self.conduct.peer(), self.pipeline.written_slots());
             }
@@ -142,14 +142,12 @@ impl Client {
     pub(super) fn await_fate(&mut self, now: Duration, node: &mut Node) -> Result<(), Wait> {
         let next = self.twins.copies.front().filter(|it| it.0 == self.pipeline.progress().1);
         let Some(&(_, first)) = next else { return Ok(()) };
-        let fate = first.orphan.map_or(Fate::MayHaveRun, |it| node.retries.ask_fate(now, it));
-        if fate == Fate::Pending {
-            let later = self.twins.copies.iter().filter_map(|it| it.1.orphan);
-            later.for_each(|it| _ = node.retries.ask_fate(now, it));
-            return Err(Wait::Until(now + FATE_CHECK));
-        } else if fate != Fate::Void {
-            node.shards.show(|view| self.pipeline.end_copy(now, view));
+        match first.orphan.map_or(Fate::MayHaveRun, |it| node.retries.fate_of(it)) {
+            Fate::Pending => return Err(Wait::Until(now + FATE_CHECK)),
+            Fate::MayHaveRun => node.shards.show(|view| self.pipeline.refuse_copy(now, view)),
+            Fate::Void => {}
         }
+        node.retries.forget_fate(first);
         self.twins.copies.pop_front();
         Ok(())
     }
@@ -163,7 +161,8 @@ impl Client {
         if self.twins.orphans.pop_front_if(|it| *it == number).is_some() {
             node.retries.note_fate((self.profile.id, number), Fate::of(command));
         }
-        self.twins.copies.pop_front_if(|it| it.0 == number).is_some()
+        let copy = self.twins.copies.pop_front_if(|it| it.0 == number);
+        copy.inspect(|it| node.retries.forget_fate(it.1)).is_some()
     }
 }
 
