@@ -12,3 +12,5 @@ Nor does its shard void what follows it: an independent check saw that give pops
 **Cost.** A large first try is uploaded before it gets `OOM`, and a full shard takes one upload at a time.
 
 **Tests.** `a_full_shard_is_sent_a_retry_that_is_uploaded_in_parts` and the two that follow it, in `crates/gateway/tests/pipelines/resends.rs`.
+
+**Still open.** An independent check of this fix found that a fenced retry's `OOM` takes a commit, in which the fence can end. Later writes then pass it. They should wait for its verdict.

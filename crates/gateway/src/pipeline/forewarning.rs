@@ -15,10 +15,9 @@ use crate::shards::Shards;
 
 impl Pipeline {
     /// The early replies to all commands, if a [hurried](Pipeline::hurry_push) one has run out of time.
-    /// A pipeline that also reads or takes gets none, and fails instead. So does one that spans shards, or one shard
-    /// that is down would hold up the writes to another.
+    /// A pipeline that also reads or takes gets none, and fails instead.
     #[inline]
-    pub fn forewarn(&mut self, now: Duration, shards: &Shards) -> Vec<Reply> {
+    pub fn forewarn(&mut self, now: Duration) -> Vec<Reply> {
         let (head, tail) = (self.queue.head(), self.queue.tail());
         let is_due = |it: &Command| {
             it.is_hurried() && it.awaits_outcome() && self.deadline(it).is_some_and(|at| at <= now)
@@ -29,10 +28,6 @@ impl Pipeline {
         let hold = self.patience();
         if self.queue.at(head).plan().has_only(|_, args| is_for_celery(args)) {
             self.queue.update(head, |it| it.resume_hold(hold));
-            return Vec::new();
-        }
-        let owners = self.queue.range(head..tail).flat_map(|it| it.plan().owners(shards));
-        if BTreeSet::from_iter(owners).len() > 1 {
             return Vec::new();
         }
         let replies = Option::<Vec<_>>::from_iter(self.queue.range(head..tail).map(early_reply));

@@ -27,7 +27,7 @@ impl Client {
     pub(super) fn forewarn(&mut self, now: Duration, node: &mut Node) {
         if self.pipeline.holds_reads() {
             self.write_replies(now, node);
-            let replies = self.pipeline.forewarn(now, &node.shards);
+            let replies = self.pipeline.forewarn(now);
             if !replies.is_empty() {
                 node.unordered.insert(now, self.conduct.peer(), self.pipeline.written_slots());
             }
