@@ -157,6 +157,8 @@ pub struct Segments {
     /// The file of the last segment, while it is being written.
     writing: Option<Box<dyn File>>,
     limit: u64,
+    /// The size of the segment that last gave way. One large block makes it far more than the usual.
+    pushed_out_bytes: u64,
 }
 
 impl Segments {
@@ -190,16 +192,24 @@ impl Segments {
         let names = disk.list()?.into_iter();
         let mut segments = Vec::from_iter(names.filter_map(|name| Segment::parse(series, name)));
         segments.sort_by_key(|it| it.span.after);
-        Ok(Segments { disk, series: series.into(), segments, writing: None, limit: u64::MAX })
+        Ok(Segments {
+            disk,
+            series: series.into(),
+            segments,
+            writing: None,
+            limit: u64::MAX,
+            pushed_out_bytes: 0,
+        })
     }
 
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|it| it.bytes).sum()
     }
 
-    /// Whether another segment would push none out.
+    /// Whether the segment before its oldest would push none out.
     pub fn has_room(&self) -> bool {
-        self.bytes().saturating_add(2 * self.segment_bytes()) < self.limit
+        let needed = self.pushed_out_bytes.max(2 * self.segment_bytes());
+        self.bytes().saturating_add(needed) < self.limit
     }
 
     /// Drops the oldest segments, now and from now on, as far as the series would exceed this size.
@@ -318,7 +328,8 @@ impl Segments {
     fn make_room(&mut self, needed: u64) -> io::Result<()> {
         let mut bytes = self.bytes() + needed;
         while bytes > self.limit && !self.segments.is_empty() {
-            bytes -= self.segments[0].bytes;
+            self.pushed_out_bytes = self.segments[0].bytes;
+            bytes -= self.pushed_out_bytes;
             self.remove(0)?;
         }
         Ok(())

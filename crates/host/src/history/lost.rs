@@ -225,8 +225,11 @@ impl Watch {
     }
 
     fn add_known_losses(&mut self, answers: &[Found]) {
-        let known = answers.iter().flat_map(|it| &it.known_lost);
-        let known = BTreeMap::from_iter(known.map(|it| (it.id, it.time)));
+        let mut known = BTreeMap::<u64, Time>::new();
+        for Trail { id, time, .. } in answers.iter().flat_map(|it| &it.known_lost) {
+            let looked = known.entry(*id).or_default();
+            *looked = (*looked).max(*time);
+        }
         for take in self.jobs.values_mut().flat_map(|job| &mut job.takes) {
             let looked = known.get(&take.trail.id).copied().unwrap_or_default();
             take.traced_through = take.traced_through.max(looked);
@@ -407,6 +410,33 @@ mod tests {
             let mut job = Job { takes: vec![Take::new(take)], departures, waiting: Vec::new() };
             job.match_takes();
             assert_eq!(!job.takes[0].is_open(), delivers, "{nanos} {index}");
+        }
+    }
+
+    #[test]
+    fn a_loss_that_one_alarm_knows_is_named_though_another_replica_has_more_history() {
+        let take = trail(9000, 0, 1);
+        let replica = |gap_through, looked: Option<u64>, awaits_peers| Found {
+            now: Time::from_nanos(30_000),
+            departures: vec![take],
+            gaps: vec![Span { after: 0, through: gap_through }],
+            known_lost: Vec::from_iter(looked.map(|it| trail(it, 0, 1))),
+            awaits_peers,
+            ..Found::default()
+        };
+        for awaits_peers in [true, false] {
+            let found = [Found::best_of([
+                replica(20_000, Some(25_000), true),
+                replica(20_000, Some(12_000), true),
+                replica(15_000, None, awaits_peers),
+            ])
+            .unwrap()];
+            assert_eq!(found[0].whole_after().nanos(), 15_000);
+            let mut watch = Watch::default();
+            watch.add_takes(ShardId(0), &found[0], &mut HashSet::new());
+            watch.add_known_losses(&found);
+            watch.add_traces(&found);
+            assert_eq!(watch.judge(&found).lost, [(take.time, take.id)]);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What is asked of one shard's history, and what it answers. A subcommand sends these in `WB.HISTORY`, and
 //! nodes pass them on over transfer links.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use bytes::Bytes;
@@ -244,6 +245,21 @@ impl Found {
     pub fn beginning(&self) -> Option<Time> {
         let leading = self.gaps.iter().filter(|gap| gap.after == 0);
         leading.map(|gap| Time::from_nanos(gap.through)).max()
+    }
+
+    /// Takes the answers of one shard's replicas until one is current and lacks nothing that its peers may have.
+    /// If none is, it returns the best. Each node's alarm looks at its own times, so what any of them knows is kept.
+    pub fn best_of(replicas: impl IntoIterator<Item = Found>) -> Option<Found> {
+        let (mut answers, mut known_lost) = (Vec::new(), Vec::new());
+        for mut found in replicas {
+            known_lost.append(&mut found.known_lost);
+            if !found.is_behind && !found.awaits_peers {
+                return Some(Found { known_lost, ..found });
+            }
+            answers.push(found);
+        }
+        let rank = |it: &Found| (it.is_behind, Reverse(it.legacies.len()), it.whole_after());
+        Some(Found { known_lost, ..answers.into_iter().min_by_key(rank)? })
     }
 
     /// Adds the answer to the same question for the records up to `rest_through`.

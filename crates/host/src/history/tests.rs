@@ -24,15 +24,45 @@ fn apply(history: &History, stamp: u64, records: Vec<u8>, data_bytes: u64) {
     history.accept(vec![batch], through, data_bytes);
 }
 
+/// So many bytes that do not compress.
+fn noise(bytes: u64) -> Vec<u8> {
+    (0..bytes / 8).flat_map(|it| xxh3_64(&it.to_le_bytes()).to_le_bytes()).collect()
+}
+
+#[test]
+fn a_large_segment_that_was_pushed_out_is_not_copied_again_until_it_fits() {
+    let disk = SimulatedDisk::default();
+    let (history, peer) = (history_on(&disk), history_on(&SimulatedDisk::default()));
+    peer.set_size(16 * MIB);
+    for (stamp, bytes) in [(1, 3 * MIB), (2, 2 * MIB)] {
+        for replica in [&history, &peer] {
+            apply(replica, stamp, noise(bytes), 0);
+            replica.sync().unwrap();
+        }
+    }
+    assert_eq!(history.status().whole_after[0].nanos(), 1);
+    assert_eq!(history.wants(), []);
+
+    // A start has forgotten its size, and learns it from one copy.
+    let config = Config { size: 8 * MIB, log_size: 4 * MIB };
+    let history = History::open_at(Arc::new(disk), config, Time::from_nanos(2)).unwrap();
+    history.fill_from(|want| Ok(peer.lend(want))).unwrap();
+    assert_eq!(history.wants(), []);
+
+    history.set_size(16 * MIB);
+    history.write().unwrap();
+    history.fill_from(|want| Ok(peer.lend(want))).unwrap();
+    history.write().unwrap();
+    assert_eq!(history.status().whole_after[0], Time::ZERO);
+}
+
 #[test]
 fn it_leaves_room_for_the_log_and_the_next_checkpoint() {
     let disk = SimulatedDisk::default();
     disk.set_capacity(Some(8 * MIB));
     let history = history_on(&disk);
-    let noise =
-        Vec::from_iter((0..4096u64).flat_map(|it| xxh3_64(&it.to_le_bytes()).to_le_bytes()));
     for stamp in 1..=200 {
-        apply(&history, stamp, noise.clone(), 2 * MIB);
+        apply(&history, stamp, noise(32 << 10), 2 * MIB);
         history.write().unwrap();
     }
     assert!((MIB / 2..=MIB).contains(&disk.used_bytes()));

@@ -1,6 +1,5 @@
 //! Puts queries to the shards' histories, and an admin's requests to other machines, away from the gateway's loop.
 
-use std::cmp::Reverse;
 use std::io::{self, BufReader, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -101,22 +100,15 @@ fn ask_majority(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Resu
         .with_context(|| format!("the node's cluster file has no shard {shard}"))?
 }
 
-/// Asks the shard's replicas, nearest first, until one is current and lacks nothing that its peers may have.
-/// If none is, it returns the best answer.
+/// Asks the shard's replicas, nearest first, as far as [`Found::best_of`] needs them.
 pub(super) fn ask_shard(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Result<Found> {
     let config = &identity.config;
     ensure!(config.has_shard(shard), "the node's cluster file has no shard {shard}");
-    let (mut answers, mut problems) = (Vec::new(), Vec::new());
-    for (node, link) in links(identity, shard) {
-        match link.map_err(Into::into).and_then(|link| ask_replica(link, query)) {
-            Ok(found) if !found.is_behind && !found.awaits_peers => return Ok(found),
-            Ok(found) => answers.push(found),
-            Err(why) => problems.push(format!("{}: {why:#}", config.holder_name(node))),
-        }
-    }
-    let best = answers
-        .into_iter()
-        .min_by_key(|it| (it.is_behind, Reverse(it.legacies.len()), it.whole_after()));
+    let mut problems = Vec::new();
+    let best = Found::best_of(links(identity, shard).filter_map(|(node, link)| {
+        let answer = link.map_err(Into::into).and_then(|link| ask_replica(link, query));
+        answer.map_err(|why| problems.push(format!("{}: {why:#}", config.holder_name(node)))).ok()
+    }));
     best.with_context(|| problems.join("; "))
 }
 
