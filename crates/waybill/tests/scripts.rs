@@ -463,6 +463,22 @@ mod deadly {
         assert!(cluster.log(&node_in(cluster, region).name).contains(reason));
     }
 
+    #[test]
+    fn scripts_run_under_a_limit_on_the_data_segment() {
+        let cluster = TestCluster::start(1);
+        for region in REGIONS {
+            let pid = Pid::from_raw(node_in(&cluster, region).pid.unwrap() as i32);
+            let limit = Rlimit { current: Some(1500 << 20), maximum: Some(1500 << 20) };
+            prlimit(pid, Resource::Data, limit).unwrap();
+        }
+        let mut client = patient_client(&cluster, "eu");
+        let script = "return #string.rep(string.rep('x', 1000), ARGV[1])";
+        for (name, count) in [("eval", 1), ("eval", 9000), ("eval_ro", 9000), ("eval", 9000)] {
+            let reply = say(&mut client, &[name, script, "0", &count.to_string()]);
+            assert_eq!(reply, Reply::Integer(1000 * count));
+        }
+    }
+
     /// Follows "Getting a shard past a hostile script" in docs/scripting.md.
     #[test]
     fn the_operator_gets_a_shard_past_a_script_that_ends_its_nodes() {

@@ -12,8 +12,7 @@ use std::ptr;
 const REGION_ALIGNMENT: usize = 1 << 32;
 const BLOCK_ALIGNMENT: usize = 8;
 
-/// A library function may pass the limit with one allocation before it stops. Pages that are not
-/// touched cost nothing.
+/// A library function may pass the limit with one allocation before it stops.
 const REGION_BYTES: usize = 8 * LONG_MEMORY_MAX;
 
 /// The pages beyond this go back to the system after each call.
@@ -22,6 +21,8 @@ const KEPT_BYTES: usize = 4 << 20;
 pub struct Arena {
     start: *mut u8,
     used: Cell<usize>,
+    /// Only this many bytes may be touched. The system counts those against `ulimit -d` and its commit limit, used or not.
+    writable: Cell<usize>,
 }
 
 /// A copy of all that an arena holds. It has pointers, so it fits only the arena that it came from.
@@ -42,14 +43,34 @@ impl Arena {
                 libc::munmap(mapped, before);
             }
             libc::munmap(start.byte_add(REGION_BYTES), REGION_ALIGNMENT - before);
-            let status = libc::mprotect(start, REGION_BYTES, libc::PROT_READ | libc::PROT_WRITE);
-            assert!(status == 0, "the system refused memory for scripts");
             // A long script would otherwise spend much of its time on page faults.
             let spare = start.byte_add(KEPT_BYTES);
             libc::madvise(spare, REGION_BYTES - KEPT_BYTES, libc::MADV_HUGEPAGE);
             start.cast()
         };
-        Arena { start, used: Cell::new(0) }
+        Arena { start, used: Cell::new(0), writable: Cell::new(0) }
+    }
+
+    #[inline]
+    fn set_used(&self, used: usize) {
+        if used > self.writable.get() {
+            self.set_writable(used.next_multiple_of(KEPT_BYTES));
+        }
+        self.used.set(used);
+    }
+
+    /// Panics if the system has no memory, as any other allocation does.
+    #[cold]
+    fn set_writable(&self, bytes: usize) {
+        assert!(self.used() <= bytes && bytes <= REGION_BYTES);
+        let before = self.writable.replace(bytes);
+        let access =
+            if bytes > before { libc::PROT_READ | libc::PROT_WRITE } else { libc::PROT_NONE };
+        // SAFETY: the range is within the region, and has no block.
+        let status = unsafe {
+            libc::mprotect(self.start.add(before.min(bytes)).cast(), before.abs_diff(bytes), access)
+        };
+        assert!(status == 0, "the system refused memory for scripts");
     }
 
     pub fn used(&self) -> usize {
@@ -68,7 +89,7 @@ impl Arena {
         if size > REGION_BYTES - offset {
             return ptr::null_mut();
         }
-        self.used.set(offset + size.next_multiple_of(BLOCK_ALIGNMENT));
+        self.set_used(offset + size.next_multiple_of(BLOCK_ALIGNMENT));
         // SAFETY: the new block lies within the region, and behind the old one unless it is that.
         unsafe {
             let grown = self.start.add(offset);
@@ -86,16 +107,18 @@ impl Arena {
 
     /// Forgets every block, and puts back those of the image.
     pub fn restore(&mut self, Image(image): &Image) {
-        self.used.set(image.len());
+        self.set_used(image.len());
         // SAFETY: the range is within the region, and `&mut` shows that nothing uses it.
         unsafe { ptr::copy_nonoverlapping(image.as_ptr(), self.start.cast(), image.len()) };
     }
 
     /// Forgets every block.
     pub fn clear(&mut self) {
-        if let Some(spare @ 1..) = self.used.take().checked_sub(KEPT_BYTES) {
+        self.used.set(0);
+        if let Some(spare @ 1..) = self.writable.get().checked_sub(KEPT_BYTES) {
             // SAFETY: as above.
             unsafe { libc::madvise(self.start.add(KEPT_BYTES).cast(), spare, libc::MADV_DONTNEED) };
+            self.set_writable(KEPT_BYTES);
         }
     }
 }
