@@ -23,7 +23,7 @@ These are open.
 | 62000763 | A jump ended the hold of a script at a node that had restarted in a grown cluster. It waited unparsed for news of the shards, and only parsed commands get a jump's time back. The cause is inferred from the trace, and its scene fails alike | `known_bug_a_jump_ends_the_hold…` |
 | 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. Why none knocks is not known | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
 | 62000177 | Two of four nodes were suspended, and a third restarted. The fourth's calendar made up for the time that stood still, which then leapt, so its date was 0.9 s ahead | `known_bug_dates_run_ahead…` |
-| 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. But its error says that the shard has no majority | `known_bug_long_scripts_that_wait…` |
+| 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
 | 61000467 | A `FLUSHALL` met held keys and a move, and got `UNKNOWN` with no fault | None of its own. `known_bug_57_a_late_flush…` is alike |
 | 62000862 | A `FLUSHALL` got an `UNKNOWN` that no fault explains. The seed has moves and held keys too, but was not traced | None |
 | 62000430 | Under `reads = "quorum"`, a streamed read was 11 ms over the judge's limit. It left only once earlier reads were answered, and each round took 218 ms where the judge expects 190. Why is not known | None |

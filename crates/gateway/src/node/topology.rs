@@ -10,6 +10,7 @@
 //! A list that lacks a home also gives one slot to a *marker*, which is another address of some node. A client that
 //! sends `DBSIZE` or `FLUSHALL` to each master of such a list is refused there, however long it has kept the list.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -35,6 +36,8 @@ pub struct Topology<'a> {
     /// The assignments, in the order of their slots.
     assignments: Vec<Assignment>,
     shards: &'a Shards,
+    /// See [`advertised_map`].
+    map: Cow<'a, SlotMap>,
     /// The master to which the client has connected.
     pub me: usize,
 }
@@ -44,16 +47,17 @@ impl<'a> Topology<'a> {
     pub fn at(entrance: Entrance, config: &'a Config, shards: &'a Shards) -> Option<Topology<'a>> {
         let directory = config.directory.as_ref().filter(|_| entrance.is_cluster())?;
         let health = Vec::from_iter(shards.iter().map(|shard| shard.home().health()));
-        let mut assignments = assign(directory, &health, shards.map());
-        mark_if_short(&mut assignments, directory, &health, shards.map());
+        let map = advertised_map(shards);
+        let mut assignments = assign(directory, &health, &map);
+        mark_if_short(&mut assignments, directory, &health, &map);
         let me = directory.me + directory.nodes.len() * usize::from(entrance == Entrance::Marker);
-        Some(Topology { directory, assignments, shards, me })
+        Some(Topology { directory, assignments, shards, map, me })
     }
 
     /// Gives all slots of each home that the list lacks to the marker of a neighbour, and moves no others. That looks
     /// like a failover in Redis Cluster. Redisson loses the shard channels of any slot that passes between listed masters.
     pub fn show_failovers(&mut self) {
-        let (directory, map) = (self.directory, self.shards.map());
+        let (directory, map) = (self.directory, &*self.map);
         let health = Vec::from_iter(self.shards.iter().map(|shard| shard.home().health()));
         let plain = assign(directory, &health, map);
         let masters = BTreeSet::from_iter(plain.iter().map(|it| it.node));
@@ -154,6 +158,19 @@ impl<'a> Topology<'a> {
 pub fn slots_here(directory: &Directory, health: &[Health], map: &SlotMap) -> SlotSet {
     let all = assign(directory, health, map).into_iter();
     all.filter(|it| it.node == directory.me).map(|it| it.slots).collect()
+}
+
+/// The gateway's map, with a token slot for each added shard that it has not heard. So a list that is given just after
+/// a start also has a keeper of that shard, and its home or a marker.
+fn advertised_map(shards: &Shards) -> Cow<'_, SlotMap> {
+    let mut map = Cow::Borrowed(shards.map());
+    for shard in shards.owners().unmapped() {
+        let shares = shards.ids().map(|it| map.slots(it).intersection(&hash_slots()));
+        if let Some(slot) = shares.max_by_key(SlotSet::len).and_then(|it| it.first()) {
+            map.to_mut().assign(&SlotSet::from(slot..slot + 1), shard);
+        }
+    }
+    map
 }
 
 fn hash_slots() -> SlotSet {

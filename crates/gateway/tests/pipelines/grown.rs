@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cluster::founding_slots;
+use waybill_gateway::Entrance;
 use wire::{EventSetting, Grant, Holdings, Op, Response, Time, split_ops};
 
 use super::rig::{FIRST, NEAR, Rig, SECOND};
@@ -105,4 +106,35 @@ fn a_push_to_a_list_of_unique_items_keeps_its_screen() {
     rig.wait(client, 200);
     let ops = rig.submits[0].1.batch.whole_ops();
     assert_eq!(Op::screen_of(split_ops(&ops).next().unwrap()).unwrap().keys, [SECOND]);
+}
+
+/// A scan of every master must find shard 3, which `n0` does not keep. A flush of each must be refused at the marker.
+#[test]
+fn a_list_of_masters_allows_for_the_added_shards() {
+    for has_heard_founder in [false, true] {
+        let mut rig = Rig::in_grown_cluster_of(4);
+        if has_heard_founder {
+            rig.open(NEAR[0], Duration::ZERO);
+            let (owned, active) = (founding_slots(NEAR[0].shard, 4), vec![0, 1, 2, 3]);
+            rig.respond(
+                NEAR[0],
+                Response::Holdings(Holdings { owned, active, ..Holdings::default() }),
+            );
+        }
+        let client = rig.client_at(Entrance::Cluster);
+        rig.send(client, "CLUSTER NODES\r\n");
+        let list = rig.listen(client, 10);
+        assert!(list.contains("n3:6380") && list.contains("n0:16380"), "{list}");
+    }
+}
+
+#[test]
+fn a_list_of_masters_leaves_out_a_shard_that_has_yet_to_join() {
+    let mut rig = Rig::in_grown_cluster_of(4);
+    rig.open(NEAR[0], Duration::ZERO);
+    let (owned, active) = (founding_slots(NEAR[0].shard, 1), vec![0]);
+    rig.respond(NEAR[0], Response::Holdings(Holdings { owned, active, ..Holdings::default() }));
+    let client = rig.client_at(Entrance::Cluster);
+    rig.send(client, "CLUSTER NODES\r\n");
+    assert_eq!(rig.listen(client, 10).matches("master").count(), 1);
 }

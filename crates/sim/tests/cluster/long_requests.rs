@@ -119,14 +119,13 @@ fn long_reads_in_a_row_are_all_answered() {
 
 /// Seed 62000005. They have had their share of the shard's time.
 #[test]
-#[should_panic(expected = "the shard has its majority")]
-fn known_bug_long_scripts_that_wait_too_long_are_told_that_the_shard_has_no_majority() {
+fn long_scripts_that_wait_too_long_are_not_told_that_the_shard_has_no_majority() {
     let mut script = Script::new(Plan::new(1, 3));
     let call = |it| format!("EVAL for\ti=1,ARGV[1]\tdo\tend\treturn(7) 0 {}", 110_000_000 + it);
     let clients = [0, 1, 2].map(|it| raw(&mut script, 0, call(it)));
     script.wait(12_000);
-    for (_, reply) in clients.map(|it| script.take_raw(it).remove(0)) {
-        let is_false = matches!(&reply, Reply::Error(text) if text.contains("majority"));
-        assert!(!is_false, "the shard has its majority: {reply:?}");
-    }
+    let replies = clients.map(|it| script.take_raw(it).remove(0).1);
+    let says =
+        |it| replies.iter().any(|reply| matches!(reply, Reply::Error(text) if text.contains(it)));
+    assert!(says("long requests") && !says("majority"), "{replies:?}");
 }
