@@ -76,7 +76,8 @@ pub struct Archiver {
     /// The state in which its shard was formed or restored, until that is archived.
     origin: Option<Box<Still>>,
     /// It may be the first to write to the store: it has copied no peer's state, and its shard was not just added.
-    may_be_first: bool,
+    /// That is unknown until its tape begins.
+    may_be_first: Option<bool>,
     /// A snapshot is due from this time on, in case the store lacks what the log builds on.
     snapshot_due: Time,
     /// The applied time at which its replica first served.
@@ -97,7 +98,7 @@ impl Archiver {
             spool: Line::default(),
             still: None,
             origin: None,
-            may_be_first: replica.timeline().is_some(),
+            may_be_first: replica.timeline().map(|_| true),
             snapshot_due: Time::ZERO,
             began: None,
             counts: Status::default(),
@@ -139,7 +140,8 @@ impl Archiver {
             backlog: self.backlog.clone(),
             work,
             prunes_at: prunes.then(|| replica.order().applied_time()),
-            may_create_folder: self.may_be_first && !self.backlog.has_begun(self.known.destination),
+            may_create_folder: self.may_be_first == Some(true)
+                && !self.backlog.has_begun(self.known.destination),
         })
     }
 
@@ -242,11 +244,22 @@ impl Archiver {
                 }
                 Taped::Still(still) => self.still = Some(still),
                 Taped::Origin(still) => {
-                    self.may_be_first = has_slots(&still);
+                    self.set_may_be_first(has_slots(&still));
                     self.origin = Some(still).filter(|it| self.is_writer() || !has_slots(it));
                 }
                 Taped::News(news) => self.hear(&Progress::decode(news).unwrap_or_default()),
             }
+        }
+        if self.may_be_first.is_none() && replica.taping_after().is_some() {
+            self.set_may_be_first(false);
+        }
+    }
+
+    /// After a restart, only the disk can tell that it was not.
+    fn set_may_be_first(&mut self, may_be_first: bool) {
+        self.may_be_first = Some(may_be_first);
+        if !may_be_first {
+            self.backlog.note_begun(self.known.destination);
         }
     }
 

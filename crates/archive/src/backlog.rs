@@ -133,7 +133,12 @@ impl Backlog {
         self.state().room = room;
     }
 
-    /// Whether this disk has ever heard of an upload to this store.
+    pub(crate) fn note_begun(&self, destination: u64) {
+        let mut state = self.state();
+        state.is_beginning_news |= state.marks.insert(mark_of(destination));
+    }
+
+    /// Whether this disk has ever heard of an upload to this store, or has joined a cluster that already had it.
     pub(crate) fn has_begun(&self, destination: u64) -> bool {
         self.state().marks.contains(&mark_of(destination))
     }
@@ -170,8 +175,8 @@ impl Backlog {
     }
 
     pub(crate) fn drop_archived(&self, known: &Progress) {
+        self.note_begun(known.destination);
         let mut state = self.state();
-        state.is_beginning_news |= state.marks.insert(mark_of(known.destination));
         let archived = state.pieces.keys().filter(|it| known.has(it.from, it.to));
         Vec::from_iter(archived.copied()).iter().for_each(|it| self.discard(&mut state, it));
     }

@@ -377,6 +377,29 @@ fn nothing_goes_to_the_mount_point_of_a_share_that_is_away_even_after_a_restart_
 }
 
 #[test]
+fn nor_does_anything_from_an_emptied_node_that_has_restarted() {
+    let store = TempDir::new().unwrap();
+    let share = store.path().join("share");
+    let cluster =
+        start(1, &format!("backup.to = 'file://{}'\nbackup.log_every = '1s'", share.display()));
+    await_cover(&cluster, &now(&mut patient(&cluster, "eu")));
+    await_cover(&cluster, &now(&mut patient(&cluster, "eu")));
+    cluster.kill("us-east-0").unwrap();
+    fs::rename(&share, store.path().join("away")).unwrap();
+    cluster.wipe("us-east-0").unwrap();
+    for _ in 0..2 {
+        let complaints = || cluster.log("us-east-0").matches("Mount its share").count();
+        let before = complaints();
+        start_again(&cluster, "us-east-0");
+        eventually("a complaint", || {
+            assert!(!share.exists());
+            (complaints() > before).then_some(())
+        });
+        cluster.kill("us-east-0").unwrap();
+    }
+}
+
+#[test]
 fn a_restored_shard_has_the_writes_across_shards_that_were_answered_by_its_date() {
     let store = TempDir::new().unwrap();
     let url = format!("file://{}", store.path().display());
