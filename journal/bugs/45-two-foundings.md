@@ -26,6 +26,9 @@ So it now joins a founding of the same origin that a majority confirms, as an em
 **What is open.** A shard of five can still split so that no founding has a majority. So can a smaller one if a replica also stays down, or if it is `restore` that is repeated.
 Nothing has been written then: empty the folders and form or restore them again. The cure is for disks to log what they have answered, and no time was left for that.
 
+The one scene in 500 that is still stuck, number 277 of five replicas, is no split. Three of the five disks are formed again after they have answered a fourth, which then starts on those answers.
+To the two that remain, that is a started shard which has lost a majority of its disks, and those could have committed writes. A rule that started it would also start a shard that has lost acknowledged writes, so it stays stuck.
+
 **Cost.** A founding takes up to one more round trip, and a disk that learns of it from a peer takes one more again. Empty and marked disks send a message that they did not send before.
 The golden scripts begin 10 ms later for that, and tell the same stories. Four scenes of the simulator rested on the moment of the founding or on the dice that it used up, and were changed to allow for that.
 

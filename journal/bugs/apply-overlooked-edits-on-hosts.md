@@ -7,7 +7,7 @@
 **Cause.** An edited copy keeps its `edition`, and `apply` believed that, on the word of one node.
 
 **Fix.** Each node compares its own file and the new one with the edition that they share, and names the settings that would be put back. A new edit is then refused without `--undo-host-edits`, and the unchanged file is applied again.
-We rejected comparing checksums, since paths differ by host, and a checksum cannot tell whether the new file has the host's edit too. Before a cluster's first `apply` there is no shared edition, so that one replaces the hosts' files unasked.
+We rejected comparing checksums, since paths differ by host, and a checksum cannot tell whether the new file has the host's edit too. Before a cluster's first `apply` there is no shared edition, so that one [needs another base](first-apply-undid-an-edit-on-most-hosts.md).
 
 **Test.** `an_edit_on_a_host_is_neither_overlooked_nor_undone_unasked` in `crates/waybill/tests/seats/rivals.rs`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A machine says so if its file has come from one with no seat, and a restored node does not take that file. The emptied holder still takes it, since a spare may be all that it can reach, and restarts once the file is voided.
 
-**Limits.** That is kept in memory only. It is lost if the emptied holder restarts before the restored cluster has served for a few seconds.
+At first that was kept in memory only, and [a restart lost it](spares-still-brought-back-old-news.md).
 
 **Test.** `a_restored_node_takes_no_spares_file_by_way_of_other_holders` in `crates/host/src/news.rs`.

@@ -1,6 +1,6 @@
 # A rehearsed restore wrote to the real cluster's archive
 
-**Fixed while the real cluster runs.** An independent check of the operator's tools found it. It came with keeping the applied file in backups.
+**Fixed, unless the real cluster is stopped and the copy's file is older than its `[backup]`.** An independent check of the operator's tools found it. It came with keeping the applied file in backups.
 
 **How it showed.** A copy with the same addresses and no `[backup]` got that table back from `applied`. The real cluster's `backups` then exited with 1.
 
@@ -9,6 +9,12 @@
 **Fix.** Before it takes up a file that names another store than the node's, `restore` watches that archive until its next segment is overdue. If it grows, and the node's own peers lack the file, the node keeps its own.
 Dropping `[backup]` every time would have left a really restored cluster with no archive.
 
+That did not help while the real cluster was stopped. So an edition now says since which revision its store has been in force. If the node's file is of such a revision and lacks the store, someone has taken it out, and the node keeps its own file.
+A real cluster is taken for a copy if its table was added by hand on the hosts, and it is restored from a file without that edit. `restore` says so, and what to do.
+
+**Open.** A file from before the table was applied has nothing to take out. The copy of a stopped cluster then has the same files, backup and store as the cluster itself after a loss of its disks, so no rule can tell them apart.
+Machine ids and authorities do not: clones share them, and a real restore may have new ones. Refusing until the operator chooses would halt every real restore from the hosts' first files, for the sake of a far rarer rehearsal.
+
 **Cost.** Such a restore waits until `log_every` and 4 s have passed since the last segment, and at most 64 s.
 
-**Test.** `a_copy_of_a_running_cluster_does_not_take_up_its_archive` in `crates/waybill/tests/seats/restoring.rs`.
+**Test.** `a_copy_of_a_running_cluster_does_not_take_up_its_archive` and the two after it, in `crates/waybill/tests/seats/restoring.rs`.

@@ -57,6 +57,12 @@ pub struct Edition {
     /// The time of the last restoration that its first machine knew of. A provisional edition has no other.
     #[prost(fixed64, tag = "4")]
     pub after_restoration: u64,
+    /// This copy has come from a machine with no seat, directly or not. So it may be one that a restore has left behind.
+    #[prost(bool, tag = "5")]
+    pub is_from_spare: bool,
+    /// Every revision from this one on has had the same `backup.to`. Release 0.2 leaves it out.
+    #[prost(uint32, optional, tag = "6")]
+    pub store_since: Option<u32>,
 }
 
 /// Of two editions, the one of the higher rank is in force.
@@ -238,7 +244,7 @@ mod tests {
     #[test]
     fn a_restoration_voids_only_the_editions_that_it_has_left_behind() {
         let file = |revision, time, after_restoration| {
-            News::from(Edition { revision, time, after_restoration, text: String::new() })
+            News::from(Edition { revision, time, after_restoration, ..Edition::default() })
         };
         let mut restored = file(2, 10, 0);
         restored.restoration = Some(Restoration { time: 50, kept: restored.file_rank() });

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{EditionRank, News, NodeId};
+use cluster::{Edition, EditionRank, News, NodeId};
 use prost::Message;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -69,12 +69,18 @@ struct Sender {
     /// By its own news.
     #[prost(bool, tag = "2")]
     has_seat: bool,
-    /// Its file has come to it from a machine with no seat, directly or not.
-    #[prost(bool, tag = "3")]
-    has_spares_file: bool,
 }
 
 impl Note {
+    /// Says that it has come from the machine of this name, which is taken for a spare. A note of release 0.2 does not
+    /// say so itself, and would count as a holder's.
+    pub fn attribute_to_spare(&mut self, name: &str) {
+        if let (Some(news), None) = (&self.news, &self.sender) {
+            let has_seat = news.holders.iter().any(|it| it.node.name == name);
+            self.sender = Some(Sender { name: name.into(), has_seat });
+        }
+    }
+
     /// Drops what a node that has just been restored must not take from a machine that may not have been.
     ///
     /// One that claims a seat is always heard on that, or two sets of holders could each found the shard.
@@ -85,7 +91,7 @@ impl Note {
         if !sender.has_seat {
             let successor = supposed_seat.map(|it| news.of_seat(it)).unwrap_or_default();
             *news = News { joined: std::mem::take(&mut news.joined), ..successor };
-        } else if supposed_seat.is_none() || sender.has_spares_file {
+        } else if supposed_seat.is_none() || news.file.as_ref().is_some_and(|it| it.is_from_spare) {
             (news.file, news.restoration) = (None, None);
         }
     }
@@ -94,8 +100,6 @@ impl Note {
 pub struct Spreader {
     me: String,
     has_seat: bool,
-    /// The last edition that it took from a machine with no seat, directly or not.
-    spares_file: Option<EditionRank>,
     seed: u64,
     news: Arc<News>,
     summary: Summary,
@@ -115,7 +119,6 @@ impl Spreader {
         Spreader {
             me,
             has_seat: false,
-            spares_file: None,
             seed,
             summary: Summary::of(&news),
             news: Arc::new(news),
@@ -154,6 +157,15 @@ impl Spreader {
         self.merge(now, &News { restored_seats, ..news.clone() })
     }
 
+    /// Takes in an operator's file. If a spare has been quicker with it, it now has more than that one's word.
+    pub fn publish_file(&mut self, now: Duration, file: Edition) {
+        Arc::make_mut(&mut self.news)
+            .file
+            .iter_mut()
+            .for_each(|it| it.is_from_spare &= it.rank() != file.rank());
+        self.publish(now, &file.into());
+    }
+
     fn merge(&mut self, now: Duration, news: &News) -> bool {
         let has_changed = Arc::make_mut(&mut self.news).merge(news);
         if has_changed {
@@ -167,16 +179,14 @@ impl Spreader {
     /// Takes in a peer's note, and returns the reply to it, unless the call is over.
     pub fn handle_note(&mut self, now: Duration, note: Note) -> Option<Note> {
         self.lonely_from = now + 3 * CALL_INTERVAL;
-        match (&note.news, &note.sender) {
-            (Some(news), Some(sender)) => {
-                let before = self.summary.file;
-                self.merge(now, news);
-                if self.summary.file != before && (!sender.has_seat || sender.has_spares_file) {
-                    self.spares_file = self.summary.file;
-                }
+        match (note.news, note.sender) {
+            (Some(mut news), Some(sender)) => {
+                news.file.iter_mut().for_each(|it| it.is_from_spare |= !sender.has_seat);
+                self.drop_abandoned_file(&mut news, note.summary);
+                self.merge(now, &news);
             }
             // Release 0.2 cannot say which restore an appointment follows.
-            (Some(news), None) => _ = self.publish(now, news),
+            (Some(news), None) => _ = self.publish(now, &news),
             (None, _) => {}
         }
         let (ours, theirs) = (self.summary, note.summary);
@@ -184,13 +194,23 @@ impl Spreader {
         let is_due = matches!(note.turn, 0 | 2) || note.turn == 1 && ours != theirs;
         is_due.then(|| {
             let news = (note.turn < 2 && ours != theirs).then(|| self.lacking_in(theirs));
-            let sender = news.is_some().then(|| Sender {
-                name: self.me.clone(),
-                has_seat: self.has_seat,
-                has_spares_file: ours.file.is_some() && ours.file == self.spares_file,
-            });
+            let sender =
+                news.is_some().then(|| Sender { name: self.me.clone(), has_seat: self.has_seat });
             Note { turn: note.turn + 1, summary: ours, news, sender }
         })
+    }
+
+    /// If one side has yet to hear of the last restore, and has only a spare's word for its file, the other's file stands.
+    /// Their times cannot decide that, since the clocks may have been wrong.
+    fn drop_abandoned_file(&mut self, told: &mut News, theirs: Summary) {
+        if theirs.machines == self.summary.machines || theirs.file == self.summary.file {
+            return;
+        }
+        if told.restoration < self.news.restoration {
+            told.file.take_if(|it| it.is_from_spare);
+        } else if told.restoration > self.news.restoration {
+            Arc::make_mut(&mut self.news).file.take_if(|it| it.is_from_spare || !self.has_seat);
+        }
     }
 
     fn lacking_in(&self, theirs: Summary) -> News {
@@ -247,7 +267,7 @@ impl Summary {
 
 #[cfg(test)]
 mod tests {
-    use cluster::{Contact, Edition, Joined};
+    use cluster::{Contact, Joined};
 
     use super::*;
 
@@ -275,6 +295,7 @@ mod tests {
             let mut machine = Spreader::new(me.to_string(), News::default(), me as u64 * 7919);
             let peer = |it: usize| Peer { name: it.to_string(), is_near: it % 4 == me % 4 };
             machine.set_peers((0..count).map(peer).collect());
+            machine.set_has_seat(true);
             machine
         }
 
@@ -338,7 +359,6 @@ mod tests {
             teller.set_has_seat(first_has_seat);
             for me in 1..4 {
                 let mut holder = Fleet::machine(me, 4);
-                holder.set_has_seat(true);
                 let mut note = teller.handle_note(Duration::ZERO, holder.first_note()).unwrap();
                 let is_restored = me == 3;
                 if is_restored {
@@ -349,6 +369,31 @@ mod tests {
                 teller = holder;
             }
         }
+    }
+
+    #[test]
+    fn a_spare_of_release_0_2_brings_back_no_holder_and_no_file() {
+        let holder = cluster::Holder::new(NodeId(0), 1, spare("a").joined["a"].node.clone());
+        let told = |has_served: bool, is_spare: bool| {
+            let restored_seats = has_served.then_some((0, 50)).into_iter().collect();
+            let mut restored =
+                Spreader::new("0".into(), News { restored_seats, ..News::default() }, 0);
+            let mut old =
+                Spreader::new("b".into(), News { holders: (&holder).into(), ..file(3, 40) }, 1);
+            let mut note = old.handle_note(Duration::ZERO, restored.first_note()).unwrap();
+            note.sender = None;
+            if is_spare {
+                note.attribute_to_spare("b");
+            }
+            if !has_served {
+                note.screen(|_| None);
+            }
+            restored.handle_note(Duration::ZERO, note);
+            restored.news().clone()
+        };
+        assert_eq!(*told(false, true), News::default());
+        assert_eq!(told(true, true).holders.get(NodeId(0)), None);
+        assert_eq!(told(true, false).holders.get(NodeId(0)), Some(&holder));
     }
 
     #[test]

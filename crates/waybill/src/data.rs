@@ -294,6 +294,11 @@ fn print_applied_file(file: &AppliedFile, restore: &backup::Restore, path: &Path
         AppliedFile::Unreadable(why) => {
             println!("warning: {why:#}. {name} keeps the one that it has.")
         }
+        AppliedFile::LeftOut => println!(
+            "{from} has a later cluster file, but {path} lacks the `backup.to` that its revision had in that \
+             cluster. So {name} is taken for part of a copy, and keeps {path}. If it is not, put that setting \
+             back and restore again."
+        ),
         AppliedFile::InUse => println!(
             "{from} has a later cluster file, but its cluster is still writing its archive. So {name} \
              is taken for part of a copy, and keeps {path}. If it is not, stop that cluster and restore again."

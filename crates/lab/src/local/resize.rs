@@ -121,7 +121,10 @@ impl Cluster {
                 state.nodes.remove(name);
             }
             Ok(())
-        })
+        })?;
+        let layout = self.layout();
+        let first = layout.nodes().next().context("the cluster has no node")?;
+        node::news::pass_on_own_file(&self.config_path(), &layout.name(first))
     }
 
     fn plan_extension(&self, state: &mut State, size: Size) -> Result<()> {

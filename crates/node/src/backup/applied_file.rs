@@ -32,6 +32,8 @@ pub enum AppliedFile {
     Unreadable(anyhow::Error),
     /// Its cluster still runs elsewhere, so this is a copy, which must keep out of that one's archive.
     InUse,
+    /// Its store has been taken out of the node's own file, so this is a copy too.
+    LeftOut,
 }
 
 /// The news with which a node is restored. Nothing is written before [`RestoredNews::save`].
@@ -58,6 +60,7 @@ impl<'a> RestoredNews<'a> {
         };
         // This restore may go back to what an earlier one has left behind.
         news.restoration.take_if(|_| is_whole);
+        news.file.iter_mut().for_each(|it| it.is_from_spare = false);
         let present = own.in_force(Some(name), &news)?.1;
         let stamp = |it: &Edition| (it.revision, it.time);
         let is_later = |it: &Edition| {
@@ -68,13 +71,15 @@ impl<'a> RestoredNews<'a> {
             && let later = own.adapt(None, &found.text)?
             && continues(&later, &present)
         {
+            let is_left_out = later.backup.to.is_some()
+                && found.store_since.is_some_and(|it| it <= present.revision);
             // If this node's own peers have an applied file, they are the ones that write.
             let is_copy = later.backup.to != present.backup.to
-                && is_being_archived(&later).unwrap_or(false)
+                && (is_left_out || is_being_archived(&later).unwrap_or(false))
                 && inquire(path, name)?.1.file_rank() < Some(found.rank());
             if is_copy {
-                file = AppliedFile::InUse;
-            } else if news.merge(&found.into()) {
+                file = if is_left_out { AppliedFile::LeftOut } else { AppliedFile::InUse };
+            } else if news.merge(&Edition { is_from_spare: false, ..found }.into()) {
                 file = AppliedFile::Taken;
             }
         }

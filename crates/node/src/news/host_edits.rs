@@ -22,25 +22,33 @@ pub fn undone(own: &str, applied: Option<&str>, new: &str) -> Vec<String> {
     let is_base =
         |it: &&Table| it.contains_key("edition") && it.get("edition") == own.get("edition");
     let Some(base) = [&new, &applied].into_iter().find(is_base) else { return Vec::new() };
-    undone_since(&own, base, &new)
+    edits_since(&own, base, &new).0
 }
 
-/// The same before a cluster's first edition, where the file that most hosts have is the `base`.
-pub fn undone_by_first(own: &str, base: &str, new: &str) -> Vec<String> {
+/// The same before a cluster's first edition, where the file that most hosts began with is the `base`.
+///
+/// If most hosts have that `own` file, and the new one has any of its edits, it was made from that, and means the rest.
+pub fn undone_by_first(own: &str, is_on_most_hosts: bool, base: &str, new: &str) -> Vec<String> {
     let [own, base, new] = [own, base, new].map(|it| it.parse::<Table>().unwrap_or_default());
     let revision = |it: &Table| it.get("revision").and_then(Value::as_integer);
-    if revision(&own) < revision(&base) { Vec::new() } else { undone_since(&own, &base, &new) }
+    let (undone, kept) = edits_since(&own, &base, &new);
+    let is_meant = is_on_most_hosts && !kept.is_empty();
+    if revision(&own) < revision(&base) || is_meant { Vec::new() } else { undone }
 }
 
-fn undone_since(own: &Table, base: &Table, new: &Table) -> Vec<String> {
+/// The edited settings that the `new` file puts back, and the others.
+fn edits_since(own: &Table, base: &Table, new: &Table) -> (Vec<String>, Vec<String>) {
     let [own, base, new] = [own, base, new].map(|table| {
         let mut settings = Settings::new();
         add_table("", table, &mut settings);
         settings
     });
-    let keys = own.keys().chain(base.keys());
-    let undone = keys.filter(|it| own.get(it) != base.get(it) && new.get(it) == base.get(it));
-    BTreeSet::from_iter(undone.map(|(name, _)| name.clone())).into_iter().collect()
+    let edited = own.keys().chain(base.keys()).filter(|it| own.get(it) != base.get(it));
+    let names = |are_undone: bool| {
+        let keys = edited.clone().filter(|it| (new.get(it) == base.get(it)) == are_undone);
+        BTreeSet::from_iter(keys.map(|(name, _)| name.clone())).into_iter().collect()
+    };
+    (names(true), names(false))
 }
 
 fn add_table(prefix: &str, table: &Table, settings: &mut Settings) {

@@ -6,13 +6,14 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::Result;
-use cluster::{Config, News};
+use anyhow::{Result, ensure};
+use cluster::{Config, Contact, News};
 use host::news::Spreader;
 use rand::seq::SliceRandom;
 
 use super::locate::are_enough;
 use super::message::{Answer, Ask};
+use super::own_file::unapplied_edition;
 use super::{OwnFile, link};
 use crate::http::SURVEY_TIMEOUT;
 use crate::net::tls::PeerTls;
@@ -34,6 +35,24 @@ pub fn inquire(path: &Path, name: &str) -> Result<(Config, News)> {
     }
     config.seat(&spreader.news().holders);
     Ok((config, News::clone(spreader.news())))
+}
+
+/// Gives the file at `path`, on which the nodes run, to the spares that have joined and so cannot read it. It speaks as
+/// the node of this `name`, and tells every machine that answers, so a spare that is down gets the file later.
+pub fn pass_on_own_file(path: &Path, name: &str) -> Result<()> {
+    let (own, news) = (OwnFile::read(path)?, inquire(path, name)?.1);
+    let (text, config) = own.in_force(Some(name), &news)?;
+    let file = unapplied_edition(text, &config, &news).filter(|_| !news.joined.is_empty());
+    let Some((file, (me, _))) = file.zip(config.listed(name)) else { return Ok(()) };
+    let tls = PeerTls::load(&config, name)?;
+    let tell = |to: &Contact| {
+        let mut link = link::dial(&config, tls.as_ref(), &me, to)?;
+        link::ask(&mut link, Ask::Publish(file.clone()))?.unless_refusal()
+    };
+    let is_told = |to: &&Contact| config.check_not_banned(&to.name).is_ok() && tell(to).is_ok();
+    let told = config.contacts().iter().filter(is_told).count();
+    ensure!(told > 0, "no node takes the cluster file for the spares that have joined");
+    Ok(())
 }
 
 /// Asks more and more machines while too few have answered. It tells them nothing.

@@ -38,6 +38,7 @@ pub fn accept(
         true => admit(config, name, &hello, stream.tls()),
         false => Err(format!("{name} is a spare, and holds no seat")),
     };
+    stream.peer = hello.from;
     let refusal = verdict.as_ref().err().map(Into::into);
     stream.write_frame(&hello::Answer::new(refusal).encode_to_vec())?;
     verdict.map(|()| stream).map_err(|why| anyhow!(why))

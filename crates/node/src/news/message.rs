@@ -62,6 +62,9 @@ pub struct File {
     /// The latest edition that its sender knows of.
     #[prost(message, optional, tag = "2")]
     pub latest: Option<EditionRank>,
+    /// In an answer before the first edition, what the machine's file was until it was edited on its host.
+    #[prost(string, optional, tag = "3")]
+    pub original: Option<String>,
 }
 
 impl std::fmt::Debug for File {

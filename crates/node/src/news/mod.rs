@@ -6,6 +6,7 @@
 //! desk       one machine's copy: takes news in, saves it, passes it on, and answers requests
 //! own_file   which cluster file is in force: the machine's own, or a later one in the news
 //! host_edits which edits of the machine's own file another file would undo
+//! original   that file before those edits, until a first one is applied
 //! link       dialling a machine by name, and admitting one
 //! message    what is said on such a link
 //! locate     brings a subcommand's cluster file up to date
@@ -19,13 +20,14 @@ mod inquiry;
 pub(crate) mod link;
 mod locate;
 pub mod message;
+mod original;
 mod own_file;
 pub(crate) mod relay;
 mod saver;
 
 pub use desk::{Desk, OVERTAKEN};
 pub use host_edits::undone_by_first;
-pub use inquiry::{inquire, locate_for};
+pub use inquiry::{inquire, locate_for, pass_on_own_file};
 pub use locate::locate;
 pub(crate) use locate::locate_from;
 pub(crate) use own_file::OwnFile;

@@ -15,6 +15,8 @@ use crate::transfer::message::{read, write};
 
 /// Its name in the data folder.
 const SAVED: &str = "news";
+/// A copy of [`News::restored_seats`], which release 0.2 leaves out whenever it saves the news.
+const RESTORED_SEATS: &str = "restored-seats";
 const JOINED: &str = "joined";
 
 #[derive(Clone)]
@@ -50,11 +52,41 @@ pub fn last_applied(path: &Path, text: String) -> Option<Edition> {
     all.file
 }
 
+/// The file in force as an edition, if it has been revised on the hosts and the news has none as late.
+pub(super) fn unapplied_edition(text: &str, config: &Config, news: &News) -> Option<Edition> {
+    let is_revised = config.edition.is_some() || config.revision > 1;
+    let is_later = news.file.as_ref().is_none_or(|it| it.revision < config.revision);
+    // Every holder must give it the same time. This is the earliest that is not provisional.
+    (is_revised && is_later).then(|| Edition {
+        revision: config.revision,
+        time: 1,
+        text: text.into(),
+        ..Edition::default()
+    })
+}
+
 /// Zeros would pass for an empty message, checksum and all.
 fn decode<M: Message + Default>(file: std::io::Result<Vec<u8>>) -> Result<M> {
     let bytes = file?;
     ensure!(!bytes.starts_with(&[0; 8]), "it begins with zeros");
     read(&mut &bytes[..])
+}
+
+fn save(folder: &Path, name: &str, message: &impl Message) -> Result<()> {
+    let mut bytes = Vec::new();
+    write(&mut bytes, message)?;
+    replace(folder, name, &bytes)
+        .with_context(|| format!("cannot write {}", folder.join(name).display()))
+}
+
+/// A crash leaves the old file or the new one.
+pub(super) fn replace(folder: &Path, name: &str, bytes: &[u8]) -> std::io::Result<()> {
+    let (disk, draft) = (RealDisk::new(folder)?, format!("{name}.draft"));
+    let mut file = disk.create(&draft)?;
+    file.write_at(0, bytes)?;
+    file.sync()?;
+    disk.rename(&draft, name)?;
+    disk.sync_folder()
 }
 
 impl OwnFile {
@@ -143,30 +175,54 @@ impl OwnFile {
         };
         let saved = decode::<Saved>(bytes)
             .inspect_err(|why| warn!("{} is damaged, and is ignored: {why}", path.display()));
-        let Ok(Saved { cluster: found, news }) = saved else { return Ok(News::default()) };
+        let Ok(Saved { cluster: found, mut news }) = saved else { return Ok(News::default()) };
         if found != self.config.cluster {
             let error = FolderError::OtherCluster { found, wanted: self.config.cluster.clone() };
             return Err(error).context(format!("cannot use the data folder {}", folder.display()));
+        }
+        if news.restored_seats.is_empty()
+            && let Ok(copy) = decode::<News>(fs::read(folder.join(RESTORED_SEATS)))
+        {
+            news.restored_seats = copy.restored_seats;
         }
         Ok(news)
     }
 
     pub fn save_news(&self, name: &str, news: &News) -> Result<()> {
-        let (folder, draft) = (self.data_folder(name)?, format!("{SAVED}.draft"));
-        let saved = Saved { cluster: self.config.cluster.clone(), news: news.clone() };
-        let save = || {
-            let (disk, mut bytes) = (RealDisk::new(folder)?, Vec::new());
-            write(&mut bytes, &saved)?;
-            let mut file = disk.create(&draft)?;
-            file.write_at(0, &bytes)?;
-            file.sync()?;
-            disk.rename(&draft, SAVED)?;
-            disk.sync_folder()
-        };
-        save().with_context(|| format!("cannot write {}", folder.join(SAVED).display()))
+        let folder = self.data_folder(name)?;
+        save(folder, SAVED, &Saved { cluster: self.config.cluster.clone(), news: news.clone() })?;
+        if news.restored_seats.is_empty() {
+            return Ok(());
+        }
+        // It goes last, or a crash could leave it beside the holders that it has voided.
+        let restored_seats = news.restored_seats.clone();
+        save(folder, RESTORED_SEATS, &News { restored_seats, ..News::default() })
     }
 
     pub fn data_folder(&self, name: &str) -> Result<&Path> {
         Ok(self.config.listed(name).ok_or_else(|| cluster::Error::NoSuchNode(name.into()))?.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{Holder, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn an_appointment_under_release_0_2_still_follows_the_last_restore() {
+        let site = tempfile::tempdir().unwrap();
+        let text = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = '.'\nshards = [0]\n\
+            client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\n";
+        let own = OwnFile::with_text(&site.path().join("cluster.toml"), text.into()).unwrap();
+        let restored = News { restored_seats: [(0, 50)].into(), ..News::default() };
+        own.save_news("a", &restored).unwrap();
+        let holder = Holder::new(NodeId(0), 1, own.config.contacts().remove(0));
+        let news = News { holders: (&holder).into(), ..News::default() };
+        save(site.path(), SAVED, &Saved { cluster: "c".into(), news }).unwrap();
+        let mut read = own.read_news("a").unwrap();
+        read.merge(&restored);
+        assert_eq!(read.holders.get(NodeId(0)), Some(&holder));
     }
 }

@@ -79,6 +79,7 @@ pub fn wait_for_seat(
     let peer_address = start::check_could_hold(&as_holder(config, identity.me, name), identity.me)?;
     let folder = Folder::open_as_spare(data, &config.cluster, name)
         .with_context(|| format!("cannot use the data folder {}", data.display()))?;
+    desk.keep_original();
     let checking = desk.clone();
     desk.add_handler(move |ask| match ask {
         Ask::Check(file) => Some(check(&checking, file).into()),

@@ -76,7 +76,7 @@ impl Apply {
         let config = edit.locate()?;
         let mut relay = Relay::new(&config, &credentials)?;
         relay.avoid(&edit.config().security.banned);
-        let File { text, latest } = file_in_force(&mut relay)?;
+        let File { text, latest, .. } = file_in_force(&mut relay)?;
         ensure!(
             !text.starts_with(crate::serve::HEADING),
             "`waybill serve` takes its settings from its options; start it again with --set"
@@ -304,7 +304,7 @@ impl Change<'_> {
     }
 
     fn check(&mut self, file: &Numbered) -> Result<Roll> {
-        let ask = Ask::Check(File { text: file.text.clone(), latest: self.latest });
+        let ask = Ask::Check(File { text: file.text.clone(), latest: self.latest, original: None });
         let mut roll = Roll::call(&mut self.relay, &self.names, ask)?;
         ensure!(!roll.refusals.contains_key(OVERTAKEN), "{OVERTAKEN}. {REDO}");
         if let Some(lines) = roll.complaint() {
@@ -328,18 +328,23 @@ impl Change<'_> {
             (Vec::from_iter(roll.conditions.keys().cloned()), BTreeMap::new());
         // A spare that has joined has its token's file.
         names.retain(|name| self.edit.config().listed(name).is_some());
+        let mut originals = BTreeMap::<String, usize>::new();
         // A large fleet's files would not fit one reply.
-        for some in names.chunks(32) {
+        for some in names.chunks(16) {
             for (name, answer) in self.relay.ask_all(some, Ask::File(()))? {
-                if let Ok(Ok(File { text, .. })) = answer.map(|it| it.into_file()) {
+                if let Ok(Ok(File { text, original, .. })) = answer.map(|it| it.into_file()) {
+                    *originals.entry(original.unwrap_or_else(|| text.clone())).or_default() += 1;
                     hosts.entry(text).or_insert_with(Vec::new).push(name);
                 }
             }
         }
-        let most = hosts.values().map(Vec::len).max();
-        let bases = Vec::from_iter(hosts.iter().filter(|it| Some(it.1.len()) == most).take(2));
+        let most = originals.values().max();
+        let bases = Vec::from_iter(originals.iter().filter(|it| Some(it.1) == most).take(2));
         for (own, names) in &hosts {
-            let edits = Vec::from_iter(bases.iter().flat_map(|it| undone_by_first(own, it.0, new)));
+            let are_most = 2 * names.len() > originals.values().sum();
+            let edits = Vec::from_iter(
+                bases.iter().flat_map(|it| undone_by_first(own, are_most, it.0, new)),
+            );
             for name in names {
                 roll.conditions
                     .entry(name.clone())

@@ -78,16 +78,20 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
 
 /// A resize edits the nodes' own file, and such a spare has another.
 #[test]
-#[should_panic(expected = "the spare has an earlier file")]
-fn known_bug_a_local_resize_leaves_out_a_spare_that_has_joined() {
+fn a_local_resize_reaches_a_spare_that_has_joined() {
     let cluster = TestCluster::start_with(1, |it| it.tls = true);
     let port = lab::local::free_ports(1).unwrap();
     let token = succeeds(&cluster, &format!("invite --host 127.0.0.1 --port {port} --region eu"));
     let _joined = Joined::start(&cluster, Some(&token));
-    find(&cluster, "the spare", |it| it["state"] == "spare");
+    let name = find(&cluster, "the spare", |it| it["state"] == "spare");
     crate::resizing::run(&cluster, "local resize --shards 2").unwrap();
     let spare = eventually("its report", || {
         nodes(&cluster).into_iter().find(|it| it["state"] == "spare" && it["revision"].is_number())
     });
     assert_ne!(spare["revision"], 1, "the spare has an earlier file");
+    crate::resizing::run(&cluster, "local resize --shards 3").unwrap();
+    await_health(&cluster);
+    succeeds(&cluster, "drain eu-2");
+    assert_eq!(successor(&cluster, "eu-2"), name);
+    Operator::named(&cluster, "own").set("limits.max_clients = 77").runs("apply", 0, "in force");
 }

@@ -1,6 +1,12 @@
 //! Which holders and which cluster file a restored cluster goes on with.
 
 use std::fs;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use cluster::Edition;
+use node::news::Relay;
+use node::news::message::Ask;
 
 use super::applying::Operator;
 use super::*;
@@ -106,23 +112,93 @@ fn a_restore_that_is_refused_leaves_the_node_its_cluster_file() {
     assert_eq!(node::news::last_in_force(&cluster.config_path(), "eu-0").unwrap().revision, 1);
 }
 
+/// Waits until the restored cluster and `eu-spare-0` have the first file, and applies another.
+fn assert_goes_on_from_first_file(cluster: &TestCluster) {
+    let is_announced = |name| !cluster.data_dir(name).join("restored").exists();
+    eventually("the restore to be announced", || is_announced("eu-0").then_some(()));
+    for name in ["eu-spare-0", "us-east-0", "us-west-0", "eu-0", "ap-0"] {
+        find(cluster, "the first file", |it| it["name"] == name && it["revision"] == 1);
+    }
+    await_health(cluster);
+    Operator::named(cluster, "next").set("limits.max_clients = 88").runs("apply", 0, "Revision 2");
+}
+
 #[test]
-fn a_copy_of_a_running_cluster_does_not_take_up_its_archive() {
-    let cluster = TestCluster::start_with(1, |it| it.tls = true);
-    let (operator, site) = (Operator::named(&cluster, "own"), tempfile::tempdir().unwrap());
-    let url = format!("file://{}/vault", cluster.dir().display());
-    operator.set(&format!("backup = {{ to = '{url}', log_every = '1s' }}")).runs(
-        "apply",
-        0,
-        "Revision 2",
-    );
+fn an_emptied_holder_passes_on_no_abandoned_file_though_it_has_restarted() {
+    let cluster = start(1, 1, NEVER);
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    Operator::named(&cluster, "own").set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    restore_on_empty_disks(&cluster, "us-east-0,us-west-0,eu-0");
+    cluster.wipe("ap-0").unwrap();
+    cluster.start("eu-spare-0,ap-0").unwrap();
+    let saved = || node::news::last_in_force(&cluster.config_path(), "ap-0").unwrap().revision;
+    eventually("the spare's file", || (saved() == 2).then_some(()));
+    cluster.kill("ap-0").unwrap();
+    cluster.start("all").unwrap();
+    assert_goes_on_from_first_file(&cluster);
+}
+
+#[test]
+fn a_spare_brings_back_no_file_that_was_applied_by_a_later_clock() {
+    let cluster = start(1, 1, NEVER);
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    let text = Operator::named(&cluster, "own").replace("revision = 1", "revision = 5").text();
+    let tomorrow = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(86_400);
+    let file =
+        Edition { revision: 5, time: tomorrow.as_nanos() as u64, text, ..Edition::default() };
+    let (config, login) = (node::news::locate(&cluster.config_path()).unwrap(), Default::default());
+    Relay::new(&config, &login).unwrap().ask("eu-spare-0", Ask::Publish(file)).unwrap();
+    restore_on_empty_disks(&cluster, "us-east-0,us-west-0,eu-0,ap-0");
+    cluster.start("all").unwrap();
+    assert_goes_on_from_first_file(&cluster);
+}
+
+/// A cluster whose file has had an archive since the first revision or the second, and a backup of the second.
+fn archived_cluster(store: &Path, since_revision: u32) -> (TestCluster, String) {
+    let table = format!("backup = {{ to = 'file://{}', log_every = '1s' }}", store.display());
+    let [first, second] = [1, 2].map(|it| if it == since_revision { &table[..] } else { "" });
+    let cluster = TestCluster::start_with(1, |it| (it.tls, it.settings) = (true, first.into()));
+    let operator = Operator::named(&cluster, "own");
+    operator.set(second).set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
     succeeds(&cluster, "backup --name ap-0 --to whole");
     eventually("the archive", || (operator.tries("backups").0 == 0).then_some(()));
-    // It has an authority of its own, and so hears none of the cluster's nodes.
+    (cluster, table)
+}
+
+/// Restores a node of a copy, whose file is the hosts' without these lines. Returns whether it has an archive.
+fn copy_is_archived(cluster: &TestCluster, left_out: &str, says: &str) -> bool {
+    let site = tempfile::tempdir().unwrap();
     let copy = Operator { path: site.path().join("cluster.toml"), password: None };
     fs::copy(cluster.config_path(), &copy.path).unwrap();
+    copy.replace(left_out, "");
+    // It has an authority of its own, and so hears none of the cluster's nodes.
     node::certificates::create(&cluster::Config::load(&copy.path).unwrap()).unwrap();
-    let restore = format!("restore --name eu-0 --from {}/whole", cluster.dir().display());
-    copy.runs(&restore, 0, "part of a copy");
-    assert_eq!(node::news::last_in_force(&copy.path, "eu-0").unwrap().backup.to, None);
+    copy.runs(&format!("restore --name eu-0 --from {}/whole", cluster.dir().display()), 0, says);
+    node::news::last_in_force(&copy.path, "eu-0").unwrap().backup.to.is_some()
+}
+
+#[test]
+fn a_copy_of_a_running_cluster_does_not_take_up_its_archive() {
+    let store = tempfile::tempdir().unwrap();
+    let (cluster, _) = archived_cluster(store.path(), 2);
+    assert!(!copy_is_archived(&cluster, "", "part of a copy"));
+}
+
+#[test]
+fn a_copy_of_a_stopped_cluster_does_not_get_back_the_archive_that_was_taken_out_of_its_file() {
+    let store = tempfile::tempdir().unwrap();
+    let (cluster, table) = archived_cluster(store.path(), 1);
+    cluster.kill("all").unwrap();
+    assert!(!copy_is_archived(&cluster, &table, "part of a copy"));
+    assert!(copy_is_archived(&cluster, "", "has revision 2"));
+}
+
+/// The copy has the very files with which the cluster itself would be restored.
+#[test]
+#[should_panic(expected = "the copy has the archive")]
+fn known_bug_a_copy_of_a_stopped_cluster_takes_up_an_archive_that_is_later_than_its_file() {
+    let store = tempfile::tempdir().unwrap();
+    let (cluster, _) = archived_cluster(store.path(), 2);
+    cluster.kill("all").unwrap();
+    assert!(!copy_is_archived(&cluster, "", "Restored"), "the copy has the archive");
 }

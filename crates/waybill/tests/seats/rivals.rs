@@ -100,6 +100,58 @@ fn an_apply_that_was_suspended_after_its_claim_does_not_take_later_edits_for_its
 }
 
 #[test]
+fn a_clusters_first_apply_undoes_no_edit_on_most_hosts_unasked() {
+    for edited in ["us-east-0,us-west-0,eu-0", "us-east-0,us-west-0,eu-0,ap-0"] {
+        let cluster = start(1, 0, "");
+        let operator = Operator::named(&cluster, "own");
+        Operator { path: cluster.config_path(), password: None }.set("limits.max_clients = 77");
+        cluster.kill(edited).unwrap();
+        cluster.start(edited).unwrap();
+        cluster.wait_ready("all").unwrap();
+        operator.set("limits.max_memory = '2 GiB'").runs("apply", 1, ": limits.max_clients");
+        operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    }
+}
+
+/// Sets `limits.max_clients` on every host, with any other edits that `hosts` has.
+fn limit_clients_on_all(cluster: &TestCluster, hosts: &Operator) {
+    hosts.set("limits.max_clients = 77");
+    for name in ["us-east-0", "us-west-0", "eu-0", "ap-0"] {
+        kill_process(cluster.pid(name), Signal::HUP).unwrap();
+        await_max_clients(cluster, name, "77");
+    }
+}
+
+/// Such a file is taken for a copy of the hosts' in which the other edit was undone on purpose.
+#[test]
+#[should_panic(expected = "Revision 2 is in force")]
+fn known_bug_a_first_apply_that_has_one_edit_of_most_hosts_undoes_their_others() {
+    let cluster = start(1, 0, "");
+    let hosts = Operator { path: cluster.config_path(), password: None };
+    hosts.set("limits.max_memory = '2 GiB'");
+    let operator = Operator::named(&cluster, "own");
+    limit_clients_on_all(&cluster, &hosts);
+    operator.runs("apply", 1, ": limits.max_clients");
+}
+
+#[test]
+fn an_edit_can_be_taken_back_by_applying_the_hosts_own_file() {
+    let cluster = start(1, 0, "");
+    let hosts = Operator { path: cluster.config_path(), password: None };
+    limit_clients_on_all(&cluster, &hosts);
+    hosts.replace("limits.max_clients = 77", "").runs("apply", 0, "Revision 2");
+}
+
+#[test]
+fn a_revision_that_was_copied_to_the_hosts_is_no_edit_of_theirs() {
+    let cluster = start(1, 0, "");
+    let hosts = Operator { path: cluster.config_path(), password: None };
+    limit_clients_on_all(&cluster, hosts.replace("revision = 1", "revision = 2"));
+    let operator = Operator::named(&cluster, "own");
+    operator.replace("limits.max_clients = 77", "").runs("apply", 0, "Revision 3");
+}
+
+#[test]
 fn a_clusters_first_apply_undoes_no_edit_on_a_host_unasked() {
     let cluster = start(1, 0, "");
     let operator = Operator::named(&cluster, "own");
