@@ -21,8 +21,17 @@
   `NOPERM`, a plain `CROSSSLOT` and a transaction's syntax errors raise none, since Redis gives those too.
   Nor does `ERR string exceeds maximum allowed size`: with it, the pipelined comparison with Redis failed.
 - **Cost.** Such an error waits 250 ms.
-- **What remains.** A request that is too large to parse has no slot. A fence for all slots was tried, and failed 115 other callers' writes on one shared connection. The parser would have to name the key.
-- **Tests.** `known_bug_a_pipeline_that_is_not_strict_goes_on_behind_a_write_too_large_to_parse` and `a_write_that_costs_too_much_stops_the_later_writes_to_its_slot`.
+- **Wrong guess.** The list first had the bare code `TOOCOSTLY`, so a script that returned an error of its own with that code failed the writes behind it. It now has the three texts.
+- **Test.** `a_write_that_costs_too_much_stops_the_later_writes_to_its_slot`.
+
+## Any pipeline, behind a write that is too large to parse
+
+- **Cause.** The parser dropped what it had read, so the write had no slot.
+- **Fix.** Its error carries those words, and the slot of their first key is fenced (`front/client/refusals.rs`). In a transaction that happens at `EXEC`. The error waits while the rest of the request arrives, for 1.5 s at most.
+- **Undone.** A fence for all slots failed 115 other callers' writes on one shared connection.
+- **Cost.** Those callers' writes to the same slot get `TRYAGAIN` for 250 ms. In a database other than 0, that is all their writes.
+- **What remains.** The slots of its other keys are not fenced, nor any if the first key comes after the large argument.
+- **Tests.** `a_write_that_is_too_large_to_parse_stops_the_later_writes_to_its_slot` and the one that follows it.
 
 ## Any pipeline, behind a write that arrived slowly
 

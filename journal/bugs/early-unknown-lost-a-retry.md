@@ -12,8 +12,8 @@ Celery's messages, which are known by their form, get no early reply: it has no 
 
 **Wrong guess.** The first version dropped the write if its client closed right after the error. Celery still lost 7 tasks of 30.
 
-**A second mistake.** An independent check of this fix saw a confirmed `SET` overwritten by its own thread's earlier one, after the library had reconnected. So the host's later writes to those slots now wait too (`node/unordered.rs`). Those at other nodes do not. That in turn lets a shard that is down stall another's queue, which is open. We tried withdrawing pipelines that span shards, and undid that, since a cut of 3 s then dropped 8 pushes of 30.
+**A second mistake.** An independent check of this fix saw a confirmed `SET` overwritten by its own thread's earlier one, after the library had reconnected. So the host's later writes to those slots now wait too (`node/unordered.rs`). Those at other nodes do not. That in turn lets a shard that is down stall another's queue, which is [mended in part](down-shard-held-up-a-healthy-queue.md). We tried withdrawing pipelines that span shards, and undid that, since a cut of 3 s then dropped 8 pushes of 30.
 
-**Cost.** A program that sends such a push again after `UNKNOWN`, against the manual, now always doubles it. The connection's later commands wait for the heal. A pipeline that also reads or takes is still withdrawn.
+**Cost.** A program that sends such a push again after `UNKNOWN`, against the manual, now always doubles it. The connection's later commands wait for the heal. Pipelines that also read or take were [mended later](early-unknown-dropped-a-push.md).
 
 **Tests.** `one_that_has_got_unknown_is_still_applied_at_the_heal` and `the_copy_of_a_write_in_doubt_runs_if_it_only_stores` in `crates/gateway/tests/pipelines/resends.rs`.

@@ -13,4 +13,4 @@ Nor does its shard void what follows it: an independent check saw that give pops
 
 **Tests.** `a_full_shard_is_sent_a_retry_that_is_uploaded_in_parts` and the two that follow it, in `crates/gateway/tests/pipelines/resends.rs`.
 
-**Still open.** An independent check of this fix found that a fenced retry's `OOM` takes a commit, in which the fence can end. Later writes then pass it. They should wait for its verdict.
+**A later mistake.** This fix let [a pipeline go on behind such a retry](pipeline-passed-a-retrys-oom.md).

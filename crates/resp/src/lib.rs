@@ -25,8 +25,12 @@ pub enum ProtocolError {
     #[error("Protocol error: {0}")]
     Malformed(std::borrow::Cow<'static, str>),
     /// The parser skips this request, and can go on with the next.
-    #[error("Protocol error: {0}")]
-    TooLarge(String),
+    #[error("Protocol error: {reason}")]
+    TooLarge {
+        reason: String,
+        /// The words that had been read, and then empty ones for the first few that are skipped. Never empty.
+        words: Vec<bytes::Bytes>,
+    },
 }
 
 impl ProtocolError {

@@ -34,6 +34,8 @@ const INLINE_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 23;
 /// Redis takes a longer bulk string for garbage, and so do we.
 const PLAUSIBLE_BULK_BYTES: usize = 512 << 20;
+/// So many stand-ins give any command that is too large its least number of arguments.
+const SKIPPED_WORDS_MAX: usize = 16;
 
 /// One connection's place in its stream of requests.
 #[derive(Debug, Default)]
@@ -126,17 +128,19 @@ impl Parser {
         Ok(Some(args))
     }
 
-    /// Drops what has been examined of a request that is too large, and starts to skip the rest.
+    /// Takes what has been examined of a request that is too large, and starts to skip the rest.
     #[cold]
     fn refuse(&mut self, input: &mut BytesMut, length: usize, limits: Limits) -> ProtocolError {
-        input.advance(std::mem::take(&mut self.position));
-        self.spans = SmallVec::new();
+        let examined = input.split_to(std::mem::take(&mut self.position)).freeze();
+        let read = std::mem::take(&mut self.spans).into_iter().map(|span| examined.slice(span));
+        let skipped = std::iter::repeat_n(Bytes::new(), self.missing.min(SKIPPED_WORDS_MAX));
         self.skipping = Some(0);
-        ProtocolError::TooLarge(if length > limits.max_bulk_bytes {
+        let reason = if length > limits.max_bulk_bytes {
             format!("an argument of {length} bytes is over the limit of {}", limits.max_bulk_bytes)
         } else {
             format!("the request is over the limit of {} bytes", limits.max_request_bytes)
-        })
+        };
+        ProtocolError::TooLarge { reason, words: read.chain(skipped).collect() }
     }
 
     /// Returns whether the whole request has now been skipped.

@@ -3,6 +3,7 @@
 mod bunch;
 mod giving_up;
 pub mod local;
+mod refusals;
 mod subscribing;
 
 use std::time::Duration;
@@ -113,6 +114,10 @@ pub struct Client {
     pub unread: Unread,
     pub exchange: Exchange,
     twins: giving_up::Twins,
+    /// It has closed its side, though some of its input may be unread.
+    has_hung_up: bool,
+    /// The slot of a write that has spoilt its open transaction by its size.
+    oversized: Option<u16>,
     /// [`PubSub`] may know of it.
     is_subscriber: bool,
     /// The position in the output at which its last notice ends. It gets no more until then.
@@ -158,6 +163,8 @@ impl Client {
             unread: Unread::default(),
             exchange: Exchange::default(),
             twins: Default::default(),
+            has_hung_up: false,
+            oversized: None,
             life: Life::Open,
             departure: Departure::Staying,
             is_subscriber: false,
@@ -320,7 +327,9 @@ impl Client {
             timeout = now;
         } else if budget == 0 {
             timeout = now;
-        } else if survey.is_none() && self.pipeline.is_empty() && !self.input.is_stalled() {
+        } else if survey.is_none() && self.pipeline.is_empty() && !self.input.is_stalled()
+            || self.is_outlived_by_writes(node)
+        {
             self.rest(node);
         }
         if self.is_subscriber {
@@ -338,9 +347,8 @@ impl Client {
     #[inline]
     pub fn receive(&mut self, now: Duration, bytes: &[u8], shards: &mut Shards) {
         if self.is_open() {
-            let is_idle =
-                self.pipeline.is_empty() && self.input.is_empty() && self.output.is_empty();
-            if is_idle {
+            let is_idle = !self.is_owed_reply();
+            if is_idle && self.pipeline.is_empty() {
                 self.unread.note_request(self.input.received(), self.output.written());
             }
             if !self.pipeline.is_empty() {
@@ -349,10 +357,13 @@ impl Client {
             let since = self.input.receive(now, bytes);
             self.last_sent = since;
             self.exchange.note_input(since, is_idle);
-            if since < now {
+            if since < now || self.input.is_skipping() {
                 self.pipeline.note_behind(now);
             }
             self.unread.note_input(since, shards);
+            if self.has_given_up_input(now.saturating_sub(since)) {
+                self.stop_parsing();
+            }
         }
     }
 
@@ -449,7 +460,7 @@ impl Client {
     /// clients would send all of it again, with the writes that have been applied.
     fn finish_pipeline(&mut self, now: Duration) -> Duration {
         let is_held = self.pipeline.holds_writes();
-        self.pipeline.end_hold(now, true);
+        self.pipeline.end_hold(now);
         if is_held { now } else { now + FINISH_PIPELINE_WITHIN }
     }
 
@@ -468,12 +479,21 @@ impl Client {
     /// Closes the connection once the commands in flight are answered.
     pub fn dismiss(&mut self, now: Duration, is_node_leaving: bool) {
         self.stop_parsing();
-        self.pipeline.end_hold(now, is_node_leaving);
         if is_node_leaving {
+            self.pipeline.end_hold(now);
             self.pipeline.interrupt_for_stop(now);
         } else {
+            self.pipeline.drop_awaited(now);
             self.pipeline.interrupt(now, Interruption::Close);
         }
+    }
+
+    /// Whether it has been dismissed, and writes that have had their replies would keep it open until the heal.
+    fn is_outlived_by_writes(&self, node: &Node) -> bool {
+        self.life == Life::Draining
+            && self.pipeline.is_forewarned(self.pipeline.progress().0)
+            && !self.pipeline.holds_writes()
+            && !node.follow_ups.is_stopping()
     }
 
     /// The memory held for a command or a transaction that the client has not finished sending, or that is blocked.
@@ -518,7 +538,7 @@ impl Client {
     pub fn follow_settings(&mut self, now: Duration, config: &Config) {
         self.pipeline.set_limits(config);
         if self.profile.hold.is_none() && config.holds.of(&self.profile.user).is_zero() {
-            self.pipeline.end_hold(now, true);
+            self.pipeline.end_hold(now);
         }
         if self.is_open() && matches!(self.departure, Departure::Staying) {
             self.apply_profile(config);
@@ -592,9 +612,7 @@ impl Client {
                 self.pipeline.note_idle();
             }
             let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
-            // A request that was too large to be parsed may have been a write.
-            let is_strict_write = self.pipeline.is_strict()
-                && parsed.as_ref().map_or(true, |args| preview::is_write(args));
+            let stake = self.stake_of(&parsed);
             let action = match parsed {
                 Ok(args) if self.awaits_owners(&args, arrival, &node.shards) => {
                     self.input.defer(args, waiting_since);
@@ -602,21 +620,24 @@ impl Client {
                     return None;
                 }
                 Ok(args) => self.interpret(now, args, node),
-                Err(error @ ProtocolError::TooLarge(_)) if self.profile.role().is_some() => {
+                Err(error @ ProtocolError::TooLarge { .. }) if self.profile.role().is_some() => {
                     self.profile.transaction.spoil(error.reply()).into()
                 }
                 Err(error) => Action::Close(error.reply()),
             };
-            if is_strict_write
-                && !self.profile.transaction.is_open()
-                && matches!(&action, Action::Reply(Reply::Error(it)) if wire::is_refusal(it.as_bytes()))
-            {
-                self.pipeline.end_strict_pipeline();
-            }
+            let fenced = self.review_refusal(stake, &action);
             let reply_bytes = match action {
                 Action::Survey(args) => {
                     self.input.stall();
                     return Some(args);
+                }
+                Action::Reply(error)
+                    if let Some(slot) = fenced
+                        && self.unconfirmed(&node.pubsub) == 0 =>
+                {
+                    node.server.stats.commands += 1;
+                    self.pipeline.push_oversized(slot, error, arrival);
+                    0
                 }
                 action => self.act(action, arrival, node, local),
             };
@@ -885,7 +906,11 @@ impl Client {
                 Plan::read(slot, op.encode_in(database, self.profile.protocol))
             }
         };
-        let is_resend = !node.retries.is_empty() && self.review_retry(arrival.now, &mut plan, node);
+        let refusal = if node.retries.is_empty() {
+            None
+        } else {
+            self.review_retry(arrival.now, &mut plan, node)
+        };
         let Node { server, shards, follow_ups, retries, .. } = node;
         let is_watched = !follow_ups.is_empty() || follow_ups.is_stopping();
         if is_watched && !self.admit(&plan, arrival, follow_ups) {
@@ -904,8 +929,8 @@ impl Client {
                 && plan.bytes() <= OVERDRAFT_BYTES
                 && are_committing(&plan, arrival.now, shards)
         };
-        if is_resend {
-            shards.show(|view| self.pipeline.push_refused(plan, arrival, Failure::Unknown, view));
+        if let Some(failure) = refusal {
+            shards.show(|view| self.pipeline.push_refused(plan, arrival, failure, view));
         } else if is_overloaded && !self.pipeline.holds_writes() && !may_wait() {
             retries.note_failure(arrival.now, arrival.waiting_since, &plan);
             shards
@@ -1094,7 +1119,7 @@ impl Client {
 
     fn write_failure(&mut self, command: &Command, failure: Failure, server: &mut Server) {
         match failure {
-            Failure::Unknown => server.stats.unknown += 1,
+            Failure::Unknown | Failure::Copy => server.stats.unknown += 1,
             _ => server.stats.refused += 1,
         }
         // go-redis repeats a whole pipeline, applied writes and all, if its first reply is Redis's `TRYAGAIN`.

@@ -28,6 +28,8 @@ pub struct Likeness {
     pub is_push: bool,
     /// Present if the write was still awaiting its outcome when it was given up.
     pub orphan: Option<Orphan>,
+    /// Otherwise, how its copy fails.
+    pub refusal: Failure,
 }
 
 /// A write whose client has gone, by its connection and its number there.
@@ -40,27 +42,44 @@ pub enum Fate {
     /// The copy runs.
     Void,
     /// The copy gets `UNKNOWN`. It may be a new write, for which the first one's reply would be out of date.
-    MayHaveRun,
+    MayHaveRun(Failure),
 }
 
 impl Fate {
     pub fn of(command: &Command) -> Fate {
-        let Stage::Applied(parts) = command.stage() else {
-            return if command.may_have_effect() { Fate::MayHaveRun } else { Fate::Void };
-        };
-        match parts.replies().next().filter(|_| command.plan().runs_script()) {
-            Some(reply) if reply.starts_with(b"-NOSCRIPT") => Fate::Void,
-            _ => Fate::MayHaveRun,
+        let lacked_script = command.plan().runs_script()
+            && command.shards_error().is_some_and(|it| it.starts_with(b"-NOSCRIPT"));
+        if command.may_have_effect() && !lacked_script {
+            Fate::MayHaveRun(refusal_of_copy(command))
+        } else {
+            Fate::Void
         }
     }
 }
 
+/// A copy stops the writes behind it only if the first did so.
+fn refusal_of_copy(first: &Command) -> Failure {
+    let has_failed = match first.stage() {
+        Stage::Failed { failure } => *failure != Failure::Copy,
+        Stage::Withdrawn => true,
+        _ => {
+            first.shards_error().is_some_and(|it| wire::is_oom(it) || wire::is_over_limit(&it[1..]))
+        }
+    };
+    if has_failed { Failure::Unknown } else { Failure::Copy }
+}
+
 impl Likeness {
-    pub fn of(plan: &Plan) -> Option<Likeness> {
-        // The job of a pop goes back, so a second pop does no harm.
-        let change = plan.change.as_ref().filter(|_| !plan.is_safe_to_repeat() && !plan.takes())?;
-        Some(Likeness { name: name_of(plan)?, is_push: change.is_push, orphan: None })
+    pub fn of(command: &Command) -> Option<Likeness> {
+        let (plan, refusal) = (command.plan(), refusal_of_copy(command));
+        let is_push = plan.change.as_ref()?.is_push;
+        Some(Likeness { name: name_if_harmful(plan)?, is_push, orphan: None, refusal })
     }
+}
+
+/// The job of a pop goes back, so a second pop does no harm.
+fn name_if_harmful(plan: &Plan) -> Option<u64> {
+    (plan.is_write() && !plan.is_safe_to_repeat() && !plan.takes()).then(|| name_of(plan))?
 }
 
 struct Failed {
@@ -136,12 +155,13 @@ impl Retries {
 
     /// The abandoned write of which this is a copy. Each of those answers for one copy.
     pub fn take_resend(&mut self, now: Duration, host: IpAddr, plan: &Plan) -> Option<Likeness> {
-        let write = (!self.abandoned.is_empty()).then(|| Likeness::of(plan))??;
-        let known = self.abandoned.get_mut(&(host, write.name));
+        let name = (!self.abandoned.is_empty()).then(|| name_if_harmful(plan))??;
+        let known = self.abandoned.get_mut(&(host, name));
         let mut first = known.filter(|it| now < it.at + RESENT_WITHIN)?.writes.pop()?;
         match first.orphan.and_then(|it| self.fates.get_mut(&it)) {
             Some((_, until)) => *until = Duration::MAX,
-            None => first.orphan = None,
+            None if first.orphan.take().is_some() => first.refusal = Failure::Unknown,
+            None => {}
         }
         Some(first)
     }
@@ -156,7 +176,7 @@ impl Retries {
     }
 
     pub fn fate_of(&self, orphan: Orphan) -> Fate {
-        self.fates.get(&orphan).map_or(Fate::MayHaveRun, |it| it.0)
+        self.fates.get(&orphan).map_or(Fate::MayHaveRun(Failure::Unknown), |it| it.0)
     }
 
     /// The copy of this write no longer waits.

@@ -16,7 +16,8 @@ type Slot = Option<u16>;
 pub struct Unordered {
     /// When each connection had its early replies.
     told: BTreeMap<(IpAddr, Slot), BTreeSet<(Duration, ClientId)>>,
-    by_client: BTreeMap<ClientId, (Duration, BTreeSet<Slot>)>,
+    /// The same time, and by slot the number of the connection's last write.
+    by_client: BTreeMap<ClientId, (Duration, BTreeMap<Slot, u64>)>,
 }
 
 impl Unordered {
@@ -25,22 +26,36 @@ impl Unordered {
         self.by_client.is_empty()
     }
 
-    pub fn insert(&mut self, now: Duration, peer: Peer, slots: BTreeSet<Slot>) {
+    pub fn insert(&mut self, now: Duration, peer: Peer, slots: BTreeMap<Slot, u64>) {
         self.remove(peer);
-        for &slot in &slots {
+        for &slot in slots.keys() {
             self.told.entry((peer.host, slot)).or_default().insert((now, peer.client));
         }
         self.by_client.insert(peer.client, (now, slots));
     }
 
+    /// The connection's write with this number has its place in the order, and no earlier one can follow it.
+    pub fn note_applied(&mut self, peer: Peer, number: u64, slots: &[Slot]) {
+        for slot in slots {
+            if let Some(&mut (at, ref mut pending)) = self.by_client.get_mut(&peer.client)
+                && pending.get(slot).is_some_and(|&last| last <= number)
+            {
+                pending.remove(slot);
+                self.release(peer, at, *slot);
+            }
+        }
+    }
+
     pub fn remove(&mut self, peer: Peer) {
         let Some((at, slots)) = self.by_client.remove(&peer.client) else { return };
-        for key in slots.into_iter().map(|slot| (peer.host, slot)) {
-            let told = self.told.get_mut(&key).expect("it was inserted");
-            told.remove(&(at, peer.client));
-            if told.is_empty() {
-                self.told.remove(&key);
-            }
+        slots.into_keys().for_each(|slot| self.release(peer, at, slot));
+    }
+
+    fn release(&mut self, peer: Peer, at: Duration, slot: Slot) {
+        let told = self.told.get_mut(&(peer.host, slot)).expect("it was inserted");
+        told.remove(&(at, peer.client));
+        if told.is_empty() {
+            self.told.remove(&(peer.host, slot));
         }
     }
 

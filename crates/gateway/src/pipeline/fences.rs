@@ -11,12 +11,15 @@
 //! A refusal raises no fence of its own, so a connection is served again once the error has left, however busy it is.
 //! Only a write that was still arriving then does raise one, since the rest of its pipeline cannot have come in time.
 //! A strict connection says where its pipelines end, and until then all its writes are refused.
+//!
+//! A write that [may be a retry](super::repeats) gets its `OOM` from its shard, which takes a commit. The later writes to its
+//! slot wait for that verdict, and an `OOM` raises a second fence. The node itself refuses what that one stops, so no third follows.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::failure::Failure;
-use super::plan::Change;
+use super::plan::{Change, Growth};
 use crate::shards::Skips;
 
 /// The least time from a write's arrival to its error. It is more than TCP needs to send a lost segment again, even
@@ -42,6 +45,8 @@ pub struct Traffic {
 enum Stops {
     All,
     Growth,
+    /// The same, for an `OOM` behind another. A retry is not sent to its shard just to get one more.
+    GrowthAndRetries,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +73,8 @@ pub struct Fences {
     ended: VecDeque<(u64, Fence)>,
     /// The commands that had only begun to arrive when some error left.
     stragglers: VecDeque<u64>,
+    /// By slot, the last write that has been sent for its shard to refuse on a fence's behalf.
+    delegated: BTreeMap<Option<u16>, u64>,
     /// The first failed write of a strict pipeline.
     strict_from: Option<u64>,
     /// Since when some error has been in the pipeline.
@@ -124,10 +131,30 @@ impl Fences {
             None
         } else if self.covers(Stops::All, change.slot, number) {
             Some(Failure::BehindFailedWrite)
+        } else if !change.growth.needs_room() {
+            None
         } else {
-            (change.growth.needs_room() && self.covers(Stops::Growth, change.slot, number))
-                .then_some(Failure::Full)
+            self.oom_ahead(change.slot, number).map(|stops| match (stops, change.memory) {
+                (Stops::GrowthAndRetries, Some(_)) => Failure::BehindFull,
+                _ => Failure::Full,
+            })
         }
+    }
+
+    /// This write is left to its shard, which refuses it unless it is a retry.
+    pub fn note_delegated(&mut self, number: u64, slot: Option<u16>) {
+        self.delegated.insert(slot, number);
+    }
+
+    /// Whether this write could pass such a one that is still queued, from `head` on.
+    #[inline]
+    pub fn await_verdict(&self, head: u64, number: u64, change: &Change) -> bool {
+        if self.delegated.is_empty() || !change.growth.needs_room() {
+            return false;
+        }
+        let in_slot = self.delegated.range(change.slot..=change.slot.or(Some(u16::MAX)));
+        let mut ahead = in_slot.map(|(_, it)| it).chain(self.delegated.get(&None));
+        ahead.any(|it| (head..number).contains(it))
     }
 
     /// Refuses every write from this number on.
@@ -154,13 +181,18 @@ impl Fences {
     ) {
         if is_strict {
             self.end_strict_pipeline(number);
+        } else if failure == Failure::Copy {
+            return;
         }
-        let stops = if failure == Failure::Full { Stops::Growth } else { Stops::All };
+        let stops = match failure.is_lack_of_room().then(|| self.oom_ahead(change.slot, number)) {
+            None => Stops::All,
+            Some(None) => Stops::Growth,
+            Some(Some(_)) if change.growth == Growth::Unsure => Stops::GrowthAndRetries,
+            Some(Some(ahead)) => ahead,
+        };
         // A write to all slots that is refused for one of them must stop the writes to the others too.
         let is_fenced = [None, change.slot].into_iter().any(|it| self.is_behind(stops, it, number));
-        // One that may be a retry is refused by its shard, on the fence's behalf.
-        let is_delegated = failure == Failure::Full && change.memory.is_some();
-        let is_refusal = is_fenced && (is_delegated || self.stops(number, change) == Some(failure));
+        let is_refusal = is_fenced && self.stops(number, change) == Some(failure);
         if is_refusal && !self.stragglers.contains(&number) || failure == Failure::BehindStrictWrite
         {
             return;
@@ -191,6 +223,16 @@ impl Fences {
             self.ends.remove(&fence);
         }
         self.stragglers.retain(|&it| it >= head);
+        if self.is_empty() {
+            self.delegated.clear();
+        }
+    }
+
+    /// The kind of fence that an earlier `OOM` has raised for this write, if any.
+    fn oom_ahead(&self, slot: Option<u16>, number: u64) -> Option<Stops> {
+        [Stops::Growth, Stops::GrowthAndRetries]
+            .into_iter()
+            .find(|&it| self.covers(it, slot, number))
     }
 
     /// Errors leave in order, so the latest fence of a kind ends last.
@@ -203,7 +245,9 @@ impl Fences {
     fn covers(&self, stops: Stops, slot: Option<u16>, number: u64) -> bool {
         match slot {
             Some(_) => [slot, None].into_iter().any(|it| self.is_behind(stops, it, number)),
-            None => self.ends.keys().any(|it| self.is_behind(stops, it.slot, number)),
+            None => (self.ends.range(Fence { stops, slot: None, cause: 0 }..))
+                .take_while(|(it, _)| it.stops == stops)
+                .any(|(it, _)| self.is_behind(stops, it.slot, number)),
         }
     }
 }

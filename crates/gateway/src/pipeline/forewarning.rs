@@ -2,22 +2,33 @@
 //!
 //! The writes keep their hold, and are applied once when their shard is back. A worker that puts a job back has no other
 //! copy of it, so withdrawing them would lose the job. Later commands wait behind them.
+//!
+//! That goes for all writes of the pipeline, since one that was left out would be a hole. What a pop among them takes goes back.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cluster::ShardId;
 use resp::{Args, Reply};
+use wire::ReceiptId;
 
 use super::Pipeline;
-use super::command::{Command, Stage};
+use super::command::{Command, Interruption, Stage};
 use super::failure::Failure;
-use crate::shards::Shards;
+use crate::shards::{Shards, View};
+
+/// A write that has been applied, and whose client has had an early reply in place of its shard's.
+pub struct Unseen {
+    pub number: u64,
+    pub slots: Vec<Option<u16>>,
+    /// Present if it has taken items.
+    pub receipt: Option<(ShardId, ReceiptId)>,
+}
 
 impl Pipeline {
     /// The early replies to all commands, if a [hurried](Pipeline::hurry_push) one has run out of time.
-    /// A pipeline that also reads or takes gets none, and fails instead.
     #[inline]
-    pub fn forewarn(&mut self, now: Duration) -> Vec<Reply> {
+    pub fn forewarn(&mut self, now: Duration, shards: &mut View) -> Vec<Reply> {
         let (head, tail) = (self.queue.head(), self.queue.tail());
         let is_due = |it: &Command| {
             it.is_hurried() && it.awaits_outcome() && self.deadline(it).is_some_and(|at| at <= now)
@@ -30,18 +41,48 @@ impl Pipeline {
             self.queue.update(head, |it| it.resume_hold(hold));
             return Vec::new();
         }
-        let replies = Option::<Vec<_>>::from_iter(self.queue.range(head..tail).map(early_reply));
-        let Some(replies) = replies.filter(|_| now < self.queue.at(head).began() + hold) else {
+        if now >= self.queue.at(head).began() + hold {
             return Vec::new();
-        };
-        (head..tail).for_each(|number| self.queue.update(number, |it| it.resume_hold(hold)));
+        }
+        let replies = self.queue.range(head..tail).map(early_reply).collect();
         self.forewarned_end = tail;
+        for number in head..tail {
+            let command = self.queue.at(number);
+            if command.is_unsent() && !command.plan().is_write() {
+                self.fail(now, number, Failure::Unreadable, shards);
+            }
+            self.queue.update(number, |it| it.resume_hold(hold));
+            self.note_if_unseen(number);
+        }
+        self.interrupt(now, Interruption::Close);
         replies
     }
 
-    /// The slots that its commands may change.
-    pub fn written_slots(&self) -> BTreeSet<Option<u16>> {
-        self.queue.range(0..u64::MAX).flat_map(|it| it.plan().written_slots()).collect()
+    /// Call this whenever a command may have been applied, or has had its early reply.
+    #[inline]
+    pub(super) fn note_if_unseen(&mut self, number: u64) {
+        if self.is_forewarned(number)
+            && let command = self.queue.at(number)
+            && let Stage::Applied(parts) = command.stage()
+        {
+            let slots = command.plan().written_slots().collect();
+            let receipt = parts.answers().find_map(|(shard, it)| Some((shard, it.receipt?)));
+            self.unseen.push(Unseen { number, slots, receipt });
+        }
+    }
+
+    #[inline]
+    pub fn pop_unseen(&mut self) -> Option<Unseen> {
+        self.unseen.pop()
+    }
+
+    /// The slots that its commands may yet change, each with the number of the last of those.
+    pub fn pending_slots(&self) -> BTreeMap<Option<u16>, u64> {
+        let numbered = (self.queue.head()..).zip(self.queue.range(0..u64::MAX));
+        let pending = numbered.filter(|(_, it)| !it.is_answered());
+        pending
+            .flat_map(|(number, it)| it.plan().written_slots().map(move |slot| (slot, number)))
+            .collect()
     }
 
     /// The next command to be sent, if it is a write whose shards would take it.
@@ -52,13 +93,26 @@ impl Pipeline {
         })
     }
 
+    /// The commands that have had an early reply, and have taken effect or may yet.
+    pub fn forewarned(&self) -> impl Iterator<Item = &Command> {
+        self.queue
+            .range(0..self.forewarned_end)
+            .filter(|it| !it.is_answered() || it.may_have_effect())
+    }
+
+    /// Whether some command has had no reply, not even an early one.
+    #[inline]
+    pub fn owes_reply(&self) -> bool {
+        self.queue.head().max(self.forewarned_end) < self.queue.tail()
+    }
+
     /// Whether this command has had an early reply.
     #[inline]
     pub fn is_forewarned(&self, number: u64) -> bool {
         number < self.forewarned_end
     }
 
-    /// Stops holding the commands of a client that has left, but for those with an early reply.
+    /// Stops holding the commands of a connection that is ending, but for those with an early reply.
     pub fn drop_awaited(&mut self, now: Duration) {
         if self.holds_writes() {
             self.end_hold_from(now, self.forewarned_end, false);
@@ -66,13 +120,14 @@ impl Pipeline {
     }
 }
 
-fn early_reply(command: &Command) -> Option<Reply> {
-    if let Stage::Replied(reply) = command.stage() {
-        return Some(reply.clone());
+fn early_reply(command: &Command) -> Reply {
+    match command.stage() {
+        Stage::Replied(reply) => reply.clone(),
+        Stage::Failed { failure } => failure.reply(),
+        _ if let Some(Ok(Some((error, _)))) = command.shards_error().map(Reply::decode) => error,
+        _ if command.plan().is_write() => Failure::Unknown.reply(),
+        _ => Failure::Unreadable.reply(),
     }
-    let plan = command.plan();
-    let is_plain = plan.is_write() && !plan.runs_script() && !plan.takes() && !plan.is_barrier();
-    (is_plain && plan.has_only(|spec, args| !spec.may_take(args))).then(|| Failure::Unknown.reply())
 }
 
 /// Celery names itself redis-py, but has no timeout. After an error it drops the task, or sends it anew under another tag.

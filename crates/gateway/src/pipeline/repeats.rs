@@ -24,8 +24,8 @@ impl Pipeline {
         }
         let change = plan.change.as_ref().expect("it is a write");
         let is_full = |shard| shards.get(shard).is_full();
-        let is_fenced = self.cut_of(number) == Some(Failure::Full);
-        let lacks_room = is_fenced
+        let cut = self.cut_of(number);
+        let lacks_room = cut == Some(Failure::Full)
             || match &plan.crossing {
                 Some(crossing) => crossing.filled_shards(shards.map()).any(is_full),
                 None => {
@@ -36,6 +36,10 @@ impl Pipeline {
         let age = needs_date.then(|| command.age_of_first_try(now, wire::Time::ZERO, shards));
         let first_try = (age.filter(|&it| it > DATED_AFTER).zip(plan.owners(shards).next()))
             .map(|(age, shard)| shards.get(shard).next_time(now) - age);
+        let is_fenced = lacks_room && cut.is_some_and(Failure::is_lack_of_room);
+        if is_fenced {
+            self.fences.note_delegated(number, change.slot);
+        }
         if lacks_room || first_try.is_some() {
             if plan.crossing.as_ref().is_some_and(|it| it.attempt().is_some()) {
                 self.hold_again_from(number, shards);

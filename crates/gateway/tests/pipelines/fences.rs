@@ -7,6 +7,8 @@ use wire::{OpId, Outcome, Outcomes, Response};
 
 use super::rig::{FIRST, NEAR, Rig, SECOND};
 
+const TOO_COSTLY: &str = "TOOCOSTLY reply is too large, ask for less at a time";
+
 /// Sends a write that finds its shard full. The shard then has room again, so only the fence can refuse another.
 fn failed_write() -> (Rig, ClientId) {
     let mut rig = Rig::new();
@@ -141,7 +143,7 @@ fn a_strict_pipeline_ends_at_a_write_that_the_gateway_refuses() {
 
 #[test]
 fn a_strict_pipeline_ends_at_a_shards_refusal_but_not_at_an_error_that_redis_has() {
-    for (code, ends_it) in [("TOOCOSTLY", true), ("CROSSSLOT", true), ("NOSCRIPT", false)] {
+    for (code, ends_it) in [(TOO_COSTLY, true), ("CROSSSLOT", true), ("NOSCRIPT", false)] {
         let mut rig = Rig::new();
         let client = rig.strict_client();
         rig.send(client, &format!("INCR {SECOND}\r\nINCR {FIRST}\r\n"));
@@ -156,23 +158,58 @@ fn a_strict_pipeline_ends_at_a_shards_refusal_but_not_at_an_error_that_redis_has
     }
 }
 
-#[test]
-#[should_panic(expected = "the pipeline has a hole")]
-fn known_bug_a_pipeline_that_is_not_strict_goes_on_behind_a_write_too_large_to_parse() {
+/// A request whose word `@` is too large to be parsed.
+fn oversized(line: &str) -> String {
     let value = "x".repeat(17 << 20);
-    let large = format!("*3\r\n$3\r\nSET\r\n$3\r\n{FIRST}\r\n${}\r\n{value}", value.len());
+    let words = Vec::from_iter(line.split(' ').map(|it| if it == "@" { &value } else { it }));
+    let bulks = Vec::from_iter(words.iter().map(|it| format!("${}\r\n{it}\r\n", it.len())));
+    format!("*{}\r\n{}", words.len(), bulks.concat())
+}
+
+#[test]
+fn a_write_that_is_too_large_to_parse_stops_the_later_writes_to_its_slot() {
+    for (before, line, after, stops) in [
+        ("", "SET bar @", "", true),
+        ("", "WB.ONCE id HSET bar @ 1", "", true),
+        ("", "FCALL f 1 bar @", "", true),
+        ("MULTI\r\n", "SET bar @", "EXEC\r\n", true),
+        ("MULTI\r\n", "SET bar @", "DISCARD\r\n", false),
+        ("", "SET b @", "", false),
+        ("", "SET @ 1", "", false),
+        ("", "HGET bar @", "", false),
+        ("", "WB.ONCE @", "", false),
+        ("", "@", "", false),
+    ] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, &format!("{before}{}{after}INCR {FIRST}\r\n", oversized(line)));
+        let is_refused = rig.wait(client, 300).last().unwrap() == "-TRYAGAIN";
+        assert_eq!((is_refused, has_written(&rig)), (stops, !stops), "{line} {after}");
+        rig.increment(client, FIRST);
+        assert!(rig.wait(client, 5).is_empty() && has_written(&rig));
+    }
+}
+
+#[test]
+fn its_error_waits_until_the_rest_of_it_has_arrived() {
     let mut rig = Rig::new();
     let client = rig.client();
-    rig.send(client, &format!("{large}\r\nINCR {FIRST}\r\n"));
-    assert_eq!(rig.wait(client, 300)[0], "-ERR");
-    assert!(!has_written(&rig), "the pipeline has a hole");
+    let pipeline = format!("{}INCR {FIRST}\r\n", oversized("SET bar @"));
+    for part in pipeline.as_bytes().chunks(2 << 20) {
+        rig.gateway.handle_input(rig.now, client, part);
+        assert!(rig.wait(client, 100).is_empty());
+    }
+    assert_eq!(rig.wait(client, 200), ["-ERR", "-TRYAGAIN"]);
 }
 
 #[test]
 fn a_write_that_costs_too_much_stops_the_later_writes_to_its_slot() {
-    for (code, key, stops) in
-        [("TOOCOSTLY", FIRST, true), ("TOOCOSTLY", "b", false), ("NOPERM", FIRST, false)]
-    {
+    for (code, key, stops) in [
+        (TOO_COSTLY, FIRST, true),
+        (TOO_COSTLY, "b", false),
+        ("TOOCOSTLY says the script itself", FIRST, false),
+        ("NOPERM", FIRST, false),
+    ] {
         let mut rig = Rig::new();
         let client = rig.client();
         rig.increment(client, FIRST);
@@ -186,6 +223,15 @@ fn a_write_that_costs_too_much_stops_the_later_writes_to_its_slot() {
         rig.increment(client, key);
         let is_refused = rig.wait(client, 300).last().unwrap() == "-TRYAGAIN";
         assert_eq!((is_refused, has_written(&rig)), (stops, !stops), "{code} {key}");
+    }
+}
+
+#[test]
+fn each_error_of_the_limit_on_work_is_known_for_one() {
+    use keyspace::errors::{REPLY_TOO_LARGE, SCRIPT_TOO_COSTLY, TOO_COSTLY, TOO_COSTLY_CODE};
+    for error in [REPLY_TOO_LARGE, SCRIPT_TOO_COSTLY, TOO_COSTLY] {
+        let resp::Reply::Error(text) = error else { panic!("it is no error") };
+        assert!(wire::is_over_limit(text.replacen("ERR", TOO_COSTLY_CODE, 1).as_bytes()), "{text}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cluster::Holds;
-use waybill_gateway::ClientId;
+use waybill_gateway::{ClientId, Event};
 use wire::{OpId, Outcome, Outcomes, Response, Status};
 
 use super::rig::{FAR, NEAR, Rig, open};
@@ -91,6 +91,52 @@ fn one_that_has_got_unknown_is_still_applied_at_the_heal() {
 }
 
 #[test]
+fn it_outlives_a_connection_that_is_killed() {
+    let rig = &mut rig_with_hold(600);
+    let (client, operator) = (connect(rig, "redis-py"), rig.client());
+    rig.send(client, "RPUSH bar job\r\n");
+    rig.wait(client, 10);
+    cut(rig);
+    assert!(rig.wait(client, 2100) == ["-UNKNOWN"] && has_sent_job(rig));
+    rig.send(client, "SET foo job\r\n");
+    rig.send(operator, &format!("CLIENT KILL ID {client}\r\n"));
+    assert_eq!(rig.wait(operator, 5), [":1"]);
+    assert!(std::iter::from_fn(|| rig.gateway.poll_event()).any(|it| it == Event::Close(client)));
+    rig.gateway.handle_closed(rig.now, client);
+    assert!(rig.wait(operator, 5000).is_empty() && !has_sent_job(rig));
+    rig.open(NEAR[0], Duration::ZERO);
+    assert!(rig.wait(operator, 200).is_empty() && has_sent_job(rig));
+    rig.count(NEAR[0], 1);
+    assert!(rig.wait(operator, 500).is_empty() && !has_sent_job(rig), "the SET is dropped");
+}
+
+#[test]
+fn it_keeps_its_hold_whatever_else_its_pipeline_has() {
+    for (request, expected) in [
+        ("RPUSH bar job\r\nLLEN bar\r\n", &["-UNKNOWN", "-TRYAGAIN"][..]),
+        ("RPUSH bar a\r\nLLEN bar\r\nRPUSH bar job\r\n", &["-UNKNOWN", "-TRYAGAIN", "-UNKNOWN"]),
+        ("RPUSH bar job\r\nWATCH bar\r\n", &["-UNKNOWN", "-TRYAGAIN"]),
+        ("LREM {bar}taken 1 a\r\nRPUSH bar job\r\n", &["-UNKNOWN"; 2]),
+        ("RPUSH bar job\r\nLPOP {bar}next\r\n", &["-UNKNOWN"; 2]),
+        ("RPUSH bar job\r\nBLPOP {bar}next 0\r\n", &["-UNKNOWN"; 2]),
+        ("RPUSH bar job\r\nFCALL finish 1 bar\r\n", &["-UNKNOWN"; 2]),
+    ] {
+        for leaves in [false, true] {
+            let rig = &mut rig_with_hold(600);
+            let client = connect(rig, "redis-py");
+            rig.send(client, request);
+            rig.wait(client, 10);
+            cut(rig);
+            assert!(rig.wait(client, 2100) == expected && has_sent_job(rig), "{request}");
+            leaves.then(|| rig.gateway.handle_closed(rig.now, client));
+            rig.wait(client, 5000);
+            rig.open(NEAR[0], Duration::ZERO);
+            assert!(rig.wait(client, 200).is_empty() && has_sent_job(rig), "{request} {leaves}");
+        }
+    }
+}
+
+#[test]
 fn its_programs_later_write_follows_it_even_through_another_connection() {
     let rig = &mut rig_with_hold(600);
     let first = connect(rig, "redis-py");
@@ -108,6 +154,29 @@ fn its_programs_later_write_follows_it_even_through_another_connection() {
     assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig));
 }
 
+#[test]
+fn a_write_that_has_been_applied_holds_up_none_though_its_pipeline_is_in_doubt() {
+    for is_applied_early in [true, false] {
+        let rig = &mut rig_with_hold(600);
+        let first = connect(rig, "redis-py");
+        rig.send(first, "RPUSH bar a\r\nRPUSH foo job\r\n");
+        rig.wait(first, 5);
+        let bound = wire::TimeBound { below: 2, time: wire::Time::from_nanos(1) };
+        rig.respond(NEAR[0], Response::TimeBound(bound));
+        assert!(rig.wait(first, 5).is_empty() && has_sent_job(rig));
+        is_applied_early.then(|| rig.count(NEAR[1], 1));
+        assert_eq!(rig.wait(first, 2500), ["-UNKNOWN"; 2]);
+        let next = connect(rig, "redis-py");
+        rig.send(next, "LPUSH foo job\r\n");
+        if !is_applied_early {
+            assert!(rig.wait(next, 300).is_empty() && !has_sent_job(rig));
+            rig.count(NEAR[1], 1);
+        }
+        assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig), "{is_applied_early}");
+    }
+}
+
+/// The first shard gives no time bound, so the second push cannot be sent, and its program's next must not pass it.
 #[test]
 #[should_panic(expected = "it waits")]
 fn known_bug_a_pipeline_in_doubt_at_one_shard_holds_up_its_hosts_writes_to_another() {
@@ -193,6 +262,85 @@ fn the_copy_of_a_write_that_its_client_gave_up_in_doubt_runs_only_if_the_first_d
 }
 
 #[test]
+fn a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed() {
+    for (first_reply, goes_on) in [(":1\r\n", true), ("-OOM no\r\n", false)] {
+        let rig = &mut rig_with_hold(600);
+        give_up(rig, "INCR {bar}n\r\n");
+        let next = rig.client();
+        rig.send(next, "INCR {bar}n\r\nRPUSH bar job\r\n");
+        assert!(rig.wait(next, 50).is_empty());
+        answer(rig, 1, first_reply);
+        assert_eq!(rig.wait(next, 400)[0], "-UNKNOWN");
+        assert_eq!(has_sent_job(rig), goes_on);
+    }
+}
+
+#[test]
+fn a_pipeline_that_is_sent_again_goes_on_behind_its_answered_writes() {
+    let request = "RPUSH foo a\r\nSET bar 1\r\nRPUSH foo job\r\n";
+    let rig = &mut rig_with_hold(600);
+    cut(rig);
+    for attempt in 1..=3 {
+        let client = connect(rig, "redis-py");
+        rig.send(client, request);
+        (attempt == 1).then(|| (rig.wait(client, 5), rig.count(NEAR[1], 1)));
+        assert_eq!(rig.wait(client, 4000), [if attempt == 1 { ":1" } else { "-UNKNOWN" }]);
+        if attempt == 3 {
+            rig.open(NEAR[0], Duration::ZERO);
+            rig.wait(client, 200);
+            rig.count(NEAR[0], 1);
+            assert!(rig.wait(client, 200) == [":1"] && has_sent_job(rig));
+        }
+        rig.gateway.handle_closed(rig.now, client);
+    }
+}
+
+#[test]
+fn a_client_that_has_read_its_early_replies_has_given_nothing_up() {
+    let request = "INCR {bar}job\r\nRPUSH bar a\r\n";
+    for (then, is_reset) in [("", false), ("GET bar\r\n", false), ("", true)] {
+        let rig = &mut rig_with_hold(600);
+        let first = connect(rig, "redis-py");
+        rig.send(first, request);
+        assert!(rig.wait(first, 2100) == ["-UNKNOWN"; 2] && has_sent_job(rig));
+        (!then.is_empty()).then(|| rig.send(first, then));
+        rig.wait(first, 1);
+        rig.gateway.handle_eof(rig.now, first);
+        is_reset.then(|| rig.gateway.handle_broken(rig.now, first));
+        rig.gateway.handle_closed(rig.now, first);
+        let next = connect(rig, "redis-py");
+        rig.send(next, request);
+        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4); 2]);
+        let replies = ":1\r\n:1\r\n".into();
+        let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        assert_eq!(rig.wait(next, 300), vec!["-UNKNOWN"; if is_reset { 2 } else { 0 }], "{then}");
+        assert_eq!(has_sent_job(rig), !is_reset);
+    }
+}
+
+#[test]
+fn a_void_write_ahead_of_a_refused_copy_is_sent_again() {
+    let rig = &mut rig_with_hold(600);
+    give_up(rig, "INCR {bar}n\r\n");
+    answer(rig, 1, ":1\r\n");
+    let next = rig.client();
+    rig.send(next, "SET bar job\r\nINCR {bar}n\r\n");
+    assert!(rig.wait(next, 150).is_empty() && has_sent_job(rig));
+    rig.tell(NEAR[0], 2, 2, Outcome::Void);
+    assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig));
+}
+
+#[test]
+fn an_early_reply_hides_no_refusal() {
+    let rig = &mut rig_with_hold(600);
+    let client = connect(rig, "redis-py");
+    rig.set_full(NEAR[1], true);
+    rig.send(client, "RPUSH bar a\r\nRPUSH foo b\r\n");
+    assert_eq!(rig.wait(client, 2500), ["-UNKNOWN", "-OOM"]);
+}
+
+#[test]
 fn the_copy_of_a_write_that_was_never_sent_is_a_new_write() {
     let rig = &mut rig_with_hold(600);
     cut(rig);
@@ -269,10 +417,10 @@ fn a_push_that_is_answered_ahead_of_a_held_command_does_not_run_again_with_its_p
         for expected in [":1", "-UNKNOWN", "-UNKNOWN"] {
             let client = connect(rig, "redis-py");
             rig.send(client, &format!("RPUSH foo job\r\n{held}\r\n"));
-            rig.wait(client, 5);
+            let at_once = rig.wait(client, 5);
             assert_eq!(has_sent_job(rig), expected == ":1", "{held}");
             (expected == ":1").then(|| rig.count(NEAR[1], 1));
-            assert_eq!(rig.wait(client, 5000), [expected]);
+            assert_eq!([at_once, rig.wait(client, 5000)].concat(), [expected]);
             rig.gateway.handle_closed(rig.now, client);
         }
     }
@@ -351,6 +499,27 @@ fn a_held_write_that_is_still_unparsed_when_its_client_leaves_is_never_sent() {
     rig.gateway.handle_eof(rig.now, client);
     rig.wait(client, 2000);
     assert!(!has_sent_job(rig));
+}
+
+#[test]
+fn a_write_that_its_client_gave_up_while_the_node_was_paused_is_never_sent() {
+    for (library, hold, pause, hangs_up, is_sent) in [
+        ("redis-py", 600, 7, true, false),
+        ("redis-py", 600, 7, false, true),
+        ("redis-py", 600, 0, true, true),
+        ("redis-py", 0, 7, true, true),
+        ("redis-rs", 600, 7, true, true),
+    ] {
+        let rig = &mut rig_with_hold(hold);
+        let client = connect(rig, library);
+        let since = rig.now;
+        rig.wait(client, pause * 1000);
+        hangs_up.then(|| rig.gateway.handle_hang_up(rig.now, client));
+        rig.gateway.handle_unread_since(client, since);
+        rig.send(client, "RPUSH bar job\r\n");
+        rig.wait(client, 50);
+        assert_eq!(has_sent_job(rig), is_sent, "{library} {hold} {pause} {hangs_up}");
+    }
 }
 
 #[test]
@@ -477,14 +646,67 @@ fn retries_behind_an_oom_go_to_their_shard_and_do_not_keep_its_fence_up() {
     rig.status.admits_repeats = true;
     rig.respond(NEAR[0], Response::Status(rig.status));
     let client = rig.client();
-    for seq in 1..=8 {
-        rig.send(client, &format!("WB.ONCE id{seq} RPUSH bar job\r\n"));
-        rig.wait(client, 90);
-        let marked = wire::Op::screen_of(&ops_sent(rig)[seq as usize - 1]).is_some();
-        assert_eq!(marked, (2..=3).contains(&seq), "{seq}");
-        answer(rig, seq, if seq == 1 || marked { "-OOM no\r\n" } else { ":1\r\n" });
-        rig.wait(client, 10);
+    let mut replies = Vec::new();
+    for turn in 1..=8 {
+        let seq = ops_sent(rig).len() + 1;
+        rig.send(client, &format!("WB.ONCE id{turn} RPUSH bar job\r\n"));
+        replies.extend(rig.wait(client, 90));
+        if let Some(op) = ops_sent(rig).get(seq - 1) {
+            let marked = wire::Op::screen_of(op).is_some();
+            assert_eq!(marked, (2..=3).contains(&turn), "{turn}");
+            answer(rig, seq as u64, if turn == 1 || marked { "-OOM no\r\n" } else { ":1\r\n" });
+        }
+        replies.extend(rig.wait(client, 10));
     }
+    // The fourth and fifth come while the error of the third waits.
+    assert_eq!(replies, ["-OOM", "-OOM", "-OOM", "-TRYAGAIN", "-TRYAGAIN", ":1", ":1", ":1"]);
+}
+
+#[test]
+fn a_write_behind_such_a_retry_waits_for_its_verdict_and_fails_if_that_is_oom() {
+    for (verdict, next, expected) in [
+        ("-OOM no\r\n", "RPUSH bar job\r\n", &["-OOM", "-OOM"][..]),
+        ("-OOM no\r\n", "WB.ONCE next RPUSH bar job\r\n", &["-OOM", "-TRYAGAIN"]),
+        (":1\r\n", "RPUSH bar job\r\n", &[":1"]),
+    ] {
+        let rig = &mut full_rig();
+        let client = rig.client();
+        rig.send(client, "RPUSH bar a\r\n");
+        rig.wait(client, 220);
+        make_room(rig);
+        rig.send(client, "WB.ONCE id RPUSH bar b\r\n");
+        assert_eq!(rig.wait(client, 60), ["-OOM"]);
+        rig.send(client, next);
+        assert!(rig.wait(client, 80).is_empty() && !has_sent_job(rig), "{next}");
+        answer(rig, 1, verdict);
+        assert_eq!(rig.wait(client, 120), expected);
+        assert_eq!(has_sent_job(rig), expected == [":1"]);
+        rig.send(client, next);
+        assert!(rig.wait(client, 5).is_empty() && has_sent_job(rig), "it is served again");
+    }
+}
+
+fn make_room(rig: &mut Rig) {
+    rig.status.full = false;
+    NEAR.into_iter().for_each(|it| rig.respond(it, Response::Status(rig.status)));
+}
+
+/// Only the producer knows whether the last push is a retry of the failed one.
+#[test]
+#[should_panic(expected = "it is dated back")]
+fn known_bug_a_failed_unique_push_dates_a_later_equal_one_back() {
+    let rig = &mut rig_with_hold(0);
+    rig.status.admits_repeats = true;
+    let (first, next) = (rig.client(), rig.client());
+    cut(rig);
+    rig.send(first, "RPUSH {bar}unique job\r\n");
+    assert_eq!(errors(rig, first, 2), ["-TRYAGAIN"]);
+    rig.open(NEAR[0], Duration::ZERO);
+    errors(rig, first, 120);
+    rig.send(next, "RPUSH {bar}unique job\r\n");
+    rig.wait(next, 5);
+    let screen = wire::Op::screen_of(&ops_sent(rig)[0]).unwrap();
+    assert!(screen.first_try.is_none(), "it is dated back");
 }
 
 const REMEMBERED: [(&str, u64); 3] = [

@@ -476,6 +476,13 @@ fn oom_needs_a_shard_of_the_write_that_has_just_been_full() {
 }
 
 #[test]
+fn a_refusal_behind_an_oom_needs_that_oom() {
+    let error =
+        "TRYAGAIN not applied: an earlier write of this pipeline to the same slot found no room";
+    assert_eq!(judge_error(write("APPEND {0}a never,"), error, |_, _| {}), Err("no errors"));
+}
+
+#[test]
 fn only_a_fault_at_its_own_shard_lets_later_commands_overtake_a_write() {
     let slow = |node| {
         let error = "TRYAGAIN later commands of this pipeline have already taken effect";

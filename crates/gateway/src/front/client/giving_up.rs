@@ -10,6 +10,7 @@ use crate::node::Node;
 use crate::node::retries::{Fate, Likeness, Retries};
 use crate::pipeline::plan::Plan;
 use crate::pipeline::{Command, Failure, Wait};
+use crate::timing::ANSWER_WITHIN;
 
 /// How often a write looks whether another connection's, which it waits for, has an outcome.
 const FATE_CHECK: Duration = Duration::from_millis(100);
@@ -22,18 +23,29 @@ pub(super) struct Twins {
 }
 
 impl Client {
-    /// Writes the [early replies](crate::pipeline::Pipeline::forewarn) that are due.
+    /// Writes the [early replies](crate::pipeline::Pipeline::forewarn) that are due, and settles the writes that have had one.
     #[inline]
     pub(super) fn forewarn(&mut self, now: Duration, node: &mut Node) {
         if self.pipeline.holds_reads() {
             self.write_replies(now, node);
-            let replies = self.pipeline.forewarn(now);
+            let replies = node.shards.show(|view| self.pipeline.forewarn(now, view));
             if !replies.is_empty() {
-                node.unordered.insert(now, self.conduct.peer(), self.pipeline.written_slots());
+                node.unordered.insert(now, self.conduct.peer(), self.pipeline.pending_slots());
+                // Only a reset shows that these replies came too late, even for a push.
+                self.exchange.note_late_reply(now);
+                for write in self.pipeline.forewarned().filter_map(likeness_in_doubt) {
+                    self.exchange.note_write(now, Likeness { is_push: false, ..write });
+                }
             }
             for reply in replies {
                 node.server.stats.unknown += u64::from(reply == Failure::Unknown.reply());
                 self.output.push_reply(&reply, self.profile.protocol);
+            }
+        }
+        while let Some(write) = self.pipeline.pop_unseen() {
+            node.unordered.note_applied(self.conduct.peer(), write.number, &write.slots);
+            if let Some((shard, receipt)) = write.receipt {
+                node.shards.get_mut(shard).deliveries().doubt(receipt, true);
             }
         }
     }
@@ -51,24 +63,28 @@ impl Client {
             self.pipeline.is_empty() && self.input.is_empty() && !self.exchange.was_held();
         if !is_over
             && command.may_have_effect()
-            && let Some(write) = Likeness::of(command.plan())
+            && let Some(write) = Likeness::of(command)
         {
             self.exchange.note_write(now, write);
         }
     }
 
+    #[inline]
+    pub(super) fn is_owed_reply(&self) -> bool {
+        self.pipeline.owes_reply() || !self.input.is_empty() || !self.output.is_empty()
+    }
+
     /// The client has closed its side, though some of its input may be unread. What it has waited for is never sent.
     pub fn note_hang_up(&mut self, now: Duration, retries: &mut Retries) {
+        self.has_hung_up = true;
         // The next copy of each waits in its place.
         let waiting = self.twins.copies.iter_mut().filter(|it| it.1.orphan.is_some());
         let waiting = waiting.map(|(_, it)| Likeness { orphan: it.orphan.take(), ..*it });
         retries.note_abandoned(now, self.conduct.peer().host, waiting.collect());
-        let is_owed_replies = !self.pipeline.is_empty() || !self.output.is_empty();
-        if self.pipeline.is_held(now) || self.exchange.was_held() && is_owed_replies {
+        if (self.pipeline.is_held(now) || self.exchange.was_held()) && self.is_owed_reply() {
             let mut writes = self.exchange.take(|_| true);
             for (number, command) in self.pipeline.held_in_doubt() {
-                let plan = Some(command.plan()).filter(|it| !it.has_only(only_stores));
-                let Some(write) = plan.and_then(Likeness::of) else { continue };
+                let Some(write) = likeness_in_doubt(command) else { continue };
                 let orphan = command.awaits_outcome().then_some((self.profile.id, number));
                 self.twins.orphans.extend(orphan.and(Some(number)));
                 writes.push(Likeness { orphan, ..write });
@@ -84,6 +100,18 @@ impl Client {
         }
     }
 
+    /// Whether input that may have lain in the socket for so long is from a library that has timed out on it.
+    /// Other clients may close without waiting for their replies.
+    #[inline]
+    pub(super) fn has_given_up_input(&self, waited: Duration) -> bool {
+        let library = &self.profile.library;
+        self.has_hung_up
+            && self.pipeline.holds_reads()
+            && waited >= self.patience.reply.max(ANSWER_WITHIN)
+            && !library.is_empty()
+            && !cluster::sends_without_reading(library)
+    }
+
     /// A client that closes its socket with a reply unread resets the connection.
     pub(super) fn note_reset(&mut self, now: Duration, retries: &mut Retries) {
         self.note_hang_up(now, retries);
@@ -92,24 +120,27 @@ impl Client {
         }
     }
 
-    /// Dates a retry by its first try. Returns whether the write is a copy of one that is known to have run.
-    pub(super) fn review_retry(&mut self, now: Duration, plan: &mut Plan, node: &mut Node) -> bool {
+    /// Dates a retry by its first try. Returns its failure if the write is a copy of one that may have run.
+    pub(super) fn review_retry(
+        &mut self,
+        now: Duration,
+        plan: &mut Plan,
+        node: &mut Node,
+    ) -> Option<Failure> {
         node.retries.sweep(now);
         if let Some((first, change)) = node.retries.first_try(plan).zip(plan.change.as_mut()) {
             let age = node.shards.time_since((first, wire::Time::ZERO), now, wire::Time::ZERO);
             change.retried_for = age.as_secs_f64().ceil() as u16;
         }
-        let Some(first) = node.retries.take_resend(now, self.conduct.peer().host, plan) else {
-            return false;
-        };
+        let first = node.retries.take_resend(now, self.conduct.peer().host, plan)?;
         if first.orphan.is_some() {
             let number = self.pipeline.progress().0 + self.pipeline.len() as u64;
             self.twins.copies.push_back((number, first));
-            return false;
+            return None;
         }
         // The rest of its pipeline may be held again, and a third copy follow.
         self.exchange.note_write(now, first);
-        true
+        Some(first.refusal)
     }
 
     /// Keeps the writes that the client has given up waiting for their outcomes, while copies need those.
@@ -142,9 +173,11 @@ impl Client {
     pub(super) fn await_fate(&mut self, now: Duration, node: &mut Node) -> Result<(), Wait> {
         let next = self.twins.copies.front().filter(|it| it.0 == self.pipeline.progress().1);
         let Some(&(_, first)) = next else { return Ok(()) };
-        match first.orphan.map_or(Fate::MayHaveRun, |it| node.retries.fate_of(it)) {
+        match first.orphan.map_or(Fate::MayHaveRun(first.refusal), |it| node.retries.fate_of(it)) {
             Fate::Pending => return Err(Wait::Until(now + FATE_CHECK)),
-            Fate::MayHaveRun => node.shards.show(|view| self.pipeline.refuse_copy(now, view)),
+            Fate::MayHaveRun(failure) => {
+                node.shards.show(|view| self.pipeline.refuse_copy(now, failure, view))
+            }
             Fate::Void => {}
         }
         node.retries.forget_fate(first);
@@ -164,6 +197,10 @@ impl Client {
         let copy = self.twins.copies.pop_front_if(|it| it.0 == number);
         copy.inspect(|it| node.retries.forget_fate(it.1)).is_some()
     }
+}
+
+fn likeness_in_doubt(write: &Command) -> Option<Likeness> {
+    Likeness::of(write).filter(|_| !write.plan().has_only(only_stores))
 }
 
 /// Whether a second copy would store what the first did. It must then run, since the first may not have.

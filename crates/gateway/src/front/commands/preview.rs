@@ -1,11 +1,13 @@
 //! What a connection must know of a command before it has it interpreted.
 
 use bytes::Bytes;
+use cluster::Database;
 use keyspace::{Access, Group};
 use wire::{FunctionCommand, LedgerCommand, ScriptCommand};
 
 use super::{info, notifications};
 use crate::front::connection::Profile;
+use crate::pipeline::plan::routing_slot;
 use crate::shards::Shards;
 use crate::words::is;
 
@@ -27,6 +29,14 @@ pub fn is_write(args: &[Bytes]) -> bool {
                 || matches!(LedgerCommand::parse(args), Some(Ok(it)) if it.is_write())
         }
     }
+}
+
+/// The slot by which its first key is routed, if it is a write. A word that the parser has skipped is empty, and no key.
+pub fn written_slot(args: &[Bytes], database: Database) -> Option<u16> {
+    let args = if is(&args[0], "wb.once") && args.len() > 2 { &args[2..] } else { args };
+    let spec = keyspace::lookup(&args[0])
+        .filter(|it| it.access == Access::Write && keyspace::fits_arity(it.arity, args))?;
+    spec.keys(args).first().filter(|it| !it.is_empty()).map(|it| routing_slot(database, it))
 }
 
 /// Whether its meaning depends on what this node, which has just started, has yet to hear from a shard: which shards

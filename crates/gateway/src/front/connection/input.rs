@@ -98,6 +98,11 @@ impl Input {
         self.is_stalled
     }
 
+    /// Whether the rest of a request that is too large is still to come.
+    pub fn is_skipping(&self) -> bool {
+        self.parser.is_skipping()
+    }
+
     pub fn has_deferred(&self) -> bool {
         self.deferred.is_some()
     }

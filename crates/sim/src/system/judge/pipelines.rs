@@ -34,11 +34,16 @@ pub fn is_cut(history: &History, model: &Model, id: CallId) -> bool {
         && ahead.take_while(|it| !it.ask.begins_strict_pipeline()).any(is_cause)
 }
 
+/// Whether it got `OOM`, or the error that a possible retry gets in its place behind one.
+pub fn lacked_room(call: &Call) -> bool {
+    call.error_code() == Some("OOM") || says(call, "to the same slot found no room")
+}
+
 /// Whether it is pipelined behind a write that got `OOM`, and that may have needed its slot. That error is judged by itself.
 pub fn follows_oom(history: &History, model: &Model, id: CallId) -> bool {
     let call = &history.calls[id];
     ahead_of(history, id).map(|it| &history.calls[it]).any(|it| {
-        it.error_code() == Some("OOM")
+        lacked_room(it)
             && call.sent < it.answered()
             && only_slot(model, it).zip(only_slot(model, call)).is_none_or(|(a, b)| a == b)
     })
@@ -88,7 +93,7 @@ fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallI
     // An error that was never read may have been an OOM, or have left long before.
     let is_unsure = earlier.answer.is_none() && earlier.pipeline != call.pipeline;
     let was_full =
-        matches!(earlier.error_code(), Some("OOM") | None) || model.is_starved(earlier_id);
+        lacked_room(earlier) || earlier.error_code().is_none() || model.is_starved(earlier_id);
     let may_pass = !grows && was_full;
     let (first, second) = (|| history.describe(earlier_id), || history.describe(id));
     let is_fine = !is_pipelined(earlier, call)
@@ -108,8 +113,6 @@ fn is_pipelined(earlier: &Call, later: &Call) -> bool {
 /// A write that is only refused behind another stops nothing, unless it is for all slots and the other is not.
 fn raises_no_fence(history: &History, model: &Model, refused: CallId) -> bool {
     let call = &history.calls[refused];
-    // An OOM that is a cause looks like one that is a consequence.
-    let is_oom = |it: &Call| it.error_code() == Some("OOM");
     // Its own refusal may never have been read. An error that left as its pipeline was arriving parts that all the same.
     let crosses = |it: &Call| {
         let slots = only_slot(model, it).zip(only_slot(model, call));
@@ -121,7 +124,8 @@ fn raises_no_fence(history: &History, model: &Model, refused: CallId) -> bool {
     };
     let is_cause = |it: &Call| {
         (says(call, "an earlier write") && it.error_code().is_some()
-            || is_oom(call) && is_oom(it)
+            // An OOM that is a cause looks like one that is a consequence.
+            || lacked_room(call) && lacked_room(it)
             || crosses(it))
             && call.sent <= it.answered()
             && (is_unconfined(model, it) || !matches!(call.ask, Ask::Flush { .. }))
