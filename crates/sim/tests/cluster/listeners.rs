@@ -73,6 +73,42 @@ fn each_notification_comes_from_one_master_also_while_a_home_is_away() {
     assert!(script.is_open(first));
 }
 
+/// Returns a key of the second shard, and a subscriber to its events at each master.
+fn subscribe_at_both_masters(script: &mut Script) -> (String, [ConnectionId; 2]) {
+    script.wait(4000);
+    script.call_at(1, "CONFIG SET notify-keyspace-events E$");
+    (script.tag(1), [0, 3].map(|node| script.master(node, &["SUBSCRIBE __keyevent@0__:set"])))
+}
+
+#[test]
+#[should_panic(expected = "it is repeated")]
+fn known_bug_a_notification_is_repeated_by_a_master_that_takes_a_running_home_for_absent() {
+    let mut script = Script::new(plan());
+    let (key, lines) = subscribe_at_both_masters(&mut script);
+    script.cut(0, 3);
+    script.cut(3, 0);
+    script.wait(4000);
+    assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK");
+    let heard = lines.map(|line| script.heard_within(line, 3000)).concat();
+    assert!(heard.len() <= 1, "it is repeated");
+}
+
+/// A stand-in cannot know which events the home had yet to send.
+#[test]
+#[should_panic(expected = "it is missed")]
+fn known_bug_a_notification_is_missed_if_its_home_dies_before_it_has_sent_it() {
+    let mut script = Script::new(plan());
+    let (key, lines) = subscribe_at_both_masters(&mut script);
+    script.call(lines[1], "SUBSCRIBE bulk");
+    script.stop_reading(lines[1], millis(5000));
+    (0..4).for_each(|_| _ = script.call_at(1, "PUBLISH bulk unread"));
+    assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK");
+    script.wait(300);
+    script.crash(3, Crash::PowerLoss);
+    let heard = lines.map(|line| script.heard_within(line, 5000)).concat();
+    assert!(heard.iter().any(|it| it.ends_with(&key)), "it is missed");
+}
+
 #[test]
 fn a_marker_sends_the_notifications_of_a_home_that_its_list_lacks_once_that_is_back() {
     let mut script = Script::new(super::resized_feeds::plan(3));
@@ -114,6 +150,21 @@ fn only_a_lettuce_that_hears_notifications_is_told_of_a_home_that_is_away() {
     assert!(script.call(asker, "CLUSTER NODES").contains(&id));
     let other = script.master(0, &["CLIENT SETINFO LIB-NAME other"]);
     assert!(!script.call(other, "CLUSTER NODES").contains(&id));
+}
+
+#[test]
+fn a_marker_is_a_master_to_lettuce_only_while_it_has_a_slot() {
+    let mut script = Script::new(plan());
+    script.wait(4000);
+    let marker = script.connect_raw_at(0, Entrance::Marker);
+    script.call(marker, "CLIENT SETINFO LIB-NAME Lettuce");
+    script.crash(3, Crash::Kill);
+    script.wait(3000);
+    assert!(script.call(marker, "CLUSTER NODES").contains(" myself,master "));
+    script.start(3);
+    script.wait(8000);
+    let nodes = script.call(marker, "CLUSTER NODES");
+    assert!(nodes.contains(" myself ") && nodes.matches("master").count() == 2, "{nodes}");
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub fn cluster(call: &mut Call, args: &[Bytes]) -> Handled {
             Reply::Array(topology.masters().into_iter().map(|node| shard(topology, node)).collect())
         }
         [verb] if is(verb, "nodes") => {
-            let mut text = nodes(topology);
+            let mut text = nodes(topology, call.profile.is_lettuce());
             if call.profile.is_lettuce()
                 && call.server.notified_lettuces.contains(&call.profile.peer.ip())
             {
@@ -100,13 +100,17 @@ fn map<const N: usize>(fields: [(&'static str, Reply); N]) -> Reply {
     Reply::Map(fields.map(|(name, value)| (Reply::bulk(name), value)).into())
 }
 
-fn nodes(topology: &Topology) -> String {
+/// Lettuce goes by the list that has the most of the nodes which it knows, and so by a marker's for good. A marker that has
+/// no slot left thus has no role, or it would get every command that is meant for the masters.
+fn nodes(topology: &Topology, is_for_lettuce: bool) -> String {
     let me = topology.me;
+    let is_spent = topology.is_marker(me) && topology.slots_at(me).next().is_none();
+    let own_flags = if is_spent && is_for_lettuce { "myself" } else { "myself,master" };
     let mut text = String::new();
     for position in topology.masters().into_iter().filter(|&node| node != me).chain([me]) {
         let (name, address) = topology.listing(position);
         let (id, host, port) = (id(&name), address.host(), address.port());
-        let flags = if position == me { "myself,master" } else { "master" };
+        let flags = if position == me { own_flags } else { "master" };
         _ = write!(text, "{id} {host}:{port}@0 {flags} - 0 0 {} connected", position + 1);
         for slots in topology.slots_at(position) {
             _ = write!(text, " {}-{}", slots.start, slots.end - 1);
