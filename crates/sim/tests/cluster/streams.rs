@@ -2,7 +2,7 @@
 
 use waybill_sim::system::history::{Answer, CallId};
 use waybill_sim::system::judge::judge_history;
-use waybill_sim::system::{History, Plan};
+use waybill_sim::system::{Crash, History, Plan};
 
 use super::script::{Script, millis, read, write};
 
@@ -52,6 +52,7 @@ fn a_blocked_reader_gets_an_entry_that_is_removed_at_once() {
     let stories = [
         ("s $", "XADD s 1-1 n 1; XDEL s 1-1", "s 1-1 n 1"),
         ("s $", "XADD s 1-1 n 1; DEL s", "s 1-1 n 1"),
+        ("s $", "XADD s 1-1 n 1; DEL s; XADD s 1-1 n 2", "s 1-1 n 1"),
         ("s $", "XADD s 1-1 n 1; SET s text", "s 1-1 n 1"),
         ("s $", "XADD s 1-1 n 1; FLUSHALL", "s 1-1 n 1"),
         ("s $", "XADD s MAXLEN 1 1-1 n 1; XADD s MAXLEN 1 2-1 n 2", "s 1-1 n 1"),
@@ -82,4 +83,38 @@ fn a_blocked_reader_gets_no_entry_that_had_gone_before_it_began() {
     script.send_raw(writer, &["XADD s 1-1 n 1".into(), "XDEL s 1-1".into()]);
     script.hear(writer, 2);
     assert_eq!(script.call(reader, "XREAD BLOCK 10 STREAMS s 0"), nothing);
+}
+
+/// Only the replica at which a reader waits keeps such an entry for it.
+fn expect_a_fleeting_entry_after(fault: fn(&mut Script, &str)) {
+    let mut script = Script::new(super::events::plan());
+    let key = script.tag(1);
+    let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
+    script.send_raw(reader, &[format!("XREAD BLOCK 9000 STREAMS {key} $")]);
+    script.wait(100);
+    fault(&mut script, &key);
+    script.send_raw(writer, &[format!("XADD {key} 1-1 n 1"), format!("XDEL {key} 1-1")]);
+    assert_eq!(script.hear(writer, 2), ["1-1", "1"]);
+    let expected = format!("{key} 1-1 n 1");
+    assert_eq!(script.heard_within(reader, 9000), [expected], "the reader has missed the entry");
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed the entry")]
+fn known_bug_a_blocked_reader_misses_an_entry_that_comes_and_goes_as_its_replica_fails() {
+    expect_a_fleeting_entry_after(|script, _| script.crash(3, Crash::PowerLoss));
+}
+
+#[test]
+fn a_blocked_reader_gets_an_entry_that_comes_and_goes_after_its_slot_has_moved() {
+    expect_a_fleeting_entry_after(|script, key| script.move_slot_of(key, 1, 0));
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed the entry")]
+fn known_bug_a_blocked_reader_misses_an_entry_that_comes_and_goes_before_it_has_followed_a_move() {
+    expect_a_fleeting_entry_after(|script, key| {
+        script.pause(0, 0, millis(5000));
+        script.move_slot_of(key, 1, 0);
+    });
 }

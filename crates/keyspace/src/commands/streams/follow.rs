@@ -3,7 +3,7 @@
 //! Nothing waits here. An `XREAD BLOCK` that finds nothing has a [`Resumption`], which its gateway
 //! sends as a read of its own until that finds something. A [`Glimpse`] has the entries that it comes too late for.
 
-use super::{has_groups, id_reply, ids, read, records_reply};
+use super::{has_groups, ids, read, record_reply, records_reply};
 use crate::Meter;
 use crate::access::Reader;
 use crate::collections::position_of;
@@ -243,9 +243,8 @@ impl Owed<'_> {
             meters.each_ref().map(|it| self.stream.ascending(self.first, StreamId::MAX, it));
         let streams = if let Reply::Keyed(streams) = present { &streams[..] } else { &[] };
         let mut found = streams.iter().filter(|it| it.0 == key).flat_map(|it| items_of(&it.1));
-        let has_all = scanned.take(count).all(|record| {
-            found.next().is_some_and(|it| items_of(it).first() == Some(&id_reply(record.id())))
-        });
+        // A stream that was made anew may have another entry under the same id.
+        let has_all = scanned.take(count).all(|it| found.next() == Some(&record_reply(it)));
         (!has_all).then(|| Reply::Keyed(vec![(key, records_reply(records, count))]))
     }
 }
