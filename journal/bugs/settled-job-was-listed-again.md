@@ -1,6 +1,6 @@
 # A settled job was listed again
 
-**Fixed for requeues and drops.** Found by an independent check of the manual's caveats.
+**Fixed.** Found by an independent check of the manual's caveats.
 
 **How it showed.** A hung worker's job was put back and ran. The shard then settled 70,000 other entries, the worker died, and the job was in doubt again.
 
@@ -17,7 +17,6 @@ So a hung worker pins the marks of one commit, and a node that is away pins only
 
 **Cost.** About 30 bytes for each shard in 10 s from a node that pops, and 11 for each commit of which it has an old copy. A mark takes about twice the memory.
 
-**Still open.** A put-back names no node, and its id must stay as release 0.2 writes it. Repeats can come faster than marks are released. So 65,536 later ones of the same kind still push such a mark out:
-`known_bug_a_job_that_was_put_back_from_the_history_is_listed_after_many_later_put_backs`.
+A put-back names no node, and repeats can come faster than marks are released. Those got [a fix of their own](put-back-job-was-listed-again.md).
 
 **Test.** `a_settled_job_is_not_listed_again_after_many_later_settlements`, and `a_gateway_names_the_old_pops_that_it_may_still_recall`.

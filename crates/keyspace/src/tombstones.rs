@@ -87,6 +87,15 @@ impl Tombstones {
         }
     }
 
+    /// Keeps the end of a tombstone that has just been forgotten. Its stamp is the earliest that one can have.
+    pub fn carry_over(&mut self, position: u64, end: u64) {
+        self.restore(position, Some(Tombstone { stamp: self.forgotten + 1, end: Some(end) }));
+    }
+
+    fn is_carried_over(&self, tombstone: Tombstone) -> bool {
+        tombstone.end.is_some() && tombstone.stamp == self.forgotten + 1
+    }
+
     /// Puts back what [`Tombstones::get`] once answered.
     pub fn restore(&mut self, position: u64, tombstone: Option<Tombstone>) {
         let Some(Tombstone { stamp, end }) = tombstone else {
@@ -100,6 +109,7 @@ impl Tombstones {
     /// Whether an absent key has been written after `stamp`.
     pub fn change_since(&self, position: u64, stamp: u64) -> Change {
         match self.get(position) {
+            Some(it) if it.stamp > stamp && self.is_carried_over(it) => Change::Unknown,
             Some(it) if it.stamp > stamp => Change::Changed,
             None if self.forgotten > stamp => Change::Unknown,
             _ => Change::Untouched,

@@ -86,7 +86,7 @@ impl Scale {
     /// The operator is asked for twice the data. Another thread frees large values, so this waits for it.
     /// Tombstones are not data, and have a fixed bound of their own.
     fn complaint(&mut self, stage: &str) -> Option<String> {
-        self.keyspace.thin_tombstones(0, Time::from_nanos(1));
+        self.keyspace.thin_tombstones(0, Time::from_nanos(1), Default::default);
         let (counted, real) =
             (self.keyspace.used_bytes(), || TAKEN.load(Relaxed).saturating_sub(self.empty));
         for _ in 0..300 {
@@ -133,7 +133,7 @@ fn every_type_takes_at_most_twice_what_is_counted_after_growing_and_after_draini
         scale.time += 1;
         scale.run(&format!("set {{t}}{key} x"));
         scale.run(&format!("del {{t}}{key}"));
-        scale.keyspace.thin_tombstones(most, Time::from_nanos(scale.time));
+        scale.keyspace.thin_tombstones(most, Time::from_nanos(scale.time), Default::default);
         assert!(TAKEN.load(Relaxed).saturating_sub(scale.empty) <= 4 << 20);
     }
 }

@@ -594,7 +594,7 @@ fn tombstones_and_their_thinning_reach_checkpoints_and_takers() {
             }
             time += 1;
             if is_thinning {
-                giver.thin_tombstones(80, Time::from_nanos(time));
+                giver.thin_tombstones(80, Time::from_nanos(time), Default::default);
                 assert!(giver.slot_chunks(slot, Time::ZERO).flatten().count() < 1000);
                 assert_eq!(giver.slot_written(slot), earlier.slot_written(slot));
             }

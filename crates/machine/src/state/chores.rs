@@ -30,7 +30,7 @@ const IN_EVERY_ENVELOPE: &[Chore] = &[
             let (time, limits) = (state.tables.stamp, state.limits());
             let most = limits.swept().saturating_add(state.tables.sweep_credit as usize);
             state.keyspace.sweep_into(context, time, most, limits);
-            state.keyspace.thin_tombstones(limits.tombstones(), time);
+            state.thin_tombstones();
         },
     },
     Chore {

@@ -6,6 +6,7 @@
 //!
 //! An entry's mark stays until the node of its pop has [said](Recallable) that no report can follow. It then joins a
 //! *pool* of which only the latest are kept. Marks that know no node have such pools of their own.
+//! A mark that is pushed out of one goes to any node that [may still report](super::unread_pops) a pop of its time.
 
 use cluster::{Database, SlotSet, slot_of_qualified};
 use imbl::ordmap::DiffItem;
@@ -17,6 +18,7 @@ use timestamp::Time;
 use wire::{Recallable, Receipt, RecordName};
 
 use super::ledger::Unclaimed;
+use super::unread_pops::{PopSpan, UnreadPops};
 
 /// The pools that are bounded by count. Below level 3, all marks are in the first.
 const RELEASED: u64 = 0;
@@ -25,6 +27,9 @@ const REPEATED: u64 = 2;
 
 /// One word of a node releases no more marks than this, so that it takes little time.
 const RELEASED_TOGETHER: usize = 8192;
+
+/// A mark that is pushed out goes to no node while the shard has as many marks as would fill so many pools.
+const POOLS_WORTH_MAX: usize = 8;
 
 fn pool_of_node(name: &[u8]) -> u64 {
     1 << 32 | u64::from(wire::fingerprint(name))
@@ -102,6 +107,7 @@ impl Mark {
 pub struct Marks {
     all: OrdMap<Removal, Mark>,
     pools: OrdMap<u64, OrdSet<Removal>>,
+    unread: UnreadPops,
 }
 
 impl Marks {
@@ -121,9 +127,24 @@ impl Marks {
     pub fn forget_beyond(&mut self, count: usize) {
         for pool in [[RELEASED, PUT_BACK, REPEATED]; 2].as_flattened() {
             let full = self.pools.get(pool).filter(|it| it.len() > count);
-            if let Some(&earliest) = full.and_then(OrdSet::get_min) {
-                self.remove(earliest);
+            if let Some(&earliest) = full.and_then(OrdSet::get_min)
+                && let Some(mark) = self.remove(earliest)
+                && let Some(node) = self.unread.node_at(earliest.time)
+                && self.all.len() < POOLS_WORTH_MAX * count
+            {
+                self.insert(Mark { pool: node, ..mark });
             }
+        }
+    }
+
+    /// From level 3, as is [`Marks::note_word`].
+    pub fn note_pop(&mut self, node: &[u8], time: Time) {
+        self.unread.note(pool_of_node(node), time);
+    }
+
+    pub fn note_word(&mut self, node: &[u8], word: &Recallable, owned: &SlotSet) {
+        if owned.is_subset(&word.slots) {
+            self.unread.narrow(pool_of_node(node), word);
         }
     }
 
@@ -149,7 +170,7 @@ impl Marks {
         let Some(found) = self.put_back_of(entry) else { return false };
         let (put_back, mark) = (self.remove(found), Mark::of_entry(entry));
         if entry.name != 0 {
-            let has_pools = put_back.is_some_and(|it| it.pool == PUT_BACK);
+            let has_pools = put_back.is_some_and(|it| it.pool != RELEASED);
             self.insert(if has_pools { mark } else { Mark { pool: RELEASED, ..mark } });
         }
         true
@@ -191,8 +212,12 @@ impl Marks {
         self.all.values().copied().collect()
     }
 
-    pub fn load(saved: Vec<Mark>) -> Marks {
-        let mut marks = Marks::default();
+    pub fn save_unread(&self) -> Vec<PopSpan> {
+        self.unread.save()
+    }
+
+    pub fn load(saved: Vec<Mark>, unread: Vec<PopSpan>) -> Marks {
+        let mut marks = Marks { unread: UnreadPops::load(unread), ..Marks::default() };
         saved.into_iter().for_each(|it| marks.insert(it));
         marks
     }

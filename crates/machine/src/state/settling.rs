@@ -88,6 +88,9 @@ impl State {
     }
 
     pub(super) fn release_marks(&mut self, node: &[u8], word: &Recallable) {
+        if self.level().reaches(Level::THIRD) {
+            self.tables.ledger.marks.note_word(node, word, self.tables.moves.owned());
+        }
         for mark in self.tables.ledger.marks.released_by(node, word, self.tables.moves.owned()) {
             self.budget.charge(self.prices().ledger_entry());
             self.mark(mark);
@@ -132,6 +135,18 @@ impl State {
         self.tables.ledger.returned += count as u64;
         self.trail.record(self.tables.stamp, &[], || StepKind::Returned(key.clone(), items));
         Reply::Integer(count)
+    }
+
+    /// Forgets old tombstones, but not the ends of the keys to which an item may yet return.
+    pub(super) fn thin_tombstones(&mut self) {
+        let (most, tables) = (self.limits().tombstones(), &self.tables);
+        let looked_at = if self.level().reaches(Level::THIRD) { most / 2 } else { 0 };
+        self.keyspace.thin_tombstones(most, tables.stamp, || {
+            let receipts = tables.sessions.values().flat_map(|it| it.receipts.iter());
+            let unconfirmed = receipts.flat_map(|it| it.iter()).map(|it| it.key);
+            let listed = tables.ledger.keys_from(Bytes::new()).map(|(key, _)| key.clone());
+            unconfirmed.take(looked_at).chain(listed.take(looked_at)).collect()
+        });
     }
 
     /// A key that the item makes anew ends when the old one would have.

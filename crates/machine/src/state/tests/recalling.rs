@@ -3,6 +3,7 @@
 use wire::{Recallable, Recalled, Receipt};
 
 use super::*;
+use crate::state::Mark;
 
 impl Rig {
     /// Runs a pop, and returns the copies that its gateway would keep.
@@ -292,9 +293,7 @@ fn settle_more_than_are_remembered(rig: &mut Rig, kept: &[Recalled]) {
         rig.doubt(1, 1);
         let drops = rig.state.ledger().iter().map(|it| command(&format!("wb.drop q {}", it.id)));
         Vec::from_iter(drops).chunks(1024).for_each(|drops| _ = rig.send(9, drops));
-        let times = kept.iter().map(|it| it.popped_at).collect();
-        let word = Recallable { slots: cluster::SlotSet::all(), through: rig.time, times };
-        rig.tell_ledger(Settlement { recallable: Some(word.into()), ..Settlement::default() });
+        name_copies(rig, cluster::SlotSet::all(), kept);
     }
     assert_eq!(
         (rig.labels("q"), rig.state.ledger().marks.save().len()),
@@ -314,16 +313,63 @@ fn a_settled_job_is_not_listed_again_after_many_later_settlements() {
     assert!(rig.labels("q").is_empty(), "it is listed again");
 }
 
+/// Leaves more marks of put-backs and of repeated pops than are remembered, for removals at this time.
+fn mark_more_than_are_remembered(rig: &mut Rig, time: Time) {
+    for id in 0..=rig.state.limits().settled_removals() as u64 {
+        rig.state.mark(Mark::of_put_back(wire::RecordName { id, time, index: 0 }, 0));
+        rig.state.mark(Mark::of_repeated_pop(&[id.to_le_bytes(); 2].concat(), time, 0));
+    }
+}
+
+/// The node says that it has copies of these items alone.
+fn name_copies(rig: &mut Rig, slots: cluster::SlotSet, kept: &[Recalled]) {
+    let times = kept.iter().map(|it| it.popped_at).collect();
+    let word = Recallable { slots, through: rig.time, times };
+    rig.tell_ledger(Settlement { recallable: Some(word.into()), ..Settlement::default() });
+}
+
+#[test]
+fn a_job_that_was_put_back_or_popped_again_is_not_listed_after_many_later_ones() {
+    for (is_put_back, is_node_silent) in [(true, true), (true, false), (false, true)] {
+        let rig = &mut Rig::new();
+        let ((put_back, _), old) = (pop_once(rig), rig.last_items(1));
+        rig.send(2, &[if is_put_back { put_back } else { once("id", "lpop q") }]);
+        if !is_node_silent {
+            name_copies(rig, cluster::SlotSet::all(), &old);
+            // A node with an old slot map does not speak for the job's slot.
+            name_copies(rig, cluster::SlotSet::default(), &[]);
+        }
+        rig.restart();
+        mark_more_than_are_remembered(rig, rig.time + 9 * SECOND);
+        rig.recall(&old);
+        assert!(rig.labels("q").is_empty(), "it is listed again");
+    }
+}
+
+#[test]
+fn marks_that_are_kept_for_a_node_are_forgotten_when_it_has_no_copy_left() {
+    let rig = &mut Rig::new();
+    pop_once(rig);
+    let (count, old) = (rig.state.limits().settled_removals(), rig.last_items(1));
+    mark_more_than_are_remembered(rig, old[0].popped_at);
+    mark_more_than_are_remembered(rig, rig.time + 9 * SECOND);
+    name_copies(rig, cluster::SlotSet::all(), &old);
+    assert!(rig.state.ledger().marks.save().len() > 4 * count);
+    (0..17).for_each(|_| name_copies(rig, cluster::SlotSet::all(), &[]));
+    assert_eq!(rig.state.ledger().marks.save().len(), 3 * count);
+}
+
+/// The put-back has the time of the removal, and the node names that of the repeat.
 #[test]
 #[should_panic(expected = "it is listed again")]
-fn known_bug_a_job_that_was_put_back_from_the_history_is_listed_after_many_later_put_backs() {
-    let mut rig = Rig::new();
-    let ((put_back, _), old) = (pop_once(&mut rig), rig.last_items(1));
+fn known_bug_the_job_of_a_repeated_pop_that_was_put_back_is_listed_after_many_later_put_backs() {
+    let rig = &mut Rig::new();
+    let (put_back, _) = pop_once(rig);
+    rig.send(1, &[once("id", "lpop q")]);
+    let old = rig.last_items(1);
     rig.run_op(put_back);
-    for id in 0..rig.state.limits().settled_removals() as u64 {
-        let record = wire::RecordName { id, time: rig.time, index: 0 };
-        rig.state.mark(crate::state::Mark::of_put_back(record, 0));
-    }
+    name_copies(rig, cluster::SlotSet::all(), &old);
+    mark_more_than_are_remembered(rig, rig.time + 9 * SECOND);
     rig.recall(&old);
     assert!(rig.labels("q").is_empty(), "it is listed again");
 }

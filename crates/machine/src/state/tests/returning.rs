@@ -238,7 +238,7 @@ fn an_item_stays_in_the_ledger_if_its_key_has_expired_whether_or_not_that_is_rem
         rig.pop_in_vain(&["rpush q a b", "expire q 2", "lpop q"].map(command));
         (0..4).for_each(|_| _ = rig.wait(1, SECOND));
         if is_forgotten {
-            rig.state.keyspace.thin_tombstones(0, rig.state.tables.stamp);
+            rig.state.keyspace.thin_tombstones(0, rig.state.tables.stamp, Default::default);
         }
         rig.run_returns();
         assert_eq!((rig.run("ttl q"), rig.labels("q").len()), (Reply::Integer(-2), 1));
@@ -258,5 +258,25 @@ fn a_returning_item_undoes_no_later_change_of_its_keys_expiry() {
         (0..others).for_each(|_| _ = rig.send(2, &vec![command("expire other 9"); 1000]));
         rig.run_returns();
         assert_eq!(rig.run("ttl q"), Reply::Integer(ttl), "{change} {others}");
+    }
+}
+
+#[test]
+fn an_emptied_key_gets_its_end_back_however_many_other_keys_have_gone() {
+    for is_listed in [false, true] {
+        let mut rig = Rig::new();
+        rig.send(1, &["rpush q a", "expire q 10"].map(command));
+        let first = rig.received(2) + 1;
+        rig.send(2, &[command("lpop q")]);
+        rig.send(1, &["rpush q b", "expire q 1000", "lpop q"].map(command));
+        is_listed.then(|| rig.report_unsent(first));
+        let watch = rig.watch("q");
+        (0..rig.state.limits().tombstones() / 512).for_each(|round| rig.churn(round));
+        assert_ne!(rig.exec(&watch), "nil", "the key has not changed");
+        (!is_listed).then(|| rig.report_unsent(first));
+        rig.restart();
+        rig.run_returns();
+        let ttl = rig.run("ttl q");
+        assert!(matches!(ttl, Reply::Integer(900..=1000)), "{ttl:?}");
     }
 }
