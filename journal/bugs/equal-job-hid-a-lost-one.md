@@ -18,6 +18,6 @@ At first a replica that had restarted vouched for the time before, and so for it
 
 **Cost.** Jobs without an id that were taken during a restart, or before one of the replica that answers, give 3, until `--since` leaves them out.
 
-**What is left.** If the scheduler itself dies while all nodes run, the cluster gets exactly what a healthy one sends, so no verdict can differ. A replica of release 0.2 tells of no outages.
+**What is left.** If the scheduler itself dies while all nodes run, the cluster gets exactly what a healthy one sends, so no verdict can differ: `known_bug_without_an_id_an_equal_job_hides_a_lost_one_if_no_node_was_away`. A replica of release 0.2 tells of no outages.
 
 **Test.** `an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id`.

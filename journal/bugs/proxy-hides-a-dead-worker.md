@@ -11,4 +11,4 @@
 | `tcp-ut 5s` | A reset after 5.6 s | It also resets a live client that is slow to read, which has [doubled a pipeline](../unread-replies.md#haproxy). One that kept sending every 100 ms was spared. |
 | A Lua filter that wakes twice a second, reads `fc_retrans`, and calls `txn:done()` | An orderly end after 5.0 s | An orderly end says that the job was read, so it would never be listed. The script is also a second file to install, as the drop-in is. |
 
-**Test.** `scripts/check-proxy` tries both set-ups.
+**Tests.** `scripts/check-proxy` tries both set-ups. `known_bug_a_job_that_a_proxy_cannot_pass_on_is_listed_only_when_the_proxy_gives_up` plays the proxy's side of it.

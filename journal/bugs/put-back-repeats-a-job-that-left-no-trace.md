@@ -17,4 +17,4 @@ The command already refuses if no job of the route has arrived, which covers a s
 | Record only the values that match a recent take | The take is often in another shard, and only the operator's later `--id` says what matches. |
 | Have the operator name those keys | That is a new option, and the default would be as it is. |
 
-**Test.** `known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back`.
+**Tests.** `known_bug_a_job_that_its_scheduler_ran_itself_is_put_back`, and `known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back`.

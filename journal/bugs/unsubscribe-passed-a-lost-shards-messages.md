@@ -15,5 +15,7 @@ Closing it when the missed message turns up would hit a connection that may be p
 
 **Still open.** A shard can be out of one node's reach and take messages from the others. A subscription that both begins and ends at that node meanwhile misses them.
 The node cannot tell such a shard from one that is down, beside which subscribers are promised to go on.
+We tried to disconnect at such an `UNSUBSCRIBE` only if no replica of the shard is heard at all. That mended the `known_bug_` test, and failed `subscriptions_come_and_go_beside_a_shard_whose_machines_are_all_silent`,
+where the node gets the same silence. Only another node's word could tell the two apart, and nodes have no such message.
 
 **Test.** `an_unsubscribe_is_not_answered_without_the_last_messages_of_a_shard_that_was_lost`. The simulator's judge now owes those messages in every seed.

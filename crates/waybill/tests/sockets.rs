@@ -94,6 +94,22 @@ fn a_worker_that_hangs_and_then_dies_leaves_its_unread_jobs_in_doubt() {
     }
 }
 
+/// A proxy whose kernel still retries has read the reply, and keeps its connection to the node open.
+#[test]
+#[should_panic(expected = "the job is in no ledger")]
+fn known_bug_a_job_that_a_proxy_cannot_pass_on_is_listed_only_when_the_proxy_gives_up() {
+    let cluster = TestCluster::start(1);
+    let [mut operator, mut proxy] = [(); 2].map(|()| cluster.client("eu"));
+    for client in [&mut operator, &mut proxy] {
+        call(client, "WB.HOLD 60000");
+    }
+    call(&mut operator, "RPUSH jobs job");
+    assert_eq!(call(&mut proxy, "LPOP jobs"), Reply::bulk("job"));
+    // With its drop-in, HAProxy would have reset the connection by the end of this.
+    call(&mut operator, "BLPOP empty 8");
+    assert_eq!(unclaimed(&mut operator, "jobs"), [Reply::bulk("job")], "the job is in no ledger");
+}
+
 #[test]
 fn a_client_that_half_closes_still_gets_every_reply() {
     let cluster = TestCluster::start(1);

@@ -108,6 +108,19 @@ fn known_bug_a_subscription_that_begins_and_ends_out_of_a_shards_reach_misses_it
 }
 
 #[test]
+fn subscriptions_come_and_go_beside_a_shard_whose_machines_are_all_silent() {
+    let mut script = Script::new(plan());
+    let far = script.tag(1);
+    (3..6).for_each(|node| script.crash(node, Crash::PowerLoss));
+    let line = script.connect_raw(0);
+    for _ in 0..3 {
+        assert_eq!(script.call(line, &format!("SUBSCRIBE {far}")), format!("subscribe {far} 1"));
+        script.send_raw(line, &["UNSUBSCRIBE".into()]);
+        assert_eq!(script.heard_within(line, 5000), [format!("unsubscribe {far} 0")]);
+    }
+}
+
+#[test]
 fn a_shard_that_returns_without_its_last_messages_disconnects_those_that_went_on() {
     let mut script = Script::new(plan());
     let line = script.subscriber(0, "subscribe", &["news".into()]);

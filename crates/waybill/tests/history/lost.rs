@@ -154,6 +154,19 @@ fn limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_
 }
 
 #[test]
+#[should_panic(expected = "the lost job has passed for delivered")]
+fn known_bug_without_an_id_an_equal_job_hides_a_lost_one_if_no_node_was_away() {
+    let cluster = TestCluster::start(1);
+    take(&mut patient_client(&cluster, "eu"), &["twin".into()]);
+    call(&mut patient_client(&cluster, "eu"), "lpush queue twin");
+    eventually("a verdict", || {
+        let printed = waybill(&cluster, "lost --from schedule --into queue --grace 0s");
+        assert_ne!(printed.code, 0, "the lost job has passed for delivered");
+        printed.output.contains("twin").then_some(())
+    });
+}
+
+#[test]
 fn an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id() {
     let alarm = "lost = [{ from = 'schedule', into = 'queue' }]";
     let cluster = TestCluster::start_with(1, |it| it.settings = alarm.into());
@@ -395,20 +408,13 @@ fn a_job_that_one_commit_takes_several_times_is_lost_once_at_most() {
     assert_eq!(lost_by(&cluster, LOST), jobs([1]));
 }
 
-#[test]
-#[should_panic(expected = "a job that ran was put back")]
-fn known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back() {
+/// A scheduler pushes one job. Another runs with no trace but these commands.
+fn put_back_after_a_run(commands: &[&str]) {
     let cluster = TestCluster::start(1);
     let mut client = patient_client(&cluster, "eu");
     take(&mut client, &jobs(0..2));
-    for command in [
-        &format!("rpush queue:a {}", job(0)),
-        &format!("set next {}", job(1)),
-        "get next",
-        "del next",
-    ] {
-        call(&mut client, command);
-    }
+    call(&mut client, &format!("rpush queue:a {}", job(0)));
+    commands.iter().for_each(|command| _ = call(&mut client, command));
     eventually("a verdict", || {
         waybill(&cluster, &format!("{LOST} --put-back")).errors.is_empty().then_some(())
     });
@@ -417,4 +423,16 @@ fn known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back() {
         Reply::Integer(0),
         "a job that ran was put back"
     );
+}
+
+#[test]
+#[should_panic(expected = "a job that ran was put back")]
+fn known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back() {
+    put_back_after_a_run(&[&format!("set next {}", job(1)), "get next", "del next"]);
+}
+
+#[test]
+#[should_panic(expected = "a job that ran was put back")]
+fn known_bug_a_job_that_its_scheduler_ran_itself_is_put_back() {
+    put_back_after_a_run(&["incr runs"]);
 }
