@@ -14,6 +14,6 @@ What a pop then takes is reported as undelivered, and goes back.
 
 **Cost.** A removal in such a pipeline is now always applied, though its client has had only `UNKNOWN`. What a `ZREM` or an `LMOVE` takes does not go back.
 
-**What remains.** Nobody is told if such a write fails later. Its shard may be full at the heal, it may hold an `XADD IDMP` that is too old by then, or a later write of its pipeline may have taken effect in another shard.
+**What remains.** Nobody is told if such a write fails later. Its shard may be full at the heal, it may hold an `XADD IDMP` that is too old by then, or a later write of its pipeline may have taken effect in another shard (`known_bug_a_push_that_is_overtaken_after_its_early_reply_is_dropped`).
 
 **Tests.** `it_outlives_a_connection_that_is_killed`, `it_keeps_its_hold_whatever_else_its_pipeline_has` and `an_early_reply_hides_no_refusal` in `crates/gateway/tests/pipelines/resends.rs`.

@@ -16,5 +16,6 @@ The shard knows from when its traces are complete, and refuses an older push. Wh
 **Cost.** Up to 64 MiB more in a shard and its checkpoints. After a long outage, an id cannot be used again with the same command for 31 minutes.
 
 **What remains.** Traces do not follow moved slots, and have a bound. Past either, a held push is refused, and an id that changes nodes can run again.
+A new push within five minutes of an equal one that its node has failed is dated back to that (`known_bug_a_failed_unique_push_dates_a_later_equal_one_back`). It has the same bytes as a retry, which would be doubled without the date.
 
 **Tests.** The last three of `crates/machine/src/state/tests/unique_pushes.rs`, and `a_write_that_is_held_for_ten_minutes_tells_its_shard_when_it_came` in the gateway.

@@ -203,6 +203,16 @@ fn its_error_waits_until_the_rest_of_it_has_arrived() {
 }
 
 #[test]
+#[should_panic(expected = "the pipeline has a hole")]
+fn known_bug_a_write_too_large_to_parse_stops_only_its_first_keys_slot() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, &format!("{}INCR {FIRST}\r\n", oversized("MSET foo @ bar 1")));
+    assert_eq!(rig.wait(client, 300)[0], "-ERR");
+    assert!(!has_written(&rig), "the pipeline has a hole");
+}
+
+#[test]
 fn a_write_that_costs_too_much_stops_the_later_writes_to_its_slot() {
     for (code, key, stops) in [
         (TOO_COSTLY, FIRST, true),

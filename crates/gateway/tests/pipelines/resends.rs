@@ -176,6 +176,24 @@ fn a_write_that_has_been_applied_holds_up_none_though_its_pipeline_is_in_doubt()
     }
 }
 
+/// To send it again would put it behind the later write.
+#[test]
+#[should_panic(expected = "it is dropped in silence")]
+fn known_bug_a_push_that_is_overtaken_after_its_early_reply_is_dropped() {
+    let rig = &mut rig_with_hold(600);
+    let client = connect(rig, "redis-py");
+    rig.send(client, "RPUSH bar job\r\nINCR foo\r\n");
+    rig.wait(client, 5);
+    let bound = wire::TimeBound { below: 2, time: wire::Time::from_nanos(1) };
+    rig.respond(NEAR[0], Response::TimeBound(bound));
+    rig.wait(client, 5);
+    rig.count(NEAR[1], 1);
+    assert!(rig.wait(client, 2500) == ["-UNKNOWN"; 2] && has_sent_job(rig));
+    rig.tell(NEAR[0], 1, 1, Outcome::Void);
+    rig.wait(client, 500);
+    assert!(has_sent_job(rig), "it is dropped in silence");
+}
+
 /// The first shard gives no time bound, so the second push cannot be sent, and its program's next must not pass it.
 #[test]
 #[should_panic(expected = "it waits")]
