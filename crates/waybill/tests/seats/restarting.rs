@@ -74,6 +74,24 @@ fn await_all(cluster: &TestCluster) {
 }
 
 #[test]
+fn a_node_that_is_formed_by_mistake_amid_an_upgrade_joins_and_does_not_finish_it() {
+    let (cluster, installed) = Installed::cluster(1);
+    let level = Level::OF_THIS_BUILD.0;
+    installed.replace(LATER);
+    succeeds(&cluster, "restart");
+    cluster.kill("eu-0").unwrap();
+    cluster.wipe("eu-0").unwrap();
+    succeeds(&cluster, "form --name eu-0");
+    // As the later release's `form` would.
+    fs::write(cluster.data_dir("eu-0").join("shard-0/first-level"), (level + 1).to_string())
+        .unwrap();
+    cluster.start("eu-0").unwrap();
+    cluster.wait_ready("eu-0").unwrap();
+    assert_eq!(call(&mut cluster.client("eu-0"), "INCR counter"), Reply::Integer(1));
+    assert!(succeeds(&cluster, "upgrade").starts_with(&format!("Runs at level {level}.")));
+}
+
+#[test]
 fn a_cluster_rolls_to_a_later_release_and_back_until_the_upgrade_is_finished() {
     let (cluster, installed) = Installed::cluster(2);
     let level = Level::OF_THIS_BUILD.0;
