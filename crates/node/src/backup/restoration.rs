@@ -18,9 +18,20 @@ use crate::news::Desk;
 use crate::seats::holder::{tell_peers, tenure};
 use crate::serve::SharedReplicas;
 
-/// Until then, the restore's note is also in the data folder itself.
+/// Until then, the restore's note is also in the data folder itself. It counts only while some shard has the restored
+/// data, which an undo takes away.
+fn pending(folder: &Path) -> Option<Note> {
+    let note = Note::read(folder).ok()??;
+    let is_in_use =
+        |name: &str| name.strip_prefix("shard-").is_some_and(|it| it.parse::<usize>().is_ok());
+    let shards =
+        folder.read_dir().ok()?.flatten().filter(|it| is_in_use(&it.file_name().to_string_lossy()));
+    let mut notes = shards.filter_map(|it| Note::read(&it.path()).ok()?);
+    notes.any(|it| it.date >= note.date).then_some(note)
+}
+
 pub(crate) fn is_pending(folder: &Path) -> bool {
-    matches!(Note::read(folder), Ok(Some(_)))
+    pending(folder).is_some()
 }
 
 pub(crate) fn publish_once_serving(
@@ -28,7 +39,7 @@ pub(crate) fn publish_once_serving(
     folder: PathBuf,
     replicas: Arc<SharedReplicas>,
 ) -> io::Result<()> {
-    let Ok(Some(note)) = Note::read(&folder) else { return Ok(()) };
+    let Some(note) = pending(&folder) else { return Ok(()) };
     let run = move || {
         let restored = loop {
             match order_time(&replicas) {

@@ -112,6 +112,23 @@ fn a_restore_that_is_refused_leaves_the_node_its_cluster_file() {
     assert_eq!(node::news::last_in_force(&cluster.config_path(), "eu-0").unwrap().revision, 1);
 }
 
+#[test]
+fn a_restore_that_was_undone_spreads_no_hosts_file() {
+    let cluster = start(1, 0, "");
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    cluster.kill("eu-0").unwrap();
+    Operator { path: cluster.config_path(), password: None }
+        .replace("revision = 1", "revision = 9");
+    succeeds(&cluster, "restore --name eu-0 --from whole --replace");
+    succeeds(&cluster, "undo-restore --name eu-0");
+    cluster.start("eu-0").unwrap();
+    cluster.wait_ready("eu-0").unwrap();
+    std::thread::sleep(3 * host::news::CALL_INTERVAL);
+    let saved =
+        node::news::last_applied(&cluster.config_path(), Operator::named(&cluster, "own").text());
+    assert_eq!(saved, None);
+}
+
 /// Waits until the restored cluster and `eu-spare-0` have the first file, and applies another.
 fn assert_goes_on_from_first_file(cluster: &TestCluster) {
     let is_announced = |name| !cluster.data_dir(name).join("restored").exists();
