@@ -1,53 +1,137 @@
 //! The jobs in doubt that a node could tell no ledger of before it stopped. They wait in its folder for its next start.
+//! If it is a spare by then, it has no gateway, and a holder lists them for it.
 
-use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use gateway::Gateway;
+use host::news::CALL_INTERVAL;
 use prost::Message;
-use tracing::warn;
-use wire::Recalled;
+use rand::seq::IteratorRandom;
+use tracing::{info, warn};
+use wire::Time;
 
-#[derive(Message)]
-struct Saved {
-    #[prost(message, repeated, tag = "1")]
-    jobs: Vec<Recalled>,
-}
+use crate::backup::{today, undone_by_restore};
+use crate::net::IO_TIMEOUT;
+use crate::news::Desk;
+use crate::news::message::{Ask, SavedJobs};
+use crate::storage::DataFolder;
+
+const NAME: &str = "unlisted-jobs";
+
+/// A spare hands over about this much at a time, so that a holder can list it before it must answer.
+const PORTION_BYTES: usize = 1 << 18;
 
 pub struct Unlisted {
     path: PathBuf,
     /// The file is from the last stop, and goes once the ledgers have its jobs.
     is_pending: bool,
+    /// See [`undone_by_restore`].
+    restore: Option<(Time, Time)>,
+    /// Spares' jobs, each with whom to tell once they are listed.
+    handed: mpsc::Receiver<(SavedJobs, mpsc::Sender<()>)>,
+    listing_for: Option<mpsc::Sender<()>>,
+}
+
+fn read(path: &Path) -> Result<SavedJobs> {
+    let context = || format!("cannot read the jobs in doubt in {}", path.display());
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        read => read.with_context(context)?,
+    };
+    let saved = SavedJobs::decode(&bytes[..])
+        .inspect_err(|error| warn!("{}, so they are only in the history: {error}", context()));
+    Ok(saved.unwrap_or_default())
+}
+
+fn delete(path: &Path) {
+    if let Err(error) = fs::remove_file(path) {
+        warn!("cannot delete {}: {error}", path.display());
+    }
+}
+
+/// Has holders list the jobs in a spare's folder. If the spare gets a seat first, its own gateway does that.
+pub fn hand_to_holder(folder: &Path, desk: Arc<Desk>) -> Result<()> {
+    let path = folder.join(NAME);
+    let SavedJobs { mut jobs, date } = read(&path)?;
+    if jobs.is_empty() {
+        return Ok(());
+    }
+    let run = move || {
+        while let config = desk.config()
+            && config.seat_of(desk.name(), None).is_none()
+        {
+            if jobs.is_empty() {
+                info!("the jobs in doubt from this node's last stop have been listed");
+                return delete(&path);
+            }
+            let mut bytes = 0;
+            let portion = Vec::from_iter(jobs.iter().map_while(|job| {
+                (bytes < PORTION_BYTES).then(|| job.clone()).inspect(|it| bytes += it.encoded_len())
+            }));
+            let (count, ask) = (portion.len(), Ask::List(SavedJobs { jobs: portion, date }));
+            let seat = config.node_ids().choose(&mut rand::rng()).expect("a cluster has a node");
+            match desk.ask(config.holder_name(seat), ask) {
+                Ok(_) => drop(jobs.drain(..count)),
+                Err(_) => thread::sleep(CALL_INTERVAL),
+            }
+        }
+    };
+    Ok(thread::Builder::new().name("unlisted".into()).spawn(run).map(drop)?)
 }
 
 impl Unlisted {
-    pub fn load(folder: &Path, gateway: &mut Gateway) -> Result<Unlisted> {
-        let path = folder.join("unlisted-jobs");
-        let context = || format!("cannot read the jobs in doubt in {}", path.display());
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read.with_context(context)?,
-        };
-        match Saved::decode(&bytes[..]) {
-            Ok(saved) => gateway.list_jobs(saved.jobs),
-            Err(error) => warn!("{}, so they are only in the history: {error}", context()),
-        }
-        Ok(Unlisted { path, is_pending: gateway.has_unlisted_jobs() })
+    /// From now on the node also takes the jobs of spares.
+    pub fn load(folder: &DataFolder, desk: &Arc<Desk>, gateway: &mut Gateway) -> Result<Unlisted> {
+        let (path, (hand, handed)) = (folder.files.path().join(NAME), mpsc::channel());
+        let (saved, answering) = (read(&path)?, desk.clone());
+        desk.add_handler(move |ask| {
+            let Ask::List(saved) = ask else { return None };
+            let (done, listed) = mpsc::channel();
+            _ = hand.send((saved.clone(), done));
+            let listed = listed.recv_timeout(IO_TIMEOUT / 2).context("they are not listed yet");
+            Some(listed.map(|()| answering.condition()).into())
+        });
+        let (is_pending, restore) = (!saved.jobs.is_empty(), undone_by_restore(folder));
+        let unlisted = Unlisted { path, is_pending, restore, handed, listing_for: None };
+        unlisted.list(saved, gateway);
+        Ok(unlisted)
     }
 
-    pub fn review(&mut self, gateway: &Gateway) {
-        if self.is_pending && !gateway.has_unlisted_jobs() {
-            self.is_pending = false;
-            if let Err(error) = fs::remove_file(&self.path) {
-                warn!("cannot delete {}: {error}", self.path.display());
+    /// A job whose pop a later restore has undone is in its list again.
+    fn list(&self, SavedJobs { mut jobs, date }: SavedJobs, gateway: &mut Gateway) {
+        if let Some((_, backup)) = self.restore.filter(|&(restored, _)| date < restored) {
+            jobs.retain(|it| it.popped_at <= backup);
+        }
+        gateway.list_jobs(jobs);
+    }
+
+    /// It lists one portion of a spare's at a time, and refuses any other meanwhile.
+    pub fn tick(&mut self, gateway: &mut Gateway) {
+        self.review(gateway);
+        if let Some(done) = self.listing_for.take_if(|_| !gateway.has_unlisted_jobs()) {
+            _ = done.send(());
+        }
+        while let Ok((saved, done)) = self.handed.try_recv() {
+            if self.listing_for.is_none() {
+                self.list(saved, gateway);
+                self.listing_for = Some(done);
             }
         }
     }
 
+    fn review(&mut self, gateway: &Gateway) {
+        if self.is_pending && !gateway.has_unlisted_jobs() {
+            self.is_pending = false;
+            delete(&self.path);
+        }
+    }
+
     pub fn save(&mut self, gateway: &Gateway) {
-        let saved = Saved { jobs: gateway.unlisted_jobs() };
+        let saved = SavedJobs { jobs: gateway.unlisted_jobs(), date: today() };
         let (jobs, staged) = (saved.jobs.len(), self.path.with_extension("new"));
         if jobs == 0 {
             return self.review(gateway);

@@ -6,7 +6,7 @@ use prost::{Message, Oneof};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 20")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 20")]
     pub ask: Option<Ask>,
 }
 
@@ -28,6 +28,9 @@ pub enum Ask {
     /// To restart, if it is one of these processes and its turn has come. It answers with its condition.
     #[prost(message, tag = "6")]
     Restart(Lives),
+    /// To list a spare's jobs in doubt. A holder answers with its condition once the ledgers have them.
+    #[prost(message, tag = "7")]
+    List(SavedJobs),
     /// A spare's or an operator's call, which only a holder answers.
     #[prost(message, tag = "20")]
     Seat(Box<host::seats::Call>),
@@ -104,6 +107,16 @@ pub struct Condition {
 pub struct Lives {
     #[prost(fixed64, repeated, tag = "1")]
     pub lives: Vec<u64>,
+}
+
+/// Jobs in doubt that a node has saved as it stopped.
+#[derive(Clone, PartialEq, Message)]
+pub struct SavedJobs {
+    #[prost(message, repeated, tag = "1")]
+    pub jobs: Vec<wire::Recalled>,
+    /// By its wall clock.
+    #[prost(message, required, tag = "2")]
+    pub date: wire::Time,
 }
 
 impl From<anyhow::Error> for Answer {

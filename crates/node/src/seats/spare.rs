@@ -80,6 +80,7 @@ pub fn wait_for_seat(
     let folder = Folder::open_as_spare(data, &config.cluster, name)
         .with_context(|| format!("cannot use the data folder {}", data.display()))?;
     desk.keep_original();
+    crate::unlisted::hand_to_holder(data, desk.clone())?;
     let checking = desk.clone();
     desk.add_handler(move |ask| match ask {
         Ask::Check(file) => Some(check(&checking, file).into()),

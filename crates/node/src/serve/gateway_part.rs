@@ -123,7 +123,7 @@ impl Handler for GatewayPart {
         self.links.tick(polled);
         self.has_forwarded = false;
         self.readers.review(now);
-        self.unlisted.review(self.side.gateway());
+        self.unlisted.tick(self.side.gateway_mut());
         if let Some(sample) = self.probe.tick(now, &self.identity.config, &mut self.side) {
             self.outbox.push(Mail::Sample(Box::new(sample)));
         }

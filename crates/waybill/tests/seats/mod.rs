@@ -9,6 +9,7 @@ mod queue;
 mod restarting;
 mod restoring;
 mod rivals;
+mod unlisted;
 mod vacating;
 
 use std::process::Command;

@@ -1,0 +1,63 @@
+//! The jobs in doubt that a node has saved as it stopped, if it loses its seat or the cluster is restored meanwhile.
+
+use std::io::Write;
+
+use super::*;
+
+/// A worker at `eu-0` takes a job, and never reads it.
+fn take_unread(cluster: &TestCluster, left: i64) -> std::net::TcpStream {
+    let (mut worker, mut other) = (cluster.socket("eu-0"), cluster.client("ap-0"));
+    call(&mut other, "WB.HOLD 60000");
+    worker.write_all(b"WB.HOLD 60000\r\nLPOP jobs\r\n").unwrap();
+    eventually("the pop", || (call(&mut other, "LLEN jobs") == Reply::Integer(left)).then_some(()));
+    // The reply is confirmed meanwhile, so that only the worker's node has the job.
+    (0..10).for_each(|_| _ = call(&mut other, "INCR barrier"));
+    worker
+}
+
+/// `eu-0` has stopped, and has saved two jobs. A backup was taken between their pops.
+fn stop_with_saved_jobs() -> TestCluster {
+    let cluster = start(1, 1, NEVER);
+    call(&mut cluster.client("ap-0"), "RPUSH jobs first second");
+    let first = take_unread(&cluster, 1);
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    let second = take_unread(&cluster, 0);
+    cluster.cut("eu", None).unwrap();
+    drop((first, second));
+    cluster.stop("eu-0").unwrap();
+    cluster.heal().unwrap();
+    assert!(has_saved_jobs(&cluster));
+    cluster
+}
+
+fn has_saved_jobs(cluster: &TestCluster) -> bool {
+    cluster.data_dir("eu-0").join("unlisted-jobs").exists()
+}
+
+fn await_listed(cluster: &TestCluster) -> Vec<Reply> {
+    eventually("the file to go", || (!has_saved_jobs(cluster)).then_some(()));
+    let ask = || cluster.connect("ap-0").ok()?.call_ok(&["WB.UNCLAIMED", "jobs"]).ok();
+    let Reply::Array(entries) = eventually("the ledger", ask) else { panic!("it is an array") };
+    entries
+}
+
+#[test]
+fn a_node_that_is_back_as_a_spare_has_its_saved_jobs_listed() {
+    let cluster = stop_with_saved_jobs();
+    succeeds(&cluster, "replace eu-0");
+    cluster.start("eu-0").unwrap();
+    assert_eq!(await_listed(&cluster).len(), 2);
+}
+
+#[test]
+fn a_saved_job_is_not_listed_if_a_restore_has_undone_its_pop() {
+    let cluster = stop_with_saved_jobs();
+    cluster.kill("all").unwrap();
+    for node in cluster.nodes().unwrap() {
+        succeeds(&cluster, &format!("restore --name {} --from whole --replace", node.name));
+    }
+    cluster.start("all").unwrap();
+    let listed = await_listed(&cluster);
+    assert!(listed.len() == 1 && format!("{listed:?}").contains("first"), "{listed:?}");
+    assert_eq!(call(&mut cluster.client("ap-0"), "LINDEX jobs 0"), Reply::bulk("second"));
+}
